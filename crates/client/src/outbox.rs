@@ -6,7 +6,7 @@ use meridian_protocol::{
     Malformed,
     wire::{self, request::Kind},
 };
-use meridian_world::{Change, ObjectId};
+use meridian_world::{Change, Land, ObjectId, RegionId};
 
 use crate::timestamps::Timestamps;
 
@@ -30,6 +30,7 @@ pub(crate) struct Outbox {
     timestamps: Timestamps,
     queries: BTreeMap<u64, Kind>,
     last_request: u64,
+    knows_land: bool,
     progress: Progress,
 }
 
@@ -67,6 +68,15 @@ impl Outbox {
 
     pub fn set_window(&mut self, window: u32) {
         self.progress.window = window as usize;
+    }
+
+    /// Lets scans be sent. Removes those of regions that are not on `land`, and returns their numbers.
+    pub fn set_land(&mut self, land: Land) -> Vec<u64> {
+        if std::mem::replace(&mut self.knows_land, true) {
+            return Vec::new();
+        }
+        let is_off = |_: &u64, query: &mut Kind| matches!(query, Kind::Scan(scan) if !land.has(RegionId(scan.region)));
+        self.queries.extract_if(.., is_off).map(|(request, _)| request).collect()
     }
 
     pub fn push_change(&mut self, change: Change) -> u64 {
@@ -159,6 +169,9 @@ impl Outbox {
             return None;
         }
         let (&request, query) = self.queries.range(progress.last_query_sent + 1..).next()?;
+        if matches!(query, Kind::Scan(_)) && !self.knows_land {
+            return None;
+        }
         progress.last_query_sent = request;
         progress.queries_in_flight += 1;
         Some(query.clone())

@@ -81,7 +81,8 @@ enum MeridianStatus
   MERIDIAN_STATUS_FULL = 202,
   // A later `meridian_move_latest` took this move's place.
   MERIDIAN_STATUS_REPLACED = 203,
-  // The session is over, so the request was not taken.
+  // The session is over. A call that returns this did nothing. But a change that was taken
+  // earlier, and has no answer, may or may not have been made.
   MERIDIAN_STATUS_ENDED = 204,
   // No server could be reached within the patience.
   MERIDIAN_STATUS_UNREACHABLE = 205,
@@ -179,7 +180,8 @@ typedef uint32_t MeridianVerb;
 #endif // __STDC_VERSION__ >= 202311L
 #endif // __cplusplus
 
-// The bits of a change's `fields`. Each says that the member of that name counts.
+// The bits of a change's `fields`. Each says that the member of that name counts. A member
+// whose bit is not set must be zero.
 enum MeridianField
 #if defined(__cplusplus) || __STDC_VERSION__ >= 202311L
   : uint32_t
@@ -239,7 +241,7 @@ enum MeridianControlVerb
   MERIDIAN_CONTROL_VERB_SET_CLAIMABLE = 2,
   // A player takes a free object. The answer's version is the new term.
   MERIDIAN_CONTROL_VERB_CLAIM = 3,
-  // The holder makes this change, and keeps control.
+  // The holder makes this change, and keeps control. A service's deletion may have it too.
   MERIDIAN_CONTROL_VERB_USE = 4,
   // The holder makes this change, and gives control up.
   MERIDIAN_CONTROL_VERB_RELEASE = 5,

@@ -154,7 +154,14 @@ pub unsafe extern "C" fn meridian_set_budget(client: *mut Client, bytes_per_s: u
 /// Replaces the token with a newer one that has the same claims. Call it before the old one expires.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn meridian_set_token(client: *mut Client, token: *const c_char) -> Status {
-    unsafe { with(client, |client| client.command(Command::SetToken(text(token)?.to_owned()))) }
+    unsafe {
+        with(client, |client| {
+            if token.is_null() {
+                return Err(Problem::invalid(c"the token is null"));
+            }
+            client.set_token(text(token)?)
+        })
+    }
 }
 
 /// Describes the world, once a poll has returned the first `CONNECTED`.

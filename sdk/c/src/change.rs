@@ -8,6 +8,7 @@ use meridian_world::{
 };
 
 use crate::{
+    members,
     pointers::{many, text},
     status::Problem,
     values::{Area, Bytes, Place, Rotation},
@@ -31,7 +32,8 @@ pub enum Verb {
     Login = 5,
 }
 
-/// The bits of a change's `fields`. Each says that the member of that name counts.
+/// The bits of a change's `fields`. Each says that the member of that name counts. A member
+/// whose bit is not set must be zero.
 #[repr(u32)]
 #[derive(Clone, Copy)]
 pub enum Field {
@@ -71,7 +73,7 @@ pub enum ControlVerb {
     SetClaimable = 2,
     /// A player takes a free object. The answer's version is the new term.
     Claim = 3,
-    /// The holder makes this change, and keeps control.
+    /// The holder makes this change, and keeps control. A service's deletion may have it too.
     Use = 4,
     /// The holder makes this change, and gives control up.
     Release = 5,
@@ -132,19 +134,21 @@ impl Change {
     /// # Safety
     /// Its pointers are null or valid.
     pub unsafe fn copy(&self, verb: Verb, avatar: ObjectId) -> Result<world::Change, Problem> {
+        members::check(self, verb)?;
         // SAFETY: the caller's promise.
         let (patch, seen) =
             unsafe { (self.patch(avatar)?, many(self.seen_layers, self.seen_layer_count)?) };
+        let tenure = self.control(avatar)?.and_then(ControlChange::tenure);
         let edit = match verb {
             Verb::Update => Edit::Update(patch),
             Verb::Create => self.whole(patch, seen, Edit::Create)?,
             Verb::Login => self.whole(patch, seen, Edit::Login)?,
-            Verb::Delete => Edit::Delete,
-            Verb::DeleteWithChildren => Edit::DeleteWithChildren,
+            Verb::Delete => Edit::deletion(false, tenure),
+            Verb::DeleteWithChildren => Edit::deletion(true, tenure),
             Verb::Emit => Edit::Emit(Box::new(Emission {
                 payload: patch.data.unwrap_or_default(),
                 radius_mm: self.field(Field::Radius, self.radius_mm),
-                tenure: patch.extras.and_then(|it| it.control?.tenure()),
+                tenure,
             })),
         };
         let expected = self.field(Field::ExpectedVersion, Version(self.expected_version));
@@ -154,6 +158,11 @@ impl Change {
     pub fn verb(&self) -> Result<Verb, Problem> {
         use Verb::*;
         pick(self.verb, [Update, Create, Delete, DeleteWithChildren, Emit, Login])
+    }
+
+    pub fn control_verb(&self) -> Result<ControlVerb, Problem> {
+        use ControlVerb::*;
+        pick(self.control, [None, Set, SetClaimable, Claim, Use, Release])
     }
 
     fn field<T>(&self, field: Field, value: T) -> Option<T> {
@@ -199,23 +208,19 @@ impl Change {
     ) -> Result<Edit, Problem> {
         let set = patch.extras.unwrap_or_default();
         let parent = set.attachment.parent.flatten();
-        let (place, size_mm, layer) = match (set.area, parent) {
-            (Some(world::Area { min: [x, y], .. }), _) => {
+        let (place, size_mm, layer) = match (set.area, patch.place, parent, set.attachment.offset) {
+            (Some(world::Area { min: [x, y], .. }), _, None, None) => {
                 (Some(world::Place::new(x, y, 0)), Some(1), Some(Layer::CAMERA))
             }
-            (None, Some(_)) => (set.attachment.offset.map(Into::into), patch.size_mm, set.layer),
-            (None, None) => (patch.place, patch.size_mm, set.layer),
+            (None, None, Some(_), offset) => (offset.map(Into::into), patch.size_mm, set.layer),
+            (None, place, None, None) => (place, patch.size_mm, set.layer),
+            _ => (None, None, None),
         };
         let (place, size_mm) = place.zip(size_mm).ok_or(Problem::invalid(
             c"a new object needs a size, and either a place or a parent and an offset",
         ))?;
-        let control = match (set.control, set.access) {
-            (None, None) => Control::NONE,
-            (Some(ControlChange::Set { holder, is_claimable }), None) => {
-                Control { holder, is_claimable, ..Control::NONE }
-            }
-            _ => return Err(Problem::invalid(c"only an update can have an access or a term")),
-        };
+        let control =
+            set.control.map_or(Control::NONE, |it| it.applied_to(Control::NONE, Version(0)));
         let extras = Extras {
             parent,
             properties: set.properties.iter().filter(|(_, value)| !value.is_empty()).collect(),
@@ -247,8 +252,7 @@ impl Change {
         use ControlVerb as It;
         let holder = some_id(self.holder);
         let tenure = Tenure { avatar: holder.unwrap_or(avatar), term: Version(self.term) };
-        let verbs = [It::None, It::Set, It::SetClaimable, It::Claim, It::Use, It::Release];
-        Ok(match pick(self.control, verbs)? {
+        Ok(match self.control_verb()? {
             It::None => None,
             It::Set => Some(ControlChange::Set { holder, is_claimable: false }),
             It::SetClaimable => Some(ControlChange::Set { holder, is_claimable: true }),

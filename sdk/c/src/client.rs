@@ -89,8 +89,16 @@ impl Client {
     }
 
     pub fn command(&self, command: Command) -> Result<(), Problem> {
+        self.network()?.send(command).then_some(()).ok_or(FULL)
+    }
+
+    pub fn set_token(&self, token: &str) -> Result<(), Problem> {
+        self.network().map(|network| network.set_token(token))
+    }
+
+    fn network(&self) -> Result<&Network, Problem> {
         match &self.state {
-            State::Running(network) => network.send(command).then_some(()).ok_or(FULL),
+            State::Running(network) => Ok(network),
             _ => Err(Problem(Status::Ended, c"the session is over; close this client")),
         }
     }

@@ -13,7 +13,7 @@ use futures_util::{
 use meridian_client::{Change, Client, Config, Edit, Error, ObjectId, Place, RegionId, Rotation};
 use tokio::{
     runtime,
-    sync::{mpsc, oneshot},
+    sync::{mpsc, oneshot, watch},
 };
 
 use crate::inbox::{Answer, Gatherer, Message, Outlet};
@@ -27,7 +27,6 @@ static ENDING: Mutex<Vec<JoinHandle<()>>> = Mutex::new(Vec::new());
 pub enum Command {
     Ask(u64, Request),
     SetBudget(u32),
-    SetToken(String),
     CatchUp,
     Panic,
 }
@@ -42,6 +41,8 @@ pub enum Request {
 /// Dropping it tells the thread to end, and doesn't wait for that.
 pub struct Network {
     commands: mpsc::Sender<Command>,
+    /// Commands wait for the first Welcome, which may itself wait for a new token.
+    token: watch::Sender<String>,
     thread: Option<JoinHandle<()>>,
     _keep_running: oneshot::Sender<()>,
 }
@@ -50,6 +51,7 @@ impl Network {
     pub fn start(config: Config, outlet: Outlet) -> io::Result<Self> {
         let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
         let (commands, queue) = mpsc::channel(MAX_UNANSWERED);
+        let (token, tokens) = watch::channel(config.token.clone());
         let (_keep_running, dropped) = oneshot::channel();
         let thread = thread::Builder::new().name("meridian".into()).spawn(move || {
             block_sigpipe();
@@ -57,19 +59,23 @@ impl Network {
             let mut client = None;
             let session = async {
                 tokio::select! {
-                    error = serve(config, &mut client, queue, &outlet) => error,
+                    error = serve(config, tokens, &mut client, queue, &outlet) => error,
                     _ = dropped => Error::Stopped,
                 }
             };
             let end = panic::catch_unwind(AssertUnwindSafe(|| runtime.block_on(session)));
             outlet.send(Message::Ended(end.unwrap_or(Error::Panicked)));
         })?;
-        Ok(Self { commands, thread: Some(thread), _keep_running })
+        Ok(Self { commands, token, thread: Some(thread), _keep_running })
     }
 
     /// Whether there was room. If the thread has ended, a poll will say why.
     pub fn send(&self, command: Command) -> bool {
         !matches!(self.commands.try_send(command), Err(mpsc::error::TrySendError::Full(_)))
+    }
+
+    pub fn set_token(&self, token: &str) {
+        self.token.send_replace(token.to_owned());
     }
 
     /// Waits for the threads of all clients that have ended.
@@ -90,12 +96,14 @@ impl Drop for Network {
 /// Runs until the session ends, and says why it did.
 async fn serve(
     config: Config,
+    tokens: watch::Receiver<String>,
     client: &mut Option<Client>,
     mut commands: mpsc::Receiver<Command>,
     outlet: &Outlet,
 ) -> Error {
     let (end, mut ended) = oneshot::channel();
-    let client = match Client::connect_observed(config, Gatherer::new(outlet.clone(), end)).await {
+    let gatherer = Gatherer::new(outlet.clone(), end);
+    let client = match Client::connect_renewing(config, gatherer, tokens).await {
         Ok(connected) => client.insert(connected),
         Err(error) => return error,
     };
@@ -115,7 +123,6 @@ async fn serve(
                     answers.push(ask(client, request).map(move |answer| (number, answer)));
                 }
                 Command::SetBudget(bytes_per_s) => client.set_budget(bytes_per_s),
-                Command::SetToken(token) => client.set_token(token),
                 Command::CatchUp => client.with_set(|set| outlet.catch_up(set)),
                 Command::Panic => panic!("meridian_test_panic was called"),
             },

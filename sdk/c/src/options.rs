@@ -68,8 +68,10 @@ impl Options {
             let servers = servers.collect::<Result<Vec<_>, _>>()?;
             (servers, text(self.token)?, text(self.trusted_pem)?, login.transpose()?)
         };
-        if servers.is_empty() {
-            return Err(Problem::invalid(c"no server is named"));
+        if servers.is_empty() || servers.contains(&"") {
+            return Err(Problem::invalid(c"servers is empty, or one of them is"));
+        } else if login.as_ref().is_some_and(|login| !login.id.is_legal()) {
+            return Err(Problem::invalid(c"the login's id must be from 1 to 2^53 - 1"));
         }
         let or = |value: u32, default| if value == 0 { default } else { value };
         let mut config = Config {

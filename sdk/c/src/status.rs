@@ -58,7 +58,8 @@ pub enum Status {
     Full = 202,
     /// A later `meridian_move_latest` took this move's place.
     Replaced = 203,
-    /// The session is over, so the request was not taken.
+    /// The session is over. A call that returns this did nothing. But a change that was taken
+    /// earlier, and has no answer, may or may not have been made.
     Ended = 204,
     /// No server could be reached within the patience.
     Unreachable = 205,

@@ -227,6 +227,18 @@ static void endings(Game *ada, Game *bob) {
   CHECK(meridian_read(ada->client, ADA, NULL) == MERIDIAN_STATUS_ENDED);
 }
 
+static void token_while_dialling(Game *service) {
+  size_t lost = service->counts[MERIDIAN_EVENT_KIND_LOST];
+  printf("kill %s\n", getenv("SERVER")), fflush(stdout);
+  UNTIL(service, service->counts[MERIDIAN_EVENT_KIND_LOST] > lost);
+  Game *late = open_with((MeridianOptions){0}, "NO_TOKEN");
+  OK(meridian_set_token(late->client, getenv("SERVICE")));
+  printf("start %s\n", getenv("SERVER")), fflush(stdout);
+  UNTIL(late, late->end || late->counts[MERIDIAN_EVENT_KIND_CONNECTED]);
+  CHECK(!late->end);
+  close_game(late);
+}
+
 int main(void) {
   Game *service = open_with((MeridianOptions){0}, "SERVICE");
   Game *ada = log_in("ADA", ADA, HERE), *bob = log_in("BOB", BOB, (MeridianPlace){101000, 100000, 0});
@@ -240,6 +252,7 @@ int main(void) {
   cameras_and_subscriptions(service);
   skipped_frames(service);
   endings(ada, bob);
+  token_while_dialling(service);
   close_game(service);
   close_game(ada);
   close_game(bob);

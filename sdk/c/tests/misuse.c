@@ -4,6 +4,31 @@
 
 #define INVALID(call) CHECK((call) == MERIDIAN_STATUS_INVALID_ARGUMENT && *meridian_last_problem())
 
+#define NAMED(name, ...) \
+  INVALID(meridian_submit(client, &(MeridianChange){.id = 1, __VA_ARGS__}, NULL)), \
+      CHECK(strstr(meridian_last_problem(), name))
+
+// Each of these has a member that would be left out of a change that then succeeds.
+static void passed_over(MeridianClient *client) {
+  MeridianProperty property = {0, BYTES("red")};
+  NAMED("expected_version", .expected_version = 7);
+  NAMED("data", .data = BYTES("unsaved"));
+  NAMED("place", .place = {1, 2, 3});
+  NAMED("layer", .layer = 7);
+  NAMED("fields", .fields = 1 << 20);
+  NAMED("term", .term = 2);
+  NAMED("term", .control = MERIDIAN_CONTROL_VERB_SET, .term = 2);
+  NAMED("holder", .holder = 2);
+  NAMED("access_layer", .access_layer = 7);
+  NAMED("seen_layers", .seen_layers = (uint32_t[]){7}, .seen_layer_count = 1);
+  NAMED("radius_mm", .fields = MERIDIAN_FIELD_RADIUS);
+  NAMED("properties", .verb = MERIDIAN_VERB_EMIT, .properties = &property, .property_count = 1);
+  NAMED("claims", .verb = MERIDIAN_VERB_EMIT, .control = MERIDIAN_CONTROL_VERB_CLAIM);
+  NAMED("releases", .verb = MERIDIAN_VERB_DELETE, .control = MERIDIAN_CONTROL_VERB_RELEASE);
+  NAMED("access", .verb = MERIDIAN_VERB_DELETE, .access = MERIDIAN_ACCESS_VERB_REVOKE, .access_layer = 7);
+  NAMED("offset", .verb = MERIDIAN_VERB_CREATE, .fields = PLACED | MERIDIAN_FIELD_OFFSET, .size_mm = 1);
+}
+
 static void wrong_calls(void) {
   MeridianClient *client;
   const char *server = "\xff";
@@ -29,6 +54,8 @@ static void wrong_calls(void) {
   INVALID(meridian_submit(client, &(MeridianChange){.verb = MERIDIAN_VERB_CREATE}, NULL));
   INVALID(meridian_submit(client, &(MeridianChange){.property_count = 1}, NULL));
   INVALID(meridian_submit(client, &(MeridianChange){.fields = MERIDIAN_FIELD_THRESHOLD, .threshold = "x"}, NULL));
+  INVALID(meridian_set_token(client, NULL));
+  passed_over(client);
   INVALID(meridian_property(&(MeridianObject){0}, 0, &(MeridianBytes){0}));
   CHECK(meridian_object(client, 1, &(MeridianObject){0}) == MERIDIAN_STATUS_NOT_FOUND);
   close_game(game);

@@ -15,8 +15,8 @@ namespace Meridian
         public Place? Place;
         public uint? SizeMm;
         public Rotation? Rotation;
-        /// <summary>The object's opaque bytes, or an event's payload.</summary>
-        public ReadOnlyMemory<byte>? Data;
+        /// <summary>The object's opaque bytes, or an event's payload. An empty array erases the saved bytes, and a null one keeps them.</summary>
+        public Payload? Data;
         /// <summary>The properties to set. The rest are kept.</summary>
         public ReadOnlyMemory<Property> Properties;
         /// <summary>The object to hang from, or 0 to detach. It stays where it is unless told otherwise.</summary>

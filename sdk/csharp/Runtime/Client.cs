@@ -27,6 +27,7 @@ namespace Meridian
         /// <summary>Starts to connect. Requests may be made at once.</summary>
         public Client(Options options)
         {
+            if (options == null) throw new ArgumentNullException(nameof(options));
             try { handle = new Handle(marshaller.Copy(options)); }
             finally { marshaller.Free(); }
             avatar = options.Login.GetValueOrDefault().Id;
@@ -149,7 +150,7 @@ namespace Meridian
         /// <summary>Replaces the token with a newer one that has the same claims, before the old one expires.</summary>
         public void SetToken(string token)
         {
-            try { handle.Check(Native.meridian_set_token(handle.Pointer, marshaller.Copy(token))); }
+            try { handle.Check(Native.meridian_set_token(handle.Pointer, marshaller.Copy(token, "the token"))); }
             finally { marshaller.Free(); }
         }
 

@@ -35,7 +35,7 @@ namespace Meridian
         {
             string[] names = options.Servers ?? Array.Empty<string>();
             var servers = (byte**)Allocate(names.Length * sizeof(byte*));
-            for (int i = 0; i < names.Length; i++) servers[i] = Copy(names[i]);
+            for (int i = 0; i < names.Length; i++) servers[i] = Copy(names[i], "a server");
             NativeChange* login = null;
             if (options.Login.HasValue)
             {
@@ -47,8 +47,8 @@ namespace Meridian
                 abi_version = Native.ABI_VERSION,
                 servers = servers,
                 server_count = (UIntPtr)names.Length,
-                token = Copy(options.Token),
-                trusted_pem = Copy(options.TrustedPem),
+                token = Copy(options.Token, "Token"),
+                trusted_pem = Copy(options.TrustedPem, "TrustedPem"),
                 login = login,
                 budget_bytes_per_s = options.BudgetBytesPerS,
                 patience_ms = options.PatienceMs,
@@ -65,7 +65,7 @@ namespace Meridian
                 verb = (uint)verb,
                 fields = change.Threshold == null ? 0 : (uint)Field.Threshold,
                 id = change.Id,
-                threshold = Copy(change.Threshold),
+                threshold = Copy(change.Threshold, "Threshold"),
                 access = (uint)change.Access,
                 access_layer = change.AccessLayer,
                 control = (uint)change.Control,
@@ -76,7 +76,9 @@ namespace Meridian
             native.place = Note(change.Place, Field.Place, ref native);
             native.size_mm = Note(change.SizeMm, Field.Size, ref native);
             native.rotation = Note(change.Rotation, Field.Rotation, ref native);
-            native.data = Copy(Note(change.Data, Field.Data, ref native));
+            Payload data = change.Data.GetValueOrDefault();
+            if (data.IsGiven) native.fields |= (uint)Field.Data;
+            native.data = Copy((ReadOnlyMemory<byte>)data);
             native.parent = Note(change.Parent, Field.Parent, ref native);
             native.offset = Note(change.Offset, Field.Offset, ref native);
             native.layer = Note(change.Layer, Field.Layer, ref native);
@@ -98,9 +100,10 @@ namespace Meridian
             return native;
         }
 
-        public byte* Copy(string text)
+        public byte* Copy(string text, string name)
         {
             if (text == null) return null;
+            if (text.IndexOf('\0') >= 0) throw new MeridianException(Status.InvalidArgument, name + " has a zero character, at which it would be cut short");
             int length = Encoding.UTF8.GetByteCount(text);
             var bytes = (byte*)Allocate(length + 1);
             fixed (char* chars = text) Encoding.UTF8.GetBytes(chars, text.Length, bytes, length);

@@ -517,7 +517,8 @@ namespace Meridian
     }
 
     /// <summary>
-    ///  The bits of a change's `fields`. Each says that the member of that name counts.
+    ///  The bits of a change's `fields`. Each says that the member of that name counts. A member
+    ///  whose bit is not set must be zero.
     /// </summary>
     internal enum Field : uint
     {
@@ -570,7 +571,7 @@ namespace Meridian
         /// </summary>
         Claim = 3,
         /// <summary>
-        ///  The holder makes this change, and keeps control.
+        ///  The holder makes this change, and keeps control. A service's deletion may have it too.
         /// </summary>
         Use = 4,
         /// <summary>
@@ -725,7 +726,8 @@ namespace Meridian
         /// </summary>
         Replaced = 203,
         /// <summary>
-        ///  The session is over, so the request was not taken.
+        ///  The session is over. A call that returns this did nothing. But a change that was taken
+        ///  earlier, and has no answer, may or may not have been made.
         /// </summary>
         Ended = 204,
         /// <summary>

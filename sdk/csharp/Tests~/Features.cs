@@ -67,6 +67,18 @@ static class Features
         Check(Throws<MeridianException>(() => ada.Create(new Change { Id = Cup })).Status == Status.InvalidArgument);
         Check(Await(then => ada.Read(Cup, then)).Object.Version == 2);
         Check(Await(then => ada.Read(Cup + 1, then)).Status == Status.UnknownId);
+
+        byte[] nothing = null;
+        ReadOnlyMemory<byte>? noMemory = null;
+        Func<int> saved = () => Await(then => ada.Read(Cup, then)).Object.Data.Length;
+        Make(ada.Update, new Change { Id = Cup, Data = nothing });
+        Make(ada.Update, new Change { Id = Cup, Data = noMemory });
+        Make(ada.Update, new Change { Id = Cup, Data = null });
+        Check(saved() == 4);
+        Make(ada.Update, new Change { Id = Cup, Data = ReadOnlyMemory<byte>.Empty });
+        Check(saved() == 0);
+        Check(Throws<MeridianException>(() => ada.Update(new Change { Id = Cup, Term = 2 })).Message.Contains("term"));
+        Check(Throws<MeridianException>(() => ada.SetToken("cut\0short")).Message.Contains("token"));
     }
 
     static void Events()

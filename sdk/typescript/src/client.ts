@@ -1,9 +1,10 @@
 import { type Area, cameraPlace } from "./areas.js";
-import { isWhole, normalised } from "./changes.js";
+import * as check from "./arguments.js";
+import { creation, Fields, fieldsOf, isWhole, normalised, PATCH_FIELDS } from "./changes.js";
 import { RefusedError, StoppedError } from "./errors.js";
 import type { ClientEvents } from "./events.js";
 import { Moves } from "./moves.js";
-import type { Options } from "./options.js";
+import { budget, checkedOptions, type Options } from "./options.js";
 import * as requests from "./requests.js";
 import { CAMERA_LAYER, type ControlChange, type ViewSettings } from "./rights.js";
 import { Session } from "./session.js";
@@ -40,12 +41,19 @@ export class Client {
   #firstArea?: Area;
 
   /** Prepares a client, so that listeners can be added before `connect` brings the first frame. */
-  constructor({ camera, ...options }: Options) {
+  constructor(given: Options) {
+    const { camera, ...options } = checkedOptions(given);
     if (camera) options.avatar = { ...camera, sizeMm: 1, layer: CAMERA_LAYER };
+    const login = check.optional(options.avatar, (avatar) => creation("login", avatar));
+    if (options.subscription) {
+      const { id, area } = options.subscription;
+      const fields = new Fields(id);
+      fields.id("id", id);
+      this.#firstArea = fields.area(area);
+    }
     this.#session = new Session(options);
-    this.#firstArea = options.subscription?.area;
-    if (options.avatar) {
-      this.#login = this.#write({ ...options.avatar, verb: "login" });
+    if (login) {
+      this.#login = this.#write(login);
       // Its failure is reported by `connect`.
       this.#login.catch(() => {});
     }
@@ -87,15 +95,16 @@ export class Client {
   }
 
   /** Makes an object whose id is not in use. */
-  create(object: NewObject | NewChild): Promise<number> {
-    const control = object.isClaimable ? ({ verb: "set", isClaimable: true } as const) : undefined;
-    return this.#write({ ...object, control, verb: "create" });
+  async create(object: NewObject | NewChild): Promise<number> {
+    return this.#write(creation("create", object));
   }
 
   /** Sets some fields of an object or an avatar. A new place may be a step or a world away. */
-  update(id: number, patch: Patch, condition?: Condition & InTerm): Promise<number> {
-    const control = this.#inTerm("use", condition?.term);
-    return this.#write({ ...patch, ...condition, control, verb: "update", id });
+  async update(id: number, patch: Patch, condition: Condition & InTerm = {}): Promise<number> {
+    const fields = fieldsOf("the patch", patch, PATCH_FIELDS);
+    const { term, ...expected } = fieldsOf("the condition", condition, ["expectedVersion", "term"]);
+    const control = check.optional(term, (it) => this.#inTerm("use", it));
+    return this.#write({ ...fields, ...expected, control, verb: "update", id });
   }
 
   /**
@@ -106,13 +115,26 @@ export class Client {
    * that was replaced resolves to `undefined`. If it turned the object, that is kept.
    */
   async moveLatest(id: number, place: Place, rotation?: Rotation): Promise<number | undefined> {
+    if (place === undefined) check.reject("place", "is missing");
     return this.#moves.push(normalised({ verb: "update", id, place, rotation }));
   }
 
   /** Sends up to 1,024 bytes to those who see the object. Resolves to the version that it was at. */
-  emit(id: number, payload: Uint8Array, options?: Reach & Condition & InTerm): Promise<number> {
-    const control = this.#inTerm("use", options?.term);
-    return this.#write({ ...options, control, verb: "emit", id, data: payload });
+  async emit(
+    id: number,
+    payload: Uint8Array,
+    options: Reach & Condition & InTerm = {},
+  ): Promise<number> {
+    const known = ["radiusMm", "expectedVersion", "term"];
+    const { term, ...fields } = fieldsOf("the options", options, known);
+    const control = check.optional(term, (it) => this.#inTerm("use", it));
+    return this.#write({
+      ...fields,
+      control,
+      verb: "emit",
+      id,
+      data: check.bytes("payload", payload),
+    });
   }
 
   /** For a service: lets a viewer see a layer until its next login, and cancels any revocation. */
@@ -131,8 +153,9 @@ export class Client {
   }
 
   /** For a service: gives control, offers it, or with `{}` takes it back. Resolves to the new term. */
-  setControl(id: number, to: { holder?: number; isClaimable?: boolean }): Promise<number> {
-    const control = { verb: "set", avatar: to.holder, isClaimable: to.isClaimable } as const;
+  async setControl(id: number, to: { holder?: number; isClaimable?: boolean }): Promise<number> {
+    const { holder, isClaimable } = fieldsOf("the control", to, ["holder", "isClaimable"]);
+    const control = { verb: "set", avatar: holder, isClaimable } as const;
     return this.#write({ verb: "update", id, control });
   }
 
@@ -153,36 +176,45 @@ export class Client {
   }
 
   /** Deletes an object. What hangs from it stays where it is, or goes too `withChildren`. */
-  delete(id: number, options?: Condition & { readonly withChildren?: boolean }): Promise<number> {
-    const verb = options?.withChildren ? "deleteWithChildren" : "delete";
-    return this.#write({ ...options, verb, id });
+  async delete(
+    id: number,
+    options: Condition & { readonly withChildren?: boolean } = {},
+  ): Promise<number> {
+    const known = ["expectedVersion", "withChildren"];
+    const { withChildren = false, ...expected } = fieldsOf("the options", options, known);
+    const verb = check.boolean("withChildren", withChildren) ? "deleteWithChildren" : "delete";
+    return this.#write({ ...expected, verb, id });
   }
 
   /** Reads one object, no older than any change that was acknowledged before this call. */
   async read(id: number): Promise<WorldObject> {
-    if (!isWhole(id)) throw new RefusedError("BAD_ID", `object ${id}`);
+    if (!isWhole(check.number("id", id))) throw new RefusedError("BAD_ID", `object ${id}`);
     return (await this.#query(`object ${id}`, (n) => requests.read(n, id))) as WorldObject;
   }
 
   /** Reads all that one region stores. Regions are counted row by row from 0. */
   async scan(region: number): Promise<Scan> {
-    if (!isWhole(region)) throw new RefusedError("OFF_LAND", `region ${region}`);
+    check.number("region", region);
+    // A server would end the session for a region that is not on the land.
+    const { columns, rows } = this.world ?? (await this.#session.firstWelcome());
+    if (!isWhole(region) || region >= columns * rows)
+      throw new RefusedError("OFF_LAND", `region ${region}`);
     return (await this.#query(`region ${region}`, (n) => requests.scan(n, region))) as Scan;
   }
 
   /** Changes the most that this viewer wants to be sent. 0 means the server's default. */
   setBudget(bytesPerS: number): void {
-    this.#session.setBudget(bytesPerS);
+    this.#session.setBudget(budget(bytesPerS));
   }
 
   /** Changes whether all of the budget is spent in a crowd, on fresher distant objects. */
   setSpendsBudget(spends: boolean): void {
-    this.#session.setSpendsBudget(spends);
+    this.#session.setSpendsBudget(check.boolean("spends", spends));
   }
 
   /** Replaces the token with a newer one that has the same claims, before the old one expires. */
   setToken(token: string): void {
-    this.#session.setToken(token);
+    this.#session.setToken(check.string("the token", token));
   }
 
   /** Deletes the avatar, if there is one, and disconnects. */
@@ -211,14 +243,15 @@ export class Client {
     }
   }
 
-  async #writeArea(change: Omit<Change, "id">, area: Area): Promise<number> {
+  async #writeArea(change: Omit<Change, "id">, given: Area): Promise<number> {
     const { avatar: id, world } = this.#session;
+    const area = new Fields(id).area(given);
     if (!world) throw new RefusedError("BAD_AREA", "a client that is not yet connected");
     return this.#write({ ...change, id, area, place: cameraPlace(world, area) });
   }
 
-  #inTerm(verb: ControlChange["verb"], term: number | undefined): ControlChange | undefined {
-    return term === undefined ? undefined : { verb, avatar: this.#session.avatar, term };
+  #inTerm(verb: ControlChange["verb"], term: number): ControlChange {
+    return { verb, avatar: this.#session.avatar, term };
   }
 
   async #write(raw: Change): Promise<number> {

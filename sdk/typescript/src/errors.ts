@@ -87,6 +87,11 @@ export class RefusedError extends MeridianError {
   }
 }
 
+/** A call was wrong, and did nothing. The message names the argument. The session goes on. */
+export class ArgumentError extends MeridianError {
+  override readonly name = "ArgumentError";
+}
+
 /** This one request was not taken, because too many are waiting. The session goes on. */
 export class FullError extends MeridianError {
   override readonly name = "FullError";

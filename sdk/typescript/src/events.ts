@@ -1,3 +1,4 @@
+import * as check from "./arguments.js";
 import type { CloseReason, MeridianError } from "./errors.js";
 import type { SetEvents } from "./set.js";
 
@@ -23,14 +24,33 @@ export interface ClientEvents extends SetEvents {
 
 type Name = keyof ClientEvents;
 
+const NAMES: Record<Name, true> = {
+  enter: true,
+  update: true,
+  leave: true,
+  event: true,
+  dropped: true,
+  settings: true,
+  frame: true,
+  connected: true,
+  lost: true,
+  turnedAway: true,
+  throttled: true,
+  pushedBack: true,
+  regionsStopped: true,
+  error: true,
+};
+
 /** Those who listen to a client. */
 export class Listeners {
   #byName = new Map<Name, Set<(...details: any[]) => void>>();
 
   add<N extends Name>(name: N, listener: ClientEvents[N]): () => void {
-    const listeners = this.#byName.get(name) ?? new Set();
-    this.#byName.set(name, listeners.add(listener));
-    return () => void listeners.delete(listener);
+    if (!Object.hasOwn(NAMES, name)) check.reject(`"${name}"`, "is not the name of any event");
+    check.callable("the listener", listener);
+    // A new set, so that a listener which is added during an event hears only the next one.
+    this.#byName.set(name, new Set(this.#byName.get(name)).add(listener));
+    return () => void this.#byName.get(name)?.delete(listener);
   }
 
   has(name: Name): boolean {
@@ -41,7 +61,7 @@ export class Listeners {
   tell<N extends Name>(name: N, ...details: Parameters<ClientEvents[N]>): void {
     for (const listener of this.#byName.get(name) ?? []) {
       try {
-        listener(...details);
+        if (this.#byName.get(name)?.has(listener)) listener(...details);
       } catch (error) {
         throwLater(error);
       }

@@ -2,6 +2,7 @@ export type { Area, Subscription } from "./areas.js";
 export { Client } from "./client.js";
 export type { Socket } from "./connection.js";
 export {
+  ArgumentError,
   type CloseReason,
   ClosedError,
   FullError,

@@ -1,4 +1,7 @@
 import type { Subscription } from "./areas.js";
+import * as check from "./arguments.js";
+import { optional } from "./arguments.js";
+import { fieldsOf } from "./changes.js";
 import type { Socket } from "./connection.js";
 import type { Camera, NewObject } from "./world.js";
 
@@ -22,4 +25,42 @@ export interface Options {
   patienceMs?: number;
   /** Opens WebSockets some other way, for example to trust a private certificate in Node. */
   openSocket?(url: string): Socket;
+}
+
+const VIEWERS = ["avatar", "camera", "subscription"] as const;
+const FIELDS = [
+  "servers",
+  "token",
+  ...VIEWERS,
+  "budgetBytesPerS",
+  "spendsBudget",
+  "patienceMs",
+  "openSocket",
+];
+
+/** A copy of the options, or an error that names the one that is wrong. */
+export function checkedOptions(given: Options): Options {
+  const options = fieldsOf("the options", given, FIELDS);
+  const servers = check.list("servers", options.servers).map((it) => check.string("a server", it));
+  if (servers.length === 0) check.reject("servers", "is empty");
+  const viewers = VIEWERS.filter((name) => options[name] !== undefined);
+  if (viewers.length > 1) check.reject(viewers.join(" and "), "can't be given together");
+  optional(options.camera, (it) =>
+    check.record("camera", it, ["id", "place", "rotation", "threshold", "layers"]),
+  );
+  optional(options.subscription, (it) => check.record("subscription", it, ["id", "area"]));
+  optional(options.token, (it) => check.string("token", it));
+  optional(options.spendsBudget, (it) => check.boolean("spendsBudget", it));
+  optional(options.patienceMs, (it) => notNegative("patienceMs", it));
+  optional(options.openSocket, (it) => check.callable("openSocket", it));
+  return { ...options, servers, budgetBytesPerS: optional(options.budgetBytesPerS, budget) };
+}
+
+/** A budget as the wire carries it. The largest there is as good as `Infinity`. */
+export function budget(bytesPerS: number): number {
+  return Math.min(Math.ceil(notNegative("the budget", bytesPerS)), 2 ** 32 - 1);
+}
+
+function notNegative(name: string, value: number): number {
+  return check.number(name, value) >= 0 ? value : check.reject(name, `is ${value}`);
 }

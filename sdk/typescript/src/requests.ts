@@ -139,6 +139,7 @@ export function renew(token: string): Encoded {
 }
 
 function varint(value: number): Encoded {
+  if (!(Number.isSafeInteger(value) && value >= 0)) throw new RangeError(`${value} can't be sent`);
   const encoded = [];
   for (; value >= 0x80; value = Math.floor(value / 0x80)) encoded.push((value % 0x80) | 0x80);
   encoded.push(value);

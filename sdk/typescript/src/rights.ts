@@ -43,7 +43,7 @@ export const SOMEONE_ELSE = 0;
 export const NO_SETTINGS: ViewSettings = { layers: [] };
 
 const [IS_CLAIMABLE, HAS_HOLDER] = [1, 2];
-const MAX_LAYERS = 64;
+export const MAX_LAYERS = 64;
 
 /** Whether a server can read `text` as a threshold. */
 export function isThreshold(text: string): boolean {

@@ -27,6 +27,8 @@ interface Current {
   connection: Connection;
   pulse: Pulse;
   sender: Sender;
+  /** The one that its Hello had. */
+  token: string;
 }
 
 /** One writer and its set, carried from connection to connection. */
@@ -49,7 +51,7 @@ export class Session {
   /** Whether the avatar's end was asked for, and is no error. */
   isLoggingOut = false;
   /** Who waits for the first welcome. */
-  #caller?: { resolve(): void; reject(error: Error): void };
+  #callers: { resolve(world: World): void; reject(error: Error): void }[] = [];
   #token: string;
   #budgetBytesPerS: number;
   #spendsBudget: boolean;
@@ -86,11 +88,17 @@ export class Session {
   }
 
   /** Starts to connect, and resolves at the first welcome. */
-  start(): Promise<void> {
+  start(): Promise<World> {
+    const welcome = this.firstWelcome();
+    if (!this.#end) this.#dialer.search();
+    return welcome;
+  }
+
+  /** Resolves once a server has described the world, which none has yet. */
+  firstWelcome(): Promise<World> {
     return new Promise((resolve, reject) => {
       if (this.#end) throw this.#end;
-      this.#caller = { resolve, reject };
-      this.#dialer.search();
+      this.#callers.push({ resolve, reject });
     });
   }
 
@@ -123,11 +131,11 @@ export class Session {
   /** Ends the session, and makes sure that somebody hears why. */
   finish(error: MeridianError): void {
     if (this.#end) return;
-    const isAwaited = !!this.#caller || this.changes.size + this.queries.size > 0;
+    const isAwaited = this.#callers.length + this.changes.size + this.queries.size > 0;
     this.#end = error;
     this.#stopDialling();
     this.#hangUp();
-    this.#caller?.reject(error);
+    for (const caller of this.#callers.splice(0)) caller.reject(error);
     this.changes.rejectAll(error);
     this.queries.rejectAll(error);
     if (error instanceof StoppedError) return;
@@ -168,18 +176,18 @@ export class Session {
     );
     if (this.#transfer) return this.#transfer.connect(connection, token);
     if (avatar) connection.send(requests.watch({ floor: this.#floor, held: this.set.renumber() }));
-    this.#switchTo(connection);
+    this.#switchTo(connection, token);
   }
 
   /**
    * The one moment at which reading moves to another connection. The floor and the set that a
    * Watch carries are final only because the old connection is never read again.
    */
-  #switchTo(connection: Connection): void {
+  #switchTo(connection: Connection, token: string): void {
     const pulse = new Pulse(this.#current?.pulse, () => this.#lose(connection, "it fell silent"));
     const sender = new Sender(connection, this.changes, this.queries);
     this.#hangUp();
-    this.#current = { connection, pulse, sender };
+    this.#current = { connection, pulse, sender, token };
     if (this.#budgetBytesPerS > 0 || this.#spendsBudget) this.setBudget(this.#budgetBytesPerS);
     this.#takeFlags({ throttled: false, pushedBack: false });
   }
@@ -216,8 +224,8 @@ export class Session {
 
   #tellConnected(url: string): void {
     this.#dialer.handleServed(url);
-    this.#caller?.resolve();
-    this.#caller = undefined;
+    const { world } = this;
+    if (world) for (const caller of this.#callers.splice(0)) caller.resolve(world);
     this.listeners.tell("connected", url);
   }
 
@@ -232,7 +240,9 @@ export class Session {
   #takeClose(connection: Connection, { reason, isFinal, message, retryAfterMs }: Close): void {
     if (reason === "AVATAR_GONE" && this.isLoggingOut)
       return this.finish(new StoppedError(message));
-    if (isFinal) return this.finish(new ClosedError(reason, message));
+    // The server may never have read the Renew. The next Hello has the new token.
+    const hasNewerToken = reason === "TOKEN_EXPIRED" && this.#current?.token !== this.#token;
+    if (isFinal && !hasNewerToken) return this.finish(new ClosedError(reason, message));
     this.listeners.tell("turnedAway", reason, retryAfterMs);
     this.#handleBreak(connection, message, retryAfterMs);
   }
@@ -251,7 +261,7 @@ export class Session {
     if (!successor) return this.#handleBreak(old, "the session moved to a connection that broke");
     const { connection, token, kept } = successor;
     if (token !== this.#token) connection.send(requests.renew(this.#token));
-    this.#switchTo(connection);
+    this.#switchTo(connection, token);
     for (const message of kept) {
       if (this.#current?.connection === connection) this.#handleMessage(connection, message);
     }

@@ -64,7 +64,8 @@ export interface World {
 export interface Patch extends Partial<Pose> {
   readonly data?: Uint8Array;
   /** The properties to set, by number. `null` or an empty value clears one. The rest are kept. */
-  readonly properties?: { readonly [number: number]: Uint8Array | null };
+  readonly properties?:
+    { readonly [number: number]: Uint8Array | null } | ReadonlyMap<number, Uint8Array | null>;
   /** The layer to put it on. 0 is the public one. */
   readonly layer?: number;
   /** For an avatar or a camera: a coarser threshold, such as "0.08". `null` means the world's. */

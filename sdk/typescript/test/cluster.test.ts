@@ -265,3 +265,22 @@ test("connections follow their views, and the checker finds no gap", PATIENCE, a
   await Promise.all(writes);
   await check(history, { client: walkers[0]!.client, folder, timedFromMs, steps });
 });
+
+test("an object that was read is created again just as it was", async (t) => {
+  const client = new Client({ servers: (await startCluster(t, 1)).servers });
+  t.after(() => client.close());
+  await client.connect();
+  const [place, data] = [{ x: 1, y: 2, z: 3 }, Uint8Array.of(4)];
+  await client.create({
+    id: 1,
+    place,
+    sizeMm: 90,
+    data,
+    properties: { 5: data },
+    layer: 6,
+    isClaimable: true,
+  });
+  const original = await client.read(1);
+  await client.create({ ...original, id: 2 });
+  assert.deepEqual(await client.read(2), { ...original, id: 2 });
+});

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 
-import { ClosedError, UnreachableError } from "../src/index.js";
+import { ArgumentError, Client, ClosedError, UnreachableError } from "../src/index.js";
 import {
   answer,
   close,
@@ -221,6 +221,106 @@ test("numbers that the wire can't carry are refused, and not bent into legal one
   ] as const) {
     await assert.rejects(write, { name: "RefusedError", refusal });
   }
+});
+
+test("a wrong argument is rejected at once and by name, and nothing is sent", async (t) => {
+  const { client, end } = stage(t, { avatar });
+  end("a").admit();
+  const js: any = client;
+  const { place } = avatar;
+  for (const [call, name] of [
+    [js.update(1, { data: "text" }), "data"],
+    [js.update(1, { data: Float32Array.of(1.5) }), "data"],
+    [js.update(1, { data: new ArrayBuffer(4) }), "data"],
+    [js.update(1, { data: null }), "data"],
+    [js.update(1, { properties: { 0: "text" } }), "properties[0]"],
+    [js.update(1, { properties: { 0: undefined } }), "properties[0]"],
+    [js.update(1, { rotation: { yaw: NaN, pitch: 0, roll: 0 } }), "rotation.yaw"],
+    [js.update(1, { rotation: { yaw: 1 } }), "rotation.pitch"],
+    [js.update(1, { place: { ...place, x: null } }), "place.x"],
+    [js.update(1, { offset: { ...place, z: "" } }), "offset.z"],
+    [js.update(1, { layer: null }), "layer"],
+    [js.update(1, { position: place }), "position"],
+    [js.update(1, { layers: [7] }), "layers"],
+    [js.update(1, { isClaimable: true }), "isClaimable"],
+    [js.update(1, { term: 2 }), "term"],
+    [js.update(1, Promise.resolve({})), "the patch"],
+    [js.update(1, {}, { expected_version: 2 }), "expected_version"],
+    [js.update(1, {}, { expectedVersion: null }), "expectedVersion"],
+    [js.update(1, {}, 2), "the condition"],
+    [js.update("1", {}), "id"],
+    [js.create({ id: 1, place }), "sizeMm"],
+    [js.create({ id: 1, sizeMm: 1 }), "place"],
+    [js.create({ ...avatar, isAvatar: true }), "isAvatar"],
+    [js.create({ ...avatar, control: { holder: 2, isClaimable: false, term: 2 } }), "holder"],
+    [js.delete(1, { term: 2 }), "term"],
+    [js.delete(1, { withChildren: "no" }), "withChildren"],
+    [js.emit(1), "payload"],
+    [js.emit(1, Uint8Array.of(1), { radius: 5 }), "radius"],
+    [js.moveLatest(1), "place"],
+    [js.release(1), "term"],
+    [js.revokeLayer(1), "layer"],
+    [js.setControl(1, { avatar: 2 }), "avatar"],
+    [js.setArea({ minX: 0, minY: 0, maxX: 5 }), "area.maxY"],
+    [js.scan("0"), "region"],
+  ]) {
+    await assert.rejects(call, (it) => it instanceof ArgumentError && it.message.includes(name));
+  }
+  for (const call of [
+    () => js.setBudget(-1),
+    () => js.setBudget(NaN),
+    () => js.setToken(undefined),
+    () => js.on("entre", () => {}),
+    () => new Client({ servers: "ws://a" } as any),
+    () => new Client({ servers: ["a"], tokn: "" } as any),
+    () => new Client({ servers: ["a"], avatar, camera: avatar }),
+  ]) {
+    assert.throws(call, ArgumentError);
+  }
+  assert.deepEqual(end("a").heard(), []);
+});
+
+test("a scan of a region that is not on the land is refused, even before the land is known", async (t) => {
+  const { client, end } = stage(t);
+  const early = client.scan(4);
+  end("a").admit();
+  for (const scan of [early, client.scan(2 ** 32)])
+    await assert.rejects(scan, { refusal: "OFF_LAND" });
+  assert.deepEqual(end("a").heard(), []);
+});
+
+test("a budget of Infinity is the largest that can be sent", (t) => {
+  const { client, end } = viewer(t);
+  client.setBudget(Infinity);
+  assert.deepEqual(end("a").heard(), [`budget ${2 ** 32 - 1}`]);
+});
+
+test("a listener that is added during an event hears only the next", (t) => {
+  const { client, end } = viewer(t);
+  let heard = 0;
+  const listen = () => {
+    const stop = client.on("frame", () => {
+      stop();
+      if (++heard < 100) listen();
+    });
+  };
+  listen();
+  end("a").say([], entering(3));
+  end("a").say([], entering(4));
+  assert.equal(heard, 2);
+});
+
+test("a session whose renewal was never read goes on with its new token", async (t) => {
+  const { client, end, connected } = stage(t, { token: "old" });
+  end("a").admit();
+  await connected;
+  const heard = new Promise((_, reject) => client.on("error", reject));
+  client.setToken("new");
+  end("a").say(close(4));
+  end("b").greet();
+  assert.deepEqual(end("b").heard(), ["hello token new ticket 42"]);
+  end("b").say(close(4));
+  await assert.rejects(heard, { reason: "TOKEN_EXPIRED" });
 });
 
 test("an expired token reaches every caller", async (t) => {

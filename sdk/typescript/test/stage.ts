@@ -104,9 +104,10 @@ class End extends EventTarget implements Socket {
     this.say([...field(16, field(2, [byte])), ...timestamp(byte)]);
   }
 
-  /** Sends a Welcome, with the ticket 42. */
+  /** Sends a Welcome, with the ticket 42 and a land of 2 × 2 regions. */
   welcome(): void {
-    this.say(field(4, [...field(1, [42]), ...number(3, WINDOW)]));
+    const world = field(2, [...number(2, 2), ...number(3, 2), ...number(4, 256_000)]);
+    this.say(field(4, [...field(1, [42]), ...world, ...number(3, WINDOW)]));
   }
 
   /** Greets and welcomes the client, and ignores what it says meanwhile. */

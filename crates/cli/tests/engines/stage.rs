@@ -116,7 +116,8 @@ impl Stage {
         self.run(program).unwrap_or_else(|complaint| panic!("{complaint}"))
     }
 
-    /// Returns what the program printed, or its complaint. The line `kill URL` has that server killed.
+    /// Returns what the program printed, or its complaint. The line `kill URL` has that server killed,
+    /// and `start URL` has it started again.
     pub fn run(&mut self, program: &mut Command) -> Result<String, String> {
         let complaints = self.folder().join("stderr");
         program.envs(self.environment.clone()).current_dir(self.folder());
@@ -135,9 +136,12 @@ impl Stage {
         loop {
             match lines.recv_timeout(PATIENCE) {
                 Ok(line) => {
-                    if let Some(url) = line.strip_prefix("kill ") {
-                        self.cluster
-                            .kill(self.cluster.urls().iter().position(|it| it == url).unwrap());
+                    let urls = self.cluster.urls();
+                    let server = |url| urls.iter().position(|it| it == url).unwrap();
+                    match line.split_once(' ') {
+                        Some(("kill", url)) => self.cluster.kill(server(url)),
+                        Some(("start", url)) => self.cluster.restart(server(url)).unwrap(),
+                        _ => {}
                     }
                     printed += &(line + "\n");
                 }

@@ -97,7 +97,8 @@ async fn a_subscriber_has_the_smallest_things_and_takes_its_area_to_another_serv
     let everything = Area { min: [0; 2], max: land.area().max };
     assert_eq!(host.set_area(everything).await, Err(Error::Refused(Refusal::BadArea)));
     assert_eq!(host.move_to(HOST, FAR).await, Err(Error::Refused(Refusal::BadArea)));
-    host.set_area(region(FAR)).await.unwrap();
+    // Like any request, it is queued when it is called.
+    drop(host.set_area(region(FAR)));
     let heard = until_enter(&mut listener, DOOR).await;
     if !heard.contains(&News::Leave(ADA)) {
         until_leave(&mut listener, ADA).await;

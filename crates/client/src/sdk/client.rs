@@ -5,10 +5,10 @@ use std::sync::Arc;
 use meridian_protocol::frame::Set;
 use meridian_world::{
     Access, Area, Change, ControlChange, Data, Edit, Emission, Extras, ExtrasPatch, Layer, Layers,
-    MAX_DATA_BYTES, MAX_GROUP_DEPTH, Object, ObjectId, Patch, Place, Pose, Properties, Refusal,
-    RegionId, Rotation, Tenure, Threshold, Version, World,
+    MAX_DATA_BYTES, MAX_GROUP_DEPTH, MAX_LAYERS, Object, ObjectId, Patch, Place, Pose, Properties,
+    Refusal, RegionId, Rotation, Tenure, Threshold, Version, World,
 };
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 
 use super::{
     Listener, Observer,
@@ -30,7 +30,7 @@ pub struct Client {
 impl Client {
     /// Connects, and returns once a server has welcomed the client. It must run inside tokio.
     pub async fn connect(config: Config) -> Result<Self, Error> {
-        Self::start(config, None).await
+        Self::start(config, None, None).await
     }
 
     /// The same, with an observer that is told everything from the first attempt to connect.
@@ -38,13 +38,29 @@ impl Client {
         config: Config,
         observer: impl Observer + 'static,
     ) -> Result<Self, Error> {
-        Self::start(config, Some(Box::new(observer))).await
+        Self::start(config, Some(Box::new(observer)), None).await
     }
 
-    async fn start(config: Config, observer: Option<Box<dyn Observer>>) -> Result<Self, Error> {
+    /// The same, with [new tokens](Self::set_token) taken from `tokens`, even while it still dials.
+    pub async fn connect_renewing(
+        config: Config,
+        observer: impl Observer + 'static,
+        tokens: watch::Receiver<String>,
+    ) -> Result<Self, Error> {
+        Self::start(config, Some(Box::new(observer)), Some(tokens)).await
+    }
+
+    async fn start(
+        config: Config,
+        observer: Option<Box<dyn Observer>>,
+        tokens: Option<watch::Receiver<String>>,
+    ) -> Result<Self, Error> {
         let (welcome, welcomed) = oneshot::channel();
         let avatar = config.avatar.map(|(avatar, _)| avatar);
         let client = Self { shared: Arc::new(Shared::new(config, observer, welcome)), avatar };
+        if let Some(tokens) = tokens {
+            client.shared.spawn(driver::renew(Arc::clone(&client.shared), tokens));
+        }
         client.shared.spawn(driver::run(Arc::clone(&client.shared)));
         client.shared.answer(welcomed).await?;
         Ok(client)
@@ -84,10 +100,10 @@ impl Client {
     }
 
     /// Gives a subscription another area, anywhere on the land.
-    pub async fn set_area(&self, area: Area) -> Result<Version, Error> {
-        let place = self.world().land.subscription_place(area);
-        let (id, place) = self.avatar.zip(place).ok_or(Refusal::BadArea)?;
-        self.edit(id, Edit::resubscribe(area, place)).await
+    pub fn set_area(&self, area: Area) -> impl Future<Output = Result<Version, Error>> + use<> {
+        let camera = self.avatar.zip(self.world().land.subscription_place(area));
+        let moved = camera.map(|(id, place)| self.edit(id, Edit::resubscribe(area, place)));
+        async move { moved.ok_or(Refusal::BadArea)?.await }
     }
 
     /// Connects as a viewer that nobody sees. It has an id as an avatar does, and moves like one.
@@ -106,14 +122,9 @@ impl Client {
 
     /// Makes any change. It resolves to the new version once that is on a majority of disks.
     pub fn write(&self, change: Change) -> impl Future<Output = Result<Version, Error>> + use<> {
-        // Far too much data would cost the connection, and not only this change.
-        let is_too_long = change.edit.data().is_some_and(|data| data.len() > MAX_DATA_BYTES);
         let submit = |State { session, moves, .. }: &mut State| {
             moves.release(change.id, session);
-            if is_too_long {
-                return Err(Refusal::DataTooLong.into());
-            }
-            change.edit.properties().map_or(Ok(()), Properties::validate)?;
+            check_size(&change.edit)?;
             session.submit(change)
         };
         let asked = self.ask(submit, |state| &mut state.writes);
@@ -376,9 +387,9 @@ impl Client {
         self.shared.act(|state| state.session.set_spends_budget(spends));
     }
 
-    /// Replaces the token for later connections. Call it at least 10 s before the old one expires.
+    /// Replaces the token with a newer one that has the same claims, before the old one expires.
     pub fn set_token(&self, token: String) {
-        self.shared.lock().session.set_token(token);
+        self.shared.act(|state| state.session.set_token(token));
     }
 
     fn tenure(&self, term: Version) -> Tenure {
@@ -415,6 +426,16 @@ impl Client {
             Ok(answer)
         })
     }
+}
+
+/// A change that is far too large would cost the session, and not only be refused.
+fn check_size(edit: &Edit) -> Result<(), Refusal> {
+    if edit.data().is_some_and(|data| data.len() > MAX_DATA_BYTES) {
+        return Err(Refusal::DataTooLong);
+    } else if let Edit::Create(_, data) | Edit::Login(_, data) = edit {
+        data.extras().settings.layers.validate(MAX_LAYERS)?;
+    }
+    edit.properties().map_or(Ok(()), Properties::validate)
 }
 
 type Asked<T> = Result<oneshot::Receiver<Result<T, Refusal>>, Error>;

@@ -9,7 +9,7 @@ use std::{
 use futures_util::FutureExt;
 use meridian_world::{HashMap, Layers, Moment, Object, Refusal, Version};
 use tokio::{
-    sync::{Notify, mpsc, oneshot},
+    sync::{Notify, mpsc, oneshot, watch},
     task::JoinHandle,
     time::{Instant, timeout_at},
 };
@@ -164,6 +164,14 @@ pub(super) async fn run(shared: Arc<Shared>) {
     let mut sockets = HashMap::default();
     while let Some(Moment(due)) = turn(&shared, &mut sockets) {
         _ = timeout_at(shared.epoch + Duration::from_micros(due), shared.changed.notified()).await;
+    }
+}
+
+/// Passes each new token to the session, until their sender is dropped.
+pub(super) async fn renew(shared: Arc<Shared>, mut tokens: watch::Receiver<String>) {
+    while tokens.changed().await.is_ok() {
+        let token = tokens.borrow_and_update().clone();
+        shared.act(|state| state.session.set_token(token));
     }
 }
 

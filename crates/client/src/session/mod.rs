@@ -9,7 +9,7 @@ use meridian_protocol::{
     frame::Set,
     wire::{self, request::Kind},
 };
-use meridian_world::{Change, Moment, ObjectId, RegionId, World};
+use meridian_world::{Change, Moment, ObjectId, Refusal, RegionId, World};
 use prost::Message;
 
 use crate::{
@@ -48,6 +48,8 @@ struct Current {
     id: ConnectionId,
     url: String,
     pulse: Pulse,
+    /// Whether the token has been replaced since its Hello.
+    is_renewed: bool,
 }
 
 impl<S: Holder> Session<S> {
@@ -109,6 +111,10 @@ impl<S: Holder> Session<S> {
     /// Queues a change, and returns its sequence number. They count from 1.
     pub fn submit(&mut self, change: Change) -> Result<u64, Error> {
         self.check_room()?;
+        // On the wire, the parent 0 means none.
+        if change.edit.parent() == Some(ObjectId(0)) {
+            return Err(Refusal::BadId.into());
+        }
         if let Some((avatar, near)) = &mut self.config.avatar
             && *avatar == change.id
             && let Some(place) = change.edit.place()
@@ -128,6 +134,9 @@ impl<S: Holder> Session<S> {
     /// Queues a read of all that one region stores, and returns its request number.
     pub fn scan(&mut self, RegionId(region): RegionId) -> Result<u64, Error> {
         self.check_room()?;
+        if self.world.as_ref().is_some_and(|world| !world.land.has(RegionId(region))) {
+            return Err(Refusal::OffLand.into());
+        }
         Ok(self.outbox.push_query(|request| Kind::Scan(wire::Scan { request, region })))
     }
 
@@ -147,6 +156,7 @@ impl<S: Holder> Session<S> {
     /// Replaces the token with a newer one that has the same claims. Call it before the old one
     /// expires.
     pub fn set_token(&mut self, token: String) {
+        self.current.iter_mut().for_each(|it| it.is_renewed |= token != self.config.token);
         self.config.token.clone_from(&token);
         self.send(Kind::Renew(wire::Renew { token }));
         // Its Hello may have had the old token.

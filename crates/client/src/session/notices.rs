@@ -6,10 +6,13 @@ use meridian_protocol::{
     Malformed, PROTOCOL, split_message,
     wire::{self, request::Kind},
 };
-use meridian_world::{Moment, RegionId};
+use meridian_world::{Land, Moment, Refusal, RegionId};
 
 use super::{Current, Session, request};
-use crate::{Action, ConnectionId, Error, Event, Holder, Status, pulse::Pulse, transfer::Transfer};
+use crate::{
+    Action, CloseReason, ConnectionId, Error, Event, Holder, Status, pulse::Pulse,
+    transfer::Transfer,
+};
 
 /// Close codes from this one up are about one server. Those below it are final.
 const FIRST_PASSING_CODE: i32 = 20;
@@ -60,7 +63,7 @@ impl<S: Holder> Session<S> {
     /// final only because the old connection is never read again.
     fn switch_to(&mut self, now: Moment, id: ConnectionId, url: String) {
         let pulse = Pulse::new(now, self.current.as_ref().map(|old| old.pulse));
-        let old = self.current.replace(Current { id, url, pulse });
+        let old = self.current.replace(Current { id, url, pulse, is_renewed: false });
         self.actions.extend(old.map(|old| Action::Close(old.id)));
         self.outbox.rewind();
         if self.config.budget_bytes_per_s > 0 || self.config.spends_budget {
@@ -101,11 +104,20 @@ impl<S: Holder> Session<S> {
     }
 
     fn take_welcome(&mut self, welcome: wire::Welcome) -> Result<(), Malformed> {
-        self.world = Some(welcome.world.ok_or("a welcome names no world")?.try_into()?);
+        let world = welcome.world.ok_or("a welcome names no world")?.try_into()?;
+        let land = self.world.insert(world).land;
         (self.ticket, self.copies) = (welcome.ticket, welcome.copies);
         self.outbox.set_window(welcome.window);
+        self.refuse_scans_off(land);
         self.tell_connected();
         Ok(())
+    }
+
+    /// A server would end the session for them. Scans wait until the land is known, so none was sent.
+    fn refuse_scans_off(&mut self, land: Land) {
+        for request in self.outbox.set_land(land) {
+            self.events.push_back(Event::Scanned { request, result: Err(Refusal::OffLand) });
+        }
     }
 
     /// Notes a sign of life. A server that had fallen silent is kept after all.
@@ -208,7 +220,10 @@ impl<S: Holder> Session<S> {
 
     fn take_close(&mut self, now: Moment, close: wire::Close) {
         let reason = close.reason();
-        if close.reason < FIRST_PASSING_CODE {
+        // The server may never have read the Renew. The next Hello has the new token.
+        let has_newer_token = reason == CloseReason::TokenExpired
+            && self.current.as_ref().is_some_and(|current| current.is_renewed);
+        if close.reason < FIRST_PASSING_CODE && !has_newer_token {
             return self.finish(Error::Closed { reason, message: close.message });
         }
         let retry_after = Duration::from_millis(close.retry_after_ms.into());

@@ -2,7 +2,7 @@
 
 use meridian_client::{CloseReason, Error, Event};
 use meridian_protocol::wire::{self, Notice, request::Kind};
-use meridian_world::{ObjectId, Refusal, RegionId};
+use meridian_world::{Change, Data, Edit, ObjectId, Pose, Refusal, RegionId};
 
 use crate::stage::*;
 
@@ -174,4 +174,30 @@ fn an_answer_to_nothing_is_an_error_and_not_hidden() {
     stage.walk(1);
     stage.say("a", answers([1, 1]));
     assert!(matches!(stage.session.end(), Some(Error::Malformed(_))));
+}
+
+#[test]
+fn what_the_wire_would_bend_or_a_server_would_end_the_session_for_is_refused() {
+    let mut stage = Stage::new(&["a"]);
+    let (off_land, on_land) = (RegionId(4), RegionId(3));
+    let request = stage.session.scan(off_land).unwrap();
+    stage.session.scan(on_land).unwrap();
+    stage.welcome("a");
+    assert!(stage.events().contains(&Event::Scanned { request, result: Err(Refusal::OffLand) }));
+    assert!(matches!(stage.inbox("a")[1..], [Kind::Scan(wire::Scan { region: 3, .. })]));
+    assert_eq!(stage.session.scan(off_land), Err(Refusal::OffLand.into()));
+
+    let edit = Edit::Create(Pose::default(), Data::default().with_parent(Some(ObjectId(0))));
+    let orphan = Change { id: ObjectId(1), edit, expected: None };
+    assert_eq!(stage.session.submit(orphan), Err(Refusal::BadId.into()));
+}
+
+#[test]
+fn a_session_whose_renewal_was_never_read_goes_on_with_its_new_token() {
+    let mut stage = Stage::connected();
+    stage.session.set_token("new".to_owned());
+    stage.say("a", close(CloseReason::TokenExpired, 0));
+    assert_eq!(stage.greet("b").token, "new");
+    stage.say("b", close(CloseReason::TokenExpired, 0));
+    assert!(stage.session.end().is_some());
 }

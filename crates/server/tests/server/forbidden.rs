@@ -124,6 +124,16 @@ fn a_renewed_token_keeps_the_same_connection_open_past_the_old_one() {
 }
 
 #[test]
+fn a_player_whose_renewal_may_be_unread_is_asked_to_connect_again() {
+    let (cluster, _ada) = town(Caps { messages_per_s: 10.try_into().ok(), ..Caps::default() });
+    let mut bob = cluster.join(wire::Hello { token: token(player_grant(BOB), 5), ..hello(0) });
+    bob.submit(vec![go(BOBS_CUP, 1); 400]);
+    assert!(bob.expect(|notice| notice.pushed_back));
+    bob.say(Kind::Renew(wire::Renew { token: player(BOB).token }));
+    bob.check_closed(Reason::Unavailable, "connect again");
+}
+
+#[test]
 fn a_renewal_brings_no_other_claims() {
     let (cluster, _ada) = town(Caps::default());
     let richer = Grant { objects: Some((ObjectId(1), ObjectId(999))), ..player_grant(BOB) };
