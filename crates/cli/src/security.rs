@@ -35,6 +35,16 @@ pub struct Security {
     /// Listen beyond this machine without tokens. Whoever reaches the port can change anything.
     #[arg(long, env = "MERIDIAN_INSECURE")]
     insecure: bool,
+    /// Without --token-key, only this machine's own web pages may connect. Let this site's in too,
+    /// such as https://example.com, or with * any. It can be repeated.
+    #[arg(
+        long,
+        env = "MERIDIAN_ALLOW_ORIGIN",
+        value_name = "ORIGIN",
+        value_delimiter = ',',
+        conflicts_with = "token_key"
+    )]
+    pub allow_origin: Vec<String>,
     #[command(flatten)]
     caps: CapFlags,
 }

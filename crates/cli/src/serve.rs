@@ -113,6 +113,7 @@ pub fn run(args: Args) -> Result<()> {
     config.settings.feed.fan_out = args.feed_fan_out.into();
     config.settings.view.spends_budgets = args.spend_budgets;
     config.client_tls = client_tls;
+    config.allowed_origins.clone_from(&args.security.allow_origin);
     config.settings.token_keys = token_keys;
     config.settings.caps = args.security.caps();
     let server = Server::start(config, map.clone())?;

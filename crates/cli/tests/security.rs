@@ -12,6 +12,7 @@ use meridian_client::{Client, CloseReason, Config, Error, ObjectId, Place, Pose,
 use meridian_directory::{Order, Phase};
 use meridian_launcher::{ClusterPlan, LocalCluster, Port, ServerPlan};
 use tempfile::TempDir;
+use tokio_tungstenite::tungstenite::{self, ClientRequestBuilder};
 
 const MERIDIAN: &str = env!("CARGO_BIN_EXE_meridian");
 
@@ -190,6 +191,30 @@ fn nothing_listens_publicly_without_authentication_unless_told_to() {
     let serve = "serve --data data --secret-file secret --peers 0 --admin 0 --clients 0.0.0.0:0";
     check_refused(&folder, serve, "--token-key, or say --insecure");
     check_refused(&folder, "directory --data data --listen 0.0.0.0:0", "--secret-file, or say");
+}
+
+#[test]
+fn a_server_without_tokens_lets_in_only_local_and_allowed_web_pages() {
+    let folder = TempDir::new().unwrap();
+    let world = "name = 'town'\nregions = [1, 1]\nregion_side_m = 100\nthreshold = 0.02";
+    let world = World::from_toml(world).unwrap();
+    let mut cluster =
+        LocalCluster::start(ClusterPlan::new(MERIDIAN, folder.path(), world, 1)).unwrap();
+    let url = cluster.urls().remove(0);
+    let admits = |origin: &str| {
+        let request = ClientRequestBuilder::new(url.parse().unwrap()).with_header("Origin", origin);
+        match tungstenite::connect(request) {
+            Err(tungstenite::Error::Http(refusal)) if refusal.status() == 403 => false,
+            admitted => admitted.map(|_| true).unwrap(),
+        }
+    };
+    let pages = ["http://localhost:8000", "https://game.example", "https://evil.example"];
+    assert_eq!(pages.map(admits), [true, false, false]);
+
+    cluster.plan_mut(0).args = ["--allow-origin", "https://game.example"].map(String::from).into();
+    cluster.restart(0).unwrap();
+    cluster.wait_until_ready().unwrap();
+    assert_eq!(pages.map(admits), [true, true, false]);
 }
 
 #[test]

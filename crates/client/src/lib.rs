@@ -12,6 +12,7 @@ mod error;
 mod event;
 mod holder;
 mod outbox;
+mod pieces;
 mod pulse;
 mod roster;
 #[cfg(feature = "tokio")]

@@ -4,34 +4,32 @@ use std::time::Duration;
 
 use meridian_world::{Moment, timing::CLIENT_SILENCE};
 
-const LONGEST_BENEFIT: Duration = Duration::from_secs(60);
+/// As long as the most overloaded cluster asks its clients to wait.
+const LONGEST_WAIT_FOR_A_WELCOME: Duration = Duration::from_secs(12);
 
 /// When one connection was heard from.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Pulse {
-    greeted: Moment,
     heard: Moment,
-    /// For this long after its Greeting, it isn't taken for silent.
-    benefit: Duration,
-    /// After this long without a word, others are tried.
+    /// How long it has for its first word after the Greeting, until that has come.
+    first_wait: Option<Duration>,
+    /// After this long without any later word, others are tried.
     max_silence: Duration,
 }
 
 impl Pulse {
     /// The pulse of a connection that was just greeted, in place of `old` if there is one.
     ///
-    /// A WebSocket shows only whole messages, so a long one on a slow link looks like silence, and
-    /// the next server would be asked for the same. So each connection that falls silent straight
-    /// after its Greeting doubles the time that the next one gets.
+    /// An overloaded server can't ask for patience before its Welcome, and the next would be as
+    /// slow. So each connection that never answers its Hello doubles the time that the next one gets.
     pub fn new(now: Moment, old: Option<Self>) -> Self {
-        let stalled =
-            old.filter(|old| old.deadline() <= now && old.heard - old.greeted < CLIENT_SILENCE);
-        let benefit = stalled.map_or(CLIENT_SILENCE, |old| LONGEST_BENEFIT.min(2 * old.benefit));
-        Self { greeted: now, heard: now, benefit, max_silence: CLIENT_SILENCE }
+        let in_vain = old.filter(|old| old.deadline() <= now).and_then(|old| old.first_wait);
+        let wait = in_vain.map_or(CLIENT_SILENCE, |it| LONGEST_WAIT_FOR_A_WELCOME.min(2 * it));
+        Self { heard: now, first_wait: Some(wait), max_silence: CLIENT_SILENCE }
     }
 
     pub fn hear(&mut self, now: Moment) {
-        self.heard = now;
+        (self.heard, self.first_wait) = (now, None);
     }
 
     /// Takes a notice's `max_silence_ms`, which is 0 unless it has changed.
@@ -43,6 +41,6 @@ impl Pulse {
 
     /// When it will count as silent, unless it speaks.
     pub fn deadline(&self) -> Moment {
-        (self.heard + self.max_silence).max(self.greeted + self.benefit)
+        self.heard + self.first_wait.unwrap_or(self.max_silence)
     }
 }

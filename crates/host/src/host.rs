@@ -24,7 +24,7 @@ use meridian_world::{
 use crate::{
     ForFront, ForHost, Instruction, Message, News, Peers, ToFront, ToHost, ceding::Ceding,
     expiry::Reach, follower::Unapplied, lateness::Lateness, ownership::Ownership, pace::Paces,
-    succession::Successions,
+    scans::Scans, succession::Successions,
 };
 
 /// What a host is told when it starts.
@@ -83,6 +83,7 @@ pub struct Host {
     reach: Reach,
     ceding: Ceding,
     paces: Paces,
+    scans: Scans,
     to_front: VecDeque<ToFront>,
     commits: VecDeque<Event>,
     /// A shell that takes none loses the oldest.
@@ -159,6 +160,7 @@ impl Host {
             reach: Reach::default(),
             ceding: Ceding::new(settings.me),
             paces: Paces::default(),
+            scans: Scans::new(settings.incarnation),
             to_front: VecDeque::new(),
             commits: VecDeque::new(),
             commit_times: Recent::default(),
@@ -372,6 +374,7 @@ impl Host {
         self.replicas.handle_timeout(self.now);
         self.catch_up();
         self.tend_copies();
+        self.scans.tidy(self.now);
         let is_open = |id: &RegionId| self.owned.get(id).is_some_and(|owned| owned.is_open);
         self.publisher.handle_tick(|id| self.regions.get(&id).filter(|_| is_open(&id)));
         let (mut with_handoffs, mut roll_calls) = (Vec::new(), Vec::new());

@@ -15,6 +15,7 @@ mod lateness;
 mod message;
 mod ownership;
 mod pace;
+mod scans;
 mod succession;
 
 pub use expiry::{RollCall, RollCallAnswer};

@@ -43,6 +43,13 @@ impl Pipe {
         mem::take(&mut self.0)
     }
 
+    /// Reads the first bytes of what has been sent, and throws them away.
+    pub fn skip(&mut self, mut bytes: usize) {
+        for message in &mut self.0 {
+            bytes -= message.drain(..bytes.min(message.len())).len();
+        }
+    }
+
     pub fn notices(&self) -> impl Iterator<Item = Notice> {
         self.0.iter().map(|message| split_message(message).unwrap().0)
     }

@@ -219,7 +219,7 @@ fn notices_are_encoded_as_the_vectors_say() {
             departed: vec![object],
             away: vec![8, 9],
             avatars: vec![7],
-            revoked: Vec::new(),
+            ..Default::default()
         }],
         throttled: Some(false),
         stopped_regions: vec![0, 5],
@@ -282,6 +282,24 @@ fn layers_and_control_are_encoded_as_the_vectors_say() {
     let mut message = Vec::new();
     join_notice(&Notice { scans, ..Notice::default() }, &mut message);
     check("scan_with_rights", &message);
+}
+
+#[test]
+fn parts_pages_and_revocations_in_a_reading_match_their_vectors() {
+    let page = wire::Scanned { request: 1, away: vec![8], more_follow: true, ..Default::default() };
+    let revoked = Some(wire::Revoked { avatar: 9, layers: vec![7] });
+    let unknown = wire::Refusal::UnknownId.into();
+    let reading = wire::Reading { request: 1, refusal: unknown, object: None, revoked };
+    for (name, notice) in [
+        ("part", Notice { part: wire::Part::MoreFollow.into(), ..Notice::default() }),
+        ("last_part", Notice { part: wire::Part::Last.into(), ..Notice::default() }),
+        ("page", Notice { scans: vec![page], ..Notice::default() }),
+        ("reading_with_revocations", Notice { readings: vec![reading], ..Notice::default() }),
+    ] {
+        let mut message = Vec::new();
+        join_notice(&notice, &mut message);
+        check(name, &message);
+    }
 }
 
 /// A request with these changes to object 7, each of which must be decoded as it was.

@@ -5,7 +5,7 @@ use meridian_world::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::Merged;
+use crate::{Cursor, Merged, Page};
 
 /// A region's reply to one [`Request`](crate::Request).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,6 +32,11 @@ pub enum Answer {
     Forwarded(RegionId),
     /// The object, if there is one, and the layers that are revoked for its id in any case.
     ReadWithRevocations(Box<(Option<Object>, Layers)>),
+    /// A page of a scan that is too large for one answer. Only a host gives it.
+    ScanPage(Box<Page>),
+    /// The scan that was to be continued is not kept here, so it must start again. A region keeps
+    /// none, and always says so. Its host then puts a page in place of this, if it has one.
+    ScanNotKept(Cursor),
 }
 
 /// What a read has found.
@@ -76,6 +81,8 @@ impl Answer {
                 land.has(*region)
             }
             Self::Merged(merged) => land.has(merged.region),
+            Self::ScanPage(page) => land.has(page.next.region),
+            Self::ScanNotKept(cursor) => land.has(cursor.region),
             Self::Touched(Ok(place)) => land.contains(*place),
             Self::Read(Some(found)) => found.world.fits(land) && land.contains(found.bounds.place),
             Self::Touched(Err(_)) | Self::Unmet | Self::Read(None) | Self::Scanned(_) => true,

@@ -3,7 +3,7 @@
 use meridian_world::{Change, Edit, Land, Layers, ObjectId, Refusal, RegionId, Stamp};
 use serde::{Deserialize, Serialize};
 
-use crate::{Pace, Replaced};
+use crate::{Cursor, Pace, Replaced};
 
 /// One client's session, through all its connections.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -62,6 +62,8 @@ pub enum Operation {
     Scan,
     /// Read one object, and the layers that are revoked for its id.
     ReadWithRevocations(ObjectId),
+    /// Read the next page of a scan.
+    ContinueScan(Cursor),
 }
 
 impl Operation {
@@ -70,7 +72,7 @@ impl Operation {
         match self {
             Self::Change(it) => Some(it.change.id),
             Self::Touch(id) | Self::Read(id) | Self::ReadWithRevocations(id) => Some(*id),
-            Self::Scan => None,
+            Self::Scan | Self::ContinueScan(_) => None,
         }
     }
 }

@@ -13,7 +13,7 @@ use meridian_protocol::{
     join_notice,
     wire::{Close, Notice, close::Reason},
 };
-use meridian_socket::{Ended, ServerTls, Socket};
+use meridian_socket::{Ended, Origins, ServerTls, Socket};
 use meridian_world::{Moment, limits};
 use mio::{Events, Poll, Registry, Token, event::Event, net::TcpStream};
 use rustix::process::{Resource, getrlimit};
@@ -48,6 +48,7 @@ pub struct Client {
     key: usize,
     outbox: Outbox,
     backlog_bytes: usize,
+    unread_bytes: usize,
 }
 
 impl Outlet for Client {
@@ -57,6 +58,10 @@ impl Outlet for Client {
 
     fn backlog_bytes(&self) -> usize {
         self.backlog_bytes
+    }
+
+    fn unread_bytes(&self) -> usize {
+        self.unread_bytes
     }
 }
 
@@ -84,6 +89,7 @@ pub struct Clients {
     batched_events: Events,
     listener: Listener,
     tls: Option<ServerTls>,
+    origins: Origins,
     slots: Slab<Slot>,
     /// Clients never get the last of the process's files: a log that can't open one is fatal.
     max_slots: usize,
@@ -92,12 +98,18 @@ pub struct Clients {
     doorway: BTreeSet<(Moment, usize)>,
     /// Slots that had more to read than their turn allowed, or that the front pushed back on.
     unread: Vec<usize>,
+    /// Slots that are too far behind for frames. No event says that their clients are still reading.
+    backed_up: BTreeSet<usize>,
     /// Slots whose connections have ended, and why. They are freed once nothing waits to be sent to them.
     ended: Vec<(usize, Ended)>,
 }
 
 impl Clients {
-    pub fn new(listener: TcpListener, tls: Option<ServerTls>) -> io::Result<Self> {
+    pub fn new(
+        listener: TcpListener,
+        tls: Option<ServerTls>,
+        origins: Origins,
+    ) -> io::Result<Self> {
         let prompt = Poll::new()?;
         let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
         Ok(Self {
@@ -107,11 +119,13 @@ impl Clients {
             prompt_events: Events::with_capacity(PROMPT_BATCH),
             batched_events: Events::with_capacity(1 << 16),
             tls,
+            origins,
             slots: Slab::new(),
             max_slots: files - (files / 10).max(MIN_SPARE_FILES).min(files / 2),
             sockets: Sockets::default(),
             doorway: BTreeSet::new(),
             unread: Vec::new(),
+            backed_up: BTreeSet::new(),
             ended: Vec::new(),
         })
     }
@@ -155,6 +169,7 @@ impl Clients {
     ) -> io::Result<()> {
         self.clear_doorway(now, front);
         wait(&mut self.batched, &mut self.batched_events, Duration::ZERO)?;
+        mem::take(&mut self.backed_up).into_iter().for_each(|key| self.report_backlog(front, key));
         let mut keys = mem::take(&mut self.unread);
         keys.extend(note_events(&self.batched_events, &mut self.sockets));
         self.read(now, front, keys, pool);
@@ -177,6 +192,10 @@ impl Clients {
             && let Some(client) = front.outlet_mut(*id)
         {
             client.backlog_bytes = backlog_bytes;
+            if backlog_bytes > limits::MAX_CLIENT_BACKLOG_BYTES {
+                client.unread_bytes = self.sockets.get_mut(key).map_or(0, |it| it.unread_bytes());
+                self.backed_up.insert(key);
+            }
         }
     }
 
@@ -192,6 +211,7 @@ impl Clients {
     fn accept(&mut self, now: Moment, tcp: TcpStream) -> io::Result<()> {
         give_up_after(&tcp, VANISHED_AFTER)?;
         let mut socket = Socket::accept(tcp, self.tls.as_ref(), MAX_HELLO_BYTES)?;
+        socket.set_origins(self.origins.clone());
         socket.set_limit_after_next(MAX_MESSAGE_BYTES);
         socket.set_send_buffer(limits::SEND_BUFFER_BYTES)?;
         socket.register(self.prompt.registry(), Token(self.slots.vacant_key()))?;
@@ -269,7 +289,8 @@ impl Clients {
         if let Slot::Served { id, .. } = self.slots[key] {
             return id;
         }
-        let client = Client { key, outbox: self.sockets.outbox.clone(), backlog_bytes: 0 };
+        let client =
+            Client { key, outbox: self.sockets.outbox.clone(), backlog_bytes: 0, unread_bytes: 0 };
         let id = front.handle_connect(now, client);
         self.replace(key, Slot::Served { id, stranger_since: Some(now), has_backlog: false });
         id

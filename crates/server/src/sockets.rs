@@ -121,10 +121,7 @@ impl Sockets {
             &mut vec![(); workers.count()],
             |_| SOCKETS_AT_A_TIME,
             |(), sockets| {
-                for (socket, run) in sockets {
-                    run.iter()
-                        .for_each(|it| send(socket, [&notices[it.notice.clone()], &it.frame]));
-                }
+                sockets.iter_mut().for_each(|(socket, run)| send(socket, run, &notices));
             },
         );
         runs().map(|run| run[0].key).collect()
@@ -160,15 +157,17 @@ fn pick<T>(
     work.filter_map(take).collect()
 }
 
-fn send(socket: &mut Socket, message: [&[u8]; 2]) {
-    let length = message[0].len() + message[1].len();
-    if length <= limits::SEND_BUFFER_BYTES {
-        return socket.send_parts(message);
-    }
+fn send(socket: &mut Socket, messages: &[Outgoing], notices: &[u8]) {
+    let length: usize = messages.iter().map(|it| it.notice.len() + it.frame.len()).sum();
     // A crowd's first frames would otherwise trickle out over many steps, a buffer at a time.
-    // Those before this one are still in the buffer, so it needs room for them too.
+    // Earlier messages are still in the buffer, so it needs room for them too.
     // If the kernel won't make room, that is all that happens.
-    _ = socket.set_send_buffer((2 * length).min(MAX_MESSAGE_BYTES));
-    socket.send_parts(message);
-    _ = socket.set_send_buffer(limits::SEND_BUFFER_BYTES);
+    let needs_room = length > limits::SEND_BUFFER_BYTES;
+    if needs_room {
+        _ = socket.set_send_buffer((2 * length).min(MAX_MESSAGE_BYTES));
+    }
+    messages.iter().for_each(|it| socket.send_parts([&notices[it.notice.clone()], &it.frame]));
+    if needs_room {
+        _ = socket.set_send_buffer(limits::SEND_BUFFER_BYTES);
+    }
 }

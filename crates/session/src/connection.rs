@@ -2,7 +2,7 @@
 
 use meridian_gateway::ConnectionId;
 use meridian_protocol::{
-    Malformed,
+    Features, Malformed,
     wire::{self, close::Reason, request::Kind},
 };
 use meridian_world::{Moment, ServerId, timing};
@@ -142,6 +142,7 @@ impl<O: Outlet> Connection<O> {
             shared,
         )?);
         self.line.speak(cx.now);
+        self.line.takes_parts = Features::known(hello.features).has(Features::PARTS);
         Ok(())
     }
 

@@ -20,6 +20,7 @@ mod redirects;
 mod relayed_set;
 mod requests;
 mod round_trip;
+mod scans;
 mod session;
 mod sessions;
 mod sight_checks;

@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use meridian_protocol::{join_notice, wire::Notice};
+use meridian_protocol::{
+    join_notice,
+    wire::{Notice, Part},
+};
 use meridian_view::prefetch;
 use meridian_world::{Moment, limits, timing};
 
@@ -18,6 +21,11 @@ pub trait Outlet: Send {
     fn send(&mut self, notice: &[u8], frame: Bytes);
     /// How much has been kept.
     fn backlog_bytes(&self) -> usize;
+    /// The same, with what the network has taken and the client has not. It matters only while
+    /// there is a backlog, and falls as the client reads.
+    fn unread_bytes(&self) -> usize {
+        self.backlog_bytes()
+    }
 }
 
 pub(crate) struct Line<O> {
@@ -28,7 +36,10 @@ pub(crate) struct Line<O> {
     silent_steps: u32,
     /// How many times the usual silence the client was last told to put up with.
     patience: u32,
-    backed_up_since: Option<Moment>,
+    /// While it is backed up: when the client last read anything, and how much that left.
+    last_read: Option<(Moment, usize)>,
+    /// Whether the client has the feature `PARTS`.
+    pub takes_parts: bool,
     /// The client has been sent its last message.
     is_muted: bool,
 }
@@ -41,7 +52,8 @@ impl<O> Line<O> {
             spoke_at: now,
             silent_steps: 0,
             patience: 1,
-            backed_up_since: None,
+            last_read: None,
+            takes_parts: false,
             is_muted: false,
         }
     }
@@ -54,9 +66,9 @@ impl<O> Line<O> {
         self.outlet
     }
 
-    /// For how long the client has been too far behind for frames, if it is.
-    pub fn backed_up_for(&self, now: Moment) -> Option<Duration> {
-        self.backed_up_since.map(|then| now - then)
+    /// For how long the client has read nothing, if it is too far behind for frames.
+    pub fn stalled_for(&self, now: Moment) -> Option<Duration> {
+        self.last_read.map(|(then, _)| now - then)
     }
 
     pub fn prefetch(&self) {
@@ -75,10 +87,24 @@ impl<O: Outlet> Line<O> {
         if !self.is_muted {
             buffer.clear();
             join_notice(&self.notice, buffer);
-            self.outlet.send(buffer, frame);
+            if self.takes_parts && buffer.len() + frame.len() > limits::MESSAGE_PART_BYTES {
+                self.send_in_parts([&buffer[..], &frame].concat().into());
+            } else {
+                self.outlet.send(buffer, frame);
+            }
         }
         prost::Message::clear(&mut self.notice);
         (self.spoke_at, self.silent_steps) = (now, 0);
+    }
+
+    fn send_in_parts(&mut self, mut message: Bytes) {
+        while !message.is_empty() {
+            let bytes = message.split_to(message.len().min(limits::MESSAGE_PART_BYTES));
+            let part = if message.is_empty() { Part::Last } else { Part::MoreFollow };
+            let mut notice = Vec::new();
+            join_notice(&Notice { part: part.into(), ..Notice::default() }, &mut notice);
+            self.outlet.send(&notice, bytes);
+        }
     }
 
     /// Sends the notice now, with no frame.
@@ -109,7 +135,10 @@ impl<O: Outlet> Line<O> {
     pub fn end_step(&mut self, now: Moment, steps_per_tick: u32, buffer: &mut Vec<u8>) {
         self.silent_steps += 1;
         let is_backed_up = self.is_backed_up();
-        self.backed_up_since = is_backed_up.then(|| self.backed_up_since.unwrap_or(now));
+        self.last_read = is_backed_up.then(|| match (self.last_read, self.outlet.unread_bytes()) {
+            (Some((then, before)), unread) if unread >= before => (then, unread),
+            (_, unread) => (now, unread),
+        });
         let has_waited = self.silent_steps > steps_per_tick;
         let is_due = self.silent_steps > KEEP_ALIVE_STEPS
             || now - self.spoke_at >= timing::SIGN_OF_LIFE

@@ -18,6 +18,7 @@ use crate::{
     farewell::Farewell,
     held_changes::{Accepted, Envelope},
     padding::Padding,
+    scans::Report,
 };
 
 const MAX_READS_WAITING: usize = 256;
@@ -236,16 +237,16 @@ impl Requests {
 
     pub fn answer_scan(
         &mut self,
-        request: u64,
-        result: Result<&Contents, Refusal>,
+        Report { request, result, is_last }: Report,
         notice: &mut Notice,
         counters: &mut SessionCounters,
     ) {
-        let nothing = Contents::default();
-        let Contents { owned, departed, away, avatars, revoked } = result.unwrap_or(&nothing);
+        let refusal = result.as_ref().err().copied();
+        let Contents { owned, departed, away, avatars, revoked } = result.unwrap_or_default();
         notice.scans.push(wire::Scanned {
             request,
-            refusal: self.end_read(result.err(), counters),
+            refusal: if is_last { self.end_read(refusal, counters) } else { 0 },
+            more_follow: !is_last,
             owned: owned.iter().map(Into::into).collect(),
             departed: departed.iter().map(Into::into).collect(),
             away: away.iter().map(|id| id.0).collect(),

@@ -26,6 +26,8 @@ pub struct Sessions<O> {
     /// Viewers that may have no view or no avatar. Their sets are growing old, so they are attended
     /// to in every step.
     unplaced: BTreeSet<ConnectionId>,
+    /// Connections with a large scan under way.
+    scanning: BTreeSet<ConnectionId>,
     closed: Vec<O>,
     /// How many times the usual silence clients are to put up with.
     patience: u32,
@@ -40,6 +42,7 @@ impl<O: Outlet> Sessions<O> {
             shared,
             strangers: BTreeSet::new(),
             unplaced: BTreeSet::new(),
+            scanning: BTreeSet::new(),
             closed: Vec::new(),
             patience: 1,
         }
@@ -109,6 +112,7 @@ impl<O: Outlet> Sessions<O> {
         if session.viewing().is_some_and(|viewing| viewing.needs_attention()) {
             self.unplaced.insert(to);
         }
+        self.scanning.extend(session.is_scanning().then_some(to));
         ordinal
     }
 
@@ -141,6 +145,14 @@ impl<O: Outlet> Sessions<O> {
                 session.attend(line, cx, shared)
             });
         }
+        self.scanning.retain(|&id| {
+            self.table.get_mut(id).and_then(Connection::session_mut).is_some_and(
+                |(session, line)| {
+                    session.tend_scans(line, cx, &mut self.shared);
+                    session.is_scanning()
+                },
+            )
+        });
         for ids in self.table.share(turn, of).chunks(LOOKAHEAD) {
             self.prefetch(ids);
             for &id in ids {

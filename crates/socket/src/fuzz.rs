@@ -42,7 +42,10 @@ fn websocket_upgrades() {
         "HTTP/1.1 101 Switching\r\nUpgrade: websocket\r\nSec-WebSocket-Accept: key\r\n\r\nrest",
     ];
     fuzz_decoder("WebSocket upgrades", Grammar::Text, &valid, |input| {
-        let request = answer_request(input).ok().flatten().map(|(length, _)| length);
+        let request = answer_request(input, &crate::Origins::LocalAnd([].into()))
+            .ok()
+            .flatten()
+            .map(|(length, _)| length);
         let head_bytes = request.or(check_response(input, "key").ok().flatten());
         head_bytes.inspect(|length| assert!(*length <= input.len())).is_some()
     });

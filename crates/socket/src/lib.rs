@@ -8,12 +8,14 @@
 mod framing;
 #[cfg(test)]
 mod fuzz;
+mod origins;
 mod socket;
 mod stream;
 mod tls;
 mod upgrade;
 
 pub use framing::Inbox;
+pub use origins::Origins;
 pub use socket::Socket;
 pub use stream::{Buffer, Stream};
 pub use tls::{Authority, ClientTls, ServerTls, TlsError};

@@ -17,7 +17,7 @@ use tungstenite::{
 };
 
 use crate::{
-    ClientTls, Ended, Inbox, ServerTls, Stream,
+    ClientTls, Ended, Inbox, Origins, ServerTls, Stream,
     framing::{Decoder, apply_mask},
     upgrade::Upgrade,
 };
@@ -98,6 +98,13 @@ impl Socket {
     /// Whether both ends have agreed on WebSocket.
     pub fn is_open(&self) -> bool {
         self.upgrade.is_none()
+    }
+
+    /// Turns other web pages than these away. Call it before the first [`Self::receive`].
+    pub fn set_origins(&mut self, origins: Origins) {
+        if let Some(upgrade) = &mut self.upgrade {
+            upgrade.origins = origins;
+        }
     }
 
     /// Changes the length of the longest message that may be received, after the next one.
@@ -189,6 +196,11 @@ impl Socket {
     /// How much has been sent that the kernel has yet to take.
     pub fn backlog_bytes(&self) -> usize {
         self.stream.backlog_bytes()
+    }
+
+    /// The backlog, and what the kernel still holds. It takes a system call.
+    pub fn unread_bytes(&self) -> usize {
+        self.stream.backlog_bytes() + self.stream.unacknowledged_bytes()
     }
 
     /// Says goodbye, after all that was sent before. Whatever is received from now on is discarded.

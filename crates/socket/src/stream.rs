@@ -3,6 +3,7 @@
 use std::{
     io::{self, ErrorKind, IoSlice, Read, Write},
     net::Shutdown,
+    os::fd::AsRawFd,
 };
 
 use bytes::{Buf, BytesMut};
@@ -139,6 +140,18 @@ impl Stream {
     /// How much has been sent that the kernel has yet to take.
     pub fn backlog_bytes(&self) -> usize {
         self.wire.unsent.len()
+    }
+
+    /// How much the kernel has taken that the other end has yet to acknowledge. It may hold megabytes,
+    /// and takes no more until a third of them have gone.
+    pub(crate) fn unacknowledged_bytes(&self) -> usize {
+        let mut bytes: libc::c_int = 0;
+        #[expect(unsafe_code, reason = "the kernel offers this only as an ioctl")]
+        // SAFETY: the socket is open, and this request writes one int. If it fails, it writes nothing.
+        unsafe {
+            libc::ioctl(self.wire.tcp.as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes);
+        }
+        bytes.try_into().unwrap_or(0)
     }
 
     /// Tells the other end that nothing more will come, unless there is still a backlog.

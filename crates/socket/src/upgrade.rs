@@ -5,10 +5,13 @@ use std::io::{self, IoSlice};
 use tungstenite::{
     client::IntoClientRequest,
     handshake::{client, derive_accept_key, machine::TryParse, server},
-    http::{StatusCode, Uri, header::SEC_WEBSOCKET_ACCEPT},
+    http::{
+        StatusCode, Uri,
+        header::{ORIGIN, SEC_WEBSOCKET_ACCEPT},
+    },
 };
 
-use crate::{Ended, Stream};
+use crate::{Ended, Origins, Stream};
 
 const MAX_HEAD_BYTES: usize = 16 << 10;
 
@@ -17,6 +20,8 @@ const MAX_HEAD_BYTES: usize = 16 << 10;
 pub(crate) struct Upgrade {
     /// On a client, what the server must answer.
     accept_key: Option<String>,
+    /// On a server, the web pages that it lets in.
+    pub origins: Origins,
     received: Vec<u8>,
     /// Fragments that must wait until it is over.
     pub unsent: Vec<u8>,
@@ -41,7 +46,8 @@ impl Upgrade {
         let head_bytes = match &self.accept_key {
             Some(key) => check_response(&self.received, key)?,
             None => {
-                let answer = answer_request(&self.received).map_err(|it| refuse(&it, stream))?;
+                let answer =
+                    answer_request(&self.received, &self.origins).map_err(|it| it.send(stream))?;
                 answer.iter().for_each(|(_, response)| stream.send(&[IoSlice::new(response)]));
                 answer.map(|(length, _)| length)
             }
@@ -66,20 +72,42 @@ pub(crate) fn check_response(received: &[u8], accept_key: &str) -> Result<Option
 }
 
 /// Once a request is whole, its length and the response.
-pub(crate) fn answer_request(received: &[u8]) -> tungstenite::Result<Option<(usize, Vec<u8>)>> {
+pub(crate) fn answer_request(
+    received: &[u8],
+    origins: &Origins,
+) -> Result<Option<(usize, Vec<u8>)>, Refusal> {
     let Some((length, request)) = server::Request::try_parse(received)? else { return Ok(None) };
+    let mut named = request.headers().get_all(ORIGIN).iter();
+    if let Some(origin) = named.find(|origin| !origins.admits(origin.as_bytes())) {
+        let why = format!(
+            "This server asks for no tokens, so it lets in only this machine's own web pages. \
+             To let this one in, start it with --allow-origin {origin:?}."
+        );
+        return Err(Refusal(StatusCode::FORBIDDEN, why));
+    }
     let mut response = Vec::new();
     server::write_response(&mut response, &server::create_response(&request)?)?;
     Ok(Some((length, response)))
 }
 
-fn refuse(error: &tungstenite::Error, stream: &mut Stream) -> Ended {
-    let body = format!("This port speaks only WebSocket. {error}\n");
-    let response = format!(
-        "HTTP/1.1 400 Bad Request\r\nContent-Type: text/plain\r\nContent-Length: {}\r\n\
-         Connection: close\r\n\r\n{body}",
-        body.len()
-    );
-    stream.send(&[IoSlice::new(response.as_bytes())]);
-    Ended::malformed(error)
+/// Why a request is turned away.
+pub(crate) struct Refusal(StatusCode, String);
+
+impl From<tungstenite::Error> for Refusal {
+    fn from(error: tungstenite::Error) -> Self {
+        Self(StatusCode::BAD_REQUEST, format!("This port speaks only WebSocket. {error}"))
+    }
+}
+
+impl Refusal {
+    fn send(self, stream: &mut Stream) -> Ended {
+        let Self(status, why) = self;
+        let response = format!(
+            "HTTP/1.1 {status}\r\nContent-Type: text/plain\r\nContent-Length: {}\r\n\
+             Connection: close\r\n\r\n{why}\n",
+            why.len() + 1
+        );
+        stream.send(&[IoSlice::new(response.as_bytes())]);
+        Ended::Malformed(why)
+    }
 }

@@ -115,3 +115,32 @@ fn under_mutual_tls_a_client_with_no_certificate_is_refused() {
     let error = stream.read(&mut [0]).unwrap_err().to_string();
     assert!(error.contains("CertificateRequired"), "{error}");
 }
+
+#[test]
+fn a_reader_is_seen_to_make_progress_while_the_kernel_takes_nothing_new() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("ws://{}", listener.local_addr().unwrap());
+    let client = thread::spawn(move || tungstenite::connect(url).unwrap().0);
+    let (tcp, _) = listener.accept().unwrap();
+    tcp.set_nonblocking(true).unwrap();
+    let mut socket = Socket::accept(mio::net::TcpStream::from_std(tcp), None, 100).unwrap();
+    let (mut poll, mut events) = (Poll::new().unwrap(), Events::with_capacity(4));
+    socket.register(poll.registry(), Token(0)).unwrap();
+    while !socket.is_open() {
+        poll.poll(&mut events, None).unwrap();
+        events.iter().for_each(|event| socket.handle_event(event));
+        socket.receive(&mut Inbox::default()).unwrap();
+    }
+    let mut client = client.join().unwrap();
+    socket.send(&vec![0; 20 << 20]);
+
+    // The socket is told of no more events, so its own backlog stays as it is.
+    let backlog_bytes = socket.backlog_bytes();
+    assert!(socket.unread_bytes() > backlog_bytes);
+    client.get_mut().read_exact(&mut vec![0; (20 << 20) - backlog_bytes]).unwrap();
+    let is_noticed = (0..6000).any(|_| {
+        thread::sleep(Duration::from_millis(10));
+        socket.unread_bytes() == backlog_bytes
+    });
+    assert!(is_noticed);
+}

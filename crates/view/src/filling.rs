@@ -1,7 +1,7 @@
 //! The order in which objects enter a set that is being filled, and where its frames may be cut.
 
 use meridian_index::Index;
-use meridian_world::{HashMap, HashSet, Place};
+use meridian_world::{HashMap, HashSet, Place, limits};
 
 use crate::{
     Key,
@@ -57,6 +57,17 @@ impl Filling<'_> {
         let (taken, rest) = enters.split_at(count.min(enters.len()));
         let root = taken.last().map(|&key| self.root_of(key));
         taken.len() + rest.iter().take_while(|&&key| Some(self.root_of(key)) == root).count()
+    }
+
+    /// How many of the first `count` of `enters` it takes to fill a frame with their data.
+    pub fn count_to_fill(self, enters: &[Key], count: usize) -> usize {
+        let mut bytes = 0;
+        let has_room = |entry: &&Entry| {
+            let before = bytes;
+            bytes += entry.object.data.size_bytes();
+            before < limits::MAX_ENTERING_BYTES
+        };
+        self.objects.entries(enters, |&key| key).take(count).take_while(has_room).count()
     }
 
     fn root_of(self, key: Key) -> Key {

@@ -22,7 +22,8 @@ use crate::{
 };
 
 /// A client can use nothing of a frame until it has all of it, and TCP may take several round trips
-/// over a whole set. So a set is filled by a run of frames, each with twice the enters of the last.
+/// over a whole set. So a set is filled by a run of frames, each with twice the enters of the last,
+/// up to a limit in bytes.
 /// With little data on each object, the first fits the 14 kB that a new connection may send at once.
 const FIRST_ENTERS: usize = 200;
 
@@ -342,7 +343,9 @@ impl View {
         }
         let filling = Filling { objects: &self.objects, index: &self.index };
         let mut count = moves.enters.len();
-        if count > 1 && 2 * count > viewer.eye.seen().len() {
+        let is_large =
+            || count > FIRST_ENTERS && filling.count_to_fill(&moves.enters, count) < count;
+        if (count > 1 && 2 * count > viewer.eye.seen().len()) || is_large() {
             let urgent = filling.sort(moves, viewpoint);
             count = filling.cut(&moves.enters, urgent + FIRST_ENTERS);
         }
@@ -383,7 +386,7 @@ impl View {
         audible.append_to(&self.events, out);
         frames.push((start..out.len(), digest.get()));
         while !rest.is_empty() {
-            count = filling.cut(rest, 2 * count);
+            count = filling.cut(rest, filling.count_to_fill(rest, 2 * count));
             let (start, next) = (out.len(), rest.split_off(..count).unwrap_or_default());
             Writer::new(out, avatar.version, viewer.features)
                 .for_viewer(avatar.id)

@@ -111,6 +111,12 @@ impl Data {
         self.extras.as_ref()?.parent
     }
 
+    /// About what its bytes and its properties take on the wire.
+    pub fn size_bytes(&self) -> usize {
+        let properties = &self.extras().properties;
+        self.bytes().len() + properties.bytes() + 4 * properties.iter().len()
+    }
+
     /// The same, but for an object that hangs from `parent`.
     pub fn with_parent(mut self, parent: Option<ObjectId>) -> Self {
         self.edit_extras(|extras| extras.parent = parent);

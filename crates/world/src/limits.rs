@@ -34,9 +34,16 @@ pub const QUEUED_BATCHES: usize = 4096;
 pub const QUEUED_BATCHES_OF_FRAMES: usize = 4;
 /// Packets for a peer that is this far behind are dropped.
 pub const MAX_PEER_BACKLOG_BYTES: usize = 32 << 20;
+/// A larger scan goes in pages of about this size, between servers and to a client.
+pub const SCAN_PAGE_BYTES: usize = 1 << 20;
 
 // From a view to its client.
 
+/// Objects that enter a set together are cut into frames with about this much of their data.
+pub const MAX_ENTERING_BYTES: usize = 256 << 10;
+/// A client sees nothing of a message until it has all of it, and takes 1.5 s of silence for a
+/// failure. So a longer one goes in parts, of which a link of 100 kbit/s carries one in that time.
+pub const MESSAGE_PART_BYTES: usize = 16 << 10;
 /// A client this far behind gets no more frames until it has caught up, and then the newest state.
 pub const MAX_CLIENT_BACKLOG_BYTES: usize = 32 << 10;
 /// The kernel's buffer for each client. It is small, so that a slow reader soon shows as a backlog.

@@ -137,6 +137,8 @@ static void control(Game *service, Game *ada, Game *bob) {
   OK(make(ada, honk).status);
   OK(UPDATE(ada, .id = CART, .control = MERIDIAN_CONTROL_VERB_RELEASE, .term = claim.version).status);
   CHECK(make(ada, honk).status == MERIDIAN_STATUS_NOT_IN_CONTROL);
+  CHECK(UPDATE(service, .verb = MERIDIAN_VERB_DELETE, .id = CART, .control = MERIDIAN_CONTROL_VERB_USE,
+               .holder = ADA, .term = claim.version).status == MERIDIAN_STATUS_NOT_IN_CONTROL);
 }
 
 static void attachments(Game *service, Game *ada) {

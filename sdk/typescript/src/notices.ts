@@ -14,6 +14,7 @@ import type { Scan, World, WorldObject } from "./world.js";
 
 /** Close codes from this one up are about one server. Those below it are final. */
 const FIRST_PASSING_CODE = 20;
+const LAST_PART = 2;
 export const NO_BYTES: Uint8Array = new Uint8Array();
 
 export interface Notice {
@@ -23,7 +24,7 @@ export interface Notice {
   redirect?: Redirect;
   close?: Close;
   readings: Answer<WorldObject>[];
-  scans: Answer<Scan>[];
+  scans: ScanPage[];
   throttled?: boolean;
   stoppedRegions?: number[];
   servers: string[];
@@ -34,12 +35,18 @@ export interface Notice {
   ping?: number;
   greeting?: Greeting;
   moved?: boolean;
+  /** What follows the notice is no frame, but the next bytes of a long message. */
+  part?: { isLast: boolean };
 }
 
 /** What came of the change, read or scan with this number. */
 export interface Answer<T> {
   number: number;
   outcome: T | Refusal;
+}
+
+export interface ScanPage extends Answer<Scan> {
+  moreFollow?: boolean;
 }
 
 export interface Greeting {
@@ -89,6 +96,7 @@ export function readNotice(message: Reader): Notice {
     15: (field) => (notice.ping = field.varint()),
     16: (field) => (notice.greeting = readGreeting(field)),
     17: (field) => (notice.moved = field.varint() !== 0),
+    18: (field) => (notice.part = { isLast: field.varint() === LAST_PART }),
   });
   notice.answers = sequences.map((number, index) => {
     const zigzag = outcomes[index];
@@ -154,9 +162,9 @@ function readReading(message: Reader): Answer<WorldObject> {
   return answer;
 }
 
-function readScanned(message: Reader): Answer<Scan> {
+function readScanned(message: Reader): ScanPage {
   const scan: Scan = { owned: [], departed: [], away: [], avatars: [], revoked: [] };
-  const answer: Answer<Scan> = { number: 0, outcome: scan };
+  const answer: ScanPage = { number: 0, outcome: scan };
   message.fields({
     1: (field) => (answer.number = field.varint()),
     2: (field) => (answer.outcome = refusalOf(field.varint())),
@@ -164,6 +172,7 @@ function readScanned(message: Reader): Answer<Scan> {
     4: (field) => scan.departed.push(readObject(field)),
     5: (field) => (scan.away = field.varints()),
     6: (field) => (scan.avatars = field.varints()),
+    9: (field) => (answer.moreFollow = field.varint() !== 0),
     8: (field) => {
       const revoked = { avatar: 0, layers: [] as number[] };
       field.fields({

@@ -49,6 +49,11 @@ export class Reader {
     return this.#take(length).slice();
   }
 
+  /** All that is left, without a copy. */
+  rest(): Uint8Array {
+    return this.#take(this.#bytes.length - this.#at);
+  }
+
   string(): string {
     return utf8.decode(this.#take(this.varint()));
   }

@@ -11,6 +11,7 @@ import { Listeners, throwLater } from "./events.js";
 import { type Close, NO_BYTES, type Notice, readNotice, type Redirect } from "./notices.js";
 import type { Options } from "./options.js";
 import { Outbox } from "./outbox.js";
+import { Pieces } from "./pieces.js";
 import { Pulse } from "./pulse.js";
 import { Reader } from "./reader.js";
 import * as requests from "./requests.js";
@@ -27,6 +28,7 @@ interface Current {
   connection: Connection;
   pulse: Pulse;
   sender: Sender;
+  pieces: Pieces;
   /** The one that its Hello had. */
   token: string;
 }
@@ -187,14 +189,14 @@ export class Session {
     const pulse = new Pulse(this.#current?.pulse, () => this.#lose(connection, "it fell silent"));
     const sender = new Sender(connection, this.changes, this.queries);
     this.#hangUp();
-    this.#current = { connection, pulse, sender, token };
+    this.#current = { connection, pulse, sender, pieces: new Pieces(), token };
     if (this.#budgetBytesPerS > 0 || this.#spendsBudget) this.setBudget(this.#budgetBytesPerS);
     this.#takeFlags({ throttled: false, pushedBack: false });
   }
 
   /** Takes a message on the current connection. */
   #take(current: Current, notice: Notice, frame: Reader): void {
-    const { connection, pulse, sender } = current;
+    const { connection, pulse, sender, pieces } = current;
     const wasSilent = this.#dialer.isSearching;
     pulse.hear(notice.maxSilenceMs);
     if (wasSilent) this.#dialer.stop();
@@ -202,7 +204,8 @@ export class Session {
       ({ ticket: this.#ticket, world: this.world, window: sender.window } = notice.welcome);
     }
     for (const answer of notice.answers) this.changes.answer(answer);
-    for (const answer of [...notice.readings, ...notice.scans]) this.queries.answer(answer);
+    const scans = notice.scans.flatMap((page) => pieces.addPage(page) ?? []);
+    for (const answer of [...notice.readings, ...scans]) this.queries.answer(answer);
     sender.answersRead += notice.answers.length;
     if (notice.ping) connection.send(requests.pong(notice.ping));
     if (notice.servers.length > 0) this.#roster.learn(notice.servers);
@@ -213,6 +216,11 @@ export class Session {
     if (notice.welcome || (wasSilent && !notice.close)) this.#tellConnected(connection.url);
     if (notice.stoppedRegions) this.listeners.tell("regionsStopped", notice.stoppedRegions);
     this.#takeFlags(notice);
+    if (notice.part) {
+      const whole = pieces.addPart(frame.rest(), notice.part.isLast);
+      if (whole && !this.#end) this.#handleMessage(connection, whole);
+      return;
+    }
     if (!frame.isDone) this.listeners.tell("frame", this.set.apply(frame));
 
     // A listener may have closed the client by now.

@@ -12,6 +12,8 @@ import {
   floor,
   leaving,
   MOVED,
+  page,
+  part,
   ping,
   redirect,
   RENUMBER,
@@ -175,19 +177,53 @@ test("a silent server is kept if it speaks before another does", (t) => {
   assert.deepEqual([open(), news], [["a"], ["connected a", "lost", "connected a"]]);
 });
 
-test("each connection that stalls at once gives the next twice as long", (t) => {
+test("each connection that never answers its Hello gives the next twice as long", (t) => {
   const { end, open, wait } = stage(t);
   for (const [url, waitedMs] of [
     ["a", 1500],
     ["b", 3000],
     ["a", 6000],
   ] as const) {
-    end(url).admit();
+    end(url).greet();
     wait(waitedMs - 10);
     assert.deepEqual(open(), [url]);
     wait(10);
     assert.equal(open().length, 2);
   }
+});
+
+test("a server that stalls after its Welcome is left as soon as ever", (t) => {
+  const { end, open, wait } = stage(t);
+  for (const url of ["a", "b", "a", "b"]) {
+    end(url).admit();
+    wait(1500);
+    assert.equal(open().length, 2);
+  }
+});
+
+test("a message that takes longer than the silence gets through in parts", (t) => {
+  const { client, end, wait, news } = viewer(t);
+  const message = [0, ...entering(6)];
+  message.forEach((byte, at) => {
+    wait(1400);
+    end("a").say(part(at === message.length - 1), [byte]);
+  });
+  assert.deepEqual([[...client.objects.keys()], news], [[5, 6], ["connected a"]]);
+});
+
+test("a scan's pages are joined, and those of a lost connection are dropped", async (t) => {
+  const { client, end } = stage(t);
+  end("a").admit();
+  const scan = client.scan(0);
+  await Promise.resolve();
+  end("a").say(page(7, true));
+  end("a").say(part(false), [99]);
+  end("a").hangUp();
+  end("b").admit();
+  end("b").say(page(8, true));
+  const last = page(9, false);
+  end("b").say(part(true), [last.length, ...last]);
+  assert.deepEqual((await scan).away, [8, 9]);
 });
 
 test("a server that has just failed is left alone for a while", (t) => {

@@ -13,6 +13,10 @@ const field = (at: number, bytes: number[]) => [...varint((at << 3) | 2), bytes.
 export const WINDOW = 3;
 export const RENUMBER = number(14, 1);
 export const MOVED = number(17, 1);
+export const part = (isLast: boolean) => number(18, isLast ? 2 : 1);
+/** A page of the answer to the first scan, which has this one id as away. */
+export const page = (away: number, moreFollow: boolean) =>
+  field(8, [...number(1, 1), ...field(5, [away]), ...number(9, Number(moreFollow))]);
 export const floor = (byte: number) => field(1, [byte]);
 export const timestamp = (byte: number) => field(13, [byte]);
 export const ping = (value: number) => number(15, value);

@@ -220,6 +220,19 @@ test("notices are decoded as the vectors say", () => {
   });
 });
 
+test("parts, pages and revocations in a reading are decoded as the vectors say", () => {
+  const read = (name: string) => readNotice(unhex(vector(name)));
+  assert.deepEqual(
+    [read("part").part, read("last_part").part],
+    [{ isLast: false }, { isLast: true }],
+  );
+  const outcome = { owned: [], departed: [], away: [8], avatars: [], revoked: [] };
+  assert.deepEqual(read("page").scans, [{ number: 1, outcome, moreFollow: true }]);
+  assert.deepEqual(read("reading_with_revocations").readings, [
+    { number: 1, outcome: "UNKNOWN_ID" },
+  ]);
+});
+
 test("fields from a later version of the protocol are skipped", () => {
   const unknown = "900101" + "9a0102ffff" + "a50101020304" + "a9010102030405060708";
   assert.equal(readNotice(unhex(`1a${unknown}4801`)).throttled, true);

@@ -19,7 +19,7 @@ use crate::ConnectionId;
 
 type Problem = Box<dyn Error + Send + Sync>;
 
-/// A scan of a full region is one message, and the largest.
+/// A server of an older release sends the scan of a full region as one message.
 const MAX_MESSAGE_BYTES: usize = 256 << 20;
 
 /// Carries messages between the session and `url`, until the connection breaks.

@@ -14,7 +14,7 @@ use prost::Message;
 
 use crate::{
     Action, Config, ConnectionId, Error, Event, Holder, Status, dialer::Dialer, outbox::Outbox,
-    pulse::Pulse, roster::Roster, transfer::Transfer,
+    pieces::Pieces, pulse::Pulse, roster::Roster, transfer::Transfer,
 };
 
 /// A client's logic, with no sockets, clock or threads.
@@ -48,6 +48,7 @@ struct Current {
     id: ConnectionId,
     url: String,
     pulse: Pulse,
+    pieces: Pieces,
     /// Whether the token has been replaced since its Hello.
     is_renewed: bool,
 }

@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use meridian_protocol::{
     Malformed, PROTOCOL, split_message,
-    wire::{self, request::Kind},
+    wire::{self, Part, request::Kind},
 };
 use meridian_world::{Land, Moment, Refusal, RegionId};
 
 use super::{Current, Session, request};
 use crate::{
-    Action, CloseReason, ConnectionId, Error, Event, Holder, Status, pulse::Pulse,
+    Action, CloseReason, ConnectionId, Error, Event, Holder, Status, pieces::Pieces, pulse::Pulse,
     transfer::Transfer,
 };
 
@@ -63,7 +63,13 @@ impl<S: Holder> Session<S> {
     /// final only because the old connection is never read again.
     fn switch_to(&mut self, now: Moment, id: ConnectionId, url: String) {
         let pulse = Pulse::new(now, self.current.as_ref().map(|old| old.pulse));
-        let old = self.current.replace(Current { id, url, pulse, is_renewed: false });
+        let old = self.current.replace(Current {
+            id,
+            url,
+            pulse,
+            pieces: Pieces::default(),
+            is_renewed: false,
+        });
         self.actions.extend(old.map(|old| Action::Close(old.id)));
         self.outbox.rewind();
         if self.config.budget_bytes_per_s > 0 || self.config.spends_budget {
@@ -79,8 +85,25 @@ impl<S: Holder> Session<S> {
         message: &[u8],
         on_frame: &mut impl FnMut(&mut S, &[u8]) -> Result<(), Malformed>,
     ) -> Result<(), Malformed> {
-        let (mut notice, frame) = split_message(message)?;
+        let (notice, rest) = split_message(message)?;
         self.hear(now);
+        if notice.part() == Part::Whole {
+            return self.take_whole(now, notice, rest, on_frame);
+        }
+        let whole = self.current.as_mut().and_then(|it| it.pieces.add_part(notice.part(), rest));
+        whole.map_or(Ok(()), |message| {
+            let (notice, frame) = split_message(&message)?;
+            self.take_whole(now, notice, frame, on_frame)
+        })
+    }
+
+    fn take_whole(
+        &mut self,
+        now: Moment,
+        mut notice: wire::Notice,
+        frame: &[u8],
+        on_frame: &mut impl FnMut(&mut S, &[u8]) -> Result<(), Malformed>,
+    ) -> Result<(), Malformed> {
         if let Some(welcome) = notice.welcome.take() {
             self.take_welcome(welcome)?;
         }
@@ -182,9 +205,11 @@ impl<S: Holder> Session<S> {
             self.outbox.answer_query(reading.request)?;
             self.events.push_back(reading.into());
         }
-        for scanned in notice.scans {
-            self.outbox.answer_query(scanned.request)?;
-            self.events.push_back(scanned.into());
+        for page in notice.scans {
+            if let Some(scanned) = self.current.as_mut().and_then(|it| it.pieces.add_page(page)) {
+                self.outbox.answer_query(scanned.request)?;
+                self.events.push_back(scanned.into());
+            }
         }
         if notice.ping != 0 {
             self.send(Kind::Pong(wire::Pong { ping: notice.ping }));

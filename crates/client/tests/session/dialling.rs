@@ -1,7 +1,7 @@
 //! Finding a server, at the start and after a failure.
 
 use meridian_client::{CloseReason, Error, Event, Status};
-use meridian_protocol::wire::Notice;
+use meridian_protocol::wire::{Notice, Part};
 
 use crate::stage::*;
 
@@ -117,20 +117,41 @@ fn a_cluster_that_stays_unreachable_ends_the_session() {
 }
 
 #[test]
-fn a_message_that_takes_longer_than_the_silence_gets_through_in_the_end() {
+fn a_message_that_takes_longer_than_the_silence_gets_through_in_parts() {
+    let mut stage = Stage::connected();
+    let part = |part: Part| Notice { part: part.into(), ..Notice::default() };
+    for byte in 0..10 {
+        stage.wait(1499);
+        // The message is an empty notice, and a frame of nine bytes.
+        stage.show("a", part(if byte < 9 { Part::MoreFollow } else { Part::Last }), &[byte]);
+        assert_eq!(stage.open(), ["a"]);
+    }
+    assert_eq!(stage.session.set().0, Vec::from_iter(1..10));
+}
+
+#[test]
+fn each_connection_that_never_answers_its_hello_gives_the_next_twice_as_long() {
     let mut stage = Stage::new(&["a", "b"]);
     for (url, waited_ms) in [("a", 1500), ("b", 3000), ("a", 6000)] {
-        stage.welcome(url);
+        stage.greet(url);
         stage.wait(waited_ms - 1);
         assert_eq!(stage.open(), [url]);
         stage.wait(1);
         assert_eq!(stage.open().len(), 2);
     }
-    stage.welcome("b");
+    stage.greet("b");
     stage.wait(11_000);
-    stage.show("b", floor(b"at last"), &[1]);
+    stage.say("b", welcome());
     stage.wait(1500);
-    stage.welcome("a");
-    stage.wait(1500);
-    assert_eq!(stage.open(), ["a", "b"], "the extra time is not kept");
+    assert_eq!(stage.open().len(), 2, "the extra time is not kept");
+}
+
+#[test]
+fn a_server_that_stalls_after_its_welcome_is_left_as_soon_as_ever() {
+    let mut stage = Stage::new(&["a", "b"]);
+    for url in ["a", "b", "a", "b"] {
+        stage.welcome(url);
+        stage.wait(1500);
+        assert_eq!(stage.open().len(), 2);
+    }
 }

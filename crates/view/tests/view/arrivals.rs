@@ -3,7 +3,7 @@
 use meridian_feed::Scene;
 use meridian_protocol::frame::Set;
 use meridian_view::{HeldSet, Source};
-use meridian_world::{ObjectId, Place, RegionId, Stamp, Version};
+use meridian_world::{ObjectId, Place, RegionId, Stamp, Version, limits};
 
 use crate::stage::{AVATAR, Stage, east};
 
@@ -46,6 +46,22 @@ fn a_large_set_comes_in_one_step_as_growing_frames_with_the_nearest_in_the_first
     assert!(client.entered.into_iter().eq(1..=1000));
     let sizes = Vec::from_iter(stage.scratch.frames().map(|(frame, _)| frame.len()));
     assert!(matches!(sizes[..], [..12_000, _, _]), "{sizes:?}");
+}
+
+#[test]
+fn objects_with_much_data_enter_in_frames_of_a_bounded_size_however_full_the_set_is() {
+    let mut stage = mirror(CURRENT);
+    let mut client = stage.connect(AVATAR, FLOOR, Set::default());
+    for ids in [2..2002, 2002..3002] {
+        for id in ids {
+            stage.put(id, east(1));
+            stage.edit(id, |object| object.data = [7; 1000][..].into());
+        }
+        stage.step([&mut client]);
+        let longest = stage.scratch.frames().map(|(frame, _)| frame.len()).max().unwrap();
+        assert!(longest < limits::MAX_ENTERING_BYTES * 9 / 8, "{longest}");
+    }
+    assert_eq!(client.set.len(), 3001);
 }
 
 #[test]

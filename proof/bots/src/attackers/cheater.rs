@@ -70,7 +70,8 @@ pub fn pose(place: Place) -> Pose {
 }
 
 fn introduction(token: &str, avatar: ObjectId, near: Place) -> Introduction {
-    let (token, avatar, features) = (token.to_owned(), Some(avatar), Features::ALL.bits());
+    let (token, avatar, features) =
+        (token.to_owned(), Some(avatar), Features::EXTRAS.bits() | Features::EVENTS.bits());
     Introduction { token, avatar, near, features, keeps_set: true, ..Introduction::default() }
 }
 

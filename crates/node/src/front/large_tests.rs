@@ -1,0 +1,100 @@
+//! Regions and sets that are too large for one message.
+
+use meridian_client::{Event, Scan};
+use meridian_world::{Change, Data, Edit, ObjectId, Patch, RegionId, ServerId, limits};
+
+use crate::{
+    Outlet,
+    town::{Town, fan, pose},
+};
+
+const SERVICE: usize = 0;
+const CRATES: std::ops::Range<u64> = 1000..5000;
+
+/// A town with 4 MB of crates at (`x_m`, `y_m`), and the region that has them.
+fn crowded_town(x_m: u64, y_m: u64) -> (Town, RegionId) {
+    let (mut town, pose) = (Town::new(), pose(x_m, y_m, 500));
+    for id in CRATES.map(ObjectId) {
+        let edit = Edit::Create(pose, Data::from(&[7; 1000][..]));
+        town.guests[SERVICE].session.submit(Change { id, edit, expected: None }).unwrap();
+    }
+    (0..200).for_each(|_| town.step());
+    assert_eq!(town.guests[SERVICE].session.unanswered(), 0);
+    std::iter::from_fn(|| town.guests[SERVICE].session.poll_event()).for_each(drop);
+    (town, RegionId((x_m / 100 + 2 * (y_m / 100)) as u32))
+}
+
+/// The same, in a region of the server that the service is not connected to.
+fn town_with_distant_crates() -> (Town, RegionId) {
+    let is_distant = |(town, region): &(Town, RegionId)| {
+        let here = ServerId(town.guests[SERVICE].session.url().unwrap().parse().unwrap());
+        !town.fronts[0].owners().any(|it| it == (*region, here))
+    };
+    [(10, 10), (190, 10), (10, 190)]
+        .into_iter()
+        .map(|(x, y)| crowded_town(x, y))
+        .find(is_distant)
+        .unwrap()
+}
+
+/// Takes steps until the scan has come, and calls `meanwhile` after each.
+fn await_scan(town: &mut Town, mut meanwhile: impl FnMut(&mut Town)) -> Box<Scan> {
+    for _ in 0..2000 {
+        town.step();
+        meanwhile(town);
+        while let Some(event) = town.guests[SERVICE].session.poll_event() {
+            if let Event::Scanned { result, .. } = event {
+                return result.unwrap();
+            }
+        }
+    }
+    panic!("the scan never came");
+}
+
+/// Gives the first and the last crate a new version, in one entry.
+fn touch_crates(town: &mut Town) {
+    for id in [CRATES.start, CRATES.end - 1].map(ObjectId) {
+        let change = Change { id, edit: Edit::Update(Patch::default()), expected: None };
+        town.guests[SERVICE].session.submit(change).unwrap();
+    }
+}
+
+#[track_caller]
+fn assert_is_from_one_moment(scan: &Scan) {
+    let mut crates = Vec::from_iter(scan.owned.iter().filter(|it| CRATES.contains(&it.id.0)));
+    crates.sort_by_key(|it| it.id);
+    assert!(crates.iter().map(|it| it.id.0).eq(CRATES));
+    assert_eq!(crates[0].version, crates[crates.len() - 1].version);
+}
+
+#[test]
+fn a_large_scan_travels_in_pages_and_is_still_from_one_moment() {
+    let (mut town, region) = town_with_distant_crates();
+    town.guests[SERVICE].session.scan(region).unwrap();
+    let scan = await_scan(&mut town, |town| {
+        assert!(town.packets.iter().all(|(_, it)| it.len() < limits::SCAN_PAGE_BYTES * 5 / 4));
+        touch_crates(town);
+    });
+    assert_is_from_one_moment(&scan);
+    let longest = town.guests[SERVICE].heard.iter().map(|(.., message)| message.len()).max();
+    assert!(longest < Some(limits::MESSAGE_PART_BYTES + 10));
+}
+
+#[test]
+fn a_client_that_reads_steadily_is_kept_however_long_its_backlog_lasts() {
+    let (mut town, _) = crowded_town(90, 90);
+    town.admit(fan(ObjectId(200), town.now));
+    let reader = town.guests.len() - 1;
+    while town.guests[reader].session.world().is_none() {
+        town.step();
+    }
+    town.guests[reader].is_asleep = true;
+    let (server, end) =
+        town.guests[reader].lines.values().map(|it| (it.server, it.end)).last().unwrap();
+    // This is 50 kB a second, for 30 s.
+    for _ in 0..1500 {
+        town.step();
+        town.fronts[server].outlet_mut(end).expect("it was closed").skip(1000);
+    }
+    assert!(town.fronts[server].outlet_mut(end).unwrap().backlog_bytes() > 1 << 20);
+}
