@@ -28,7 +28,9 @@ pub struct Args {
     /// The folder that keeps the world between starts.
     #[arg(long, default_value = "meridian-data", value_name = "DIR")]
     data: PathBuf,
-    /// The first server's port for clients. The directory takes the port below. 0 picks free ones.
+    /// The first server's port for clients, from which the others count up. Each server's admin port
+    /// is 1,000 above its own, and its port for peers is any free one. The directory takes the port
+    /// below. 0 picks free ones throughout.
     #[arg(long, default_value_t = 7400, value_parser = clap::value_parser!(u16).range(..60_000))]
     port: u16,
     /// Ask clients for TLS and login tokens, with keys that are made in the data folder.
@@ -65,10 +67,13 @@ pub fn announce(cluster: &mut LocalCluster) -> anyhow::Result<()> {
     println!("  {:<11} {}\n", "directory", cluster.directory().address());
     println!("Watch it in the inspector:\n  {}\n", inspector_url(cluster, 0)?);
     if cluster.is_secure() {
-        let Keys { token_key, authority, .. } = cluster.keys();
+        let Keys { token_key, authority, secret } = cluster.keys();
         let (key, world) = (token_key.display(), cluster.map()?.world.name);
         println!("Clients trust {}, and log in with a token:", authority.display());
         println!("  meridian token --token-key {key} --world {world:?} player ada --avatar 1\n");
+        let (secret, address) = (secret.display().to_string(), cluster.directory().address());
+        println!("Commands such as `meridian status` need these:");
+        println!("  export MERIDIAN_DIRECTORY={address} MERIDIAN_SECRET_FILE={secret}\n");
     }
     Ok(())
 }

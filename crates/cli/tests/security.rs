@@ -9,7 +9,7 @@ use std::{
 
 use meridian_access::{Claims, Grant, Role, TokenKey};
 use meridian_client::{Client, CloseReason, Config, Error, ObjectId, Place, Pose, World};
-use meridian_directory::{Order, Phase};
+use meridian_directory::{EmbeddedService, Order, Phase};
 use meridian_launcher::{ClusterPlan, LocalCluster, Port, ServerPlan};
 use tempfile::TempDir;
 use tokio_tungstenite::tungstenite::{self, ClientRequestBuilder};
@@ -215,6 +215,13 @@ fn a_server_without_tokens_lets_in_only_local_and_allowed_web_pages() {
     cluster.restart(0).unwrap();
     cluster.wait_until_ready().unwrap();
     assert_eq!(pages.map(admits), [true, true, false]);
+}
+
+#[test]
+fn a_command_that_lacks_the_secret_is_not_told_that_the_directory_is_down() {
+    let (folder, address) = (TempDir::new().unwrap(), "127.0.0.1:0".parse().unwrap());
+    let directory = EmbeddedService::start(folder.path(), address, Some(&[7; 32])).unwrap();
+    check_refused(&folder, &format!("status --directory {}", directory.address()), "--secret-file");
 }
 
 #[test]

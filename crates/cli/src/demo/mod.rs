@@ -38,8 +38,8 @@ pub struct Args {
     /// How many server processes.
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = value_parser!(u16).range(1..=64))]
     servers: u16,
-    /// The first server's port for clients. The directory takes the port below, and the example
-    /// world the port 2,000 above. 0 picks free ones.
+    /// The first server's port for clients. The other ports follow from it as for `meridian up`, and
+    /// the example world takes the port 2,000 above. 0 picks free ones.
     #[arg(long, default_value_t = 7400, value_parser = value_parser!(u16).range(..60_000))]
     port: u16,
 }

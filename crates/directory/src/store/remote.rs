@@ -22,6 +22,8 @@ use super::{
 };
 use crate::{Error, document, lock_folder};
 
+/// The first byte of what a directory with a secret says to a plain request.
+const TLS_ALERT: u8 = 21;
 const MAX_LINE_BYTES: u64 = 16 << 20;
 /// A server keeps three open.
 const MAX_CONNECTIONS: usize = 4096;
@@ -41,6 +43,9 @@ impl Connection {
     }
 
     fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        if self.0.fill_buf()?.first() == Some(&TLS_ALERT) {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "it speaks only TLS"));
+        }
         let mut line = String::new();
         match self.0.by_ref().take(MAX_LINE_BYTES).read_line(&mut line)? {
             0 => Err(io::ErrorKind::UnexpectedEof.into()),
@@ -174,9 +179,19 @@ impl Remote {
         };
         exchange().map_err(|problem| {
             self.idle.lock().clear();
-            let (address, advice) = (self.address.clone(), crate::error::IS_IT_RUNNING);
+            let (address, advice) = (self.address.clone(), self.advice(&problem));
             Error::Unreachable { address, problem: problem.to_string(), advice }
         })
+    }
+
+    fn advice(&self, problem: &io::Error) -> &'static str {
+        match (&self.tls, problem.kind()) {
+            (None, io::ErrorKind::InvalidData) => {
+                "if it has a secret, as with `meridian up --tls`, write its address as \
+                 tls://HOST:PORT and give --secret-file"
+            }
+            _ => crate::error::IS_IT_RUNNING,
+        }
     }
 }
 

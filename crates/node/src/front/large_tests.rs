@@ -90,7 +90,7 @@ fn a_client_that_reads_steadily_is_kept_however_long_its_backlog_lasts() {
     }
     town.guests[reader].is_asleep = true;
     let (server, end) =
-        town.guests[reader].lines.values().map(|it| (it.server, it.end)).last().unwrap();
+        town.guests[reader].lines.values().map(|it| (it.server, it.end)).next_back().unwrap();
     // This is 50 kB a second, for 30 s.
     for _ in 0..1500 {
         town.step();
