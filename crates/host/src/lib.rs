@@ -16,6 +16,7 @@ mod message;
 mod ownership;
 mod pace;
 mod scans;
+mod stopwatch;
 mod succession;
 
 pub use expiry::{RollCall, RollCallAnswer};
