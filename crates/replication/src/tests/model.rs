@@ -171,6 +171,7 @@ impl Rejoining {
             domains: &Domains::default(),
             has_waited: true,
             is_unused: false,
+            is_passed_over: false,
         };
         require(survey.obstacle().is_none())?;
         let (mut surveyed, mut promised) = (Lives::default(), Lives::default());

@@ -173,6 +173,7 @@ impl Moving {
             domains: &Domains::default(),
             has_waited: true,
             is_unused: false,
+            is_passed_over: false,
         };
         survey.obstacle().is_none()
     }
