@@ -4,12 +4,15 @@ use std::time::Duration;
 
 use meridian_protocol::{
     Malformed, PROTOCOL, split_message,
-    wire::{self, request::Kind},
+    wire::{self, Part, request::Kind},
 };
-use meridian_world::{Moment, RegionId};
+use meridian_world::{Land, Moment, Refusal, RegionId};
 
 use super::{Current, Session, request};
-use crate::{Action, ConnectionId, Error, Event, Holder, Status, pulse::Pulse, transfer::Transfer};
+use crate::{
+    Action, CloseReason, ConnectionId, Error, Event, Holder, Status, pieces::Pieces, pulse::Pulse,
+    transfer::Transfer,
+};
 
 /// Close codes from this one up are about one server. Those below it are final.
 const FIRST_PASSING_CODE: i32 = 20;
@@ -60,7 +63,13 @@ impl<S: Holder> Session<S> {
     /// final only because the old connection is never read again.
     fn switch_to(&mut self, now: Moment, id: ConnectionId, url: String) {
         let pulse = Pulse::new(now, self.current.as_ref().map(|old| old.pulse));
-        let old = self.current.replace(Current { id, url, pulse });
+        let old = self.current.replace(Current {
+            id,
+            url,
+            pulse,
+            pieces: Pieces::default(),
+            is_renewed: false,
+        });
         self.actions.extend(old.map(|old| Action::Close(old.id)));
         self.outbox.rewind();
         if self.config.budget_bytes_per_s > 0 || self.config.spends_budget {
@@ -76,8 +85,25 @@ impl<S: Holder> Session<S> {
         message: &[u8],
         on_frame: &mut impl FnMut(&mut S, &[u8]) -> Result<(), Malformed>,
     ) -> Result<(), Malformed> {
-        let (mut notice, frame) = split_message(message)?;
+        let (notice, rest) = split_message(message)?;
         self.hear(now);
+        if notice.part() == Part::Whole {
+            return self.take_whole(now, notice, rest, on_frame);
+        }
+        let whole = self.current.as_mut().and_then(|it| it.pieces.add_part(notice.part(), rest));
+        whole.map_or(Ok(()), |message| {
+            let (notice, frame) = split_message(&message)?;
+            self.take_whole(now, notice, frame, on_frame)
+        })
+    }
+
+    fn take_whole(
+        &mut self,
+        now: Moment,
+        mut notice: wire::Notice,
+        frame: &[u8],
+        on_frame: &mut impl FnMut(&mut S, &[u8]) -> Result<(), Malformed>,
+    ) -> Result<(), Malformed> {
         if let Some(welcome) = notice.welcome.take() {
             self.take_welcome(welcome)?;
         }
@@ -101,11 +127,20 @@ impl<S: Holder> Session<S> {
     }
 
     fn take_welcome(&mut self, welcome: wire::Welcome) -> Result<(), Malformed> {
-        self.world = Some(welcome.world.ok_or("a welcome names no world")?.try_into()?);
+        let world = welcome.world.ok_or("a welcome names no world")?.try_into()?;
+        let land = self.world.insert(world).land;
         (self.ticket, self.copies) = (welcome.ticket, welcome.copies);
         self.outbox.set_window(welcome.window);
+        self.refuse_scans_off(land);
         self.tell_connected();
         Ok(())
+    }
+
+    /// A server would end the session for them. Scans wait until the land is known, so none was sent.
+    fn refuse_scans_off(&mut self, land: Land) {
+        for request in self.outbox.set_land(land) {
+            self.events.push_back(Event::Scanned { request, result: Err(Refusal::OffLand) });
+        }
     }
 
     /// Notes a sign of life. A server that had fallen silent is kept after all.
@@ -170,9 +205,11 @@ impl<S: Holder> Session<S> {
             self.outbox.answer_query(reading.request)?;
             self.events.push_back(reading.into());
         }
-        for scanned in notice.scans {
-            self.outbox.answer_query(scanned.request)?;
-            self.events.push_back(scanned.into());
+        for page in notice.scans {
+            if let Some(scanned) = self.current.as_mut().and_then(|it| it.pieces.add_page(page)) {
+                self.outbox.answer_query(scanned.request)?;
+                self.events.push_back(scanned.into());
+            }
         }
         if notice.ping != 0 {
             self.send(Kind::Pong(wire::Pong { ping: notice.ping }));
@@ -208,7 +245,10 @@ impl<S: Holder> Session<S> {
 
     fn take_close(&mut self, now: Moment, close: wire::Close) {
         let reason = close.reason();
-        if close.reason < FIRST_PASSING_CODE {
+        // The server may never have read the Renew. The next Hello has the new token.
+        let has_newer_token = reason == CloseReason::TokenExpired
+            && self.current.as_ref().is_some_and(|current| current.is_renewed);
+        if close.reason < FIRST_PASSING_CODE && !has_newer_token {
             return self.finish(Error::Closed { reason, message: close.message });
         }
         let retry_after = Duration::from_millis(close.retry_after_ms.into());
