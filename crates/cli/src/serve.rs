@@ -30,7 +30,7 @@ const PULSE: Duration = Duration::from_millis(250);
 /// Shorter than the time after which a silent server is replaced, or systemd loses patience.
 const HANDOVER_PATIENCE: Duration = Duration::from_secs(20);
 /// Time enough for an election, and for the new leader to find a voter silent.
-const VOTERS_PATIENCE: Duration = Duration::from_secs(4);
+const VOTERS_PATIENCE: Duration = Duration::from_secs(6);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -120,6 +120,7 @@ pub fn run(args: Args) -> Result<()> {
     config.settings.feed.fan_out = args.feed_fan_out.into();
     config.settings.view.spends_budgets = args.spend_budgets;
     config.client_tls = client_tls;
+    config.allowed_origins.clone_from(&args.security.allow_origin);
     config.settings.token_keys = token_keys;
     config.settings.caps = args.security.caps();
     let server = Server::start(config, map.clone())?;

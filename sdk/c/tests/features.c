@@ -137,6 +137,8 @@ static void control(Game *service, Game *ada, Game *bob) {
   OK(make(ada, honk).status);
   OK(UPDATE(ada, .id = CART, .control = MERIDIAN_CONTROL_VERB_RELEASE, .term = claim.version).status);
   CHECK(make(ada, honk).status == MERIDIAN_STATUS_NOT_IN_CONTROL);
+  CHECK(UPDATE(service, .verb = MERIDIAN_VERB_DELETE, .id = CART, .control = MERIDIAN_CONTROL_VERB_USE,
+               .holder = ADA, .term = claim.version).status == MERIDIAN_STATUS_NOT_IN_CONTROL);
 }
 
 static void attachments(Game *service, Game *ada) {
@@ -227,6 +229,18 @@ static void endings(Game *ada, Game *bob) {
   CHECK(meridian_read(ada->client, ADA, NULL) == MERIDIAN_STATUS_ENDED);
 }
 
+static void token_while_dialling(Game *service) {
+  size_t lost = service->counts[MERIDIAN_EVENT_KIND_LOST];
+  printf("kill %s\n", getenv("SERVER")), fflush(stdout);
+  UNTIL(service, service->counts[MERIDIAN_EVENT_KIND_LOST] > lost);
+  Game *late = open_with((MeridianOptions){0}, "NO_TOKEN");
+  OK(meridian_set_token(late->client, getenv("SERVICE")));
+  printf("start %s\n", getenv("SERVER")), fflush(stdout);
+  UNTIL(late, late->end || late->counts[MERIDIAN_EVENT_KIND_CONNECTED]);
+  CHECK(!late->end);
+  close_game(late);
+}
+
 int main(void) {
   Game *service = open_with((MeridianOptions){0}, "SERVICE");
   Game *ada = log_in("ADA", ADA, HERE), *bob = log_in("BOB", BOB, (MeridianPlace){101000, 100000, 0});
@@ -240,6 +254,7 @@ int main(void) {
   cameras_and_subscriptions(service);
   skipped_frames(service);
   endings(ada, bob);
+  token_while_dialling(service);
   close_game(service);
   close_game(ada);
   close_game(bob);

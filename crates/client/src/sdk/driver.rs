@@ -7,9 +7,9 @@ use std::{
 };
 
 use futures_util::FutureExt;
-use meridian_world::{HashMap, Moment, Object, Refusal, Version};
+use meridian_world::{HashMap, Layers, Moment, Object, Refusal, Version};
 use tokio::{
-    sync::{Notify, mpsc, oneshot},
+    sync::{Notify, mpsc, oneshot, watch},
     task::JoinHandle,
     time::{Instant, timeout_at},
 };
@@ -33,7 +33,7 @@ pub(super) struct State {
     pub audience: Audience,
     pub writes: Waiting<Version>,
     pub moves: Moves,
-    pub reads: Waiting<Object>,
+    pub reads: Waiting<(Result<Object, Refusal>, Option<Layers>)>,
     pub scans: Waiting<Box<Scan>>,
     welcome: Option<oneshot::Sender<Result<(), Refusal>>>,
 }
@@ -132,7 +132,9 @@ impl State {
                     self.moves.answer((id, sequence), outcome, &mut self.session);
                     resolve(&mut self.writes, sequence, outcome);
                 }
-                Event::Read { request, result } => resolve(&mut self.reads, request, result),
+                Event::Read { request, result, revoked } => {
+                    resolve(&mut self.reads, request, Ok((result, revoked)))
+                }
                 Event::Scanned { request, result } => resolve(&mut self.scans, request, result),
                 Event::Status(status) => {
                     let is_welcome = matches!(status, Status::Connected { .. });
@@ -162,6 +164,14 @@ pub(super) async fn run(shared: Arc<Shared>) {
     let mut sockets = HashMap::default();
     while let Some(Moment(due)) = turn(&shared, &mut sockets) {
         _ = timeout_at(shared.epoch + Duration::from_micros(due), shared.changed.notified()).await;
+    }
+}
+
+/// Passes each new token to the session, until their sender is dropped.
+pub(super) async fn renew(shared: Arc<Shared>, mut tokens: watch::Receiver<String>) {
+    while tokens.changed().await.is_ok() {
+        let token = tokens.borrow_and_update().clone();
+        shared.act(|state| state.session.set_token(token));
     }
 }
 
