@@ -8,12 +8,39 @@
 //! A search goes in rounds. Each follows the clues, and then goes on with a tour of all running regions,
 //! nearest first. A request is refused only as a round ends, so never on the strength of an old search.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
-use meridian_world::{Land, Moment, ObjectId, Place, RegionId, timing};
+use meridian_world::{HashMap, Land, Moment, ObjectId, Place, RegionId, timing};
 use smallvec::SmallVec;
 
-use crate::Clients;
+use crate::{Clients, ConnectionId};
+
+/// Bounds the extra requests of tours while much of the world is stopped.
+const TOUR_STOPS_A_STEP: usize = 256;
+const LONGEST_PAUSE_BETWEEN_TOURS: Duration = Duration::from_secs(30);
+
+/// Shares one step's tour stops out by connection, so that no writer's tours hold up another's.
+#[derive(Default)]
+pub(crate) struct TourBudget {
+    used: HashMap<ConnectionId, usize>,
+    users_in_last_step: usize,
+}
+
+impl TourBudget {
+    pub fn begin_step(&mut self) {
+        self.users_in_last_step = std::mem::take(&mut self.used).len();
+    }
+
+    /// Each has at least one.
+    pub fn has_room(&self, connection: ConnectionId) -> bool {
+        let users = self.users_in_last_step.max(self.used.len());
+        self.used.get(&connection).is_none_or(|used| used * users < TOUR_STOPS_A_STEP)
+    }
+
+    pub fn take(&mut self, connection: ConnectionId) {
+        *self.used.entry(connection).or_default() += 1;
+    }
+}
 
 /// What is known of the object that is sought.
 pub(crate) struct Clues {
@@ -47,6 +74,9 @@ pub(crate) struct Detour {
     /// The regions that the tour has passed, and those that had no owner when it began.
     toured: BTreeSet<RegionId>,
     stopped: Vec<RegionId>,
+    /// When to repeat a whole tour that may have missed the object, and the pause before the next repeat.
+    repeat_at: Option<Moment>,
+    pause: Duration,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -58,7 +88,15 @@ enum Round {
 impl Detour {
     pub fn new(now: Moment, origin: RegionId) -> Self {
         let (asked, toured, stopped) = Default::default();
-        Self { origin, round: Round::Since(now), asked, toured, stopped }
+        Self {
+            origin,
+            round: Round::Since(now),
+            asked,
+            toured,
+            stopped,
+            repeat_at: None,
+            pause: timing::SEARCH_AGAIN_AFTER,
+        }
     }
 
     /// Unless it `may_tour` just now, it goes only where a clue points.
@@ -83,7 +121,7 @@ impl Detour {
         if clues.may_be_anywhere && now - began < timing::SEARCH_ROUND {
             if !may_tour {
                 return Stop::Later;
-            } else if let Some(region) = self.tour(land, clues, clients) {
+            } else if let Some(region) = self.tour(now, land, clues, clients) {
                 return Stop::Unlikely(region);
             }
         }
@@ -102,11 +140,17 @@ impl Detour {
         [self.origin].into_iter().chain(seen).chain([home]).chain(named).chain(nearby).find(is_open)
     }
 
-    fn tour(&mut self, land: &Land, clues: &Clues, clients: &impl Clients) -> Option<RegionId> {
+    fn tour(
+        &mut self,
+        now: Moment,
+        land: &Land,
+        clues: &Clues,
+        clients: &impl Clients,
+    ) -> Option<RegionId> {
         // An object can leave a stopped region only if that runs again, so until then one tour is enough.
         let (stopped, running): (Vec<_>, Vec<_>) =
             land.regions().partition(|&it| clients.owner(it).is_none());
-        if stopped != self.stopped {
+        if self.repeat_at.take_if(|at| now >= *at).is_some() || stopped != self.stopped {
             (self.stopped, self.toured) = (stopped, BTreeSet::new());
         }
         let start = clues.places.first().map_or(self.origin, |&it| land.region_at(it));
@@ -116,7 +160,10 @@ impl Detour {
         match next {
             Some(region) => _ = self.toured.insert(region),
             // But with no home to vouch for that, the tour may have missed an object on the move.
-            None if clients.owner(land.home_of(clues.id)).is_none() => self.toured.clear(),
+            None if clients.owner(land.home_of(clues.id)).is_none() && self.repeat_at.is_none() => {
+                self.repeat_at = Some(now + self.pause);
+                self.pause = LONGEST_PAUSE_BETWEEN_TOURS.min(2 * self.pause);
+            }
             None => {}
         }
         next

@@ -1,5 +1,7 @@
 //! A writer that creates a parent and names it, without waiting for the answer.
 
+use std::time::Duration;
+
 use meridian_region::{Answer, Batch, Command, Operation, Pace, Player, Submission, WriterId};
 use meridian_world::{
     Change, Data, Edit, Land, Moment, ObjectId, Patch, Pose, RegionId, ServerId, Stamp, Version,
@@ -237,4 +239,37 @@ fn a_backlog_of_large_changes_goes_a_window_at_a_time_and_holds_no_other_writer_
         }
         [batch] = stage.flush();
     }
+}
+
+/// Both look for objects whose home has stopped, and that no running region has.
+#[test]
+fn one_writers_many_searches_do_not_hold_up_anothers_and_die_down() {
+    let home = LAND.home_of(PARENT);
+    let (mut stage, other) = (Stage::new(Some(home)), ConnectionId::new(1, 1));
+    stage.gateway.open(other, WriterId(4));
+    let mut ids = (2..).map(ObjectId).filter(|&id| LAND.home_of(id) == home);
+    for (number, connection) in (2..).zip([stage.connection; 2000].into_iter().chain([other])) {
+        let id = ids.next().unwrap();
+        let deletion = Submission::new(Change { id, edit: Edit::Delete, expected: None }, number);
+        let pending = Pending::new(Operation::Change(deletion), number, true);
+        stage.gateway.submit(stage.now, (connection, Subject::Object(id)), pending, |_| None);
+    }
+    let mut count_requests = |span: Duration| {
+        let (mut requests, until) = (Vec::new(), stage.now + span);
+        while stage.now < until {
+            stage.now = stage.now + timing::STEP;
+            for (.., command) in stage.gateway.flush((stage.now, Stamp(0)), &mut stage.front) {
+                let (Command::Serve(batch) | Command::Pursue { batch, .. }) = command else {
+                    panic!()
+                };
+                stage.answer(&batch, vec![Answer::Elsewhere(home); batch.requests.len()]);
+                requests.extend(batch.requests);
+            }
+        }
+        [2, 4].map(|id| requests.iter().filter(|it| it.writer == WriterId(id)).count())
+    };
+    let running = LAND.region_count() - 1;
+    assert_eq!(count_requests(timing::SEARCH_AFTER + 10 * timing::STEP)[1], running);
+    count_requests(Duration::from_secs(60));
+    assert!(count_requests(Duration::from_secs(30))[0] <= 2000 * running);
 }
