@@ -245,7 +245,7 @@ fn a_backlog_of_large_changes_goes_a_window_at_a_time_and_holds_no_other_writer_
 #[test]
 fn one_writers_many_searches_do_not_hold_up_anothers_and_die_down() {
     let home = LAND.home_of(PARENT);
-    let (mut stage, other) = (Stage::new(Some(home)), ConnectionId::new(1, 1));
+    let (mut stage, other) = (Stage::new(Some(home)), ConnectionId::new(2, 0));
     stage.gateway.open(other, WriterId(4));
     let mut ids = (2..).map(ObjectId).filter(|&id| LAND.home_of(id) == home);
     for (number, connection) in (2..).zip([stage.connection; 2000].into_iter().chain([other])) {
