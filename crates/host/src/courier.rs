@@ -1,14 +1,41 @@
 //! Keeps an owner's outbox moving.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use meridian_region::{Region, Shipment};
-use meridian_world::{Moment, RegionId, timing};
+use meridian_world::{Moment, RegionId, limits, timing};
 
 const MAX_UNCONFIRMED_HANDOFFS: u64 = 16_384;
 /// A census goes round a thousand regions in about 3 s. Its owner's handoffs wait their turn too.
 const CENSUS_TARGETS_A_TURN: usize = 8;
 const CENSUS_TURN: Duration = Duration::from_millis(15);
+
+/// A lane may always have this much on its way, so that no other can keep it waiting.
+const LANE_SHARE_BYTES: usize = 4 << 10;
+/// A full window may take this much longer to be confirmed than one small handoff.
+const WINDOW_TIME: Duration = Duration::from_millis(500);
+
+/// The data and properties in all of one server's handoffs that are sent and not confirmed.
+///
+/// A crowd's handoffs, sent all at once, would take so long that they were sent again behind themselves.
+#[derive(Default)]
+pub(crate) struct Window {
+    pub used_bytes: usize,
+}
+
+impl Window {
+    fn room_for(&self, lane: &Lane) -> usize {
+        let share = LANE_SHARE_BYTES.saturating_sub(lane.unconfirmed_bytes());
+        limits::CHANGE_WINDOW_BYTES.saturating_sub(self.used_bytes).max(share)
+    }
+
+    fn delay(&self) -> Duration {
+        if 2 * self.used_bytes > limits::CHANGE_WINDOW_BYTES { WINDOW_TIME } else { Duration::ZERO }
+    }
+}
 
 /// What has been sent of one region's outbox. A new owner has sent nothing, so it resends all.
 #[derive(Default)]
@@ -23,24 +50,42 @@ struct Lane {
     sent: u64,
     waiting_since: Moment,
     patience: Duration,
+    /// The end of each unconfirmed shipment that carries any bytes, and how many.
+    shipments: VecDeque<(u64, usize)>,
+}
+
+impl Lane {
+    fn unconfirmed_bytes(&self) -> usize {
+        self.shipments.iter().map(|(_, bytes)| bytes).sum()
+    }
 }
 
 impl Courier {
     /// The shipments that are new, or overdue.
-    pub fn dispatch(&mut self, now: Moment, region: &Region) -> Vec<(RegionId, Shipment)> {
+    pub fn dispatch(
+        &mut self,
+        now: Moment,
+        region: &Region,
+        window: &mut Window,
+    ) -> Vec<(RegionId, Shipment)> {
         if region.unconfirmed_claims() > CENSUS_TARGETS_A_TURN {
-            return self.dispatch_in_turn(now, region);
+            return self.dispatch_in_turn(now, region, window);
         }
         let mut old_lanes = std::mem::take(&mut self.lanes);
         let advance = |(target, confirmed)| {
-            self.advance(now, region, (target, confirmed), old_lanes.remove(&target))
+            self.advance(now, region, (target, confirmed), old_lanes.remove(&target), window)
         };
         region.targets().filter_map(advance).collect()
     }
 
     /// In a census every region has something for every other. With a thousand regions, sending it
     /// all at once, or even looking through it after each entry, would silence the host.
-    fn dispatch_in_turn(&mut self, now: Moment, region: &Region) -> Vec<(RegionId, Shipment)> {
+    fn dispatch_in_turn(
+        &mut self,
+        now: Moment,
+        region: &Region,
+        window: &mut Window,
+    ) -> Vec<(RegionId, Shipment)> {
         let (due, first) = self.next_turn;
         if now < due {
             return Vec::new();
@@ -49,7 +94,7 @@ impl Courier {
         let advance = |(target, confirmed): (RegionId, u64)| {
             self.next_turn = (now + CENSUS_TURN, RegionId(target.0 + 1));
             let old = self.lanes.remove(&target);
-            self.advance(now, region, (target, confirmed), old)
+            self.advance(now, region, (target, confirmed), old, window)
         };
         targets.take(CENSUS_TARGETS_A_TURN).filter_map(advance).collect()
     }
@@ -61,26 +106,42 @@ impl Courier {
         region: &Region,
         (target, confirmed): (RegionId, u64),
         old: Option<Lane>,
+        window: &mut Window,
     ) -> Option<(RegionId, Shipment)> {
         let fresh = |sent: u64| Lane {
             confirmed,
             sent: sent.max(confirmed),
             waiting_since: now,
             patience: timing::FIRST_HANDOFF_PATIENCE,
+            shipments: VecDeque::new(),
         };
         let mut lane = match old {
             None => fresh(0),
-            Some(lane) if lane.confirmed < confirmed => fresh(lane.sent),
-            Some(lane) if now - lane.waiting_since < lane.patience => lane,
+            Some(lane) if lane.confirmed < confirmed => {
+                Lane { shipments: lane.shipments, ..fresh(lane.sent) }
+            }
+            Some(lane) if lane.sent == confirmed => Lane { waiting_since: now, ..lane },
+            Some(lane) if now - lane.waiting_since < lane.patience + window.delay() => lane,
             Some(lane) => {
                 Lane { patience: timing::LAST_HANDOFF_PATIENCE.min(2 * lane.patience), ..fresh(0) }
             }
         };
         let has_room = lane.sent - confirmed < MAX_UNCONFIRMED_HANDOFFS;
-        let shipment = has_room.then(|| region.ship(target, lane.sent)).flatten();
-        lane.sent = shipment.as_ref().map_or(lane.sent, Shipment::end);
+        lane.shipments.retain(|&(end, _)| end > confirmed);
+        let ship = || region.ship_within(target, lane.sent, window.room_for(&lane));
+        let shipment = has_room.then(ship).flatten();
+        if let Some(shipment) = &shipment {
+            let bytes = shipment.carried_bytes();
+            (lane.sent, window.used_bytes) = (shipment.end(), window.used_bytes + bytes);
+            lane.shipments.extend((bytes > 0).then_some((lane.sent, bytes)));
+        }
         self.lanes.insert(target, lane);
         Some((target, shipment?))
+    }
+
+    /// Its part of the [`Window`].
+    pub fn unconfirmed_bytes(&self) -> usize {
+        self.lanes.values().map(Lane::unconfirmed_bytes).sum()
     }
 
     /// Handoffs for these targets may have been lost, so their retries stop backing off.
@@ -100,8 +161,10 @@ impl Courier {
 mod tests {
     use std::collections::BTreeSet;
 
-    use meridian_region::{Command, Entry, Unheard};
-    use meridian_world::{Land, Stamp};
+    use meridian_region::{
+        Batch, Command, Entry, Operation, Request, Submission, Unheard, WriterId,
+    };
+    use meridian_world::{Change, Data, Edit, Land, ObjectId, Place, Pose, ServerId, Stamp};
 
     use super::*;
 
@@ -116,13 +179,51 @@ mod tests {
         for _ in 0..2 {
             let mut reached = BTreeSet::new();
             for _ in 0..10 {
-                let shipments = courier.dispatch(now, &region);
+                let shipments = courier.dispatch(now, &region, &mut Window::default());
                 assert_eq!(shipments.len(), CENSUS_TARGETS_A_TURN);
-                assert!(courier.dispatch(now, &region).is_empty());
+                assert!(courier.dispatch(now, &region, &mut Window::default()).is_empty());
                 reached.extend(shipments.into_iter().map(|(target, _)| target));
                 now = now + Duration::from_millis(20);
             }
             assert_eq!(reached.len(), 80);
+        }
+    }
+
+    /// A region in which a thousand large objects were created, all of them for its neighbour.
+    fn crowded_exit(land: Land, id: RegionId) -> Region {
+        let pose = Pose { place: Place::new(0, 0, 0), size_mm: 1, ..Pose::default() };
+        let create = |id| {
+            let edit = Edit::Create(pose, Data::from(&[0; 1000][..]));
+            let submission = Submission::new(Change { id, edit, expected: None }, 1);
+            Request::new(WriterId(id.0), Operation::Change(submission))
+        };
+        let ids = (1..).map(ObjectId).filter(|&it| land.home_of(it) == id);
+        let requests = ids.take(1000).map(create).collect();
+        let batch = Batch { gateway: ServerId(0), number: 0, sent: Stamp(0), requests };
+        let mut region = Region::new(id, land);
+        region.apply(&Entry::encode(Stamp(0), &Command::Serve(batch).encode()), &mut Unheard);
+        region
+    }
+
+    #[test]
+    fn all_of_a_servers_regions_share_one_window_and_each_gets_a_little() {
+        let land = Land { columns: 3, rows: 3, region_side_mm: 1000 };
+        let mut regions =
+            Vec::from_iter((1..9).map(|id| (crowded_exit(land, RegionId(id)), Courier::default())));
+        let mut handed_off = 0;
+        while handed_off < 8000 {
+            let mut window = Window::default();
+            for (region, courier) in &mut regions {
+                let is_done = region.targets().next().is_none();
+                let shipments = courier.dispatch(Moment(0), region, &mut window);
+                assert_eq!(shipments.is_empty(), is_done);
+                for (target, shipment) in shipments {
+                    handed_off += shipment.carried_bytes() / 1000;
+                    let confirm = Command::Confirm { target, admitted: shipment.end() };
+                    region.apply(&Entry::encode(Stamp(0), &confirm.encode()), &mut Unheard);
+                }
+            }
+            assert!((1..limits::CHANGE_WINDOW_BYTES + 50_000).contains(&window.used_bytes));
         }
     }
 }

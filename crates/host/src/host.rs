@@ -24,8 +24,8 @@ use meridian_world::{
 
 use crate::{
     ForFront, ForHost, Instruction, Message, News, Peers, ToFront, ToHost, ceding::Ceding,
-    expiry::Reach, follower::Unapplied, lateness::Lateness, ownership::Ownership, pace::Paces,
-    succession::Successions,
+    courier::Window, expiry::Reach, follower::Unapplied, lateness::Lateness, ownership::Ownership,
+    pace::Paces, succession::Successions,
 };
 
 /// What a host is told when it starts.
@@ -71,6 +71,7 @@ pub struct Host {
     /// How many ids each region's last snapshot has.
     snapshot_ids: HashMap<RegionId, usize>,
     owned: BTreeMap<RegionId, Ownership>,
+    handoff_window: Window,
     successions: Successions,
     /// For each region, the owner as last heard.
     owners: Vec<Option<ServerId>>,
@@ -152,6 +153,7 @@ impl Host {
             snapshotting: BTreeSet::new(),
             snapshot_ids: HashMap::default(),
             owned: BTreeMap::new(),
+            handoff_window: Window::default(),
             successions: Successions::default(),
             ownerless: BTreeSet::new(),
             owners: vec![None; map.world.land.region_count()],
@@ -324,6 +326,18 @@ impl Host {
         self.mesh.poll_packet(self.clock)
     }
 
+    /// Names the servers whose links have so much on them that a heartbeat might wait for long.
+    pub fn set_congested(&mut self, servers: &[ServerId]) {
+        self.mesh.set_congested(servers);
+        self.replicas.set_congested(servers.iter().copied());
+    }
+
+    /// The next small packet for one of those, to be sent in a way that passes all else.
+    /// Call it after [`Host::poll_packet`].
+    pub fn poll_express_packet(&mut self) -> Option<(ServerId, Bytes)> {
+        self.mesh.poll_express_packet()
+    }
+
     /// The next thing to write and fsync.
     pub fn poll_write(&mut self) -> Option<Write> {
         if self.next_write.is_some() {
@@ -402,6 +416,8 @@ impl Host {
             self.has_waiting |= ownership.slot.is_some();
             with_handoffs.extend(region.targets().next().map(|_| *id));
         }
+        self.handoff_window.used_bytes =
+            self.owned.values().map(|it| it.courier.unconfirmed_bytes()).sum();
         with_handoffs.into_iter().for_each(|region| self.dispatch_handoffs(region));
         for (servers, call) in roll_calls {
             let ask = |to| self.send(to, Message::Front(ForFront::RollCall(call.clone())));

@@ -204,3 +204,20 @@ pub(crate) fn log_duplicate(id: ObjectId, set_aside: Option<&Object>) {
         "a region has met two records for one id, which is a bug; it serves one and keeps the other, which is shown here"
     );
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flood_of_commands_is_cut_into_entries_of_a_bounded_size_in_order() {
+        let world = "name = 'town'\nregions = [1, 1]\nregion_side_m = 100\nthreshold = 0.02";
+        let (world, now) = (World::from_toml(world).unwrap(), Moment(0));
+        let mut ownership = Ownership::new((now, now), RegionId(0), &world, REPORT_INTERVAL);
+        let taken = (0..=u8::MAX).take_while(|&it| ownership.enqueue(&vec![it; 1 << 20])).count();
+        assert_eq!(taken << 20, limits::MAX_WAITING_COMMAND_BYTES);
+        let entries = || ownership.slot.iter().chain(&ownership.later_slots);
+        assert!(entries().all(|entry| entry.len() == limits::FULL_ENTRY_BYTES));
+        assert!(entries().flatten().is_sorted());
+    }
+}

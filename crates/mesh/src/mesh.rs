@@ -31,6 +31,11 @@ pub trait Payload: Serialize + DeserializeOwned {
     /// Whether it is better lost than delivered after one that was sent later.
     fn needs_order(&self) -> bool;
 
+    /// Whether it is small, may be delivered twice, and mustn't wait behind large packets.
+    fn is_urgent(&self) -> bool {
+        false
+    }
+
     /// About how many bytes it takes, if that is many. A packet is then not copied as it grows.
     fn bulk_bytes(&self) -> usize {
         0
@@ -47,6 +52,8 @@ pub enum Packet<M> {
     Relay { to: ServerId, envelope: Envelope<M> },
     /// Passed on by the server at the other end.
     Relayed { from: ServerId, envelope: Envelope<M> },
+    /// Copies of an envelope's urgent messages, and a sign of life, sent past a congested link.
+    Express(Envelope<M>),
 }
 
 /// All that one server has for another at one moment.
@@ -128,6 +135,8 @@ pub struct Mesh<M> {
     revision: u64,
     unlisted: Option<(ServerId, u64)>,
     packets: VecDeque<(ServerId, Bytes)>,
+    congested: Vec<ServerId>,
+    express_packets: VecDeque<(ServerId, Bytes)>,
     /// Packets carried between two servers that had lost each other.
     pub relayed: u64,
 }
@@ -148,6 +157,8 @@ impl<M: Payload> Mesh<M> {
             revision: 0,
             unlisted: None,
             packets: VecDeque::new(),
+            congested: Vec::new(),
+            express_packets: VecDeque::new(),
             relayed: 0,
         }
     }
@@ -169,6 +180,11 @@ impl<M: Payload> Mesh<M> {
     /// its map. All else that such a server sends is dropped.
     pub fn take_unlisted(&mut self) -> Option<(ServerId, u64)> {
         self.unlisted.take()
+    }
+
+    /// Names the peers for which [`Mesh::poll_express_packet`] is to have copies of what is urgent.
+    pub fn set_congested(&mut self, servers: &[ServerId]) {
+        servers.clone_into(&mut self.congested);
     }
 
     /// How often to call [`Mesh::beat`].
@@ -270,6 +286,10 @@ impl<M: Payload> Mesh<M> {
         };
         link.link_credit = link_credit;
         let (from, mut envelope) = match packet {
+            Packet::Express(envelope) => {
+                link.credit = credit;
+                return Some((neighbour, envelope.clock, envelope.messages));
+            }
             Packet::Direct(envelope) => (neighbour, envelope),
             Packet::Relayed { from, envelope } => (from, envelope),
             Packet::Relay { to, envelope } => {
@@ -322,7 +342,11 @@ impl<M: Payload> Mesh<M> {
                 messages,
             };
             match self.path(to).filter(|&first_hop| first_hop != to) {
-                None => self.post(to, &Packet::Direct(envelope(beat, messages))),
+                None => {
+                    let envelope = envelope(beat, messages);
+                    self.post_express_copy(to, &envelope);
+                    self.post(to, &Packet::Direct(envelope));
+                }
                 Some(relay) => {
                     if beat.is_some() {
                         // How we learn that the link is back.
@@ -335,8 +359,29 @@ impl<M: Payload> Mesh<M> {
         self.packets.pop_front()
     }
 
+    /// The next packet that should take a way of its own to a congested peer.
+    pub fn poll_express_packet(&mut self) -> Option<(ServerId, Bytes)> {
+        self.express_packets.pop_front()
+    }
+
+    fn post_express_copy(&mut self, to: ServerId, envelope: &Envelope<M>) {
+        if !self.congested.contains(&to) {
+            return;
+        }
+        let messages = Vec::from_iter(envelope.messages.iter().filter(|it| it.is_urgent()));
+        if envelope.beat.is_some() || !messages.is_empty() {
+            let Envelope { incarnation, addressee, number, previous, clock, .. } = *envelope;
+            let copy =
+                Envelope { incarnation, addressee, number, previous, clock, beat: None, messages };
+            let bytes =
+                postcard::to_stdvec(&Packet::Express(copy)).expect("a packet is plain data");
+            self.express_packets.push_back((to, bytes.into()));
+        }
+    }
+
     fn post(&mut self, to: ServerId, packet: &Packet<M>) {
         let (Packet::Direct(envelope)
+        | Packet::Express(envelope)
         | Packet::Relay { envelope, .. }
         | Packet::Relayed { envelope, .. }) = packet;
         let room = envelope.messages.iter().map(|message| message.bulk_bytes() + USUAL_BYTES);
@@ -435,6 +480,21 @@ mod tests {
         there.send(ServerId(0), ());
         here.handle_packet(ServerId(1), &there.poll_packet(Stamp(0)).unwrap().1);
         assert_eq!(Vec::from_iter(here.reachable().map(|(.., said)| said)), [&Presence::default()]);
+    }
+
+    #[test]
+    fn a_server_behind_a_congested_link_is_still_heard() {
+        let members: BTreeSet<_> = (0..2).map(ServerId).collect();
+        let [mut here, mut there] = [0, 1].map(|id| Mesh::<()>::new(ServerId(id), 7));
+        [&mut here, &mut there].into_iter().for_each(|mesh| mesh.set_members(&members));
+        there.set_congested(&[ServerId(0)]);
+        for _ in 0..20 {
+            [&mut here, &mut there].into_iter().for_each(|mesh| mesh.beat(Presence::default()));
+            there.handle_packet(ServerId(0), &here.poll_packet(Stamp(0)).unwrap().1);
+            let _still_on_its_way = there.poll_packet(Stamp(0)).unwrap();
+            here.handle_packet(ServerId(1), &there.poll_express_packet().unwrap().1);
+        }
+        assert_eq!((here.reachable().count(), here.poll_express_packet()), (1, None));
     }
 
     #[test]

@@ -199,6 +199,7 @@ fn packet_checks() {
     fuzz_decoder("packet checks", Grammar::Varints, &valid, |input| {
         let Ok(packet) = postcard::from_bytes(input) else { return false };
         let (Packet::Direct(envelope)
+        | Packet::Express(envelope)
         | Packet::Relay { envelope, .. }
         | Packet::Relayed { envelope, .. }) = packet;
         envelope.messages.iter().all(|message| message.is_sound(&land))

@@ -9,7 +9,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use meridian_world::{Land, RegionId, Stamp, limits};
+use meridian_world::{Land, RegionId, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -99,23 +99,23 @@ impl Outbox {
     }
 
     /// The waiting handoffs for `target` from number `from` on, after the number of the first.
-    /// Only a window of bytes may be unconfirmed. More would hold up all else on the link.
-    pub fn waiting_from(&self, target: RegionId, from: u64) -> Option<(u64, Vec<Handoff>)> {
+    /// They end with the one that uses up `room_bytes`.
+    pub fn waiting_from(
+        &self,
+        target: RegionId,
+        from: u64,
+        room_bytes: usize,
+    ) -> Option<(u64, Vec<Handoff>)> {
         let confirmed = self.confirmed(target);
         let first = from.max(confirmed);
-        let sent = (first - confirmed) as usize;
-        let waiting = self.waiting.get(&target).filter(|waiting| sent < waiting.len())?;
-        let (mut bytes, mut records) = (0, 0);
-        let in_window = waiting.iter().take_while(|handoff| {
-            let is_in = bytes < limits::CHANGE_WINDOW_BYTES;
-            bytes += handoff.carried_bytes();
-            is_in
-        });
+        let waiting = self.waiting.get(&target)?.iter().skip((first - confirmed) as usize);
+        let (mut records, mut bytes) = (0, 0);
         let has_room = |handoff: &&Handoff| {
-            records += handoff.weight();
-            records <= MAX_SHIPMENT_RECORDS
+            let fits = bytes < room_bytes || handoff.carried_bytes() == 0;
+            (records, bytes) = (records + handoff.weight(), bytes + handoff.carried_bytes());
+            fits && records <= MAX_SHIPMENT_RECORDS
         };
-        let handoffs: Vec<_> = in_window.skip(sent).take_while(has_room).cloned().collect();
+        let handoffs: Vec<_> = waiting.take_while(has_room).cloned().collect();
         (!handoffs.is_empty()).then_some((first, handoffs))
     }
 

@@ -315,7 +315,12 @@ impl Region {
 
     /// The handoffs waiting for `target`, from number `from` on.
     pub fn ship(&self, target: RegionId, from: u64) -> Option<Shipment> {
-        let (first, handoffs) = self.exchange.outbox().waiting_from(target, from)?;
+        self.ship_within(target, from, usize::MAX)
+    }
+
+    /// The same, up to the one whose data and properties use up `room_bytes`.
+    pub fn ship_within(&self, target: RegionId, from: u64, room_bytes: usize) -> Option<Shipment> {
+        let (first, handoffs) = self.exchange.outbox().waiting_from(target, from, room_bytes)?;
         Some(Shipment {
             source: self.id,
             lineage: self.exchange.lineage(),

@@ -31,6 +31,8 @@ pub(crate) struct Context {
     pub first_choices: Vec<(RegionId, ServerId)>,
     /// Servers that are heard, but that no answer reaches.
     pub deaf: Vec<ServerId>,
+    /// Servers to which heartbeats may be held up behind much else.
+    pub congested: Vec<ServerId>,
     /// Each new leader's server sends snapshots to mirrors.
     pub transfers: Quota,
     /// Each learner is sent a snapshot, or a long stretch of log.
@@ -55,6 +57,7 @@ impl Context {
             slow: Vec::new(),
             first_choices: Vec::new(),
             deaf: Vec::new(),
+            congested: Vec::new(),
             transfers: Quota::default(),
             enrolments: Quota::default(),
             rng: SmallRng::seed_from_u64(config.seed),

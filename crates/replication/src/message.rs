@@ -37,6 +37,8 @@ pub(crate) enum Body {
     Refusal,
     /// "As of this committed position your server isn't needed: delete your copy."
     Dismissal(Position),
+    /// "I am still here, in this term." Between a leader and its follower, when heartbeats are held up.
+    SignOfLife(u64),
 }
 
 impl Message {
@@ -50,6 +52,17 @@ impl Message {
         let Body::Raft(raft) = &self.body else { return false };
         let kinds = [MessageType::MsgRequestVote, MessageType::MsgTimeoutNow];
         kinds.iter().any(|&kind| kind as u8 == raft.kind)
+    }
+
+    /// Whether it should pass entries that are on their way, lest a leader be lost or not be found.
+    pub fn is_urgent(&self) -> bool {
+        use MessageType::*;
+        let votes =
+            [MsgRequestPreVote, MsgRequestPreVoteResponse, MsgRequestVote, MsgRequestVoteResponse];
+        match &self.body {
+            Body::Raft(raft) => votes.iter().any(|&kind| kind as u8 == raft.kind),
+            body => matches!(body, Body::SignOfLife(_)),
+        }
     }
 
     #[cfg(test)]

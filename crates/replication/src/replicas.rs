@@ -203,6 +203,12 @@ impl Replicas {
         self.context.deaf = servers.into_iter().collect();
     }
 
+    /// Names the servers whose links are so full that only [urgent](Message::is_urgent) messages get
+    /// through in time.
+    pub fn set_congested(&mut self, servers: impl IntoIterator<Item = ServerId>) {
+        self.context.congested = servers.into_iter().collect();
+    }
+
     /// Appends `entry` to the region's log. [`Event::Committed`] follows, unless deposed first.
     pub fn propose(&mut self, region: RegionId, entry: Bytes) -> Result<(), ProposeError> {
         let replica = self.replicas.get_mut(&region).ok_or(ProposeError::NotLeader)?;

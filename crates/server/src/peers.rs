@@ -32,8 +32,6 @@ use self::{
 };
 use crate::{listener::Listener, open_files::OpenFiles};
 
-/// Links take the tokens from here up, so that a front can wait for them together with its clients.
-const FIRST_TOKEN: usize = usize::MAX / 2;
 const LISTENER: Token = Token(usize::MAX);
 /// So are those that have waited this long for a link.
 const MAX_WAIT: Duration = Duration::from_secs(1);
@@ -48,6 +46,10 @@ const SWEEP_PERIOD: Duration = Duration::from_millis(250);
 const CROWDED_OPENING_TIME: Duration = Duration::from_millis(250);
 const MAX_QUEUED_HANDOVERS: usize = 1024;
 const MAX_LINKS_A_PEER: usize = 2;
+/// A link counts as congested for a while after it is given so much at once, or has a backlog.
+/// The kernels at its ends may hold megabytes, and there is no telling how fast those go.
+const BURST_BYTES: usize = 128 << 10;
+const CONGESTED_FOR: Duration = Duration::from_secs(3);
 
 pub struct Peers {
     registry: Registry,
@@ -80,6 +82,7 @@ struct Peer {
     links: Vec<usize>,
     batch: Batch,
     batch_began: Moment,
+    congested_until: Moment,
     next_dial: Moment,
     redial: Duration,
 }
@@ -101,7 +104,7 @@ impl Peers {
         map: &Map,
         registry: &Registry,
     ) -> anyhow::Result<Self> {
-        let inlet = Inlet::Listener(Listener::new(listener, registry, LISTENER)?, None);
+        let inlet = Inlet::Listener(Listener::new(listener, registry, LISTENER)?, Vec::new());
         let greeting = Greeting {
             cluster: map.cluster,
             world: map.world.clone(),
@@ -116,13 +119,21 @@ impl Peers {
 
     /// The links between this server's front and the others', which `registry` is to watch.
     pub fn open_front_lane(&mut self, map: &Map, registry: &Registry) -> io::Result<Self> {
-        let (to_front, from_host) = sync_channel(MAX_QUEUED_HANDOVERS);
-        if let Inlet::Listener(_, way) = &mut self.inlet {
-            *way = Some(to_front);
+        self.open_lane(Lane::Fronts, map, registry)
+    }
+
+    /// The links on which small packets pass whatever is waiting on these.
+    pub fn open_express_lane(&mut self, map: &Map, registry: &Registry) -> io::Result<Self> {
+        self.open_lane(Lane::Express, map, registry)
+    }
+
+    fn open_lane(&mut self, lane: Lane, map: &Map, registry: &Registry) -> io::Result<Self> {
+        let (way, handed) = sync_channel(MAX_QUEUED_HANDOVERS);
+        if let Inlet::Listener(_, ways) = &mut self.inlet {
+            ways.push((lane, way));
         }
-        let credentials =
-            (self.tls.clone(), Greeting { lane: Lane::Fronts, ..self.greeting.clone() });
-        Self::with(Inlet::Handed(from_host), credentials, self.routes.clone(), map, registry)
+        let credentials = (self.tls.clone(), Greeting { lane, ..self.greeting.clone() });
+        Self::with(Inlet::Handed(handed), credentials, self.routes.clone(), map, registry)
     }
 
     fn with(
@@ -189,7 +200,7 @@ impl Peers {
     pub fn handle_event(&mut self, event: &Event) {
         if let (LISTENER, Inlet::Listener(listener, _)) = (event.token(), &mut self.inlet) {
             listener.handle_event();
-        } else if let Some(key) = event.token().0.checked_sub(FIRST_TOKEN)
+        } else if let Some(key) = event.token().0.checked_sub(self.greeting.lane.first_token())
             && let Some(link) = self.links.get_mut(key)
         {
             link.stream.handle_event(event);
@@ -231,6 +242,9 @@ impl Peers {
     pub fn send(&mut self, now: Moment, to: ServerId, packet: Bytes) {
         let Some(peer) = self.peers.get_mut(&to) else { return };
         let backlog = peer.links.last().map_or(0, |&key| self.links[key].stream.backlog_bytes());
+        if backlog > 0 || peer.batch.size_bytes() + packet.len() >= BURST_BYTES {
+            peer.congested_until = now + CONGESTED_FOR;
+        }
         if backlog + peer.batch.size_bytes() > limits::MAX_PEER_BACKLOG_BYTES
             || packet.len() > MAX_PACKET_BYTES
         {
@@ -241,6 +255,15 @@ impl Peers {
             self.unsent.push(to);
         }
         peer.batch.push(packet);
+    }
+
+    /// The peers to which a packet may take long, behind all that was sent before it.
+    pub fn congested(&self, now: Moment) -> Vec<ServerId> {
+        self.peers
+            .iter()
+            .filter(|(_, peer)| now < peer.congested_until)
+            .map(|(&id, _)| id)
+            .collect()
     }
 
     /// Writes each peer's batch with one system call, and dials those that have no link.
@@ -343,17 +366,21 @@ impl Peers {
     }
 
     fn insert(&mut self, mut link: Link) -> io::Result<usize> {
-        link.stream.register(&self.registry, Token(FIRST_TOKEN + self.links.vacant_key()))?;
+        link.stream.register(
+            &self.registry,
+            Token(self.greeting.lane.first_token() + self.links.vacant_key()),
+        )?;
         Ok(self.links.insert(link))
     }
 
-    /// Gives a link to the front. If that is too far behind to take it, the peer dials again.
-    fn hand_over(&mut self, key: usize, id: ServerId, packets: Vec<Bytes>) {
+    /// Gives a link to its lane. If that is too far behind to take it, the peer dials again.
+    fn hand_over(&mut self, key: usize, id: ServerId, lane: Lane, packets: Vec<Bytes>) {
         let mut link = self.links.remove(key);
-        if let (Ok(()), Inlet::Listener(_, Some(to_front))) =
+        if let (Ok(()), Inlet::Listener(_, ways)) =
             (link.stream.deregister(&self.registry), &self.inlet)
+            && let Some((_, way)) = ways.iter().find(|(to, _)| *to == lane)
         {
-            _ = to_front.try_send((link, id, packets));
+            _ = way.try_send((link, id, packets));
         }
     }
 
@@ -379,8 +406,8 @@ impl Peers {
                 Stage::Open(id) => deliver(id, packet),
                 Stage::Opening { dialled, .. } => {
                     match self.take_greeting(key, &packet, dialled)? {
-                        (id, Lane::Fronts) if dialled.is_none() => {
-                            self.hand_over(key, id, packets.collect());
+                        (id, lane) if dialled.is_none() && lane != Lane::Hosts => {
+                            self.hand_over(key, id, lane, packets.collect());
                             break;
                         }
                         (id, _) => self.open(key, id),

@@ -16,7 +16,7 @@ pub const MAX_WAITING_REQUESTS: usize = 2 * BACKLOG_REQUESTS;
 /// The most requests in one batch for a region.
 pub const MAX_BATCH_REQUESTS: usize = 8192;
 /// So much of heavy writers' data may be on its way from one gateway to one owner. The same goes for
-/// objects on their way from one region to another. It takes a tenth of a second at 100 Mbit/s.
+/// all the objects that one server is handing off. It takes a tenth of a second at 100 Mbit/s.
 pub const CHANGE_WINDOW_BYTES: usize = 1 << 20;
 /// An entry takes no more commands once it has this much. They wait for the next.
 pub const FULL_ENTRY_BYTES: usize = 2 << 20;

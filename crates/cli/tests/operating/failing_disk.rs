@@ -127,7 +127,7 @@ fn a_server_whose_fsync_never_returns_says_that_it_is_stuck_and_counts_as_no_cop
         stage.run("status").is_ok_and(|said| said.contains("regions short of a copy: [0, 1, 2,"))
     });
     fs::remove_file(stall).unwrap();
-    stage.settle();
+    eventually("it to carry on", || agent.get(&health).call().is_ok());
     traffic.stop(&stage);
 }
 

@@ -280,6 +280,9 @@ impl Replica {
             self.invite_newcomers(cx);
             self.transfer_when_due(cx);
             self.raft.ping();
+            for peer in self.leader_state.iter().flat_map(|leader_state| &leader_state.peers) {
+                self.give_sign_of_life_if_congested(cx, peer.id);
+            }
             if let Some(since) = self.leader_state.as_ref().and_then(|it| it.awaits_second_voter) {
                 self.seek_second_voter(cx, since);
             }

@@ -3,6 +3,7 @@
 //! The Raft library decides votes, log matching and commitment. Time, the disk and membership are
 //! ours: we never call its `tick`, whose timeouts come from a random source that no seed replays.
 
+mod congestion;
 mod election;
 mod leader;
 mod lone;
@@ -18,7 +19,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use meridian_world::{RegionId, ServerId};
+use meridian_world::{Moment, RegionId, ServerId};
 use raft::{
     Raft, StateRole,
     eraftpb::{self, ConfChangeSingle, ConfChangeType, ConfChangeV2, MessageType},
@@ -59,6 +60,8 @@ pub(crate) struct Replica {
     saved_commit: u64,
     compaction: Compaction,
     election_timer: ElectionTimer,
+    /// When the last of the library's messages came, other than of a pre-vote.
+    raft_heard_at: Moment,
     /// By server, the answers that a candidate got before its own term was saved.
     early_votes: BTreeMap<ServerId, eraftpb::Message>,
     /// The last term for which a leader told it to stand.
@@ -86,6 +89,7 @@ impl Replica {
             saved_commit: 0,
             compaction: Compaction::default(),
             election_timer: ElectionTimer::new(cx),
+            raft_heard_at: cx.now,
             summoned_for: 0,
             early_votes: BTreeMap::new(),
             search: Search::default(),
@@ -146,6 +150,7 @@ impl Replica {
                 }
             }
             Body::Promise(_) => self.handle_promise(cx, from),
+            Body::SignOfLife(term) => self.handle_sign_of_life(cx, from, term),
             Body::Refusal => self.handle_refusal(cx),
             Body::Dismissal(position) => self.handle_dismissal(cx, position),
         }
@@ -213,6 +218,10 @@ impl Replica {
             self.raft.leader_id = raft::INVALID_ID;
         }
         let (from, kind, term) = (ReplicaId(message.from), message.msg_type, message.term);
+        if !matches!(kind, MessageType::MsgRequestPreVote | MessageType::MsgRequestPreVoteResponse)
+        {
+            self.raft_heard_at = cx.now;
+        }
         if is_response(kind) && self.is_being_dropped(from) {
             return;
         }
@@ -223,6 +232,9 @@ impl Replica {
         if kind == MessageType::MsgHeartbeat {
             // The library would panic on being told to commit what it doesn't hold.
             message.commit = message.commit.min(self.log().last().index);
+            if term == self.raft.term {
+                self.give_sign_of_life_if_congested(cx, from);
+            }
         }
         if kind == MessageType::MsgTimeoutNow {
             if self.is_leaving_lone_voter() {

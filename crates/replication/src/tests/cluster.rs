@@ -101,6 +101,8 @@ pub struct Process {
 pub struct Network {
     /// Directions, from and to, in which everything is lost.
     pub cuts: BTreeSet<(usize, usize)>,
+    /// Directions in which all but urgent messages are held up, and until when.
+    pub congested_until_ms: BTreeMap<(usize, usize), u64>,
     /// The chance of each mishap to a message: loss, a duplicate, a short delay, a long one.
     pub mishaps: f64,
     pub sent: u64,
@@ -534,6 +536,9 @@ impl Cluster {
             for (chance, limit_ms) in [(network.mishaps, 50), (network.mishaps / 4.0, 5_000)] {
                 delay_ms += if rng.random_bool(chance) { rng.random_range(0..limit_ms) } else { 0 };
             }
+            let clears_at =
+                network.congested_until_ms.get(&(from, to)).filter(|_| !message.is_urgent());
+            delay_ms += clears_at.map_or(0, |at| at.saturating_sub(self.now_ms));
             network.sent += 1;
             network.sent_snapshots += usize::from(message.is_snapshot());
             network.sent_payload_bytes += message.payload_bytes();

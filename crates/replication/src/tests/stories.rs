@@ -79,6 +79,33 @@ fn a_follower_that_wakes_and_acknowledges_old_entries_is_sent_one_snapshot() {
 }
 
 #[test]
+fn links_that_are_congested_either_way_set_off_no_election() {
+    for links in [[(0, 1), (0, 2)], [(1, 0), (2, 0)]] {
+        let mut cluster = running(&[0, 1, 2]);
+        let term = cluster.status(0, 0).unwrap().term;
+        for (from, to) in links {
+            cluster.network.congested_until_ms.insert((from, to), cluster.now_ms + 2_500);
+            let congested = links.iter().filter(|link| link.0 == from);
+            cluster.replicas(from).set_congested(congested.map(|link| ServerId(link.1 as u32)));
+        }
+        cluster.run(2_400);
+        assert_eq!(cluster.status(0, 0).unwrap().role, Role::Leader);
+        cluster.converge(2_000);
+        assert_eq!(cluster.status(0, 0).unwrap().term, term);
+    }
+}
+
+#[test]
+fn but_a_leader_whose_links_stay_so_is_replaced_in_time() {
+    let mut cluster = running(&[0, 1, 2]);
+    cluster.network.congested_until_ms.extend([1, 2].map(|to| ((0, to), cluster.now_ms + 60_000)));
+    cluster.replicas(0).set_congested(ids(&[1, 2]));
+    cluster.run(6_000);
+    assert!(cluster.longest_pause_ms < 4_500, "{}", cluster.longest_pause_ms);
+    assert_eq!(cluster.status(1, 0).unwrap().role, Role::Leader);
+}
+
+#[test]
 fn the_next_server_takes_over_from_a_dead_leader_within_a_second() {
     let mut cluster = running(&[0, 1, 2]);
     cluster.kill(0);

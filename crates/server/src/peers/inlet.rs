@@ -1,8 +1,8 @@
 //! Where the links that other servers have dialled come from.
 //!
-//! Each pair of servers has two lanes, with their own connections and threads: one between their
-//! hosts and one between their fronts. Both are dialled at one address, so the host accepts them
-//! all, and hands those of the other lane to its front.
+//! Each pair of servers has three lanes, with their own connections: two between their hosts and
+//! one between their fronts. All are dialled at one address, so the host's main lane accepts them
+//! all, and hands over those of the others.
 
 use std::sync::mpsc::{Receiver, SyncSender};
 
@@ -20,14 +20,24 @@ pub enum Lane {
     Hosts,
     /// What sessions and views say to each other, frames above all.
     Fronts,
+    /// Signs of life and votes, while the hosts' lane is congested. It is dialled only then.
+    Express,
+}
+
+impl Lane {
+    /// Links take the tokens from here up, so that a thread can wait for them together with its
+    /// clients, or with another lane's.
+    pub fn first_token(self) -> usize {
+        if self == Self::Express { usize::MAX / 4 } else { usize::MAX / 2 }
+    }
 }
 
 /// An open link, its peer, and the packets that came in the same read as the greeting.
 pub type Handover = (Link, ServerId, Vec<Bytes>);
 
 pub enum Inlet {
-    /// The host's, with the way to its front.
-    Listener(Listener, Option<SyncSender<Handover>>),
-    /// The front's.
+    /// That of the hosts' lane, with the ways to the others.
+    Listener(Listener, Vec<(Lane, SyncSender<Handover>)>),
+    /// That of another lane.
     Handed(Receiver<Handover>),
 }

@@ -57,8 +57,12 @@ impl End {
 
     /// The same server's front, which gets the links that others dial only while `self` runs.
     fn front(&mut self, map: &Map) -> Self {
+        self.lane(Lane::Fronts, map)
+    }
+
+    fn lane(&mut self, lane: Lane, map: &Map) -> Self {
         let poll = Poll::new().unwrap();
-        let peers = self.peers.open_front_lane(map, poll.registry()).unwrap();
+        let peers = self.peers.open_lane(lane, map, poll.registry()).unwrap();
         Self { poll, peers, clock: Clock::start(), other: self.other, received: Vec::new() }
     }
 
@@ -304,4 +308,24 @@ fn idle_strangers_get_few_files_and_keep_no_peer_out() {
         b.send(b"hello");
         !a.received.is_empty()
     });
+}
+
+#[test]
+fn the_express_lane_passes_a_backlog_on_the_hosts_lane() {
+    let (listeners, map) = cluster("127.0.0.1");
+    let [mut a, mut b] = [0, 1].map(|me| End::new(me, SECRET, &listeners, &map));
+    let [mut a_express, mut b_express] = [&mut a, &mut b].map(|it| it.lane(Lane::Express, &map));
+    exchange(&mut a, &mut b, b"hello");
+    assert_eq!(a.peers.congested(a.clock.now()), []);
+
+    let (now, entry) = (a.clock.now(), Bytes::from(vec![0; 30 << 20]));
+    a.peers.send(now, a.other, entry.clone());
+    a.turn();
+    assert_eq!(a.peers.congested(now), [a.other]);
+    run(&mut a_express, &mut b_express, |a_express, b_express| {
+        a_express.send(b"vote");
+        b.turn();
+        !b_express.received.is_empty()
+    });
+    assert!(!b.received.contains(&entry) && !b.received.contains(&"vote".into()));
 }

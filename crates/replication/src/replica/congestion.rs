@@ -1,0 +1,45 @@
+//! Keeping a leader in office while its heartbeats are held up behind entries.
+//!
+//! Copies of the heartbeats themselves won't do. For each answer the library sends a follower that
+//! lags another megabyte, so answers that passed the backlog would only lengthen it.
+
+use raft::{StateRole, eraftpb::MessageType};
+
+use super::Replica;
+use crate::{context::Context, message::Body, voters::ReplicaId};
+
+/// Signs of life alone keep a leader for this many election timeouts. One whose links are slower
+/// than that is better replaced, and that must fit in the time that a recovery is allowed.
+const CONGESTED_TIMEOUTS: u32 = 5;
+
+impl Replica {
+    /// A leader calls it with each heartbeat, and a follower for each that it gets.
+    pub(super) fn give_sign_of_life_if_congested(&self, cx: &mut Context, to: ReplicaId) {
+        if cx.congested.contains(&to.server()) {
+            self.send(cx, to, Body::SignOfLife(self.raft.term));
+        }
+    }
+
+    pub(super) fn handle_sign_of_life(&mut self, cx: &mut Context, from: ReplicaId, term: u64) {
+        if term != self.raft.term {
+            return;
+        }
+        if let Some(leader_state) = &mut self.leader_state {
+            let peers = leader_state.peers.iter_mut().filter(|peer| peer.id == from);
+            peers.for_each(|peer| peer.heard_at = cx.now);
+        } else if self.raft.state == StateRole::Follower
+            && self.leader_is_or_may_be(from)
+            && cx.now - self.raft_heard_at < cx.config.election_timeout * CONGESTED_TIMEOUTS
+        {
+            // Only a leader begins this exchange, and its first entry may be held up too.
+            self.raft.leader_id = from.0;
+            self.note_word_from(cx, from, MessageType::MsgHeartbeat);
+            self.send(cx, from, Body::SignOfLife(term));
+        }
+    }
+
+    /// A leader that has stepped down may still get its followers' answers, which make none of them leader.
+    fn leader_is_or_may_be(&self, other: ReplicaId) -> bool {
+        [self.raft.leader_id, self.raft.vote].contains(&other.0)
+    }
+}
