@@ -2,7 +2,6 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    mem,
     time::Duration,
 };
 
@@ -10,10 +9,8 @@ use meridian_world::{Moment, RegionId, ServerId};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 
 use crate::{
-    Config, Counters, Event, Message, Write,
-    kept::KeptCopies,
-    record::{Record, WriteId},
-    roster::Roster,
+    Config, Counters, Event, Message, kept::KeptCopies, parts::Uploads, roster::Roster,
+    writes::Writes,
 };
 
 pub(crate) struct Context {
@@ -40,6 +37,7 @@ pub(crate) struct Context {
     pub rng: SmallRng,
     pub counters: Counters,
     pub messages: VecDeque<Message>,
+    pub uploads: Uploads,
     pub events: VecDeque<Event>,
     pub writes: Writes,
     pub kept: KeptCopies,
@@ -63,8 +61,9 @@ impl Context {
             rng: SmallRng::seed_from_u64(config.seed),
             counters: Counters::default(),
             messages: VecDeque::new(),
+            uploads: Uploads::new(config.part_bytes),
             events: VecDeque::new(),
-            writes: Writes::default(),
+            writes: Writes::new(config.max_write_bytes),
             kept: KeptCopies::default(),
             last_recoveries: BTreeMap::new(),
             config,
@@ -89,7 +88,7 @@ impl Context {
     }
 
     pub fn is_disk_behind(&self) -> bool {
-        self.writes.unsaved_bytes > self.config.max_unsaved_bytes
+        self.writes.unsaved_bytes() > self.config.max_unsaved_bytes
     }
 }
 
@@ -106,43 +105,5 @@ impl Quota {
 
     pub fn take(&mut self) -> bool {
         self.0.checked_sub(1).map(|left| self.0 = left).is_some()
-    }
-}
-
-/// Records on their way to the disk.
-#[derive(Default)]
-pub(crate) struct Writes {
-    gathered: Vec<Record>,
-    last_polled: WriteId,
-    /// The write, region and size of each record that isn't saved yet.
-    unsaved: VecDeque<(WriteId, RegionId, usize)>,
-    unsaved_bytes: usize,
-}
-
-impl Writes {
-    /// Returns the write that will carry `record`.
-    pub fn push(&mut self, record: Record) -> WriteId {
-        let (id, size_bytes) = (WriteId(self.last_polled.0 + 1), record.size_bytes());
-        self.unsaved.push_back((id, record.region, size_bytes));
-        self.unsaved_bytes += size_bytes;
-        self.gathered.push(record);
-        id
-    }
-
-    pub fn poll(&mut self) -> Option<Write> {
-        if self.gathered.is_empty() {
-            return None;
-        }
-        self.last_polled.0 += 1;
-        let records = mem::take(&mut self.gathered);
-        let size_bytes = records.iter().map(Record::size_bytes).sum();
-        Some(Write { id: self.last_polled, records, size_bytes })
-    }
-
-    /// Forgets the oldest record, if it was in a write up to `saved`, and returns its region.
-    pub fn pop_saved(&mut self, saved: WriteId) -> Option<RegionId> {
-        let (_, region, size_bytes) = self.unsaved.pop_front_if(|(id, ..)| *id <= saved)?;
-        self.unsaved_bytes -= size_bytes;
-        Some(region)
     }
 }

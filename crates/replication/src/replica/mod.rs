@@ -150,6 +150,7 @@ impl Replica {
                 }
             }
             Body::Promise(_) => self.handle_promise(cx, from),
+            Body::SnapshotPart(_) | Body::PartReceipt(_) => {}
             Body::SignOfLife(term) => self.handle_sign_of_life(cx, from, term),
             Body::Refusal => self.handle_refusal(cx),
             Body::Dismissal(position) => self.handle_dismissal(cx, position),
