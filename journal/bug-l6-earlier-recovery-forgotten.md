@@ -18,7 +18,7 @@ The ledger lists every forced recovery for good (`placement/src/recoveries.rs`).
 A server saves what it hears, and gives it to a directory that lacks it.
 
 - A copy whose lineage is below its region's last recovery is *passed over*. It gives up its vote and its lead, follows nobody of its own lineage, and never restarts the region unasked. `recover` says that it can lose changes.
-- If neither of two lists extends the other, the one whose last recovery is later by the wall clock stands. Servers with the other list get no links. They halt with all their copies, and the status says what to do.
+- If neither of two lists extends the other, the one whose last recovery is later by the operator's clock stands. Servers with the other list get no links. They halt with all their copies, and the status says what to do.
   Merging the two was rejected: both sides have acknowledged changes, and each region's census has taken in its own side's lineages.
 - A server that puts the ledger back notes that nobody has been heard since. While any of those servers is silent, `--if-safe` refuses, since that server may know of a recovery.
 - A mirror ignores an owner whose lineage is below one that it has heard of, and leaves its owner when it hears of a higher one.
@@ -34,3 +34,4 @@ two tests of greetings in `server/src/peers/tests.rs`, and the last two tests of
 - After a power cut that takes a server *and* the directory's disk, recovery needs `--accept-loss`, though nothing is lost unless one was forced before.
 - If the directory is put back from a backup, and every server that knew of a recovery is unreachable, nobody can allow for it. `--if-safe` says so.
 - A recovery that an earlier release carried out is not in the list. Its lineage still overrules older copies when they meet, as before.
+  If its order is still in the ledger, `--if-safe` refuses a copy from before it.

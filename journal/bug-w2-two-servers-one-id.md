@@ -7,7 +7,7 @@ Both ran under that id for good, and regions stayed stopped.
 
 The coordinator trusted whatever ledger it found to know the next free id.
 
-Now a server compares its ledger with the directory's before it reports, and the higher next id always survives that. A new name is admitted only while most of the servers that keep copies report, or every region has an owner.
+Now a server compares its ledger with the directory's before it reports, and the one that has seen more servers join wins, whatever their revisions. A new name is admitted only while most of the servers that keep copies report, or every region has an owner.
 Servers that a forced recovery went ahead without are left out of the count, and newcomers don't count towards the majority that declares servers lost.
 If two folders get one id all the same, as when a whole one-server world is put back, the one that the ledger doesn't name exits. [L4](bug-l4-woken-server-evicts-replacement.md) has that part.
 

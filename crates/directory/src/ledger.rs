@@ -9,7 +9,7 @@ use meridian_placement::{
     COPIES, Comparison, DataFolder, ForcedRecovery, Map, Member, Recoveries, Servers, Site,
     Standing,
 };
-use meridian_world::{ServerId, World};
+use meridian_world::{RegionId, ServerId, World};
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, KeptCopy, Permit, Profile, Recovery, Report, document::Format, tenure::Tenure};
@@ -37,6 +37,9 @@ pub struct Ledger {
     /// Whether one was forced since the old copies were last dropped.
     #[serde(default)]
     pub(crate) has_recovered: bool,
+    /// The regions of the last order in format 1, which may or may not have been carried out.
+    #[serde(default)]
+    pub(crate) ordered_in_format_1: BTreeSet<RegionId>,
     /// The servers that a forced recovery went ahead without, and that haven't reported since.
     #[serde(default)]
     pub(crate) given_up: BTreeSet<ServerId>,
@@ -105,6 +108,7 @@ impl Ledger {
             recoveries: Vec::new(),
             forced: Recoveries::default(),
             has_recovered: false,
+            ordered_in_format_1: BTreeSet::new(),
             given_up: BTreeSet::new(),
             tenures: BTreeMap::new(),
             forgotten: BTreeSet::new(),
@@ -128,6 +132,7 @@ impl Ledger {
             // Orders used to stay after they were carried out. Their processes have all ended.
             let orders = std::mem::take(&mut self.recoveries);
             self.has_recovered = !orders.is_empty();
+            self.ordered_in_format_1 = orders.iter().map(|order| order.stopped.region).collect();
             self.given_up = orders.into_iter().flat_map(|order| order.stopped.missing).collect();
             let ids = (0..self.next_id.0).rev().take(MAX_FORGOTTEN_IN_FORMAT_1).map(ServerId);
             self.forgotten = ids.filter(|id| !self.listings.contains_key(id)).collect();
@@ -198,7 +203,7 @@ impl Ledger {
         let (newer, older) = match self.forced.compare(&theirs.forced) {
             Comparison::Overruled => return Err(Error::Overruled),
             Comparison::Overruling => (self, theirs),
-            _ if self.revision > theirs.revision => (self, theirs),
+            _ if self.is_ahead_of(theirs) => (self, theirs),
             _ => (theirs, self),
         };
         let mut both = newer.clone();
@@ -209,6 +214,12 @@ impl Ledger {
             both.revision = self.revision.max(theirs.revision) + 1;
         }
         Ok(both)
+    }
+
+    /// Whether this ledger has edits that `other` lacks. A world that was put back to when it had one
+    /// server can run up any revision, so having seen more servers join counts first.
+    pub(crate) fn is_ahead_of(&self, other: &Self) -> bool {
+        (self.next_id, self.revision) > (other.next_id, other.revision)
     }
 
     /// Takes in the recoveries, the ids and the changes of folder that only `other` has.
@@ -261,7 +272,8 @@ impl Ledger {
     }
 
     /// Lists `orders` as carried out.
-    pub(crate) fn record_recovery(&mut self, orders: &[Recovery], id: u64, at_ms: u64) -> Permit {
+    pub(crate) fn record_recovery(&mut self, orders: &[Recovery], id: u64) -> Permit {
+        let at_ms = orders.iter().map(|order| order.given_at_ms).fold(0, u64::max);
         let regions = Vec::from_iter(orders.iter().map(|order| order.stopped.region));
         self.recoveries.retain(|order| !regions.contains(&order.stopped.region));
         self.given_up.extend(orders.iter().flat_map(|order| &order.stopped.missing));

@@ -165,7 +165,7 @@ impl Member {
 
     /// Takes the orders that are for this process out of the ledger, and lists them there as
     /// carried out. From then on no other copy of those regions goes on. `id` is random.
-    pub fn claim_recoveries(&self, now: Moment, id: u64, wall_clock_ms: u64) -> Option<Permit> {
+    pub fn claim_recoveries(&self, now: Moment, id: u64) -> Option<Permit> {
         let due = |ledger: &Ledger| self.state.lock().due_orders(now, ledger);
         if !self.state.lock().has_due_orders(now) {
             return None;
@@ -177,7 +177,7 @@ impl Member {
             if orders.is_empty() {
                 return Ok(None);
             }
-            let permit = ledger.record_recovery(&orders, id, wall_clock_ms);
+            let permit = ledger.record_recovery(&orders, id);
             ledger.revision += 1;
             if self.directory.write_ledger(&ledger, read_at, None)? {
                 self.adopt(&ledger)?;
@@ -426,8 +426,7 @@ impl State {
 
     /// Whether the directory has lost edits that this server has seen.
     fn is_ahead_of(&self, theirs: Option<&Ledger>) -> bool {
-        let ours = self.cache.as_ref().map(|cache| cache.ledger.revision);
-        ours > theirs.map(|ledger| ledger.revision)
+        self.cache.as_ref().is_some_and(|ours| theirs.is_none_or(|it| ours.ledger.is_ahead_of(it)))
     }
 
     /// An order to recover rests on the missing servers' being off. So it ends when a server comes

@@ -6,7 +6,7 @@ use std::{
     path::Path,
     sync::Arc,
     thread,
-    time::{Duration, Instant, SystemTime},
+    time::{Duration, Instant},
 };
 
 use meridian_placement::{Map, Recoveries};
@@ -74,12 +74,7 @@ impl Membership {
     /// Takes up the orders to recover those of the stopped regions in the last health that an
     /// operator has named. Each order is returned once at most, and only while it is fresh.
     pub fn claim_recoveries(&self) -> Option<Permit> {
-        let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        self.shared.member.claim_recoveries(
-            self.shared.now(),
-            rand::random(),
-            since_1970.as_millis() as u64,
-        )
+        self.shared.member.claim_recoveries(self.shared.now(), rand::random())
     }
 
     /// Keeps the forced recoveries that another server has told of. An error means it must stop.

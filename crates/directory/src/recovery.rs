@@ -57,6 +57,9 @@ pub struct Recovery {
     pub uptime_ms: u64,
     /// What it reported.
     pub stopped: Stopped,
+    /// Since 1970, by the operator's clock. Two orders are likelier to share that than a server's.
+    #[serde(default)]
+    pub given_at_ms: u64,
 }
 
 impl Recovery {

@@ -9,7 +9,7 @@ use meridian_placement::{COPIES, Map, Servers};
 use meridian_world::{RegionId, ServerId, World};
 use serde::{Deserialize, Serialize};
 
-use crate::{Directory, Error, Health, KeptCopy, Ledger, Listing, Phase, Profile, Report};
+use crate::{Directory, Error, Health, KeptCopy, Ledger, Listing, Phase, Profile, Report, Stopped};
 
 /// A server that hasn't reported for this long is shown as silent.
 const WAIT: Duration = Duration::from_millis(2500);
@@ -140,15 +140,7 @@ impl Status {
                 ServerStatus::new(id, listing, live.remove(&listing.profile.name))
             })
             .collect();
-        let is_outdated = |id| ledger.tenures.get(id).is_some_and(|tenure| tenure.is_outdated);
-        let outdated = servers.iter().filter(|it| it.health.is_some() && is_outdated(&it.id));
-        let doubt = |it: &ServerStatus| {
-            format!(
-                "{} runs on a data folder that had been replaced, and is out of date",
-                it.profile.name
-            )
-        };
-        let doubts = outdated.map(doubt).collect();
+        let doubts = find_doubts(ledger, &servers);
         let regions = RegionStatus::survey(&map, &servers);
         let (copies, revision, problems) = (map.copies(), map.revision, Vec::new());
         let has_recovered = ledger.has_recovered;
@@ -267,6 +259,23 @@ impl Status {
         });
         problems
     }
+}
+
+/// What the ledger knows against the copies that these servers offer.
+fn find_doubts(ledger: &Ledger, servers: &[ServerStatus]) -> Vec<String> {
+    let doubt = |server: &ServerStatus| {
+        let is_passed_over =
+            |it: &Stopped| it.last_recovery == 0 && ledger.ordered_in_format_1.contains(&it.region);
+        let reason = if server.health.as_ref()?.stopped.iter().any(is_passed_over) {
+            "has copies from before a recovery that was ordered under an earlier release"
+        } else if ledger.tenures.get(&server.id)?.is_outdated {
+            "runs on a data folder that had been replaced, and is out of date"
+        } else {
+            return None;
+        };
+        Some(format!("{} {reason}", server.profile.name))
+    };
+    servers.iter().filter_map(doubt).collect()
 }
 
 impl ServerStatus {

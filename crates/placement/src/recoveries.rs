@@ -13,7 +13,7 @@ pub struct ForcedRecovery {
     pub id: u64,
     /// Higher than that of any recovery before it in the list. The regions' lineages begin with it.
     pub number: u32,
-    /// By the wall clock, since 1970. It only decides between lists that contradict each other.
+    /// By the operator's clock, since 1970. It only decides between lists that contradict each other.
     pub at_ms: u64,
     /// The regions that were restarted.
     pub regions: Vec<RegionId>,

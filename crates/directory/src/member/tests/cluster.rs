@@ -182,7 +182,12 @@ impl Cluster {
         process.health.stopped = vec![stopped.clone()];
         let server = self.status().ok()?.servers.into_iter().find(|server| server.id == id)?;
         let (incarnation, uptime_ms) = (server.incarnation?, server.uptime_ms);
-        Some(Order::Recover(vec![Recovery { incarnation, uptime_ms, stopped }]))
+        Some(Order::Recover(vec![Recovery {
+            incarnation,
+            uptime_ms,
+            stopped,
+            given_at_ms: self.now.0 / 1000,
+        }]))
     }
 
     pub fn force_recovery(&mut self, machine: usize, missing: &[u32]) {
@@ -218,7 +223,7 @@ impl Process {
                 Thread::Coordinate => _ = self.candidate.take_turn(uptime),
                 Thread::Serve => {
                     self.serve(uptime)?;
-                    permit = self.member.claim_recoveries(uptime, rng.random(), now.0 / 1000);
+                    permit = self.member.claim_recoveries(uptime, rng.random());
                 }
             }
         }

@@ -240,3 +240,20 @@ fn newcomers_do_not_make_up_the_majority_that_would_admit_them() {
     cluster.run(5);
     assert_eq!(cluster.ledger().listings.len(), 6);
 }
+
+#[test]
+fn a_world_that_was_put_back_to_one_server_gives_way_however_often_it_was_edited() {
+    let mut cluster = Cluster::found(1, 1);
+    let backups = (cluster.back_directory_up(), fs::read(cluster.cache_file(0)).unwrap());
+    [1, 2].into_iter().for_each(|server| cluster.start(server));
+    cluster.run(10);
+    let grown = cluster.ledger();
+    cluster.processes.clear();
+    cluster.restore_directory(backups.0);
+    fs::write(cluster.cache_file(0), backups.1).unwrap();
+    while cluster.ledger().revision <= grown.revision {
+        cluster.directory.give(&Order::Undrain(Vec::new())).unwrap();
+    }
+    (0..2).for_each(|server| cluster.start(server));
+    assert_eq!(cluster.ledger().map().placement, grown.map().placement);
+}

@@ -161,3 +161,15 @@ fn new_servers_are_admitted_after_a_recovery_on_a_minority() {
         assert_eq!(cluster.id_on(3), Some(3));
     });
 }
+
+#[test]
+fn an_order_that_format_1_left_behind_is_never_carried_out_but_casts_doubt_on_older_copies() {
+    let mut cluster = Cluster::found(1, 3);
+    let order = cluster.offer(1, &[0]).unwrap();
+    let ledger = serde_json::to_string(&cluster.directory.give(&order).unwrap()).unwrap();
+    let mut entries = cluster.back_directory_up();
+    entries.get_mut("ledger").unwrap().value = format!(r#"{{"format":1,"body":{ledger}}}"#);
+    cluster.restore_directory(entries);
+    let doubts = cluster.status().unwrap().doubts;
+    assert!(cluster.permits.is_empty() && doubts[0].starts_with("s1 has copies from before"));
+}
