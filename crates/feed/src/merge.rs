@@ -59,8 +59,12 @@ pub trait Scene {
     fn set_group_layer(&mut self, _key: Self::Key, _layer: Layer) {}
     /// Its region no longer has it, so nothing is known of it beyond its source's stamp.
     fn orphan(&mut self, _key: Self::Key) {}
-    /// It was deleted or out of reach at the version `last`, whose stamp is no higher than `stamp`.
+    /// As of `stamp`, it was deleted or out of reach at the version `last`.
     fn remove(&mut self, key: Self::Key, last: Observation, stamp: Stamp);
+    /// A read has found it so, at some stamp that is no higher than `by`.
+    fn remove_as_read(&mut self, key: Self::Key, last: Observation, by: Stamp) {
+        self.remove(key, last, by);
+    }
     /// It emitted `event`, which the scene may have heard of. A repeat came with a handoff or
     /// a snapshot.
     fn hear(&mut self, _id: ObjectId, _event: Emitted, _is_repeat: bool) {}
@@ -350,7 +354,11 @@ impl<K: Copy> Merge<K> {
     ) {
         let (Grave::At(stamp) | Grave::By(stamp)) = grave;
         self.horizon = self.horizon.max(stamp);
-        self.forget(id).into_iter().for_each(|key| scene.remove(key, last, stamp));
+        match (self.forget(id), grave) {
+            (Some(key), Grave::At(_)) => scene.remove(key, last, stamp),
+            (Some(key), Grave::By(_)) => scene.remove_as_read(key, last, stamp),
+            (None, _) => {}
+        }
         // A lagging feed may tell of an earlier end than the one that a read has found.
         if !matches!(self.graves.get(&id), Some(&Grave::By(read)) if read > stamp) {
             self.graves.insert(id, grave);

@@ -21,7 +21,7 @@ use crate::{
 
 /// What one viewer saw when it last looked. It owns all of that, so it may skip any number of
 /// rounds, or be dropped, without telling the index.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Eye {
     /// Where it is aimed from.
     pub(crate) place: Place,

@@ -18,7 +18,7 @@ use crate::{
 const LONGEST_TRUE_SIGHT: f32 = 1e19;
 
 /// What one eye may see.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Filter {
     pub threshold: Option<Threshold>,
     pub layers: Layers,

@@ -135,9 +135,14 @@ struct Brought {
     is_rebound: bool,
     /// The mirror's state is fit to send, so it is gone if it is not in view. Only for children.
     is_mirrored: bool,
+    /// The client has been sent something that it hangs from, so it may not be where it was last seen.
+    is_carried: bool,
     /// For a probe: the step at which a read of it was first needed, and the last reading.
     read: Option<Box<(Step, Option<Reading>)>>,
 }
+
+/// A pinned parent that has a handle is out of view. Only a new view can keep it in the set.
+pub(crate) struct PinnedParentLeaves;
 
 /// What admission needs to know of the mirror, and where it notes what it waits for.
 pub(crate) struct Gate<'a> {
@@ -215,23 +220,27 @@ impl Admission {
         self.groups.iter().flat_map(|groups| groups.parents())
     }
 
-    /// Works out which brought parents must wait for their children. Call it before each look.
+    /// Whether any brought child has yet to be named, so that [`Self::admit`] may fail.
+    pub fn has_unnamed_children(&self) -> bool {
+        self.groups.is_some()
+    }
+
+    /// Works out which brought children the mirror can speak for. Call it before each look.
     pub fn prepare(&mut self, eye: &Eye, gate: &mut Gate) {
         if self.brought.is_empty() && !self.held.is_empty() {
             self.list_brought();
         }
-        let Some(mut groups) = self.groups.take() else { return };
-        groups.pin(|id, groups| {
-            let Some(at) = self.position_of(id) else { return true };
+        for at in self.unnamed_children() {
             let key = self.brought[at]
                 .find(gate)
                 .filter(|&key| gate.objects.placed(key, gate.index).is_some());
-            self.brought[at].is_mirrored =
-                key.is_some_and(|key| self.allows_under(Some(groups), key, eye, gate));
-            self.brought[at].is_mirrored
-                || self.brought[at].gone_by(&self.held, self.floor, self.began, gate).is_some()
-        });
-        self.groups = Some(groups);
+            self.brought[at].is_mirrored = key.is_some_and(|key| self.allows(key, eye, gate));
+        }
+    }
+
+    /// Where each brought child is among those that no frame has named yet.
+    fn unnamed_children(&self) -> Vec<usize> {
+        self.unnamed_parents().filter_map(|(child, _)| self.position_of(child)).collect()
     }
 
     fn list_brought(&mut self) {
@@ -244,29 +253,18 @@ impl Admission {
             is_in_view: false,
             is_rebound: false,
             is_mirrored: false,
+            is_carried: false,
             read: None,
         }));
     }
 
     /// Whether this object and all that it hangs from are in the set, or could enter now.
     pub fn allows(&self, key: Key, eye: &Eye, gate: &mut Gate) -> bool {
-        self.allows_under(self.groups.as_deref(), key, eye, gate)
-    }
-
-    fn allows_under(
-        &self,
-        groups: Option<&HeldGroups>,
-        key: Key,
-        eye: &Eye,
-        gate: &mut Gate,
-    ) -> bool {
         gate.index.upward(key).all(|key| {
             let entry = gate.objects.entry(key);
             let known =
                 self.position_of(entry.object.id).map(|at| self.brought[at].known(&self.held));
-            !groups.is_some_and(|groups| groups.is_pinned(entry.object.id))
-                && (is_current((key, entry), known, self.floor, gate)
-                    || known.is_none() && eye.has(key))
+            is_current((key, entry), known, self.floor, gate) || known.is_none() && eye.has(key)
         })
     }
 
@@ -275,13 +273,15 @@ impl Admission {
     }
 
     /// Decides on each object that has come into view, and on all that is left of the old set.
+    ///
+    /// If it fails, no frame may be written, and the set is as it was but for `eye`.
     pub fn admit(
         &mut self,
         look: &mut Look,
         eye: &mut Eye,
         gate: &mut Gate,
         (claims, moves): (&mut Claims, &mut Moves),
-    ) {
+    ) -> Result<(), PinnedParentLeaves> {
         self.is_holding_back = false;
         let entered = look.entered_slots();
         if !entered.is_empty() && !self.brought.is_empty() {
@@ -289,20 +289,17 @@ impl Admission {
         }
         let entries = gate.objects.entries(entered, |&(_, key)| key);
         for (&(slot, key), entry) in entered.iter().zip(entries) {
-            let is_pinned = self.groups.as_ref().is_some_and(|it| it.is_pinned(entry.object.id));
-            if !is_pinned {
-                if let Some(brought) = claims.find(key).map(|at| &mut self.brought[at]) {
-                    let known = brought.known(&self.held);
-                    brought.is_in_view = true;
-                    if is_current((key, entry), Some(known), self.floor, gate) {
-                        moves.rebinds.push((brought.position, key, lack(known, entry)));
-                        brought.is_rebound = true;
-                        continue;
-                    }
-                } else if is_current((key, entry), None, self.floor, gate) {
-                    moves.enters.push(key);
+            if let Some(brought) = claims.find(key).map(|at| &mut self.brought[at]) {
+                let known = brought.known(&self.held);
+                brought.is_in_view = true;
+                if is_current((key, entry), Some(known), self.floor, gate) {
+                    moves.rebinds.push((brought.position, key, lack(known, entry)));
+                    brought.is_rebound = true;
                     continue;
                 }
+            } else if is_current((key, entry), None, self.floor, gate) {
+                moves.enters.push(key);
+                continue;
             }
             eye.forget(slot);
             self.is_holding_back = true;
@@ -311,9 +308,32 @@ impl Admission {
         if self.is_holding_back && gate.index.has_groups() {
             self.withdraw(gate.index.withdraw(eye, look), moves);
         }
-        if !self.brought.is_empty() {
-            self.drop_what_is_gone(gate, moves);
+        if self.brought.is_empty() {
+            return Ok(());
         }
+        let pinned = self.pinned(gate);
+        let is_pinned = |&key: &Key| pinned.contains(&gate.objects.entry(key).object.id);
+        if !pinned.is_empty() && moves.leaves.iter().any(is_pinned) {
+            return Err(PinnedParentLeaves);
+        }
+        self.drop_what_is_gone(&pinned, gate, moves);
+        self.forget_named_children();
+        Ok(())
+    }
+
+    /// The parents that must stay, for children that this frame can neither rebind nor drop.
+    fn pinned(&mut self, gate: &mut Gate) -> HashSet<ObjectId> {
+        let mut waiting = Vec::new();
+        for at in self.unnamed_children() {
+            let child = &mut self.brought[at];
+            if !child.is_rebound
+                && child.gone_by(&self.held, self.floor, self.began, gate).is_none()
+            {
+                waiting.push(child.id);
+            }
+        }
+        let is_rebound = |id| self.position_of(id).is_some_and(|at| self.brought[at].is_rebound);
+        self.groups.as_ref().map(|it| it.pinned_by(waiting, is_rebound)).unwrap_or_default()
     }
 
     /// These objects were in view only together with one that is held back.
@@ -327,41 +347,50 @@ impl Admission {
         moves.leaves.extend(keys.into_iter().filter(|key| named.contains(key)));
     }
 
-    fn drop_what_is_gone(&mut self, gate: &mut Gate, moves: &mut Moves) {
+    fn drop_what_is_gone(
+        &mut self,
+        pinned: &HashSet<ObjectId>,
+        gate: &mut Gate,
+        moves: &mut Moves,
+    ) {
         let (floor, began) = (self.floor, self.began);
         self.brought.retain_mut(|brought| {
             if brought.is_rebound {
                 return false;
             }
-            let groups = self.groups.as_deref();
-            if groups.is_some_and(|it| it.is_pinned(brought.id)) {
+            // A pinned parent is asked about too, so that it can go together with its children.
+            let gone_by = brought.gone_by(&self.held, floor, began, gate);
+            let Some(gone_by) = gone_by.filter(|_| !pinned.contains(&brought.id)) else {
                 return true;
-            }
-            let is_unseen = brought.is_mirrored && groups.is_some_and(|it| it.is_child(brought.id));
-            let gone_by = if is_unseen || brought.is_out_of_sight(&self.held, gate) {
-                Some(floor)
-            } else {
-                brought.gone_by(&self.held, floor, began, gate)
             };
-            let Some(gone_by) = gone_by else { return true };
             self.floor = self.floor.max(gone_by);
             moves.drops.push(brought.position);
             moves.dropped_ids.push(brought.id);
             false
         });
-        let mut groups = self.groups.take();
-        groups.take_if(|groups| !groups.keep(|id| self.position_of(id).is_some()));
-        self.groups = groups;
         if self.brought.is_empty() {
             (self.brought, self.held) = Default::default();
         }
+    }
+
+    fn forget_named_children(&mut self) {
+        let Some(mut groups) = self.groups.take() else { return };
+        for id in groups.keep(|id| self.has_unnamed(id)) {
+            self.position_of(id).into_iter().for_each(|at| self.brought[at].is_carried = true);
+        }
+        self.groups = Some(groups).filter(|it| !it.is_empty());
     }
 }
 
 impl Brought {
     #[inline(always)]
     fn known(&self, held: &HeldObjects) -> Known {
-        held.known(self.position as usize)
+        match held.known(self.position as usize) {
+            known @ Known::Observed { last, .. } if self.is_carried && last.pose.is_some() => {
+                Known::AtLeast(known.least_version())
+            }
+            known => known,
+        }
     }
 
     /// Whether the last view's news puts it out of sight, and this mirror has not brought it into view.
@@ -381,7 +410,22 @@ impl Brought {
 
     /// If there is evidence that it is deleted or out of sight, returns a stamp below which it
     /// must not enter again.
+    #[inline(always)]
     fn gone_by(
+        &mut self,
+        held: &HeldObjects,
+        floor: Stamp,
+        began: Step,
+        gate: &mut Gate,
+    ) -> Option<Stamp> {
+        match self.is_mirrored || self.is_out_of_sight(held, gate) {
+            true => Some(floor),
+            false => self.seek_evidence(held, floor, began, gate),
+        }
+    }
+
+    /// The same, by what the mirror knows and by a read.
+    fn seek_evidence(
         &mut self,
         held: &HeldObjects,
         floor: Stamp,
@@ -401,6 +445,12 @@ impl Brought {
             if !gate.sees(newest) && !is_disputed {
                 return Some(floor);
             }
+        }
+        // Its region may have stopped since, and then no read would be answered.
+        let has_gone_since_floor = gate.objects.has_news_after(self.id, floor)
+            && mirrored.is_some_and(|it| !gate.sees(it));
+        if has_gone_since_floor && !self.is_probe {
+            return Some(floor);
         }
         let placed = placed.filter(|_| self.find(gate).is_some());
         let source = placed.map(|key| gate.objects.entry(key).source);
@@ -429,7 +479,7 @@ impl Brought {
         }
         // The mirror may yet be told of a version from before a deletion. Even an object that was
         // found alive may have had one.
-        evidence.filter(|_| may_drop).map(|it| it.clock)
+        evidence.map(|it| it.clock).or(has_gone_since_floor.then_some(floor)).filter(|_| may_drop)
     }
 }
 

@@ -122,16 +122,20 @@ impl View {
             return Written::default();
         }
         // Only an object that has no handle can wait for its new parent, so the view must start again.
-        viewer.must_reopen |= self.holds_a_waiting_child(viewer, &mut gate);
-        if viewer.must_reopen {
-            viewer.hurry();
+        if viewer.must_reopen || self.holds_a_waiting_child(viewer, &mut gate) {
+            viewer.reopen();
             return Written::default();
         }
+        let eye_before = viewer.admission.has_unnamed_children().then(|| viewer.eye.clone());
         scratch.moves.clear();
         self.index.look_and_fetch(&mut viewer.eye, &mut scratch.look, &viewer.owed);
         scratch.moves.leaves.extend(scratch.look.left());
         let notes = (&mut scratch.claims, &mut scratch.moves);
-        viewer.admission.admit(&mut scratch.look, &mut viewer.eye, &mut gate, notes);
+        if viewer.admission.admit(&mut scratch.look, &mut viewer.eye, &mut gate, notes).is_err() {
+            eye_before.into_iter().for_each(|eye| viewer.eye = eye);
+            viewer.reopen();
+            return Written::default();
+        }
         let Gate { from: viewpoint, .. } = gate;
         self.digest_leaves(viewer, &scratch.moves);
 

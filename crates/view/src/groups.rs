@@ -110,8 +110,9 @@ impl Groups {
         self.longest_ride = u64::MAX;
     }
 
-    /// A parent is on another layer. Until its descendants are told of too, it is as if each had a new parent.
-    pub fn note_new_layer(&mut self, parent: ObjectId, now: Step) {
+    /// A parent is on another layer, or is gone. Until its descendants are told of too, it is as if each
+    /// had a new parent.
+    pub fn note_changed_parent(&mut self, parent: ObjectId, now: Step) {
         let mut level = vec![parent];
         for _ in 0..MAX_GROUP_DEPTH {
             for parent in std::mem::take(&mut level) {

@@ -35,6 +35,8 @@ const _: () = assert!(size_of::<Entry>() == 128);
 struct Life {
     born: Step,
     removed: Option<Step>,
+    /// If it has been removed: a read found it gone, so it may have gone long before its stamp.
+    was_read: bool,
     /// Whether a viewer has ever stood at it.
     is_avatar: bool,
     /// If it has a parent: that has since been told of by another region.
@@ -154,6 +156,14 @@ impl Objects {
         self.last_key(id).map(|key| self.observe_key(key, index))
     }
 
+    /// Whether that news was still true after `stamp`.
+    pub fn has_news_after(&self, id: ObjectId, stamp: Stamp) -> bool {
+        self.last_key(id).is_some_and(|key| {
+            let is_undated = self.is_removed(key) && self.lives[key as usize].was_read;
+            self.entry(key).source.stamp > stamp && !is_undated
+        })
+    }
+
     /// One that is unplaced has no pose, as if it were deleted.
     #[inline(always)]
     pub fn observe_key(&self, key: Key, index: &Index) -> Observation {
@@ -227,6 +237,7 @@ impl Objects {
         let life = Life {
             born: now,
             removed: None,
+            was_read: false,
             is_avatar: false,
             is_left_behind: false,
             is_outrun: false,
@@ -262,6 +273,11 @@ impl Objects {
 
     pub fn set_outrun(&mut self, key: Key, is_outrun: bool) {
         self.lives[key as usize].is_outrun = is_outrun;
+    }
+
+    /// Notes how the mirror has learnt that an object is gone.
+    pub fn set_was_read(&mut self, key: Key, was_read: bool) {
+        self.lives[key as usize].was_read = was_read;
     }
 
     pub fn mark_avatar(&mut self, key: Key) {

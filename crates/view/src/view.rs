@@ -56,7 +56,7 @@ pub struct View {
     /// For each region, the stamp at which its newest snapshot began.
     snapshots: Vec<Stamp>,
     pub(crate) readings: Readings,
-    /// Objects that are gone, with the news of it. They stay for as long as anything hangs from them.
+    /// Parents that are gone, with the news of it. They stay until the next step, for their children's news to come.
     leaving: BTreeMap<Key, (Observation, Stamp)>,
     /// Parents that another region or a snapshot has told of since the last step. Their children should have come too.
     arrived_parents: Vec<ObjectId>,
@@ -126,7 +126,7 @@ impl View {
         self.readings.insert(id, reading, self.now + 2 * self.config.tick());
     }
 
-    /// Nobody sees from an avatar that is gone, even while others still see it.
+    /// Nobody sees from an avatar that is gone, even before the next step takes it out.
     #[inline]
     fn find_avatar(&self, id: ObjectId, guess: Option<Key>) -> Option<Key> {
         self.objects.find(id, guess).filter(|key| !self.leaving.contains_key(key))
@@ -297,7 +297,7 @@ impl View {
     ///
     /// A viewer that is due may be left out until it is overdue, and then gets the newest state.
     pub fn step(&mut self, due: &mut [&mut Viewer]) {
-        self.remove_unneeded_parents();
+        self.remove_leaving_parents();
         self.unplace_children_left_behind();
         self.now += 1;
         for viewers in due.chunks_mut(LOOKAHEAD) {
@@ -360,7 +360,7 @@ impl View {
         // The feed says which layer one that has a parent is on.
         let (None, layer) = (data.parent(), data.extras().layer) else { return };
         if self.groups.set_layer(key, layer) {
-            self.groups.note_new_layer(self.objects.entry(key).object.id, self.now + 1);
+            self.groups.note_changed_parent(self.objects.entry(key).object.id, self.now + 1);
         }
         #[cfg(feature = "planted-bugs")]
         if self.config.bug == Some(crate::Bug::ShowCameras) && layer == Layer::CAMERA {
@@ -394,21 +394,12 @@ impl View {
         }
     }
 
-    /// Whether anything that is not gone hangs from the object, so many levels down.
-    ///
     /// A parent goes only with its children or after them. So a child that is still here has news on
-    /// its way, perhaps from another region. Without the parent it would blink out until then.
-    fn is_needed(&self, key: Key, levels: usize) -> bool {
-        let needs = |child| !self.leaving.contains_key(&child) || self.is_needed(child, levels - 1);
-        let children = self.groups.children_of(self.objects.entry(key).object.id);
-        levels > 0 && children.filter_map(|id| self.objects.find(id, None)).any(needs)
-    }
-
-    fn remove_unneeded_parents(&mut self) {
-        let unneeded =
-            self.leaving.iter().filter(|(key, _)| !self.is_needed(**key, MAX_GROUP_DEPTH));
-        for (key, end) in Vec::from_iter(unneeded.map(|(&key, &end)| (key, end))) {
-            self.leaving.remove(&key);
+    /// its way, perhaps from a region that has stopped. Until that comes the child is unplaced, so
+    /// whoever holds it keeps it as it is, with its parent, and nobody else is sent either.
+    fn remove_leaving_parents(&mut self) {
+        for (key, end) in std::mem::take(&mut self.leaving) {
+            self.groups.note_changed_parent(self.objects.entry(key).object.id, self.now + 1);
             self.take_out(key, end);
         }
     }
@@ -582,7 +573,7 @@ impl Scene for View {
                 let parent = self.objects.entry(key).object.data.parent();
                 self.groups.note_new_parent(key, parent, self.now + 1);
             }
-            self.groups.note_new_layer(self.objects.entry(key).object.id, self.now + 1);
+            self.groups.note_changed_parent(self.objects.entry(key).object.id, self.now + 1);
             // It may have the version that its viewers hold, so this is no edit.
             self.groups.place(key, &self.objects, &mut self.index);
         }
@@ -594,12 +585,18 @@ impl Scene for View {
 
     fn remove(&mut self, key: Key, last: Observation, stamp: Stamp) {
         self.has_an_avatar_jumped |= self.objects.is_avatar(key);
-        if self.is_needed(key, MAX_GROUP_DEPTH) {
+        self.objects.set_was_read(key, false);
+        if self.groups.children_of(self.objects.entry(key).object.id).next().is_some() {
             self.orphan(key);
             self.leaving.insert(key, (last, stamp));
         } else {
             self.take_out(key, (last, stamp));
         }
+    }
+
+    fn remove_as_read(&mut self, key: Key, last: Observation, by: Stamp) {
+        self.remove(key, last, by);
+        self.objects.set_was_read(key, true);
     }
 
     fn hear(&mut self, id: ObjectId, event: Emitted, is_repeat: bool) {

@@ -40,7 +40,7 @@ pub struct Viewer {
     /// The last steps that aimed its eye, and in which it looked. They are 0 before the first.
     pub(crate) aimed: Step,
     pub(crate) looked: Step,
-    /// An object in its set hangs from one that may not be sent yet, so it can have no more frames.
+    /// Its set has an object that must wait as it is. One with a handle can't, so there are no more frames.
     pub(crate) must_reopen: bool,
 }
 
@@ -111,6 +111,12 @@ impl Viewer {
     /// Makes it due in the coming step, whenever its turn is.
     pub fn hurry(&mut self) {
         self.due = 0;
+    }
+
+    /// Has its view end in the coming step, so that a new one can take over the set.
+    pub(crate) fn reopen(&mut self) {
+        self.must_reopen = true;
+        self.hurry();
     }
 
     /// The floor that it brought, raised by any deletion that it has learnt of from a read.

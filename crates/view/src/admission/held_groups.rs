@@ -1,25 +1,23 @@
 //! The groups that a client has brought from another view.
 //!
-//! A brought object stays as it is until there is news of it, and so it goes on needing its parent.
-//! That parent is *pinned*: it is neither dropped nor given a handle, under which it could leave.
+//! A brought child stays as it is until there is news of it, and so it goes on needing its parent.
+//! That parent is *pinned*: it may not leave the set. In all else it is like any other object, since
+//! the child's news may be held up for as long as some far region is stopped.
+
+use std::iter::successors;
 
 use meridian_world::{HashMap, HashSet, MAX_GROUP_DEPTH, ObjectId};
-
-/// Pinning a parent holds back its other children, which pins their old parents in turn. Only a
-/// client that lies about its set can make that go on for longer.
-const MAX_PASSES: usize = 2 * MAX_GROUP_DEPTH;
 
 #[derive(Debug, Default)]
 pub(super) struct HeldGroups {
     /// As the client has them, for the children that no frame has named yet.
     parents: HashMap<ObjectId, ObjectId>,
-    pinned: HashSet<ObjectId>,
 }
 
 impl HeldGroups {
     pub fn new(parents: &[(ObjectId, ObjectId)]) -> Option<Box<Self>> {
         let parents = HashMap::from_iter(parents.iter().copied());
-        (!parents.is_empty()).then(|| Box::new(Self { parents, pinned: HashSet::default() }))
+        (!parents.is_empty()).then(|| Box::new(Self { parents }))
     }
 
     /// Each child, with its parent.
@@ -27,34 +25,37 @@ impl HeldGroups {
         self.parents.iter().map(|(&child, &parent)| (child, parent))
     }
 
-    pub fn is_child(&self, id: ObjectId) -> bool {
-        self.parents.contains_key(&id)
-    }
-
-    pub fn is_pinned(&self, id: ObjectId) -> bool {
-        self.pinned.contains(&id)
-    }
-
-    /// Works out what is pinned in this frame. `has_news` says whether a child could be rebound or
-    /// dropped, given what is pinned so far. It is asked last about what is pinned in the end.
-    pub fn pin(&mut self, mut has_news: impl FnMut(ObjectId, &Self) -> bool) {
-        self.pinned.clear();
-        for _ in 0..MAX_PASSES {
-            let is_waiting = |&(child, parent): &(ObjectId, ObjectId)| {
-                (self.is_pinned(child) || !has_news(child, self)) && !self.is_pinned(parent)
-            };
-            let needed = Vec::from_iter(self.parents().filter(is_waiting).map(|(_, it)| it));
-            if needed.is_empty() {
-                return;
+    /// All that the `waiting` children hang from. The line ends at a parent that `is_rebound`, since
+    /// the index keeps the ancestors of that one.
+    pub fn pinned_by(
+        &self,
+        waiting: Vec<ObjectId>,
+        is_rebound: impl Fn(ObjectId) -> bool,
+    ) -> HashSet<ObjectId> {
+        let mut pinned = HashSet::default();
+        for mut child in waiting {
+            while let Some(&parent) = self.parents.get(&child)
+                && pinned.insert(parent)
+                && !is_rebound(parent)
+            {
+                child = parent;
             }
-            self.pinned.extend(needed);
         }
-        self.pinned.extend(self.parents.values());
+        pinned
     }
 
-    /// Forgets the children that a frame has named. Returns whether any are left.
-    pub fn keep(&mut self, is_unnamed: impl Fn(ObjectId) -> bool) -> bool {
+    /// Forgets the children that a frame has named, and returns those of the others that hang from
+    /// a named object.
+    pub fn keep(&mut self, is_unnamed: impl Fn(ObjectId) -> bool) -> Vec<ObjectId> {
         self.parents.retain(|&child, _| is_unnamed(child));
-        !self.parents.is_empty()
+        let hangs_from_named = |child: &ObjectId| {
+            let line = successors(self.parents.get(child), |it| self.parents.get(it));
+            line.take(MAX_GROUP_DEPTH).any(|&it| !is_unnamed(it))
+        };
+        self.parents.keys().copied().filter(hangs_from_named).collect()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.parents.is_empty()
     }
 }

@@ -9,12 +9,12 @@ use meridian_world::{
 
 use crate::stage::{AVATAR, Client, Stage, east};
 
-const VAN: u64 = 2;
-const FRIEND: u64 = 3;
-const ROOM: Layer = Layer(7);
+pub const VAN: u64 = 2;
+pub const FRIEND: u64 = 3;
+pub const ROOM: Layer = Layer(7);
 
 /// The avatar and a friend, who both ride a van on this layer.
-fn ride(layer: Layer) -> (Stage, Viewer) {
+pub fn ride(layer: Layer) -> (Stage, Viewer) {
     let mut stage = Stage::new();
     stage.tick_clock();
     stage.edit(VAN, |van| van.data.edit_extras(|extras| extras.layer = layer));
@@ -30,7 +30,7 @@ fn ride(layer: Layer) -> (Stage, Viewer) {
 }
 
 /// Takes a step, and returns the objects that the viewer is sent and how many events it hears.
-fn step(stage: &mut Stage, viewer: &mut Viewer, set: &mut Set) -> (Vec<Object>, usize) {
+pub fn step(stage: &mut Stage, viewer: &mut Viewer, set: &mut Set) -> (Vec<Object>, usize) {
     stage.view.step(&mut [viewer]);
     let (mut frame, mut sent, mut heard) = (Vec::new(), Vec::new(), 0);
     if stage.view.write_frame(viewer, &mut stage.scratch, &mut frame).bytes > 0 {
@@ -198,17 +198,18 @@ fn last_words_are_not_heard_by_way_of_a_hidden_place_or_of_a_size_from_before_th
 
 #[test]
 fn a_child_whose_news_is_late_stays_in_the_set_when_its_former_parent_is_deleted() {
-    let ((mut stage, _), mut set) = (ride(Layer::PUBLIC), Set::default());
+    let (mut stage, _) = ride(Layer::PUBLIC);
     stage.put(4, east(1));
-    let mut viewer = stage.connect(4, 0, Set::default()).viewer;
+    let mut client = stage.connect(4, 0, Set::default());
     let mut ids_after_a_step = |stage: &mut Stage| {
-        step(stage, &mut viewer, &mut set);
-        [AVATAR, VAN, FRIEND].map(|id| stage.view.is_held(&viewer, ObjectId(id)))
+        size_after_a_step(stage, &mut client);
+        [AVATAR, VAN, FRIEND].map(|id| client.ids().contains(&id))
     };
     assert_eq!(ids_after_a_step(&mut stage), [true; 3]);
     // Both riders have stepped off into other regions, whose feeds have yet to say so.
     stage.remove(VAN);
     assert_eq!(ids_after_a_step(&mut stage), [true; 3]);
+    stage.tick_clock();
     stage.remove(AVATAR);
     assert_eq!(ids_after_a_step(&mut stage), [false, true, true]);
     stage
@@ -381,7 +382,7 @@ fn watch_a_large_van() -> (Stage, Client) {
 }
 
 /// The size of the client's set after one step. A view that is overdue is opened afresh.
-fn size_after_a_step(stage: &mut Stage, client: &mut Client) -> usize {
+pub fn size_after_a_step(stage: &mut Stage, client: &mut Client) -> usize {
     step(stage, &mut client.viewer, &mut client.set);
     if stage.view.is_overdue(&client.viewer) {
         let held = stage.export(client);

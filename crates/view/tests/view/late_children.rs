@@ -1,0 +1,128 @@
+//! A child whose news doesn't come, as when a region has stopped, holds up nothing but itself.
+
+use meridian_feed::{Observation, Scene};
+use meridian_protocol::frame::Set;
+use meridian_view::{HeldSet, Source};
+use meridian_world::{Layer, ObjectId, Stamp};
+
+use crate::{
+    riders::{FRIEND, ROOM, VAN, ride, size_after_a_step, step},
+    stage::{AVATAR, Client, Stage, east},
+};
+
+const BYSTANDER: u64 = 4;
+const NEWCOMER: u64 = 5;
+
+fn watch(stage: &mut Stage, avatar: u64) -> Client {
+    let mut client = stage.connect(avatar, 0, Set::default());
+    size_after_a_step(stage, &mut client);
+    client
+}
+
+/// Brings the client's set back in a Watch, which has this floor.
+fn reconnect(stage: &mut Stage, client: &mut Client, floor: Stamp) {
+    let (ids, versions) = client.set.renumber();
+    let parent_of = |&id| client.set.get(ObjectId(id))?.data.parent();
+    let parents = Vec::from_iter(ids.iter().map(|id| parent_of(id).unwrap_or_default().0));
+    let held = HeldSet::claimed(floor, (ids, versions)).with_parents(&parents);
+    stage.open(client, &HeldSet { is_replayable: true, ..held });
+}
+
+/// The mirror loses the friend, and can't say when. No read of it is ever answered.
+fn lose_the_friend(stage: &mut Stage) {
+    let (key, _) = stage.live.remove(&FRIEND).unwrap();
+    stage.view.remove_as_read(key, Observation::of(None), stage.source.stamp);
+}
+
+#[track_caller]
+fn assert_current(stage: &Stage, client: &Client, id: u64) {
+    assert_eq!(client.set.get(ObjectId(id)), Some(&stage.live[&id].1));
+}
+
+#[test]
+fn a_viewer_gets_frames_while_nothing_is_known_of_its_hat_or_of_a_fellow_rider() {
+    for parent in [AVATAR, VAN] {
+        let (mut stage, _) = ride(Layer::PUBLIC);
+        stage.edit(FRIEND, |it| it.data = it.data.clone().with_parent(Some(ObjectId(parent))));
+        stage.put(BYSTANDER, east(1));
+        let (mut client, floor) = (watch(&mut stage, AVATAR), stage.source.stamp);
+        lose_the_friend(&mut stage);
+        reconnect(&mut stage, &mut client, floor);
+        for metres in 2..20 {
+            [VAN, BYSTANDER].into_iter().for_each(|id| stage.put(id, east(metres)));
+            step(&mut stage, &mut client.viewer, &mut client.set);
+            [VAN, BYSTANDER].into_iter().for_each(|id| assert_current(&stage, &client, id));
+            assert!(client.ids().contains(&FRIEND) && !stage.view.is_overdue(&client.viewer));
+        }
+    }
+}
+
+#[test]
+fn a_parent_stays_as_it_was_last_seen_until_its_late_child_can_go_too() {
+    let hide = |stage: &mut Stage| {
+        stage.edit(VAN, |van| van.data.edit_extras(|extras| extras.layer = ROOM));
+    };
+    let ways: [fn(&mut Stage); 3] = [hide, |it| it.put(VAN, east(400)), |it| it.remove(VAN)];
+    for leave in ways {
+        let (mut stage, _) = ride(Layer::PUBLIC);
+        stage.remove(AVATAR);
+        stage.put(BYSTANDER, east(1));
+        let (mut client, floor) = (watch(&mut stage, BYSTANDER), stage.source.stamp);
+        lose_the_friend(&mut stage);
+        reconnect(&mut stage, &mut client, floor);
+        stage.put(VAN, east(2));
+        size_after_a_step(&mut stage, &mut client);
+        assert_current(&stage, &client, VAN);
+
+        let last_seen = stage.live[&VAN].1.clone();
+        leave(&mut stage);
+        (0..20).for_each(|_| assert_eq!(size_after_a_step(&mut stage, &mut client), 3));
+        assert_eq!(client.set.get(ObjectId(VAN)), Some(&last_seen));
+        stage.answer_reads();
+        size_after_a_step(&mut stage, &mut client);
+        assert_eq!(client.ids(), [BYSTANDER]);
+    }
+}
+
+#[test]
+fn a_late_child_is_not_dropped_for_where_it_was_before_its_parent_moved_on() {
+    let (mut stage, _) = ride(Layer::PUBLIC);
+    let mut client = watch(&mut stage, AVATAR);
+    let held = stage.export(&client);
+    lose_the_friend(&mut stage);
+    stage.open(&mut client, &held);
+    size_after_a_step(&mut stage, &mut client);
+    // For all that the mirror knows, the friend has got off at the next stop.
+    stage.put(VAN, east(300));
+    assert_eq!(size_after_a_step(&mut stage, &mut client), 3);
+    assert_current(&stage, &client, VAN);
+}
+
+#[test]
+fn a_deleted_parent_enters_no_set_for_the_sake_of_a_late_child() {
+    let (mut stage, _) = ride(Layer::PUBLIC);
+    stage.put(NEWCOMER, east(1));
+    stage.remove(VAN);
+    assert_eq!(watch(&mut stage, NEWCOMER).ids(), [NEWCOMER]);
+}
+
+#[test]
+fn a_client_that_was_away_drops_a_deleted_parent_whose_child_the_mirror_saw_leave() {
+    let (mut stage, _) = ride(Layer::PUBLIC);
+    stage.put(BYSTANDER, east(1));
+    let (mut client, floor) = (watch(&mut stage, BYSTANDER), stage.source.stamp);
+    // The riders set out for a region that has stopped, so no read of them is answered.
+    stage.tick_clock();
+    stage.source = Source { region: None, ..stage.source };
+    for (rider, metres) in [(AVATAR, 200), (FRIEND, 400)] {
+        stage.edit(rider, |it| {
+            (it.pose.place, it.data) = (east(metres), it.data.clone().with_parent(None))
+        });
+    }
+    let (key, friend) = stage.live.remove(&FRIEND).unwrap();
+    stage.view.remove(key, Observation::of(Some(&friend)), stage.source.stamp);
+    stage.remove(VAN);
+    reconnect(&mut stage, &mut client, floor);
+    (0..10).for_each(|_| _ = size_after_a_step(&mut stage, &mut client));
+    assert_eq!(client.ids(), [BYSTANDER]);
+}
