@@ -7,8 +7,8 @@
 use std::{borrow::Cow, ops::Range};
 
 use bytes::Bytes;
-use meridian_region::{Admission, Answer, Effects, InGroup, Transition};
-use meridian_world::{Area, Bounds, Emitted, Land, ObjectId, RegionId, ServerId};
+use meridian_region::{Admission, Answer, Effects, Emitter, InGroup, Transition};
+use meridian_world::{Area, Bounds, Emitted, Land, RegionId, ServerId};
 
 use crate::{
     cohort::Cohort,
@@ -164,13 +164,14 @@ impl<'a> Edition<'a> {
     /// would turn them away once it had this one. So it is sent those first.
     pub fn add_event(
         &mut self,
-        id: ObjectId,
+        Emitter { id, unpublished, published, bounds, earlier }: Emitter<'_>,
         event: &Emitted,
-        (published, bounds): (Option<Bounds>, Bounds),
-        earlier: &[Emitted],
     ) {
         let reaches = [published, Some(bounds)].map(|it| it.map(|it| self.ruler.reach(it)));
-        let event = Event::Emitted(id, Cow::Borrowed(event));
+        let event = match unpublished {
+            Some(object) => Event::EmittedFrom(Cow::Borrowed(object), Cow::Borrowed(event)),
+            None => Event::Emitted(id, Cow::Borrowed(event)),
+        };
         // If the object is outside the region, the audience's order is no help.
         let limit =
             |it: &Reach| if it.starts_in(self.audience.area) { it.squared } else { u64::MAX };
@@ -235,14 +236,8 @@ impl Effects for Edition<'_> {
         Edition::has_other_audience(self, before, after)
     }
 
-    fn emitted(
-        &mut self,
-        id: ObjectId,
-        event: &Emitted,
-        bounds: (Option<Bounds>, Bounds),
-        earlier: &[Emitted],
-    ) {
-        self.add_event(id, event, bounds, earlier);
+    fn emitted(&mut self, emitter: Emitter<'_>, event: &Emitted) {
+        self.add_event(emitter, event);
     }
 
     fn answered(&mut self, _: ServerId, _: u64, _: Vec<Answer>) {}

@@ -68,6 +68,10 @@ pub trait Scene {
     /// It emitted `event`, which the scene may have heard of. A repeat came with a handoff or
     /// a snapshot.
     fn hear(&mut self, _id: ObjectId, _event: Emitted, _is_repeat: bool) {}
+    /// The same for an event from a state that the region has yet to tell of, and may skip.
+    fn hear_from(&mut self, object: Object, event: Emitted) {
+        self.hear(object.id, event, false);
+    }
     /// A snapshot of `region` begins at `stamp`. Whatever has a lower stamp may have missed changes.
     fn begin_snapshot(&mut self, _region: RegionId, _stamp: Stamp) {}
     /// The scene has everything that `region` did up to `stamp`.
@@ -255,6 +259,9 @@ impl<K: Copy> Merge<K> {
                 return self.take_gone(now, (id, last, bounds), page.stamp, scene);
             }
             Event::Emitted(id, ref event) => return scene.hear(id, Emitted::clone(event), false),
+            Event::EmittedFrom(ref object, ref event) => {
+                return scene.hear_from(Object::clone(object), Emitted::clone(event));
+            }
             Event::Repeated(_, ref event) if event.has_expired(page.stamp) => return,
             Event::Repeated(id, ref event) => return scene.hear(id, Emitted::clone(event), true),
             Event::Present { id, version, ref pose, ref data, ref departure, group_layer } => {

@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use bytes::Bytes;
 use meridian_region::{Departure, Transition};
 use meridian_world::{
-    Bounds, Data, Emitted, Land, Layer, ObjectId, Pose, RegionId, Stamp, Version,
+    Bounds, Data, Emitted, Land, Layer, Object, ObjectId, Pose, RegionId, Stamp, Version,
 };
 use serde::{Deserialize, Serialize};
 
@@ -158,6 +158,8 @@ pub(crate) enum Event<'a> {
     Emitted(ObjectId, Cow<'a, Emitted>),
     /// It did so before a handoff or a snapshot. The mirror may have heard of that already.
     Repeated(ObjectId, Cow<'a, Emitted>),
+    /// It has just emitted this from a state that has yet to be told of, and may be skipped. It has no parent.
+    EmittedFrom(Cow<'a, Object>, Cow<'a, Emitted>),
 }
 
 impl<'a> Event<'a> {
@@ -197,16 +199,21 @@ impl<'a> Event<'a> {
     }
 
     pub fn id(&self) -> ObjectId {
-        let (Self::Present { id, .. }
-        | Self::Gone(id, ..)
-        | Self::Emitted(id, _)
-        | Self::Repeated(id, _)) = self;
-        *id
+        match self {
+            Self::Present { id, .. }
+            | Self::Gone(id, ..)
+            | Self::Emitted(id, _)
+            | Self::Repeated(id, _) => *id,
+            Self::EmittedFrom(object, _) => object.id,
+        }
     }
 
     fn fits(&self, land: &Land) -> bool {
         match self {
             Self::Emitted(_, event) | Self::Repeated(_, event) => event.fits(land),
+            Self::EmittedFrom(object, event) => {
+                event.fits(land) && object.data.parent().is_none() && object.pose.fits(land)
+            }
             Self::Gone(_, last, _) => last.pose.is_none_or(|pose| pose.fits(land)),
             Self::Present { pose, data, departure, .. } => {
                 let fits_either = || pose.fits(land) || pose.fits_a_child();

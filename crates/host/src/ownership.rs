@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use meridian_feed::Edition;
-use meridian_region::{Admission, Affected, Answer, Command, Effects, Region, Transition};
+use meridian_region::{Admission, Affected, Answer, Command, Effects, Emitter, Region, Transition};
 use meridian_world::{
     Bounds, Emitted, Moment, Object, ObjectId, RegionId, ServerId, TimeoutClock, World, limits,
 };
@@ -136,14 +136,8 @@ impl Effects for Consequences<'_> {
         self.edition.has_other_audience(before, after)
     }
 
-    fn emitted(
-        &mut self,
-        id: ObjectId,
-        event: &Emitted,
-        bounds: (Option<Bounds>, Bounds),
-        earlier: &[Emitted],
-    ) {
-        self.edition.add_event(id, event, bounds, earlier);
+    fn emitted(&mut self, emitter: Emitter<'_>, event: &Emitted) {
+        self.edition.add_event(emitter, event);
     }
 
     fn answered(&mut self, gateway: ServerId, batch: u64, answers: Vec<Answer>) {

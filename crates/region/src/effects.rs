@@ -18,16 +18,8 @@ pub trait Effects {
     fn has_other_audience(&mut self, _before: Option<Bounds>, _after: Option<Bounds>) -> bool {
         true
     }
-    /// An object emitted an event. The `bounds` are those of it or its group, as last published and as
-    /// they are now. It had lately emitted the `earlier` ones.
-    fn emitted(
-        &mut self,
-        _id: ObjectId,
-        _event: &Emitted,
-        _bounds: (Option<Bounds>, Bounds),
-        _earlier: &[Emitted],
-    ) {
-    }
+    /// An object emitted an event.
+    fn emitted(&mut self, _emitter: Emitter<'_>, _event: &Emitted) {}
     /// A gateway's batch was served, with one answer for each request.
     fn answered(&mut self, gateway: ServerId, batch: u64, answers: Vec<Answer>);
     /// `command` is for `region`. Like any command, it may be dropped.
@@ -51,6 +43,21 @@ impl Effects for Unheard {
     fn changed(&mut self, _: Transition<'_>) {}
     fn answered(&mut self, _: ServerId, _: u64, _: Vec<Answer>) {}
     fn received(&mut self, _: RegionId, _: Admission) {}
+}
+
+/// An object at the moment that it emits an event.
+#[derive(Clone, Copy, Debug)]
+pub struct Emitter<'a> {
+    /// The object.
+    pub id: ObjectId,
+    /// Its state, if that has yet to be published. It never is, if the entry changes it again.
+    pub unpublished: Option<&'a Object>,
+    /// The bounds of it or its group as last published, unless it is new.
+    pub published: Option<Bounds>,
+    /// Those bounds now.
+    pub bounds: Bounds,
+    /// The events that it had emitted lately.
+    pub earlier: &'a [Emitted],
 }
 
 /// One step in an object's life, as one region saw it.

@@ -67,7 +67,7 @@ pub use answer::{Answer, Contents, Found};
 pub use bug::Bug;
 pub use census::Affected;
 pub use command::{Batch, Command, Entry};
-pub use effects::{Departure, Effects, InGroup, Transition, Unheard};
+pub use effects::{Departure, Effects, Emitter, InGroup, Transition, Unheard};
 pub use encoding::append;
 pub use expiry::{Attendance, ROLL_CALLS_PER_GRACE};
 pub use gait::Pace;

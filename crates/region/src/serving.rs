@@ -3,8 +3,8 @@
 use meridian_world::{Edit, Emission, Emitted, ObjectId, Outcome, Refusal};
 
 use crate::{
-    Answer, Batch, Command, Effects, Found, Merged, Operation, Request, Submission, WriterId,
-    attaching,
+    Answer, Batch, Command, Effects, Emitter, Found, Merged, Operation, Request, Submission,
+    WriterId, attaching,
     batch_reader::{BatchReader, Heading},
     commit::{Commit, Unpublished},
     record::Record,
@@ -205,7 +205,9 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
         let Commit { forest, effects, land, stamp, .. } = &mut *self.commit;
         let Some(Found { world, bounds, layer, .. }) = forest.read(id, land) else { return };
         let record = &mut forest[id];
-        let published = match self.unpublished.as_ref().filter(|_| record.parent().is_none()) {
+        let run = self.unpublished.as_ref().filter(|_| record.parent().is_none());
+        let unpublished = run.and_then(|_| record.object(id));
+        let published = match run {
             Some(run) => run.before.map(|pose| record.bounds_at(pose)),
             None => Some(bounds),
         };
@@ -213,7 +215,8 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
         let (payload, radius_mm) = (emission.payload.clone(), emission.radius_mm);
         let order = record.events.next_order(*stamp);
         let event = Emitted { order, pose: world, layer, group, payload, radius_mm };
-        effects.emitted(id, &event, (published, bounds), record.events.all());
+        let (unpublished, earlier) = (unpublished.as_ref(), record.events.all());
+        effects.emitted(Emitter { id, unpublished, published, bounds, earlier }, &event);
         record.events.push(event);
     }
 }

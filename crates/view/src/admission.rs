@@ -17,7 +17,7 @@ mod held_groups;
 use std::num::NonZeroU32;
 
 use meridian_feed::Observation;
-use meridian_index::{Eye, Index, Look, Slot};
+use meridian_index::{Eye, Index, Look, Mask, Slot};
 use meridian_protocol::frame::Carry;
 use meridian_world::{HashMap, HashSet, Object, ObjectId, RegionId, Stamp, Viewpoint};
 
@@ -59,6 +59,17 @@ pub(crate) struct Moves {
 }
 
 impl Moves {
+    /// By key: what leaves with this frame, and all that had a handle before it.
+    pub fn leaving_and_held_before(&self, eye: &Eye) -> [Mask; 2] {
+        let (mut leaving, mut held) = <(Mask, Mask)>::default();
+        self.leaves.iter().for_each(|&key| leaving.insert(key as usize));
+        eye.seen().iter().for_each(|slot| held.insert(eye.key(slot) as usize));
+        let new = self.enters.iter().chain(self.rebinds.iter().map(|(_, key, _)| key));
+        new.for_each(|&key| held.remove(key as usize));
+        held.unite(&leaving);
+        [leaving, held]
+    }
+
     pub fn clear(&mut self) {
         self.drops.clear();
         self.dropped_ids.clear();

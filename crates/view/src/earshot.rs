@@ -11,7 +11,7 @@
 use std::cell::OnceCell;
 
 use meridian_index::{Eye, Index, Mask};
-use meridian_world::{Area, Bounds, Emitted, ObjectId, Place, Viewpoint};
+use meridian_world::{Area, Bounds, Emitted, ObjectId, Place, Threshold, Viewpoint};
 
 use crate::{
     Key, Source, Step,
@@ -50,7 +50,7 @@ impl Earshot<'_> {
     #[inline]
     pub fn distance_to(&self, logged: &Logged) -> Option<u64> {
         let (Logged { id, event, .. }, from) = (logged, self.from);
-        let distance = if *id == self.avatar && from.area.is_none() {
+        let distance = if *id == self.avatar {
             0
         } else if from.allows(event.layer) || self.ignores_layers {
             self.distance_to_emission(logged).or_else(|| self.distance_to_emitter(logged))?
@@ -86,7 +86,11 @@ impl Earshot<'_> {
                     && !self.moves.leaves.contains(&key)
             }
         };
-        let was_near = || self.may_have_been_near(logged) || self.has_ridden_with(key, logged);
+        let was_near = || {
+            logged.riders.contains(&self.avatar)
+                || self.may_have_been_near(logged)
+                || self.has_ridden_with(key, logged)
+        };
         (is_in_sight && !self.enters(key) && was_near()).then_some(distance)
     }
 
@@ -111,7 +115,7 @@ impl Earshot<'_> {
         own.is_some()
             && own == root_if_rigid(key)
             && groups::distance_mm([self.avatar, logged.id], self.objects)
-                .is_some_and(|apart_mm| apart_mm <= self.range_mm(&logged.event))
+                .is_some_and(|apart_mm| apart_mm <= range_mm(&logged.event, self.from.threshold))
     }
 
     /// Whether the viewer has lately come far enough to have been in range of the emission. An event
@@ -120,15 +124,8 @@ impl Earshot<'_> {
         let here = self.from.place;
         let ways = self.trail.into_iter().flatten().map(|it| here.distance_squared(it));
         let travelled_mm = ways.max().unwrap_or(0).isqrt();
-        let reach_mm = travelled_mm + self.range_mm(event);
+        let reach_mm = travelled_mm + range_mm(event, self.from.threshold);
         travelled_mm > 0 && here.distance_squared(event.pose.place) <= reach_mm.saturating_pow(2)
-    }
-
-    /// The farthest from its emission that this viewer can be, and hear an event.
-    fn range_mm(&self, event: &Emitted) -> u64 {
-        let Bounds { size_mm, radius_mm, .. } = event.group.unwrap_or(event.pose.into());
-        let sight_mm = self.from.threshold.sight(size_mm).radius_mm().saturating_add(2 * radius_mm);
-        u64::from(event.radius_mm.map_or(sight_mm, |it| it.min(sight_mm))) + ROUNDING_MM
     }
 
     /// Whether an object that couldn't be seen itself is in the set, and its group may have been seen.
@@ -170,7 +167,14 @@ impl Earshot<'_> {
     }
 }
 
-fn mask_of(keys: impl Iterator<Item = Key>) -> Mask {
+/// The farthest from its emission that a viewer with this threshold can be, and hear an event.
+pub(crate) fn range_mm(event: &Emitted, threshold: Threshold) -> u64 {
+    let Bounds { size_mm, radius_mm, .. } = event.group.unwrap_or(event.pose.into());
+    let sight_mm = threshold.sight(size_mm).radius_mm().saturating_add(2 * radius_mm);
+    u64::from(event.radius_mm.map_or(sight_mm, |it| it.min(sight_mm))) + ROUNDING_MM
+}
+
+pub(crate) fn mask_of(keys: impl Iterator<Item = Key>) -> Mask {
     let mut mask = Mask::default();
     keys.for_each(|key| mask.insert(key as usize));
     mask

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use meridian_world::{Emitted, EventOrder, HashMap, ObjectId, Stamp};
 
-use crate::Step;
+use crate::{Step, last_states::LastStates};
 
 /// Beyond either of these, the oldest events go early.
 const MAX_EVENTS: usize = 1 << 16;
@@ -20,6 +20,10 @@ pub(crate) struct Logged {
     pub is_repeat: bool,
     /// The mirror had its object at the place and size of the emission then, and so has no older ones since.
     pub is_in_step: bool,
+    /// The avatars in its object's group that were in range of it.
+    pub riders: Vec<ObjectId>,
+    /// What a subscriber must have been sent before it.
+    pub states: LastStates,
 }
 
 #[derive(Debug, Default)]

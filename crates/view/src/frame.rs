@@ -13,7 +13,7 @@ use meridian_world::{HashSet, ObjectId, Place, Pose, RegionId, Stamp, ViewSettin
 use crate::{
     Bug, Features, Step, View, Viewer,
     admission::{Awaited, Claims, Gate, Moves},
-    earshot::Earshot,
+    earshot::{Earshot, mask_of},
     filling::Filling,
     hearing::Audible,
     objects::Entry,
@@ -136,17 +136,40 @@ impl View {
             viewer.reopen();
             return Written::default();
         }
-        let Gate { from: viewpoint, .. } = gate;
+        let (Gate { from: viewpoint, .. }, digest_before) = (gate, viewer.digest);
         self.digest_leaves(viewer, &scratch.moves);
 
         let since = [viewer.looked, viewer.ration.oldest()];
         self.choose_updates(viewer, avatar, scratch);
         self.list_updates(viewer, since, scratch);
         self.choose_events(viewer, &viewpoint, scratch);
+        let start = out.len();
+        self.write_prelude(viewer, (avatar, digest_before), scratch, out);
         viewer.looked = self.now;
         let written = self.write(viewer, (avatar, from), since, scratch, out);
-        viewer.ration.spend(written.bytes);
-        written
+        viewer.ration.spend(out.len() - start);
+        Written { bytes: out.len() - start, ..written }
+    }
+
+    /// Sends a subscriber the last states of what emits and leaves. Its set has this `digest` so far.
+    fn write_prelude(
+        &self,
+        viewer: &Viewer,
+        (avatar, digest): (Key, u64),
+        Scratch { moves, keys, frames, audible, .. }: &mut Scratch,
+        out: &mut Vec<u8>,
+    ) {
+        let prelude = self.prelude(viewer, moves, audible.iter(&self.events));
+        if prelude.is_empty() {
+            return;
+        }
+        let Entry { object: camera, history, .. } = self.objects.entry(avatar);
+        let lacks_camera = history.changed > viewer.looked;
+        let written = prelude.write(viewer, ((avatar, camera), lacks_camera), out);
+        frames.extend(written.into_iter().map(|frame| (frame, digest)));
+        let is_owed =
+            |&key: &Key| key != avatar && !prelude.has(key, self.objects.entry(key).object.version);
+        keys.iter_mut().chain([&mut moves.restated]).for_each(|keys| keys.retain(is_owed));
     }
 
     /// Whether an object in the set now hangs from one that may not be sent yet.
@@ -272,8 +295,6 @@ impl View {
     fn choose_events(&self, viewer: &mut Viewer, from: &Viewpoint, scratch: &mut Scratch) {
         let Viewer { avatar, hearing, eye, admission, ration, features, trail, .. } = viewer;
         let Scratch { moves, audible, .. } = scratch;
-        // Events go in the first frame of a run, and most of a set that is being filled comes later.
-        let is_run = moves.enters.len() > FIRST_ENTERS;
         let earshot = Earshot {
             objects: &self.objects,
             index: &self.index,
@@ -286,7 +307,7 @@ impl View {
             eye,
             admission,
             moves,
-            latecomer_until: self.now.saturating_sub(if is_run { 0 } else { self.config.tick() }),
+            latecomer_until: self.now.saturating_sub(self.config.tick()),
             lists: Default::default(),
         };
         let understands = features.has(Features::EVENTS);
@@ -384,6 +405,7 @@ impl View {
             viewer.has_layers = !avatar.data.extras().settings.layers.is_empty();
             writer.settings(&avatar.data.extras().settings);
         }
+        let last_events = (!rest.is_empty()).then(|| self.split_off_events(rest, audible));
         audible.append_to(&self.events, out);
         frames.push((start..out.len(), digest.get()));
         while !rest.is_empty() {
@@ -396,8 +418,19 @@ impl View {
                 .rebinds(iter::empty())
                 .enters(enters(next))
                 .updates(0);
+            if let Some(events) = last_events.as_ref().filter(|_| rest.is_empty()) {
+                events.append_to(&self.events, out);
+            }
             frames.push((start..out.len(), digest.get()));
         }
-        Written { bytes: out.len() - start, ..written }
+        written
+    }
+
+    /// An event can't come before its object. So those of the `later` enters go in a run's last frame.
+    fn split_off_events(&self, later: &[Key], audible: &mut Audible) -> Audible {
+        let all = OnceCell::new();
+        let is_later =
+            |key: Key| all.get_or_init(|| mask_of(later.iter().copied())).contains(key as usize);
+        audible.split_off(&self.events, |id| self.objects.last_key(id).is_some_and(is_later))
     }
 }

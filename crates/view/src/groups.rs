@@ -67,6 +67,14 @@ impl Groups {
         self.children.get(&id).into_iter().flatten().map(|child| child.id)
     }
 
+    /// All that hangs from an object, a level at a time.
+    pub fn descendants_of(&self, id: ObjectId) -> impl Iterator<Item = ObjectId> {
+        let below = |level: &Vec<ObjectId>| {
+            Some(Vec::from_iter(level.iter().flat_map(|&it| self.children_of(it))))
+        };
+        std::iter::successors(Some(vec![id]), below).skip(1).take(MAX_GROUP_DEPTH).flatten()
+    }
+
     /// An object's pose with its place in the world, and the layer on which it is seen there. One that
     /// has just been deleted is where it would be if it still hung from its parent.
     pub fn last_seen(&self, key: Key, objects: &Objects, index: &Index) -> Option<(Pose, Layer)> {

@@ -81,11 +81,25 @@ impl Audible {
         self.chosen.len() + self.dropped
     }
 
+    /// Those that are sent, in order.
+    pub fn iter<'a>(&self, log: &'a EventLog) -> impl Iterator<Item = &'a Logged> + Clone {
+        self.chosen.iter().map(|&(_, number)| log.get(number))
+    }
+
+    /// Takes out the events of the objects that are `meant`, and the count of those that are dropped.
+    pub fn split_off(&mut self, log: &EventLog, is_meant: impl Fn(ObjectId) -> bool) -> Self {
+        let chosen = self.chosen.extract_if(.., |(_, it)| is_meant(log.get(*it).id)).collect();
+        Self { chosen, dropped: std::mem::take(&mut self.dropped) }
+    }
+
     /// Ends a frame with them, if there are any.
     pub fn append_to(&self, log: &EventLog, frame: &mut Vec<u8>) {
         if self.len() > 0 {
-            let sent = self.chosen.iter().map(|&(_, number)| log.get(number));
-            append_events(sent.map(|it| (it.id, &*it.event.payload)), self.dropped, frame);
+            append_events(
+                self.iter(log).map(|it| (it.id, &*it.event.payload)),
+                self.dropped,
+                frame,
+            );
         }
     }
 }

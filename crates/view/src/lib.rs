@@ -20,6 +20,7 @@ mod groups;
 mod hearing;
 mod held;
 mod inspection;
+mod last_states;
 mod objects;
 mod property_changes;
 mod radix;

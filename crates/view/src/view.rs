@@ -12,9 +12,11 @@ use meridian_world::{
 use crate::{
     Bug, Config, DigestKey, Features, Heard, HeldSet, Key, Reading, Source, Step, Viewer,
     admission::{Admission, Feeds},
+    earshot,
     event_log::{EventLog, Logged},
-    groups::Groups,
+    groups::{self, Groups},
     hearing::Hearing,
+    last_states::LastStates,
     objects::{LINGER, Objects},
     property_changes::PropertyChanges,
     ration::{Delays, Ration},
@@ -63,6 +65,8 @@ pub struct View {
     /// One for each length of tick, from 1 step up.
     staggers: Vec<Stagger>,
     has_an_avatar_jumped: bool,
+    /// The last step that served a subscriber, if any has.
+    subscribed_at: Option<Step>,
     /// The last step for which an object came back at the very version that it had left at.
     pub(crate) came_back_unchanged: Step,
     /// The last step taken.
@@ -92,6 +96,7 @@ impl View {
             arrived_parents: Vec::new(),
             staggers: (1..=config.tick()).map(Stagger::new).collect(),
             has_an_avatar_jumped: false,
+            subscribed_at: None,
             came_back_unchanged: 0,
             now: 0,
             delays: Delays::default(),
@@ -162,7 +167,7 @@ impl View {
 
     /// Whether the mirror knows where the object is. A child that was left behind is not marked until
     /// the next step, and questions may come before that.
-    fn has_true_place(&self, key: Key) -> bool {
+    pub(crate) fn has_true_place(&self, key: Key) -> bool {
         self.objects.placed(key, &self.index).is_some()
             && !self.index.upward(key).any(|it| self.is_left_behind(it))
     }
@@ -339,6 +344,7 @@ impl View {
             let is_blind = self.config.has(Bug::SubscribeByRule);
             viewer.eye.set_area(area.filter(|_| !is_blind));
             viewer.ration.set_unlimited(area.is_some());
+            self.subscribed_at = area.map(|_| self.now).or(self.subscribed_at);
             viewer
                 .eye
                 .set_filter(settings, (self.index.layer(key) != Layer::PUBLIC).then_some(key));
@@ -402,6 +408,43 @@ impl View {
             self.groups.note_changed_parent(self.objects.entry(key).object.id, self.now + 1);
             self.take_out(key, end);
         }
+    }
+
+    /// Keeps an event, with what must be known of this moment in order to judge it at a later one.
+    fn log_event(
+        &mut self,
+        (id, state): (ObjectId, Option<Object>),
+        event: Emitted,
+        is_repeat: bool,
+    ) {
+        let pose = self.observe(id).and_then(|it| it.pose);
+        let is_in_step =
+            pose.is_some_and(|it| (it.place, it.size_mm) == (event.pose.place, event.pose.size_mm));
+        let riders = if is_repeat { Vec::new() } else { self.riders_in_range(id, &event) };
+        let has_subscribers = self.subscribed_at.is_some_and(|then| self.now - then < LINGER);
+        let states =
+            if has_subscribers { self.last_states(id, state) } else { LastStates::default() };
+        let came = self.now + 1;
+        self.events.push(Logged { id, event, came, is_repeat, is_in_step, riders, states });
+    }
+
+    /// The avatars in an emitter's group that are near enough for its event. A feed tells of a group's
+    /// offsets and events in order, so as an event comes the offsets are those of its emission.
+    fn riders_in_range(&self, id: ObjectId, event: &Emitted) -> Vec<ObjectId> {
+        let is_placed = self.objects.find(id, None).is_some_and(|key| self.has_true_place(key));
+        let root = self.root_of(id).filter(|root| is_placed && self.groups.includes(root));
+        let is_in_range = |&member: &ObjectId| {
+            let Some(key) = self.objects.find(member, None) else { return false };
+            let Extras { is_avatar, settings, .. } = self.objects.entry(key).object.data.extras();
+            let range_mm =
+                || earshot::range_mm(event, settings.threshold.unwrap_or(self.threshold));
+            *is_avatar
+                && self.has_true_place(key)
+                && groups::distance_mm([member, id], &self.objects)
+                    .is_some_and(|it| it <= range_mm())
+        };
+        let members = root.map(|it| self.groups.descendants_of(it.id).chain([it.id]));
+        members.into_iter().flatten().filter(is_in_range).collect()
     }
 
     fn note_arrival(&mut self, id: ObjectId) {
@@ -600,10 +643,11 @@ impl Scene for View {
     }
 
     fn hear(&mut self, id: ObjectId, event: Emitted, is_repeat: bool) {
-        let pose = self.observe(id).and_then(|it| it.pose);
-        let is_in_step =
-            pose.is_some_and(|it| (it.place, it.size_mm) == (event.pose.place, event.pose.size_mm));
-        self.events.push(Logged { id, event, came: self.now + 1, is_repeat, is_in_step });
+        self.log_event((id, None), event, is_repeat);
+    }
+
+    fn hear_from(&mut self, object: Object, event: Emitted) {
+        self.log_event((object.id, Some(object)), event, false);
     }
 
     fn begin_snapshot(&mut self, region: RegionId, stamp: Stamp) {

@@ -3,7 +3,8 @@
 use std::iter;
 
 use meridian_region::{
-    Batch, Command, Entry, Operation, Region, Request, Submission, Transition, Unheard, WriterId,
+    Batch, Command, Emitter, Entry, Operation, Region, Request, Submission, Transition, Unheard,
+    WriterId,
 };
 use meridian_world::*;
 
@@ -189,7 +190,9 @@ fn a_small_riders_event_goes_to_every_mirror_that_has_its_group() {
         let event = Emitted { order, pose: small, layer, group: None, payload, radius_mm: None };
         let mut edition = publisher.edition(region.id());
         let bounds = Pose { size_mm, ..small }.into();
-        edition.add_event(ObjectId(7), &event, (Some(bounds), bounds), &[]);
+        let (id, published) = (ObjectId(7), Some(bounds));
+        edition
+            .add_event(Emitter { id, unpublished: None, published, bounds, earlier: &[] }, &event);
         let reached = edition.finish();
         publisher.publish(&region, reached);
         let pages = pages(&mut publisher);

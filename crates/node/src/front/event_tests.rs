@@ -1,7 +1,7 @@
 //! Events of emitters that are on the move.
 
-use meridian_access::Grant;
-use meridian_world::{Data, Edit, Emission, Layer, ObjectId, Patch};
+use meridian_access::{Grant, Role};
+use meridian_world::{Area, Data, Edit, Emission, Layer, ObjectId, Patch};
 
 use super::script::{SERVICE, create_on, grant_of, move_to, on_layer};
 use crate::town::{Town, pose};
@@ -135,4 +135,24 @@ fn a_rider_whose_data_changes_still_hears_its_vehicle_between_two_jumps() {
         town.run(21);
     }
     assert_eq!(riders.map(|it| heard(&town, it)), [(); 2].map(|()| Vec::from_iter(0..10)));
+}
+
+#[test]
+fn a_subscriber_has_the_state_of_last_words_though_one_entry_makes_and_deletes_it() {
+    let (mut town, middle) = (Town::quiet(), pose(50, 50, 1));
+    let service = town.invite(Grant { avatar: Some(LISTENER), ..Grant::new("map", Role::Service) });
+    let mut camera = on_layer(Layer::CAMERA);
+    camera.edit_extras(|it| it.area = Some(Area { min: [0; 2], max: [99_999; 2] }));
+    town.submit(service, LISTENER, Edit::Login(middle, camera));
+    town.submit(SERVICE, HORN, Edit::Create(middle, b"old"[..].into()));
+    town.run(50);
+    let renewal = Edit::Update(Patch { data: Some(b"new"[..].into()), ..Patch::default() });
+    for edit in [renewal, emit(1, None), Edit::Delete] {
+        town.submit(SERVICE, HORN, edit);
+    }
+    let sent_so_far = town.guests[service].heard.len();
+    town.run(20);
+    let mut messages = town.guests[service].heard[sent_so_far..].iter();
+    assert!(messages.any(|(.., message)| message.windows(3).any(|it| it == b"new")));
+    assert_eq!(heard(&town, service), [1]);
 }

@@ -5,12 +5,12 @@
 pub mod stage;
 
 use meridian_region::{
-    Admission, Answer, Attendance, Batch, Command, Contents, Effects, Entry, Lead, Operation,
-    Region, Request, Submission, Transition, WriterId,
+    Admission, Answer, Attendance, Batch, Command, Contents, Effects, Emitter, Entry, Lead,
+    Operation, Region, Request, Submission, Transition, WriterId,
 };
 use meridian_world::{
-    Blob, Bounds, Change, Data, Edit, Emitted, Land, ObjectId, Patch, Place, Pose, RegionId,
-    ServerId, Stamp, Version,
+    Blob, Change, Data, Edit, Emitted, Land, ObjectId, Patch, Place, Pose, RegionId, ServerId,
+    Stamp, Version,
 };
 
 pub const LAND: Land = Land { columns: 3, rows: 1, region_side_mm: 1000 };
@@ -42,13 +42,7 @@ impl Effects for Heard {
         self.repeated = transition.events.iter().map(|event| event.payload.clone()).collect();
     }
 
-    fn emitted(
-        &mut self,
-        _: ObjectId,
-        event: &Emitted,
-        _: (Option<Bounds>, Bounds),
-        _: &[Emitted],
-    ) {
+    fn emitted(&mut self, _: Emitter<'_>, event: &Emitted) {
         self.emitted.push(event.payload.clone());
     }
 

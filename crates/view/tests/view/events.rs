@@ -1,9 +1,9 @@
 //! Who is sent which events, and that nobody is sent one twice.
 
 use meridian_feed::{Observation, Scene};
-use meridian_protocol::frame::Set;
+use meridian_protocol::frame::{Event, Set};
 use meridian_view::{Features, HeldSet};
-use meridian_world::{Emitted, EventOrder, Layer, ObjectId, Place, Stamp};
+use meridian_world::{Emitted, EventOrder, Layer, ObjectId, Offset, Place, Stamp};
 
 use crate::{
     stage::{AVATAR, Client, Stage, east},
@@ -222,4 +222,87 @@ fn an_event_that_the_last_view_sent_is_not_sent_again_however_long_its_object_go
     new.put(BELL, east(10));
     new.step([&mut client]);
     assert_eq!(heard(&client), [10]);
+}
+
+#[test]
+fn each_event_of_a_crowd_that_enters_at_once_comes_with_its_object_or_after_it() {
+    let (mut stage, mut client) = scene();
+    subscribe(&mut stage, [0, 200]);
+    stage.step([&mut client]);
+    ring(&mut stage, 9);
+    stage.remove(BELL);
+    for id in 10..1010 {
+        stage.put(id, east(id as i32 / 10));
+        stage.view.hear(ObjectId(id), event(&stage, id, 10, 1), false);
+    }
+    stage.step([&mut client]);
+    assert!(stage.scratch.frames().len() > 1);
+    assert_eq!((client.heard.len(), client.dropped), (1001, 0));
+}
+
+#[test]
+fn a_subscriber_hears_its_own_camera() {
+    let (mut stage, mut client) = scene();
+    subscribe(&mut stage, [5, 200]);
+    let own = Emitted { layer: Layer::CAMERA, ..event(&stage, AVATAR, 10, 1) };
+    stage.view.hear(ObjectId(AVATAR), own, false);
+    stage.step([&mut client]);
+    assert_eq!(heard(&client), [10]);
+}
+
+/// Takes a step, and returns each update and leave, and with version 0 each event.
+fn story_of_a_step(stage: &mut Stage, client: &mut Client) -> Vec<(u64, Option<u64>)> {
+    let (mut frames, mut story) = (Vec::new(), Vec::new());
+    stage.view.step(&mut [&mut client.viewer]);
+    stage.view.write_frame(&mut client.viewer, &mut stage.scratch, &mut frames);
+    for (range, _) in stage.scratch.frames() {
+        let note = |event: Event| match event {
+            Event::Update(object) => story.push((object.id.0, Some(object.version.0))),
+            Event::Leave(id) => story.push((id.0, None)),
+            Event::Emitted(id, _) => story.push((id.0, Some(0))),
+            _ => {}
+        };
+        let seen_from = client.set.apply(&frames[range], note).unwrap();
+        assert_eq!(client.set.get(ObjectId(AVATAR)).unwrap().version, seen_from);
+    }
+    story
+}
+
+#[test]
+fn a_subscriber_has_the_state_that_an_event_came_from_though_the_object_leaves_at_once() {
+    let ways: [fn(&mut Stage); 2] = [|it| it.remove(BELL), |it| it.put(BELL, east(300))];
+    for leave in ways {
+        let (mut stage, mut client) = scene();
+        subscribe(&mut stage, [0, 200]);
+        stage.step([&mut client]);
+        stage.edit(BELL, |bell| bell.data = b"cracked"[..].into());
+        ring(&mut stage, 10);
+        leave(&mut stage);
+        subscribe(&mut stage, [0, 100]);
+        let expected = [(BELL, Some(2)), (AVATAR, Some(3)), (BELL, None), (BELL, Some(0))];
+        assert_eq!(story_of_a_step(&mut stage, &mut client), expected);
+    }
+}
+
+#[test]
+fn and_the_state_of_a_child_comes_with_that_of_its_parent() {
+    const CLAPPER: u64 = 3;
+    for moves_on in [false, true] {
+        let (mut stage, mut client) = scene();
+        subscribe(&mut stage, [0, 200]);
+        stage.edit(CLAPPER, |it| {
+            (it.pose.place, it.data) =
+                (Offset::default().into(), it.data.clone().with_parent(Some(ObjectId(BELL))));
+        });
+        story_of_a_step(&mut stage, &mut client);
+        stage.put(BELL, east(20));
+        stage.edit(CLAPPER, |it| it.pose.size_mm += 1);
+        stage.view.hear(ObjectId(CLAPPER), event(&stage, BELL, 10, 1), false);
+        stage.remove(CLAPPER);
+        moves_on.then(|| stage.put(BELL, east(30)));
+        let mut expected = vec![(CLAPPER, Some(2)), (BELL, Some(2)), (CLAPPER, None)];
+        expected
+            .extend(moves_on.then_some((BELL, Some(3))).into_iter().chain([(CLAPPER, Some(0))]));
+        assert_eq!(story_of_a_step(&mut stage, &mut client), expected);
+    }
 }

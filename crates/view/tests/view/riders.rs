@@ -101,6 +101,40 @@ fn an_event_that_is_repeated_later_is_for_a_fellow_rider_only_if_that_was_near_a
     }
 }
 
+/// Both riders are avatars. The van jumps, the friend whispers from this offset, and the van comes back.
+/// Returns how many events the viewer hears if `then` follows before its next frame.
+fn heard_in_spite_of(offset_mm: i32, then: impl FnOnce(&mut Stage)) -> usize {
+    let ((mut stage, mut viewer), mut set) = (ride(Layer::PUBLIC), Set::default());
+    stage.edit(AVATAR, |it| it.data.edit_extras(|extras| extras.is_avatar = true));
+    stage.put(FRIEND, Offset::new(offset_mm, 0, 0).into());
+    (0..3).for_each(|_| _ = step(&mut stage, &mut viewer, &mut set));
+    stage.put(VAN, east(200));
+    let whisper = whisper_of(&stage, FRIEND);
+    stage.source.stamp = whisper.order.stamp;
+    stage.view.hear(ObjectId(FRIEND), whisper, false);
+    stage.put(VAN, east(0));
+    then(&mut stage);
+    step(&mut stage, &mut viewer, &mut set).1
+}
+
+#[test]
+fn a_rider_that_was_in_range_hears_a_whisper_though_it_shifts_in_its_seat() {
+    for (offset_mm, heard) in [(300, 1), (9000, 0)] {
+        let shift = |it: &mut Stage| it.put(AVATAR, Offset::new(offset_mm, 50, 0).into());
+        assert_eq!(heard_in_spite_of(offset_mm, shift), heard, "from {offset_mm} mm");
+    }
+}
+
+#[test]
+fn and_though_it_takes_a_threshold_by_which_it_would_not_have_seen_the_speaker() {
+    let squint_and_lean_in = |stage: &mut Stage| {
+        let threshold = Some("1.0".parse().unwrap());
+        stage.edit(AVATAR, |it| it.data.edit_extras(|it| it.settings.threshold = threshold));
+        stage.put(FRIEND, Offset::new(300, 0, 0).into());
+    };
+    assert_eq!(heard_in_spite_of(2900, squint_and_lean_in), 1);
+}
+
 /// What is carried off the land counts as being at its edge, so a turn can bring two riders nearer.
 #[test]
 fn a_whisper_is_not_for_a_rider_whom_only_the_edge_of_the_land_has_brought_near() {

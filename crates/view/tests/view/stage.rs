@@ -217,7 +217,10 @@ impl Stage {
                 *reached = self.least_after_leave(id.0, *reached, avatar);
                 left.push(id.0);
             }
-            Event::Emitted(id, payload) => heard.push((id.0, payload.to_vec())),
+            Event::Emitted(id, payload) => {
+                assert!(reached.contains_key(&id.0), "{id} has yet to enter");
+                heard.push((id.0, payload.to_vec()));
+            }
             Event::Dropped(count) => *dropped += count,
             Event::Enter(object) | Event::Update(object) => {
                 assert_eq!(*object, as_sent(&self.live[&object.id.0].1));

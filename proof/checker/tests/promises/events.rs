@@ -93,6 +93,21 @@ fn events_are_dropped_only_over_the_budget_farthest_first_and_all_are_counted() 
 }
 
 #[test]
+fn a_dropped_event_is_as_far_as_its_own_version_though_that_was_overtaken_at_once() {
+    let mut story = Story::new();
+    [BELL, HORN].into_iter().for_each(|id| _ = story.write(500, id, create(110_000)));
+    story.write(1500, BELL, Edit::Update(Patch::attach(ObjectId(HORN))));
+    story.write(2000, BELL, Edit::Update(Patch::detach()));
+    story.write(5000, BELL, move_to(120_000));
+    (0..26).for_each(|it| _ = story.write(5000, BELL, emit(&[it; 1000], None)));
+    story.write(4990, BELL, move_to(111_000));
+    let mut story = story.serve();
+    story.frame(5100).events.extend((0..25).map(|it| heard(BELL, &[it; 1000])));
+    story.frame(5100).events.push(Event::Dropped(1));
+    story.check(&[]);
+}
+
+#[test]
 fn a_state_has_exactly_its_properties_and_says_whether_it_is_an_avatar() {
     let mut story = Story::new();
     story.write(500, BELL, create(110_000));

@@ -1,0 +1,137 @@
+//! A subscriber has an object's state before any event that was emitted from that state.
+//!
+//! A frame's updates see to that for an object that stays in the set. One that leaves gets no update,
+//! so its state is kept with the event, and is sent in a frame just ahead of the one that has both.
+
+use std::{iter, ops::Range};
+
+use meridian_protocol::frame::Writer;
+use meridian_world::{HashMap, Layer, Object, ObjectId, Place, Version};
+
+use crate::{Key, Step, View, Viewer, admission::Moves, event_log::Logged};
+
+/// An emitter and all that it hung from, as they were when its event came.
+#[derive(Debug, Default)]
+pub(crate) struct LastStates {
+    /// The emitter comes first. There are none if the mirror couldn't place it.
+    line: Vec<LastState>,
+    /// Where they put the emitter in the world.
+    place: Place,
+}
+
+/// An object, with the step in which it came to be so.
+#[derive(Debug)]
+struct LastState {
+    key: Key,
+    object: Object,
+    changed: Step,
+}
+
+/// The frames that go ahead of one subscriber's next.
+#[derive(Default)]
+pub(crate) struct Prelude<'a> {
+    frames: Vec<Vec<&'a LastState>>,
+    /// The newest version of each object in them.
+    sent: HashMap<Key, Version>,
+}
+
+impl View {
+    /// The states to keep with an event of `id`. `unpublished` is one that its region may never tell of.
+    pub(crate) fn last_states(&self, id: ObjectId, unpublished: Option<Object>) -> LastStates {
+        let is_seen =
+            |&key: &Key| self.has_true_place(key) && self.index.layer(key) != Layer::CAMERA;
+        let Some(key) = self.objects.find(id, None).filter(is_seen) else {
+            return LastStates::default();
+        };
+        let is_newer = |it: &Object| {
+            it.version > self.objects.entry(key).object.version
+                && it.data.extras().layer != Layer::CAMERA
+        };
+        if let Some(object) = unpublished.filter(is_newer) {
+            let (place, changed) = (object.pose.place, self.now + 1);
+            return LastStates { line: vec![LastState { key, object, changed }], place };
+        }
+        let state = |key| {
+            let entry = self.objects.entry(key);
+            LastState { key, object: entry.object.clone(), changed: entry.history.changed }
+        };
+        let place = self.objects.placed(key, &self.index).unwrap_or_default().place;
+        LastStates { line: self.index.upward(key).map(state).collect(), place }
+    }
+
+    /// What a subscriber lacks of the states that `events` came from, for the emitters that leave.
+    pub(crate) fn prelude<'a>(
+        &self,
+        viewer: &Viewer,
+        moves: &Moves,
+        events: impl Iterator<Item = &'a Logged>,
+    ) -> Prelude<'a> {
+        let mut prelude = Prelude::default();
+        let area = self.get(viewer.avatar).and_then(|it| it.data.extras().area);
+        let Some(area) = area.filter(|_| !moves.leaves.is_empty()) else { return prelude };
+        let mut events = events.map(|it| &it.states).filter(|it| !it.line.is_empty()).peekable();
+        if events.peek().is_none() {
+            return prelude;
+        }
+        let [leaving, held] = moves.leaving_and_held_before(&viewer.eye);
+        for LastStates { line, place } in events {
+            if leaving.contains(line[0].key as usize)
+                && line.iter().all(|it| held.contains(it.key as usize))
+                && area.contains(*place)
+            {
+                prelude.add(line.iter().filter(|it| it.changed > viewer.looked).collect());
+            }
+        }
+        prelude
+    }
+}
+
+impl<'a> Prelude<'a> {
+    /// Adds states that must be seen together.
+    fn add(&mut self, mut states: Vec<&'a LastState>) {
+        states.retain(|it| self.sent.get(&it.key) < Some(&it.object.version));
+        // A frame names an object once.
+        if self.frames.is_empty() || states.iter().any(|it| self.sent.contains_key(&it.key)) {
+            self.frames.push(Vec::new());
+        }
+        self.sent.extend(states.iter().map(|it| (it.key, it.object.version)));
+        self.frames.last_mut().into_iter().for_each(|frame| frame.extend(&states));
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.sent.is_empty()
+    }
+
+    /// Whether it has this very version, which must then not be sent again.
+    pub fn has(&self, key: Key, version: Version) -> bool {
+        self.sent.get(&key) == Some(&version)
+    }
+
+    /// Appends its frames, and returns where each is. They are seen from the `camera` as it is now, so
+    /// the first has that too if the client `lacks_camera`.
+    pub fn write(
+        &self,
+        viewer: &Viewer,
+        (camera, lacks_camera): ((Key, &Object), bool),
+        out: &mut Vec<u8>,
+    ) -> Vec<Range<usize>> {
+        let mut first = lacks_camera.then_some(camera);
+        let write = |states: &Vec<&LastState>| {
+            let (start, camera_too) = (out.len(), first.take());
+            let restated =
+                Vec::from_iter(states.iter().map(|it| (it.key, &it.object)).chain(camera_too));
+            let mut writer = Writer::new(out, camera.1.version, viewer.features)
+                .for_viewer(camera.1.id)
+                .drops(&[])
+                .leaves(&[])
+                .rebinds_and_restatements(iter::empty(), restated.into_iter())
+                .enters(iter::empty())
+                .updates(0);
+            if camera_too.is_some() {
+                writer.settings(&camera.1.data.extras().settings);
+            }
+            start..out.len()
+        };
+        self.frames.iter().filter(|it| !it.is_empty()).map(write).collect()
+    }
+}
