@@ -17,6 +17,7 @@ pub struct IdTable<V> {
     /// At most two thirds are in use, so every search ends.
     slots: Vec<Option<(ObjectId, V)>>,
     len: usize,
+    hashing: Hashing,
 }
 
 impl<V> Default for IdTable<V> {
@@ -28,7 +29,8 @@ impl<V> Default for IdTable<V> {
 impl<V> IdTable<V> {
     fn with_room_for(len: usize) -> Self {
         let count = (len * 5 / 2).max(FEWEST_SLOTS);
-        Self { slots: std::iter::repeat_with(|| None).take(count).collect(), len: 0 }
+        let slots = std::iter::repeat_with(|| None).take(count).collect();
+        Self { slots, len: 0, hashing: Hashing::default() }
     }
 
     /// How many ids it has.
@@ -105,7 +107,7 @@ impl<V> IdTable<V> {
     /// Where the search for `id` begins: its hash, scaled to the number of slots.
     #[inline]
     fn home(&self, id: ObjectId) -> usize {
-        let hash = Hashing::default().hash_one(id);
+        let hash = self.hashing.hash_one(id);
         ((u128::from(hash) * self.slots.len() as u128) >> u64::BITS) as usize
     }
 

@@ -147,6 +147,8 @@ pub struct FrameHeader {
     pub is_throttled: bool,
     /// Whether the viewer may see any private layer.
     pub has_layers: bool,
+    /// Whether the set still has objects from a `Watch` that no frame has named.
+    pub is_replayable: bool,
 }
 
 /// A view's last word.

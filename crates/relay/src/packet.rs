@@ -74,7 +74,14 @@ mod tests {
     fn frames_of_any_length_come_out_as_they_went_in_among_other_messages() {
         let view = ViewId { connection: ConnectionId::SERVER, number: 1 };
         let (floor, is_throttled, has_layers) = (Stamp(0), false, false);
-        let header = FrameHeader { number: 0, floor, digest: 0, is_throttled, has_layers };
+        let header = FrameHeader {
+            number: 0,
+            floor,
+            digest: 0,
+            is_throttled,
+            has_layers,
+            is_replayable: false,
+        };
         let frames = [Some(3), None, Some(LONG_FRAME_BYTES), Some(0), None]
             .map(|length| length.map(|length| Bytes::from_iter((0..length).map(|it| it as u8))));
         let mut packet = Packet::new(&());

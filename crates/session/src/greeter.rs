@@ -10,8 +10,8 @@ use meridian_region::WriterId;
 use meridian_world::{Moment, ObjectId, Place, Refusal};
 
 use crate::{
-    Context, avatar::Avatar, context::Shared, farewell::Farewell, redirects::Transfer,
-    round_trip::RoundTrip, session::Session, signer::Ticket, viewing::Viewing,
+    Context, avatar::Avatar, context::Shared, farewell::Farewell, round_trip::RoundTrip,
+    session::Session, signer::Ticket, viewing::Viewing,
 };
 
 /// Puts the Greeting in `notice`.
@@ -51,9 +51,9 @@ pub(crate) fn welcome(
     let transfer = match &hello.transfer[..] {
         [] => None,
         transfer => {
-            Some(Transfer::read(transfer).filter(|_| avatar.is_some()).ok_or_else(|| {
-                Farewell::malformed("the transfer is not from a Redirect to this viewer")
-            })?)
+            Some(shared.signer.check_transfer(transfer).filter(|_| avatar.is_some()).ok_or_else(
+                || Farewell::malformed("the transfer is not from a Redirect to this viewer"),
+            )?)
         }
     };
     if transfer

@@ -35,16 +35,8 @@ pub(crate) struct Transfer {
 }
 
 impl Transfer {
-    pub fn read(bytes: &[u8]) -> Option<Self> {
-        postcard::from_bytes(bytes).ok()
-    }
-
     pub fn has_expired(&self, clock: Stamp) -> bool {
         Duration::from_micros(clock.0.saturating_sub(self.offered.0)) > TRANSFER_LIFE
-    }
-
-    fn write(self) -> Vec<u8> {
-        postcard::to_stdvec(&self).expect("plain data")
     }
 }
 
@@ -79,7 +71,7 @@ impl Redirects {
             return None;
         }
         let redirect = match link {
-            Some(link) => self.review_viewer(link, lot, cx, shared.me),
+            Some(link) => self.review_viewer(link, lot, cx, shared),
             None if cx.balancer.is_draining() => self.leave(cx.balancer.refuges(), lot, cx),
             None if cx.now < self.stays_until => None,
             None => {
@@ -102,7 +94,7 @@ impl Redirects {
         link: &ViewLink,
         lot: u64,
         cx: &mut Context,
-        me: ServerId,
+        &Shared { me, ref signer, .. }: &Shared,
     ) -> Option<Redirect> {
         let (server, id) = match link {
             ViewLink::Live(live) if live.at.0 == me || cx.now - live.since < SETTLED_AFTER => {
@@ -132,14 +124,22 @@ impl Redirects {
             let servers = if is_untried { vec![server] } else { cx.balancer.refuges() };
             let redirect = self.leave(servers, lot, cx)?;
             (self.following, self.transfer) = (Some((server, cx.now)), Some(transfer));
-            return Some(Redirect { transfer: transfer.write(), leaving: true, ..redirect });
+            return Some(Redirect {
+                transfer: signer.sign_transfer(transfer),
+                leaving: true,
+                ..redirect
+            });
         }
         let has_stayed = asked_until.is_some_and(|until| cx.now >= until);
         let url = url.filter(|_| asked_until.is_none() || has_stayed)?;
         self.patience =
             if has_stayed { LAST_PATIENCE.min(2 * self.patience) } else { FIRST_PATIENCE };
         (self.following, self.transfer) = (Some((server, cx.now + self.patience)), Some(transfer));
-        Some(Redirect { urls: vec![url.to_owned()], transfer: transfer.write(), leaving: false })
+        Some(Redirect {
+            urls: vec![url.to_owned()],
+            transfer: signer.sign_transfer(transfer),
+            leaving: false,
+        })
     }
 
     fn leave(&mut self, mut servers: Vec<ServerId>, lot: u64, cx: &Context) -> Option<Redirect> {

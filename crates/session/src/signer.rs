@@ -5,6 +5,8 @@ use meridian_world::{ObjectId, Stamp};
 use ring::hmac;
 use serde::{Deserialize, Serialize};
 
+use crate::redirects::Transfer;
+
 /// Short, since every frame carries one. A forger gets one guess for each connection.
 const TAG_BYTES: usize = 10;
 
@@ -28,6 +30,7 @@ enum Label {
     Timestamp,
     Writer,
     DigestKey,
+    Transfer,
 }
 
 /// Signs and checks with the cluster's secret.
@@ -59,6 +62,16 @@ impl Signer {
 
     pub(crate) fn check_ticket(&self, signed: &[u8]) -> Option<Ticket> {
         postcard::from_bytes(self.check(Label::Ticket, signed, 0)?).ok()
+    }
+
+    pub(crate) fn sign_transfer(&self, transfer: Transfer) -> Vec<u8> {
+        let mut signed = postcard::to_stdvec(&transfer).expect("plain data");
+        signed.extend(self.tag(Label::Transfer, &signed, 0));
+        signed
+    }
+
+    pub(crate) fn check_transfer(&self, signed: &[u8]) -> Option<Transfer> {
+        postcard::from_bytes(self.check(Label::Transfer, signed, 0)?).ok()
     }
 
     /// Puts in `signed` a floor that is good only with the set that has `digest`.

@@ -40,6 +40,8 @@ pub(crate) struct Live {
     /// It has been told to end, and to hand the set back.
     pub is_stopping: bool,
     floor: Stamp,
+    /// As in the last frame's header. Losing a view must not end the secrecy of its drops.
+    is_replayable: bool,
     /// The set, if the view is on another server. One here can't die alone, and one that
     /// was adopted from elsewhere ends at once, to hand the set over.
     copy: Option<RelayedSet>,
@@ -54,7 +56,16 @@ impl ViewLink {
     }
 
     pub fn adopted(now: Moment, at: Address, frames: u64) -> Self {
-        Self::Live(Live { at, since: now, frames, is_stopping: false, floor: Stamp(0), copy: None })
+        let (floor, is_replayable) = (Stamp(0), false);
+        Self::Live(Live {
+            at,
+            since: now,
+            frames,
+            is_stopping: false,
+            floor,
+            is_replayable,
+            copy: None,
+        })
     }
 
     /// The one view that is listened to.
@@ -107,6 +118,7 @@ impl ViewLink {
                 frames: 0,
                 is_stopping: false,
                 floor: held.floor,
+                is_replayable: held.is_replayable,
                 copy,
             });
         }
@@ -116,6 +128,7 @@ impl ViewLink {
             return Err(Gap);
         }
         (live.frames, live.floor) = (header.number + 1, header.floor);
+        live.is_replayable = header.is_replayable;
         Ok(())
     }
 
@@ -125,8 +138,9 @@ impl ViewLink {
         let (handed_back, advice) = ending.map_or((None, None), |it| (it.held, it.next));
         let (held, was_live) = match mem::replace(self, Self::Moved { since: now, from: None }) {
             Self::Opening { held, .. } => (Some(held), false),
-            Self::Live(Live { copy, floor, .. }) => {
-                let followed = || copy?.into_held(floor).ok().map(Arc::new);
+            Self::Live(Live { copy, floor, is_replayable, .. }) => {
+                let followed =
+                    || Some(Arc::new(HeldSet { is_replayable, ..copy?.into_held(floor).ok()? }));
                 (handed_back.or_else(followed), true)
             }
             _ => (None, false),
@@ -149,7 +163,33 @@ mod tests {
         let at = (ServerId(1), ViewId { connection: ConnectionId::new(1, 1), number: 7 });
         let copy = Some(RelayedSet::new(HeldSet::claimed(Stamp(0), (vec![5], vec![2])).into()));
         let (since, floor) = (Moment(0), Stamp(40));
-        ViewLink::Live(Live { at, since, frames: 3, is_stopping: false, floor, copy })
+        ViewLink::Live(Live {
+            at,
+            since,
+            frames: 3,
+            is_stopping: false,
+            floor,
+            is_replayable: false,
+            copy,
+        })
+    }
+
+    #[test]
+    fn a_set_from_a_watch_is_still_one_when_its_view_is_lost() {
+        let mut link = relayed();
+        let (floor, is_throttled, has_layers) = (Stamp(40), false, false);
+        let header = FrameHeader {
+            number: 3,
+            floor,
+            digest: 0,
+            is_throttled,
+            has_layers,
+            is_replayable: true,
+        };
+        let nothing_new = Bytes::from_static(&[1, 0, 0, 0, 0, 0]);
+        assert!(link.take_frame((Moment(0), ServerId(0)), &header, &nothing_new).is_ok());
+        link.end(Moment(0), None).unwrap();
+        assert!(matches!(link, ViewLink::Idle { held, .. } if held.is_replayable));
     }
 
     #[test]

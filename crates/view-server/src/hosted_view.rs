@@ -203,8 +203,11 @@ impl HostedView {
         for (frame, digest) in scratch.frames() {
             self.floor = self.floor.max(self.viewer.floor()).max(horizon);
             let (number, floor, is_throttled) = (self.frames, self.floor, self.is_throttled());
-            let has_layers = self.viewer.has_layers();
-            send(FrameHeader { number, floor, digest, is_throttled, has_layers }, &out[frame]);
+            let (has_layers, is_replayable) =
+                (self.viewer.has_layers(), self.viewer.is_replayable());
+            let header =
+                FrameHeader { number, floor, digest, is_throttled, has_layers, is_replayable };
+            send(header, &out[frame]);
             self.frames += 1;
         }
     }

@@ -51,6 +51,8 @@ pub(crate) struct Awaited {
 pub(crate) struct Moves {
     pub drops: Vec<u32>,
     pub dropped_ids: Vec<ObjectId>,
+    /// The brought children that are dropped or rebound, each with the parent that the client has for it.
+    pub named_children: Vec<(ObjectId, ObjectId)>,
     pub leaves: Vec<Key>,
     pub rebinds: Vec<(u32, Key, Carry)>,
     pub enters: Vec<Key>,
@@ -73,6 +75,7 @@ impl Moves {
     pub fn clear(&mut self) {
         self.drops.clear();
         self.dropped_ids.clear();
+        self.named_children.clear();
         self.leaves.clear();
         self.rebinds.clear();
         self.enters.clear();
@@ -328,7 +331,7 @@ impl Admission {
             return Err(PinnedParentLeaves);
         }
         self.drop_what_is_gone(&pinned, gate, moves);
-        self.forget_named_children();
+        self.forget_named_children(moves);
         Ok(())
     }
 
@@ -384,9 +387,10 @@ impl Admission {
         }
     }
 
-    fn forget_named_children(&mut self) {
+    fn forget_named_children(&mut self, moves: &mut Moves) {
         let Some(mut groups) = self.groups.take() else { return };
-        for id in groups.keep(|id| self.has_unnamed(id)) {
+        moves.named_children.extend(groups.forget(|id| !self.has_unnamed(id)));
+        for id in groups.hanging_from(|id| !self.has_unnamed(id)) {
             self.position_of(id).into_iter().for_each(|at| self.brought[at].is_carried = true);
         }
         self.groups = Some(groups).filter(|it| !it.is_empty());

@@ -13,6 +13,7 @@ use meridian_world::{HashSet, ObjectId, Place, Pose, RegionId, Stamp, ViewSettin
 use crate::{
     Bug, Features, Step, View, Viewer,
     admission::{Awaited, Claims, Gate, Moves},
+    digest::SentParents,
     earshot::{Earshot, mask_of},
     filling::Filling,
     hearing::Audible,
@@ -47,7 +48,7 @@ pub struct Scratch {
 }
 
 impl Scratch {
-    /// The frames that were last written: where each is in the buffer, and the digest of the ids
+    /// The frames that were last written: where each is in the buffer, and the digest of the set
     /// that the client holds once it has applied it.
     pub fn frames(&self) -> impl ExactSizeIterator<Item = (Range<usize>, u64)> {
         self.frames.iter().cloned()
@@ -136,26 +137,27 @@ impl View {
             viewer.reopen();
             return Written::default();
         }
-        let (Gate { from: viewpoint, .. }, digest_before) = (gate, viewer.digest);
-        self.digest_leaves(viewer, &scratch.moves);
+        let Gate { from: viewpoint, .. } = gate;
 
         let since = [viewer.looked, viewer.ration.oldest()];
         self.choose_updates(viewer, avatar, scratch);
         self.list_updates(viewer, since, scratch);
         self.choose_events(viewer, &viewpoint, scratch);
-        let start = out.len();
-        self.write_prelude(viewer, (avatar, digest_before), scratch, out);
-        viewer.looked = self.now;
+        let (start, sent) = (out.len(), SentParents::new(self, viewer.looked));
+        let digest = viewer.digest.wrapping_add(self.digest_of_moves(&scratch.moves, &sent));
+        self.write_prelude(viewer, avatar, &sent, scratch, out);
+        (viewer.looked, viewer.digest) = (self.now, digest);
         let written = self.write(viewer, (avatar, from), since, scratch, out);
         viewer.ration.spend(out.len() - start);
         Written { bytes: out.len() - start, ..written }
     }
 
-    /// Sends a subscriber the last states of what emits and leaves. Its set has this `digest` so far.
+    /// Sends a subscriber the last states of what emits and leaves.
     fn write_prelude(
         &self,
         viewer: &Viewer,
-        (avatar, digest): (Key, u64),
+        avatar: Key,
+        sent: &SentParents,
         Scratch { moves, keys, frames, audible, .. }: &mut Scratch,
         out: &mut Vec<u8>,
     ) {
@@ -165,8 +167,8 @@ impl View {
         }
         let Entry { object: camera, history, .. } = self.objects.entry(avatar);
         let lacks_camera = history.changed > viewer.looked;
-        let written = prelude.write(viewer, ((avatar, camera), lacks_camera), out);
-        frames.extend(written.into_iter().map(|frame| (frame, digest)));
+        let digests = prelude.digests(viewer.digest, self.digest_key, sent);
+        frames.extend(prelude.write(viewer, ((avatar, camera), lacks_camera), out).zip(digests));
         let is_owed =
             |&key: &Key| key != avatar && !prelude.has(key, self.objects.entry(key).object.version);
         keys.iter_mut().chain([&mut moves.restated]).for_each(|keys| keys.retain(is_owed));
@@ -189,14 +191,6 @@ impl View {
         );
         let mut held = eye.seen().iter().map(|slot| eye.key(slot));
         !candidates.is_empty() && held.any(|key| candidates.contains(&key) && must_wait(key, eye))
-    }
-
-    /// Takes what leaves out of the digest. What enters is added with its frame.
-    fn digest_leaves(&self, viewer: &mut Viewer, moves: &Moves) {
-        let left = self.objects.entries(&moves.leaves, |&key| key).map(|entry| entry.object.id);
-        let terms =
-            left.chain(moves.dropped_ids.iter().copied()).map(|id| self.digest_key.term(id));
-        viewer.digest = terms.fold(viewer.digest, u64::wrapping_sub);
     }
 
     fn choose_updates(&self, viewer: &mut Viewer, avatar: Key, scratch: &mut Scratch) {
@@ -376,7 +370,10 @@ impl View {
         let enters = |keys| {
             let entries = <[Key]>::iter(keys).zip(self.objects.entries_with_data(keys));
             entries.map(|(&key, Entry { object, .. })| {
-                digest.update(|sum| sum.wrapping_add(self.digest_key.term(object.id)));
+                let link = self.digest_key.link(object.id, object.data.parent());
+                digest.update(|sum| {
+                    sum.wrapping_add(self.digest_key.term(object.id)).wrapping_add(link)
+                });
                 (key, object)
             })
         };

@@ -71,26 +71,3 @@ impl Known {
         }
     }
 }
-
-/// Sums a set's ids under a secret key, so that a signature over the sum vouches for the whole set.
-///
-/// Without that, a player could claim to hold any id, and learn something from when it is dropped.
-/// The sum is never shown to a client, so the mixing only has to be unguessable, not one-way.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct DigestKey(pub [u64; 2]);
-
-impl DigestKey {
-    /// What one id adds to a digest, which wraps around.
-    #[inline]
-    pub(crate) fn term(self, id: ObjectId) -> u64 {
-        self.0.into_iter().fold(id.0, |state, key| {
-            let product = u128::from(state ^ key) * 0xD6E8_FEB8_6659_FD93;
-            (product >> 64) as u64 ^ product as u64
-        })
-    }
-
-    /// The digest of a whole set.
-    pub fn digest(self, held: &HeldSet) -> u64 {
-        held.objects.ids().fold(0, |sum, id| sum.wrapping_add(self.term(id)))
-    }
-}

@@ -8,7 +8,9 @@ use std::{iter, ops::Range};
 use meridian_protocol::frame::Writer;
 use meridian_world::{HashMap, Layer, Object, ObjectId, Place, Version};
 
-use crate::{Key, Step, View, Viewer, admission::Moves, event_log::Logged};
+use crate::{
+    DigestKey, Key, Step, View, Viewer, admission::Moves, digest::SentParents, event_log::Logged,
+};
 
 /// An emitter and all that it hung from, as they were when its event came.
 #[derive(Debug, Default)]
@@ -90,6 +92,9 @@ impl<'a> Prelude<'a> {
     /// Adds states that must be seen together.
     fn add(&mut self, mut states: Vec<&'a LastState>) {
         states.retain(|it| self.sent.get(&it.key) < Some(&it.object.version));
+        if states.is_empty() {
+            return;
+        }
         // A frame names an object once.
         if self.frames.is_empty() || states.iter().any(|it| self.sent.contains_key(&it.key)) {
             self.frames.push(Vec::new());
@@ -114,9 +119,9 @@ impl<'a> Prelude<'a> {
         viewer: &Viewer,
         (camera, lacks_camera): ((Key, &Object), bool),
         out: &mut Vec<u8>,
-    ) -> Vec<Range<usize>> {
+    ) -> impl Iterator<Item = Range<usize>> {
         let mut first = lacks_camera.then_some(camera);
-        let write = |states: &Vec<&LastState>| {
+        let write = move |states: &Vec<&LastState>| {
             let (start, camera_too) = (out.len(), first.take());
             let restated =
                 Vec::from_iter(states.iter().map(|it| (it.key, &it.object)).chain(camera_too));
@@ -132,6 +137,20 @@ impl<'a> Prelude<'a> {
             }
             start..out.len()
         };
-        self.frames.iter().filter(|it| !it.is_empty()).map(write).collect()
+        self.frames.iter().map(write)
+    }
+
+    /// The client's digest after each frame, if it is `digest` before them. A state may have another parent.
+    pub fn digests(&self, mut digest: u64, key: DigestKey, sent: &SentParents) -> Vec<u64> {
+        let mut links = HashMap::default();
+        let after = |states: &Vec<&LastState>| {
+            for LastState { key: handle, object, .. } in states {
+                let new = key.link(object.id, object.data.parent());
+                let old = links.insert(*handle, new).unwrap_or_else(|| sent.link(*handle));
+                digest = digest.wrapping_add(new).wrapping_sub(old);
+            }
+            digest
+        };
+        self.frames.iter().map(after).collect()
     }
 }

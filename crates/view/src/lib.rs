@@ -11,6 +11,7 @@
 
 mod admission;
 mod config;
+mod digest;
 mod earshot;
 mod event_log;
 mod export;
@@ -32,9 +33,10 @@ mod view;
 mod viewer;
 
 pub use config::{Bug, Config};
+pub use digest::DigestKey;
 pub use frame::{Scratch, Written};
 pub use hearing::Heard;
-pub use held::{DigestKey, HeldObjects, HeldSet, Known};
+pub use held::{HeldObjects, HeldSet, Known};
 pub use inspection::Prospect;
 pub use meridian_feed::{Observation, Source};
 pub use meridian_index::{Edge, Key, prefetch};

@@ -45,6 +45,8 @@ struct Life {
     is_outrun: bool,
     /// If it has a parent: it has hung there as it does now since this stamp, if not before.
     hung_since: Stamp,
+    /// When it last got another parent or lost the one that it had, or 0.
+    reparented: Step,
 }
 
 impl Entry {
@@ -242,6 +244,7 @@ impl Objects {
             is_left_behind: false,
             is_outrun: false,
             hung_since: source.stamp,
+            reparented: 0,
         };
         if (key as usize) < self.entries.len() {
             (self.entries[key as usize], self.lives[key as usize]) = (entry, life);
@@ -260,6 +263,15 @@ impl Objects {
     /// Notes that an attached object may have moved, at `stamp` or before.
     pub fn note_hung(&mut self, key: Key, stamp: Stamp) {
         self.lives[key as usize].hung_since = stamp;
+    }
+
+    /// The step in which an object last changed parent, or 0.
+    pub fn reparented(&self, key: Key) -> Step {
+        self.lives[key as usize].reparented
+    }
+
+    pub fn note_new_parent(&mut self, key: Key, now: Step) {
+        self.lives[key as usize].reparented = now;
     }
 
     pub fn set_left_behind(&mut self, key: Key, is_left_behind: bool) {

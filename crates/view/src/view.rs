@@ -518,6 +518,7 @@ impl View {
     #[cold]
     fn reparent(&mut self, key: Key, old: Option<ObjectId>) {
         self.groups.note_new_parent(key, old, self.now + 1);
+        self.objects.note_new_parent(key, self.now + 1);
         self.index.note_new_parent(key);
         old.into_iter()
             .for_each(|old| self.groups.unlist(key, old, &self.objects, &mut self.index));

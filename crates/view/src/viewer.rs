@@ -20,7 +20,7 @@ pub struct Viewer {
     pub(crate) hearing: Hearing,
     /// Whether the settings in its last frame had any private layer.
     pub(crate) has_layers: bool,
-    /// Of the ids that the client holds.
+    /// Of the set that the client holds.
     pub(crate) digest: u64,
     /// What it sees is what the client holds under handles.
     pub(crate) eye: Eye,
@@ -132,6 +132,11 @@ impl Viewer {
     /// Whether its client holds this object, of which the view has had no news yet.
     pub fn awaits_news_of(&self, id: ObjectId) -> bool {
         self.admission.has_unnamed(id)
+    }
+
+    /// Whether its set still has objects from a `Watch` that no frame has named.
+    pub fn is_replayable(&self) -> bool {
+        self.admission.is_replayable()
     }
 
     /// Whether it has had a frame, and nothing of its set waits for a feed.

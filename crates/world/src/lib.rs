@@ -13,6 +13,7 @@ mod extras;
 #[cfg(test)]
 mod fuzz;
 mod group;
+mod hashing;
 mod land;
 mod layer;
 pub mod limits;
@@ -37,6 +38,7 @@ pub use extras::{Extras, ExtrasPatch};
 pub use group::{
     Attachment, Bounds, MAX_GROUP_DEPTH, MAX_GROUP_OBJECTS, MAX_GROUP_RADIUS_MM, world_pose,
 };
+pub use hashing::{HashMap, HashSet, Hashing};
 pub use land::{Land, MAX_HEIGHT_MM, RegionId, ServerId};
 pub use layer::{Access, Layer, Layers, MAX_LAYERS, MAX_REVOCATIONS};
 pub use object::{MAX_SIZE_MM, Object, ObjectId, Pose, Rotation, Version};
@@ -48,15 +50,6 @@ pub use timings::Timings;
 pub use transform::{Offset, Transform};
 pub use viewpoint::{ViewSettings, Viewpoint};
 pub use workers::{Inline, Workers, take_piece};
-
-/// A fast hash function that gives the same hashes in every run.
-pub type Hashing = foldhash::fast::FixedState;
-/// A fast hash map that iterates in the same order in every run, so that a seed replays.
-#[expect(clippy::disallowed_types, reason = "its hasher is fixed")]
-pub type HashMap<K, V> = std::collections::HashMap<K, V, Hashing>;
-/// The set that goes with [`HashMap`].
-#[expect(clippy::disallowed_types, reason = "its hasher is fixed")]
-pub type HashSet<K> = std::collections::HashSet<K, Hashing>;
 
 /// Declares a number that can't be mixed up with any other kind of number.
 macro_rules! number {

@@ -4,7 +4,9 @@ use meridian_access::{Grant, Role};
 use meridian_client::{Event, Session};
 use meridian_gateway::ConnectionId;
 use meridian_protocol::{
-    PROTOCOL, split_message,
+    PROTOCOL,
+    frame::Set,
+    split_message,
     wire::{self, close::Reason, request::Kind},
 };
 use meridian_world::{
@@ -13,7 +15,7 @@ use meridian_world::{
 };
 use prost::Message;
 
-use super::script::{SERVICE, grant_of, move_to, on_layer};
+use super::script::{SERVICE, create_on, grant_of, move_to, on_layer};
 use crate::town::{Pipe, Town, pose, token};
 
 const EVE: ObjectId = ObjectId(500);
@@ -163,10 +165,15 @@ enum Fate {
     HiddenAt([u64; 2]),
 }
 
-/// For how many steps a replayed Watch keeps the object. It may claim that the object has a parent.
-fn steps_until_dropped(fate: Fate, claims_a_parent: bool) -> usize {
-    let (mut town, gem) = (Town::quiet(), ObjectId(50));
-    town.submit(SERVICE, gem, Edit::Create(pose(10, 10, 500), Data::default()));
+const GEM: ObjectId = ObjectId(50);
+
+/// A town in which the player has seen a gem, which may hang from a stand. Returns its ticket, what an
+/// honest Watch of its would say, and its set.
+fn town_with_a_gem(has_a_parent: bool) -> (Town, Vec<u8>, wire::Watch, Set) {
+    let (mut town, stand) = (Town::quiet(), ObjectId(51));
+    let loose = Edit::Create(pose(10, 10, 500), Data::default());
+    town.submit(SERVICE, stand, loose.clone());
+    town.submit(SERVICE, GEM, if has_a_parent { create_on(stand) } else { loose });
     let guest = town.invite(Grant { avatar: Some(EVE), ..Grant::new("eve", Role::Player) });
     town.submit(guest, EVE, Edit::Login(pose(11, 10, 1800), Data::default()));
     town.run(100);
@@ -176,20 +183,64 @@ fn steps_until_dropped(fate: Fate, claims_a_parent: bool) -> usize {
     let floor = floors.into_iter().rfind(|floor| !floor.is_empty()).unwrap();
     let mut set = town.guests[guest].session.set().clone();
     let (held_ids, held_versions) = set.renumber();
-    let parent_of = |&id: &u64| if id == gem.0 && claims_a_parent { EVE.0 } else { 0 };
-    let held_parents = held_ids.iter().map(parent_of).collect();
+    let held_parents = set.parents_of(&held_ids);
+    (town, ticket, wire::Watch { floor, held_ids, held_versions, held_parents }, set)
+}
 
+/// The reason for which the first server has just closed a connection, if it has.
+fn last_close(town: &mut Town) -> Option<Reason> {
+    town.farewells.clear();
+    town.step();
+    town.farewells.iter().find_map(|pipe| Some(pipe.last_notice()?.close?.reason()))
+}
+
+#[test]
+fn a_watch_may_not_invent_alter_or_leave_out_a_parent() {
+    for (has_a_parent, claimed) in [(false, 51), (true, EVE.0), (true, 0), (true, 51)] {
+        let (mut town, ticket, mut watch, _) = town_with_a_gem(has_a_parent);
+        let claim = |&id: &u64| if id == GEM.0 { claimed } else { 0 };
+        watch.held_parents = watch.held_ids.iter().map(claim).collect();
+        let line = greet_with(&mut town, 0, pose(11, 10, 1).place, Some(ticket));
+        say(&mut town, line, Kind::Watch(watch));
+        let is_a_lie = (has_a_parent, claimed) != (true, 51);
+        assert_eq!(last_close(&mut town), is_a_lie.then_some(Reason::BadTicket));
+    }
+}
+
+#[test]
+fn a_transfer_that_no_server_has_offered_is_refused() {
+    let (mut town, ticket, ..) = town_with_a_gem(false);
+    let token = token(Grant { avatar: Some(EVE), ..Grant::new("eve", Role::Player) });
+    // View 1 of the first server, which is to be offered in the far future.
+    let transfer = vec![0, 0, 1, 0xFF, 0xFF, 0xFF, 0xFF, 0x7F];
+    let hello = wire::Hello {
+        protocol: PROTOCOL,
+        token,
+        ticket,
+        avatar: EVE.0,
+        transfer,
+        ..<_>::default()
+    };
+    let line = (0, town.fronts[0].handle_connect(town.now, Pipe::default()));
+    say(&mut town, line, Kind::Hello(hello));
+    assert_eq!(last_close(&mut town), Some(Reason::Malformed));
+}
+
+/// For how many steps a replayed Watch keeps the gem.
+fn steps_until_dropped(fate: Fate, has_a_parent: bool) -> usize {
+    let (mut town, ticket, watch, mut set) = town_with_a_gem(has_a_parent);
+    town.submit(SERVICE, GEM, Edit::Update(Patch::detach()));
     let hide = Patch::from(ExtrasPatch { layer: Some(Layer(7)), ..ExtrasPatch::default() });
     let edit = match fate {
         Fate::Deleted => Edit::Delete,
         Fate::Hidden => Edit::Update(hide),
         Fate::HiddenAt([x, y]) => Edit::Update(Patch { place: Some(pose(x, y, 1).place), ..hide }),
     };
-    town.submit(SERVICE, gem, edit);
+    town.submit(SERVICE, GEM, edit);
     town.run(400);
 
     let line = greet_with(&mut town, 0, pose(11, 10, 1).place, Some(ticket));
-    say(&mut town, line, Kind::Watch(wire::Watch { floor, held_ids, held_versions, held_parents }));
+    say(&mut town, line, Kind::Watch(watch));
     let is_dropped = |_: &usize| {
         town.step();
         for message in town.fronts[0].outlet_mut(line.1).unwrap().take() {
@@ -197,7 +248,7 @@ fn steps_until_dropped(fate: Fate, claims_a_parent: bool) -> usize {
             notice.renumber.then(|| set.renumber());
             (!frame.is_empty()).then(|| set.apply(frame, |_| {}).unwrap());
         }
-        set.get(gem).is_none()
+        set.get(GEM).is_none()
     };
     (1..13).find(is_dropped).expect("it must be dropped within the deadline")
 }
@@ -205,10 +256,10 @@ fn steps_until_dropped(fate: Fate, claims_a_parent: bool) -> usize {
 #[test]
 fn a_replayed_watch_drops_a_hidden_object_just_when_it_would_drop_a_deleted_one() {
     let elsewhere = [[190, 10], [10, 190], [190, 190]].map(Fate::HiddenAt);
-    for claims_a_parent in [false, true] {
-        let usual = steps_until_dropped(Fate::Deleted, claims_a_parent);
+    for has_a_parent in [false, true] {
+        let usual = steps_until_dropped(Fate::Deleted, has_a_parent);
         for fate in [Fate::Hidden].into_iter().chain(elsewhere) {
-            assert_eq!(steps_until_dropped(fate, claims_a_parent), usual, "{fate:?}");
+            assert_eq!(steps_until_dropped(fate, has_a_parent), usual, "{fate:?}");
         }
     }
 }

@@ -44,13 +44,16 @@ impl HeldGroups {
         pinned
     }
 
-    /// Forgets the children that a frame has named, and returns those of the others that hang from
-    /// a named object.
-    pub fn keep(&mut self, is_unnamed: impl Fn(ObjectId) -> bool) -> Vec<ObjectId> {
-        self.parents.retain(|&child, _| is_unnamed(child));
+    /// Forgets the children that a frame has named, and returns each with its parent.
+    pub fn forget(&mut self, is_named: impl Fn(ObjectId) -> bool) -> Vec<(ObjectId, ObjectId)> {
+        self.parents.extract_if(|&child, _| is_named(child)).collect()
+    }
+
+    /// The children that hang from something that a frame has named.
+    pub fn hanging_from(&self, is_named: impl Fn(ObjectId) -> bool) -> Vec<ObjectId> {
         let hangs_from_named = |child: &ObjectId| {
             let line = successors(self.parents.get(child), |it| self.parents.get(it));
-            line.take(MAX_GROUP_DEPTH).any(|&it| !is_unnamed(it))
+            line.take(MAX_GROUP_DEPTH).any(|&it| is_named(it))
         };
         self.parents.keys().copied().filter(hangs_from_named).collect()
     }

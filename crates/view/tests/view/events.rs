@@ -6,7 +6,7 @@ use meridian_view::{Features, HeldSet};
 use meridian_world::{Emitted, EventOrder, Layer, ObjectId, Offset, Place, Stamp};
 
 use crate::{
-    stage::{AVATAR, Client, Stage, east},
+    stage::{AVATAR, Client, Stage, digest_of, east},
     subscriptions::subscribe,
 };
 
@@ -255,7 +255,7 @@ fn story_of_a_step(stage: &mut Stage, client: &mut Client) -> Vec<(u64, Option<u
     let (mut frames, mut story) = (Vec::new(), Vec::new());
     stage.view.step(&mut [&mut client.viewer]);
     stage.view.write_frame(&mut client.viewer, &mut stage.scratch, &mut frames);
-    for (range, _) in stage.scratch.frames() {
+    for (range, digest) in stage.scratch.frames() {
         let note = |event: Event| match event {
             Event::Update(object) => story.push((object.id.0, Some(object.version.0))),
             Event::Leave(id) => story.push((id.0, None)),
@@ -264,6 +264,7 @@ fn story_of_a_step(stage: &mut Stage, client: &mut Client) -> Vec<(u64, Option<u
         };
         let seen_from = client.set.apply(&frames[range], note).unwrap();
         assert_eq!(client.set.get(ObjectId(AVATAR)).unwrap().version, seen_from);
+        assert_eq!(digest, digest_of(&client.set));
     }
     story
 }

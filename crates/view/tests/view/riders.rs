@@ -7,7 +7,7 @@ use meridian_world::{
     Emitted, EventOrder, Layer, Object, ObjectId, Offset, Place, RegionId, Stamp, Version,
 };
 
-use crate::stage::{AVATAR, Client, Stage, east};
+use crate::stage::{AVATAR, Client, Stage, digest_of, east};
 
 pub const VAN: u64 = 2;
 pub const FRIEND: u64 = 3;
@@ -33,13 +33,15 @@ pub fn ride(layer: Layer) -> (Stage, Viewer) {
 pub fn step(stage: &mut Stage, viewer: &mut Viewer, set: &mut Set) -> (Vec<Object>, usize) {
     stage.view.step(&mut [viewer]);
     let (mut frame, mut sent, mut heard) = (Vec::new(), Vec::new(), 0);
-    if stage.view.write_frame(viewer, &mut stage.scratch, &mut frame).bytes > 0 {
+    stage.view.write_frame(viewer, &mut stage.scratch, &mut frame);
+    for (range, digest) in stage.scratch.frames() {
         let note = |event: Event| match event {
             Event::Enter(object) | Event::Update(object) => sent.push(object.clone()),
             Event::Emitted(..) => heard += 1,
             _ => {}
         };
-        set.apply(&frame, note).unwrap();
+        set.apply(&frame[range], note).unwrap();
+        assert_eq!(digest, digest_of(set));
     }
     (sent, heard)
 }

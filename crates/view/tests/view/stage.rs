@@ -52,6 +52,13 @@ pub fn east(metres: i32) -> Place {
     Place::new(512_000u32.strict_add_signed(metres * 1000), 512_000, 0)
 }
 
+/// What a server would make of a `Watch` that lists this set.
+pub fn digest_of(set: &Set) -> u64 {
+    let ids = set.iter().map(|object| (object.id.0, 0)).unzip();
+    let parents = set.iter().filter_map(|it| Some((it.id, it.data.parent()?))).collect();
+    DIGEST_KEY.digest(&HeldSet { parents, ..HeldSet::claimed(Stamp(0), ids) })
+}
+
 /// No frame repeats a subscriber's area.
 fn as_sent(object: &Object) -> Object {
     let mut object = object.clone();
@@ -237,8 +244,7 @@ impl Stage {
         assert_eq!(set.get(avatar.id), Some(&as_sent(avatar)));
         *floor = self.source.stamp.max(viewer.floor()).max(*floor);
         if !(entered.is_empty() && left.is_empty()) {
-            let ids = set.iter().map(|object| (object.id.0, 0)).unzip();
-            assert_eq!(digest, DIGEST_KEY.digest(&HeldSet::claimed(*floor, ids)));
+            assert_eq!(digest, digest_of(set));
         }
     }
 

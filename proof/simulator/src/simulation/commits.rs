@@ -6,9 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_checker::StateLog;
-use meridian_region::{Admission, Answer, Effects, Region, Transition, Unheard};
+use meridian_region::{Admission, Answer, Effects, Emitter, Region, Transition, Unheard};
 use meridian_replication::Event;
-use meridian_world::{HashMap, Moment, Object, ObjectId, RegionId, ServerId, Version};
+use meridian_world::{Emitted, HashMap, Moment, Object, ObjectId, RegionId, ServerId, Version};
 
 pub(super) struct Commits {
     /// By server and region. The first applies entries as an owner does, and the second as a follower.
@@ -67,6 +67,14 @@ impl Commits {
 }
 
 impl Stock {
+    fn note(&mut self, now: Moment, (id, version): (ObjectId, Version), object: Option<Object>) {
+        if self.versions.get(&(id, version)) != Some(&object) {
+            self.log.commit(now, id, version, object.as_ref());
+            self.versions.insert((id, version), object);
+            self.changed_at = now;
+        }
+    }
+
     pub fn object(&self, id: ObjectId) -> Option<&Object> {
         self.versions[&(id, self.newest.get(&id)?.0)].as_ref()
     }
@@ -88,15 +96,19 @@ impl Effects for Listener<'_> {
         let object = after.map(|(pose, data)| Object { id, version, pose, data: data.clone() });
         if version == Version(0) {
             return;
-        } else if stock.versions.get(&(id, version)) != Some(&object) {
-            stock.log.commit(self.now, id, version, object.as_ref());
-            stock.versions.insert((id, version), object);
-            stock.changed_at = self.now;
         }
+        stock.note(self.now, (id, version), object);
         // A group changes its region with no new version, when its root moves.
         let newest = stock.newest.entry(id).or_insert((version, region));
         if version >= newest.0 {
             *newest = (version, region);
+        }
+    }
+
+    /// A subscriber may be sent this state, though the entry goes on to another.
+    fn emitted(&mut self, emitter: Emitter<'_>, _: &Emitted) {
+        if let Some(object) = emitter.unpublished {
+            self.stock.note(self.now, (object.id, object.version), Some(object.clone()));
         }
     }
 
