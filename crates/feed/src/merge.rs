@@ -203,6 +203,18 @@ impl<K: Copy> Merge<K> {
             .map(|(_, at)| RegionId(at))
     }
 
+    /// The region whose feed will tell of an object's next change, if any will.
+    pub fn next_teller(&self, id: ObjectId) -> Option<RegionId> {
+        let known = self.objects.get(id).filter(|it| !it.is_orphan)?;
+        match self.handoffs.get(&id) {
+            Some((departure, _)) => Some(departure.target),
+            // Until its slice of a snapshot comes, it may be as old as the gap before that.
+            None => {
+                Some(known.teller).filter(|it| self.regions[it.index()].snapshots == known.snapshot)
+            }
+        }
+    }
+
     pub fn len(&self) -> usize {
         self.objects.count()
     }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use meridian_region::Found;
-use meridian_world::{Land, Moment, RegionId, ServerId, Stamp, World, timing};
+use meridian_world::{Land, Moment, ObjectId, RegionId, ServerId, Stamp, World, timing};
 
 use crate::{
     Ask, Delivery, Interest, Move, Orphan, Scene, Takeover, ToPublisher,
@@ -349,6 +349,16 @@ impl<K: Copy> Mirror<K> {
     pub fn owner(&self, region: RegionId) -> Option<ServerId> {
         let (server, _) = self.feeds.get(region.index()).filter(|feed| !feed.is_stopped)?.owner?;
         self.streams.contains_key(&server).then_some(server)
+    }
+
+    /// Whether the mirror would have heard of any change to an object, but for those of the last `silence`.
+    pub fn is_current(&self, id: ObjectId, now: Moment, silence: Duration) -> bool {
+        let feed = self.merge.next_teller(id).map(|region| &self.feeds[region.index()]);
+        let owner = feed.filter(|it| !it.needs_snapshot).and_then(|it| it.owner);
+        owner.is_some_and(|(server, subscription)| {
+            let stream = self.streams.get(&server).filter(|it| it.subscription == subscription);
+            stream.is_some_and(|it| now - it.heard_at <= silence)
+        })
     }
 
     /// The regions that have had no owner for so long that nothing waits for them.

@@ -218,7 +218,7 @@ impl Views {
         self.keep_time(real_now);
         let review = Review::new(&self.cue.routes, STEPS_PER_REVIEW, self.stride, excess_share);
         self.server.review(now, review, self.steps);
-        self.server.write_frames(workers, load < Load::FULL);
+        self.server.write_frames(now, workers, load < Load::FULL);
         self.report = Some(self.make_report());
     }
 

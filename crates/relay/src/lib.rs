@@ -9,9 +9,11 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod clearance;
 mod message;
 mod packet;
 mod relay;
 
+pub use clearance::Clearance;
 pub use message::{Body, Ending, FrameHeader, FromView, Message, Opening, Terms, ToView, ViewId};
 pub use relay::{Received, Relay};

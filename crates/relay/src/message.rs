@@ -9,6 +9,8 @@ use meridian_view::{Features, HeldSet, Observation};
 use meridian_world::{Land, ObjectId, Place, ServerId, Stamp, Version, Viewpoint};
 use serde::{Deserialize, Serialize};
 
+use crate::Clearance;
+
 /// Names one view among those of one server's sessions.
 ///
 /// A session ignores every view but its newest, so it is always safe to give one up for dead.
@@ -65,6 +67,8 @@ pub enum ToView {
         avatar: ObjectId,
         /// The object.
         id: ObjectId,
+        /// As in [`Opening`].
+        clearance: Option<Box<Clearance>>,
     },
     /// Write one last frame at once, and end.
     Stop,
@@ -83,6 +87,8 @@ pub struct Opening {
     pub place: Place,
     /// Older news of the avatar is no reason for the view to end.
     pub version: Version,
+    /// What a player may be shown. A service may be shown anything.
+    pub clearance: Option<Box<Clearance>>,
     /// What the client holds.
     pub held: Arc<HeldSet>,
     /// As in [`ToView::Poll`].
@@ -102,6 +108,8 @@ pub struct Terms {
     pub steps_per_tick: u32,
     /// The optional parts of the protocol that it understands.
     pub features: Features,
+    /// As in its [`Clearance`], which may have grown since the view opened.
+    pub owned_at: Option<Version>,
 }
 
 /// From a view to its session.

@@ -36,6 +36,7 @@ pub(crate) struct Avatar {
     /// The newest version heard of when the last touch was sent.
     touched_version: Version,
     login: Login,
+    proof: Proof,
     /// How long the client has to log in.
     login_time: Duration,
 }
@@ -55,6 +56,16 @@ enum Login {
         why: Refusal,
         since: Moment,
     },
+}
+
+/// Whether a touch has shown it to be the session's own. An accepted change can't show that, since a
+/// client may have an old one answered again.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Proof {
+    Lacking,
+    Awaited,
+    /// It was, at this version or a later one.
+    Given(Version),
 }
 
 /// Where to open a view.
@@ -81,6 +92,7 @@ impl Avatar {
             touched_at: None,
             touched_version: Version(0),
             login: Login::Awaited { absent_since: None, was_refused: false },
+            proof: Proof::Lacking,
             login_time: timing::LOGIN_TIME,
         }
     }
@@ -185,6 +197,11 @@ impl Avatar {
 
     /// A region has answered a touch. `None` means that it knows nothing of this session.
     pub fn note_touch(&mut self, now: Moment, answer: Option<Result<Place, Refusal>>) {
+        self.proof = match (answer, self.proof) {
+            (Some(Ok(_)), given @ Proof::Given(_)) => given,
+            (Some(Ok(_)), _) => Proof::Given(self.version),
+            _ => Proof::Lacking,
+        };
         match (answer, &mut self.login) {
             (None, Login::Awaited { absent_since, .. })
             | (Some(Err(_)), Login::Awaited { absent_since, was_refused: true }) => {
@@ -198,6 +215,23 @@ impl Avatar {
             }
             (None, _) => self.note_verdict(now, Some(Refusal::UnknownId)),
         }
+    }
+
+    /// A touch has found the avatar's region stopped.
+    pub fn note_vain_touch(&mut self) {
+        if self.proof == Proof::Awaited {
+            self.proof = Proof::Lacking;
+        }
+    }
+
+    /// A version from which on it is known to be the session's own.
+    pub fn owned_at(&self) -> Option<Version> {
+        if let Proof::Given(version) = self.proof { Some(version) } else { None }
+    }
+
+    /// Whether it seems to be the session's own, and no touch has been sent to make sure.
+    pub fn lacks_proof(&self) -> bool {
+        matches!(self.login, Login::Owned) && self.proof == Proof::Lacking
     }
 
     /// A view has seen it. Returns whether that is news.
@@ -263,6 +297,9 @@ impl Avatar {
 
     pub fn note_touch_sent(&mut self, now: Moment) {
         (self.touched_at, self.touched_version) = (Some(now), self.version);
+        if self.proof == Proof::Lacking {
+            self.proof = Proof::Awaited;
+        }
     }
 
     /// Its view has lost sight of it, so the next touch can't wait.

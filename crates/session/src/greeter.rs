@@ -85,6 +85,7 @@ pub(crate) fn welcome(
         let round_trip = RoundTrip::new(cx.now, cx.now - greeted_at);
         let avatar = Avatar::new(cx.now, avatar, near);
         let mut viewing = Viewing::new(cx.now, (id, writer), avatar, round_trip, features);
+        viewing.restrict_to(who.grant());
         viewing.fit_tick(&shared.view);
         viewing
     });

@@ -185,7 +185,7 @@ impl Requests {
     ) -> u64 {
         let before = self.answers_given;
         counters.count_refusal(outcome.err());
-        if !self.padding.withholds(sequence, outcome == Err(Refusal::NotInControl), before) {
+        if !self.padding.withholds(sequence, outcome, before) {
             notice.push_answer(sequence, outcome);
             self.answers_given += 1;
         }
@@ -194,8 +194,8 @@ impl Requests {
 
     /// Gives the refusals that were held back, and are due.
     pub fn release_refusals(&mut self, now: Moment, notice: &mut Notice) {
-        while let Some(sequence) = self.padding.poll(now, self.answers_given) {
-            notice.push_answer(sequence, Err(Refusal::NotInControl));
+        while let Some((sequence, why)) = self.padding.poll(now, self.answers_given) {
+            notice.push_answer(sequence, Err(why));
             self.answers_given += 1;
         }
     }

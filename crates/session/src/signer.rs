@@ -74,13 +74,23 @@ impl Signer {
         postcard::from_bytes(self.check(Label::Transfer, signed, 0)?).ok()
     }
 
-    /// Puts in `signed` a floor that is good only with the set that has `digest`.
-    pub(crate) fn sign_floor(&self, floor: Stamp, digest: u64, signed: &mut Vec<u8>) {
-        self.sign_stamp(Label::Floor, floor, digest, signed);
+    /// Puts in `signed` a floor that is good only for this `avatar`, with the set that has `digest`.
+    pub(crate) fn sign_floor(
+        &self,
+        floor: Stamp,
+        (avatar, digest): (ObjectId, u64),
+        signed: &mut Vec<u8>,
+    ) {
+        // No client knows any digest, so none can make up for another avatar with another set.
+        self.sign_stamp(Label::Floor, floor, digest ^ avatar.0, signed);
     }
 
-    pub(crate) fn check_floor(&self, signed: &[u8], digest: u64) -> Option<Stamp> {
-        self.check_stamp(Label::Floor, signed, digest)
+    pub(crate) fn check_floor(
+        &self,
+        signed: &[u8],
+        (avatar, digest): (ObjectId, u64),
+    ) -> Option<Stamp> {
+        self.check_stamp(Label::Floor, signed, digest ^ avatar.0)
     }
 
     pub(crate) fn sign_timestamp(&self, clock: Stamp) -> Vec<u8> {
@@ -130,17 +140,19 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_an_untouched_floor_of_this_cluster_is_good_and_only_with_its_own_set() {
+    fn only_an_untouched_floor_of_this_cluster_is_good_and_only_with_its_own_avatar_and_set() {
+        let own = (ObjectId(7), 0);
         let (signer, mut floor) = (Signer::new(b"secret", 1), Vec::new());
-        signer.sign_floor(Stamp(1 << 40), 0, &mut floor);
-        assert_eq!(signer.check_floor(&floor, 0), Some(Stamp(1 << 40)));
-        assert_eq!(signer.check_floor(&floor, 1), None);
+        signer.sign_floor(Stamp(1 << 40), own, &mut floor);
+        assert_eq!(signer.check_floor(&floor, own), Some(Stamp(1 << 40)));
+        assert_eq!(signer.check_floor(&floor, (ObjectId(7), 1)), None);
+        assert_eq!(signer.check_floor(&floor, (ObjectId(8), 0)), None);
         assert_eq!((signer.check_ticket(&floor), signer.check_timestamp(&floor)), (None, None));
-        assert_eq!(Signer::new(b"secret", 2).check_floor(&floor, 0), None);
+        assert_eq!(Signer::new(b"secret", 2).check_floor(&floor, own), None);
         for at in 0..floor.len() {
             let mut forged = floor.clone();
             forged[at] ^= 1;
-            assert_eq!(signer.check_floor(&forged, 0), None);
+            assert_eq!(signer.check_floor(&forged, own), None);
         }
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use meridian_region::WriterId;
-use meridian_relay::{Ending, FrameHeader, Opening, Terms, ViewId};
+use meridian_relay::{Clearance, Ending, FrameHeader, Opening, Terms, ViewId};
 use meridian_view::{Config, HeldSet, Scratch, View, Viewer};
 use meridian_world::{Moment, Place, ServerId, Stamp, Version, timing};
 
@@ -13,6 +13,8 @@ pub(crate) struct HostedView {
     /// The session's server, and its name for this view.
     session: (ServerId, ViewId),
     writer: WriterId,
+    /// Absent for a service.
+    clearance: Option<Box<Clearance>>,
     viewer: Viewer,
     /// Where the avatar was last seen on covered land, or until then where it is expected.
     place: Place,
@@ -63,6 +65,7 @@ impl HostedView {
         Self {
             session,
             writer: opening.writer,
+            clearance: opening.clearance.clone(),
             viewer: state.view.add_viewer(opening.avatar, held),
             place: opening.place,
             expected_version: opening.version,
@@ -147,6 +150,10 @@ impl HostedView {
         is_overloaded: bool,
     ) -> bool {
         (self.credit, self.is_rationed) = (credit, is_overloaded);
+        if let Some(clearance) = &mut self.clearance {
+            // A session's new connection has yet to learn what its last one knew.
+            clearance.owned_at = clearance.owned_at.or(terms.owned_at);
+        }
         self.viewer.set_features(terms.features);
         self.viewer.set_steps_per_tick(terms.steps_per_tick.clamp(1, config.steps_per_tick));
         self.viewer.set_budget(terms.budget_bytes_per_s);
@@ -170,6 +177,13 @@ impl HostedView {
 
     pub fn has_credit(&self) -> bool {
         self.frames < self.credit
+    }
+
+    /// Whether its client may be shown what the avatar sees.
+    #[inline]
+    pub fn is_cleared(&self, now: Moment, state: &MirrorState) -> bool {
+        let viewer = (self.viewer.avatar(), Some(&self.viewer));
+        self.clearance.as_ref().is_none_or(|it| state.may_show(now, viewer, it))
     }
 
     pub fn is_abandoned(&self, now: Moment) -> bool {

@@ -1,8 +1,11 @@
 //! The mirror, the index over it, and what keeps both fed.
 
+use std::time::Duration;
+
 use meridian_feed::{Delivery, Mirror, Observation};
 use meridian_region::Found;
-use meridian_view::{Config, DigestKey, Key, Reading, View};
+use meridian_relay::Clearance;
+use meridian_view::{Config, DigestKey, Key, Reading, View, Viewer};
 use meridian_world::{Moment, ObjectId, RegionId, ServerId, Stamp, World, timing};
 
 use crate::{
@@ -23,6 +26,8 @@ pub(crate) struct MirrorState {
     last_step: (Moment, Stamp),
     /// The mirror may hold objects from before an outage that ended at about this stamp.
     outage_ended: Stamp,
+    /// A publisher that is well speaks at least this often.
+    pub feed_silence: Duration,
 }
 
 impl MirrorState {
@@ -40,6 +45,7 @@ impl MirrorState {
             deliveries: Vec::new(),
             last_step: (now, Stamp(0)),
             outage_ended: Stamp(0),
+            feed_silence: timing::LINK_SILENCE,
         }
     }
 
@@ -74,6 +80,24 @@ impl MirrorState {
         } else {
             self.outage_ended
         }
+    }
+
+    /// Whether a player may see from its `avatar`, as the mirror has that `now`.
+    ///
+    /// A layer may have been revoked in a region that the mirror no longer hears from. So a player who
+    /// sees or rides anything private is shown nothing at all while its avatar's feed is silent.
+    #[inline]
+    pub fn may_show(
+        &self,
+        now: Moment,
+        (avatar, viewer): (ObjectId, Option<&Viewer>),
+        clearance: &Clearance,
+    ) -> bool {
+        self.view.layers_of(avatar, viewer).is_some_and(|(version, sees, is_on)| {
+            let is_public = sees.is_empty() && !is_on.is_private();
+            clearance.covers(version, sees.iter().chain([is_on]))
+                && (is_public || self.mirror.is_current(avatar, now, self.feed_silence))
+        })
     }
 
     /// Returns whether that changed what is mirrored.

@@ -126,12 +126,15 @@ impl ViewServer {
             (ToView::Open(opening), _) => self.open(conditions, session, &opening),
             (ToView::Adopt { from, writer }, _) => Some(self.adopt(now, from, writer, session)),
             (ToView::Close, _) => return self.close(name_of(session)),
-            (ToView::Sees { avatar, id }, view) => {
+            (ToView::Sees { avatar, id, clearance }, view) => {
+                let is_cleared = clearance
+                    .is_none_or(|it| self.state.may_show(now, (avatar, None), &it))
+                    || view.as_ref().is_some_and(|it| it.is_cleared(now, &self.state));
                 // A mirror that lacks the avatar, or may be behind the client, says nothing yet.
                 // Without the view it can't tell whether it is behind.
                 let is_behind =
                     || view.is_none_or(|it| self.state.view.awaits_news_of(it.viewer(), id));
-                let sight = self.state.view.sight_of(avatar, id);
+                let sight = self.state.view.sight_of(avatar, id).filter(|_| is_cleared);
                 let sight = sight.filter(|(_, is_seen)| *is_seen || !is_behind());
                 sight.map(|(from, is_seen)| FromView::Seen(id, is_seen.then(|| Box::new(from))))
             }
@@ -238,7 +241,7 @@ impl ViewServer {
 
     /// Takes a step: writes the frames of the running views that are due, and ends the views that can't
     /// or shouldn't go on. New views wait for [`Self::admit`], and logins wait unless it `takes_logins`.
-    pub fn write_frames(&mut self, workers: &impl Workers, takes_logins: bool) {
+    pub fn write_frames(&mut self, now: Moment, workers: &impl Workers, takes_logins: bool) {
         let state = &mut self.state;
         let checks_all =
             state.view.take_has_an_avatar_jumped() | mem::take(&mut self.has_coverage_changed);
@@ -257,7 +260,10 @@ impl ViewServer {
                     || is_due && view.is_leaving()
                     || state.view.is_overdue(view.viewer());
                 ending.extend(ends.then(|| (name_of(view.session()), footing)));
-                let is_ready = is_due && footing == Footing::Firm && view.has_credit();
+                let is_ready = is_due
+                    && footing == Footing::Firm
+                    && view.has_credit()
+                    && view.is_cleared(now, state);
                 let was_passed_over = view.is_kept_waiting();
                 view.set_in_line(is_ready && view.frames() == 0 && !ends);
                 if view.is_kept_waiting() {
@@ -414,6 +420,7 @@ impl ViewServer {
         now: Moment,
         silence: Duration,
     ) -> Vec<(ServerId, ToPublisher)> {
+        self.state.feed_silence = silence;
         self.state.mirror.poll_requests(now, silence)
     }
 
@@ -456,7 +463,7 @@ mod tests {
             let object = Object { id, version: Version(1), pose, data: Default::default() };
             let source = Source { region: Some(RegionId(region)), stamp: Stamp(1) };
             server.state.view.insert(object, source);
-            server.handle(&conditions, session, ToView::Sees { avatar, id: cup });
+            server.handle(&conditions, session, ToView::Sees { avatar, id: cup, clearance: None });
             server.poll_message().map(|(_, reply)| reply)
         };
         // The cup is just over the border, and its region's feed comes after the avatar's.
@@ -475,7 +482,8 @@ mod tests {
         let (writer, version) = (WriterId::new(1, false), Version(1));
         let held = HeldSet::claimed(Stamp(0), Default::default()).into();
         let terms = Default::default();
-        let opening = Opening { writer, avatar, place, version, held, credit: 12, terms };
+        let opening =
+            Opening { writer, avatar, place, version, clearance: None, held, credit: 12, terms };
         let conditions = Conditions { now, config: &config, is_overloaded: false };
         let session = (me, ViewId { connection: ConnectionId::SERVER, number: 1 });
         server.handle(&conditions, session, ToView::Open(Box::new(opening)));
@@ -484,7 +492,7 @@ mod tests {
         let object = Object { id: avatar, version, pose, data: Default::default() };
         server.state.view.insert(object, Source { region: Some(RegionId(0)), stamp: Stamp(1) });
         let is_full_after_a_step_without_time = |_| {
-            server.write_frames(&Inline, true);
+            server.write_frames(now, &Inline, true);
             server.admit(&Inline, || false);
             server.is_line_full(now + 2 * LONGEST_LOGIN_WAIT)
         };

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use meridian_feed::{Observation, Scene};
 use meridian_index::{Eye, Index, Mask, prefetch};
 use meridian_world::{
-    Data, Emitted, Extras, Land, Layer, MAX_GROUP_DEPTH, Object, ObjectId, Place, Pose, RegionId,
-    Stamp, Threshold, Version, Viewpoint, World,
+    Data, Emitted, Extras, Land, Layer, Layers, MAX_GROUP_DEPTH, Object, ObjectId, Place, Pose,
+    RegionId, Stamp, Threshold, Version, Viewpoint, World,
 };
 
 use crate::{
@@ -155,6 +155,17 @@ impl View {
         let from = Viewpoint::of(self.get(avatar)?, place, self.threshold);
         let is_seen = id == avatar || self.is_in_sight(id, &from, MAX_GROUP_DEPTH);
         self.may_see_from(key, &from).then_some((from, is_seen))
+    }
+
+    /// An avatar's version, the private layers that it sees, and the layer that it is seen on.
+    pub fn layers_of(
+        &self,
+        avatar: ObjectId,
+        viewer: Option<&Viewer>,
+    ) -> Option<(Version, &Layers, Layer)> {
+        let key = self.find_avatar(avatar, viewer.and_then(|it| it.avatar_key))?;
+        let Object { version, data, .. } = &self.objects.entry(key).object;
+        Some((*version, &data.extras().settings.layers, self.index.layer(key)))
     }
 
     /// Whether the object is visible, or anything that hangs from it so many levels down.

@@ -340,3 +340,33 @@ fn a_read_a_boarding_or_a_claim_is_refused_alike_and_as_soon_for_a_hidden_object
         }
     }
 }
+
+/// After how many steps a claim is refused to a session that has sent no Watch, and so has no view.
+fn steps_until_a_blind_claim_is_refused(gem_at: Option<[u64; 2]>) -> Option<usize> {
+    let (mut town, here) = (Town::quiet(), pose(10, 10, 1800));
+    if let Some([x_m, y_m]) = gem_at {
+        town.submit(SERVICE, GEM, Edit::Create(pose(x_m, y_m, 500), on_layer(Layer(7))));
+    }
+    let line = greet(&mut town, 0, here.place);
+    submit(&mut town, line, 1, Edit::Login(here, Data::default()));
+    town.run(20);
+    let control = Some(ControlChange::Claim(Tenure { avatar: EVE, term: Version(1) }));
+    let edit = Edit::Update(ExtrasPatch { control, ..ExtrasPatch::default() }.into());
+    let changes = vec![wire::Change::new(2, &Change { id: GEM, edit, expected: None })];
+    let read = |town: &mut Town| town.fronts[0].outlet_mut(line.1).unwrap().take();
+    read(&mut town);
+    say(&mut town, line, Kind::Submit(wire::Submit { changes, ..Default::default() }));
+    (0..150).find(|_| {
+        town.step();
+        let mut notices = read(&mut town).into_iter().map(|it| split_message(&it).unwrap().0);
+        notices.any(|it| it.answers().any(|answer| answer == (2, Err(Refusal::Unavailable))))
+    })
+}
+
+#[test]
+fn and_so_is_a_claim_from_a_session_that_has_no_view() {
+    let usual = steps_until_a_blind_claim_is_refused(None).expect("it must be refused");
+    for place in [[10, 10], [190, 10], [10, 190], [190, 190]] {
+        assert_eq!(steps_until_a_blind_claim_is_refused(Some(place)), Some(usual), "at {place:?}");
+    }
+}

@@ -1,6 +1,7 @@
 //! Each thing that `docs/security.md` forbids a client, tried and refused.
 
 use std::{
+    hash::BuildHasher,
     io::Write,
     thread,
     time::{Duration, SystemTime},
@@ -8,7 +9,7 @@ use std::{
 
 use meridian_access::{Caps, Claims, Grant, Role, TokenKey};
 use meridian_protocol::wire::{self, close::Reason, request::Kind};
-use meridian_world::{Change, Edit, ObjectId, Patch, Pose, Refusal, Version};
+use meridian_world::{Change, Edit, Hashing, ObjectId, Patch, Pose, Refusal, Version};
 
 use crate::kit::*;
 
@@ -409,4 +410,13 @@ fn pings_and_empty_fragments_count_against_the_rate_and_a_stranger_may_send_few(
         ada.check_closed(Reason::OverLimit, "100 messages or changes a second");
         stranger.check_closed(Reason::OverLimit, "send a Hello first");
     }
+}
+
+#[test]
+fn no_client_can_work_out_which_numbers_collide_in_a_servers_tables() {
+    let _cluster = town(Caps::default());
+    assert_ne!(
+        Hashing::default().hash_one(ADA),
+        foldhash::fast::FixedState::default().hash_one(ADA)
+    );
 }

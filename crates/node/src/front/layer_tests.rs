@@ -1,0 +1,124 @@
+//! Players who try to see a layer by an avatar that is out of date, or that another login has left.
+
+use meridian_access::Grant;
+use meridian_world::{
+    Access, Data, Edit, ExtrasPatch, Layer, ObjectId, Patch, Refusal, RegionId, ServerId,
+};
+
+use super::script::{SERVICE, grant_of, on_layer};
+use crate::town::{Town, pose};
+
+const EVE: ObjectId = ObjectId(500);
+const SECRET: ObjectId = ObjectId(50);
+const ROOM: Layer = Layer(7);
+
+fn with_the_room() -> Grant {
+    Grant { layers: vec![ROOM].into(), ..grant_of(EVE) }
+}
+
+fn sees(town: &Town, guest: usize, id: ObjectId) -> bool {
+    town.guests[guest].session.set().get(id).is_some()
+}
+
+fn hide() -> Edit {
+    Edit::Update(ExtrasPatch { layer: Some(ROOM), ..ExtrasPatch::default() }.into())
+}
+
+fn set_access(town: &mut Town, access: Access) {
+    let patch = Patch::from(ExtrasPatch { access: Some(access), ..ExtrasPatch::default() });
+    town.submit(SERVICE, EVE, Edit::Update(patch));
+}
+
+fn leave(town: &mut Town, guest: usize) {
+    town.hang_up(guest);
+    town.guests[guest].is_asleep = true;
+}
+
+/// A town with a secret, and with an avatar that has been logged in by `grant` and then left standing.
+fn town_with_an_avatar(grant: Grant, data: Data) -> Town {
+    let mut town = Town::quiet();
+    town.submit(SERVICE, SECRET, Edit::Create(pose(90, 90, 500), on_layer(ROOM)));
+    let guest = town.invite(grant);
+    town.submit(guest, EVE, Edit::Login(pose(90, 90, 1800), data));
+    town.submit(guest, ObjectId(EVE.0 + 1), Edit::Create(pose(90, 90, 500), Data::default()));
+    town.run(30);
+    assert!(sees(&town, guest, EVE));
+    leave(&mut town, guest);
+    town
+}
+
+#[test]
+fn a_token_without_a_layer_neither_sees_nor_uses_what_an_earlier_login_has_left_on_the_avatar() {
+    let mut town = town_with_an_avatar(with_the_room(), Data::default());
+    let spy = town.invite(grant_of(EVE));
+    town.guests[spy].session.read(SECRET).unwrap();
+    town.submit(spy, ObjectId(EVE.0 + 1), hide());
+    town.run(50);
+    assert!(!sees(&town, spy, SECRET));
+    assert_eq!(town.answers(spy), [Err(Refusal::Forbidden)]);
+}
+
+#[test]
+fn nor_does_it_in_the_moment_before_its_own_login_is_made() {
+    let mut town = town_with_an_avatar(with_the_room(), Data::default());
+    let spy = town.invite(grant_of(EVE));
+    town.submit(spy, EVE, Edit::Login(pose(90, 90, 1800), Data::default()));
+    for _ in 0..50 {
+        town.step();
+        assert!(!sees(&town, spy, SECRET));
+    }
+    assert!(sees(&town, spy, EVE));
+}
+
+#[test]
+fn a_token_without_a_camera_does_not_watch_from_one() {
+    let camera = Grant { camera: true, ..grant_of(EVE) };
+    let mut town = town_with_an_avatar(camera, on_layer(Layer::CAMERA));
+    let spy = town.invite(grant_of(EVE));
+    town.run(50);
+    assert!(!sees(&town, spy, EVE));
+}
+
+#[test]
+fn a_layer_that_a_service_has_granted_is_seen_and_outlasts_a_reconnection() {
+    let mut town = town_with_an_avatar(grant_of(EVE), Data::default());
+    let guest = town.invite(grant_of(EVE));
+    town.submit(guest, EVE, Edit::Login(pose(90, 90, 1800), Data::default()));
+    town.run(10);
+    set_access(&mut town, Access::Grant(ROOM));
+    town.run(10);
+    assert!(sees(&town, guest, SECRET));
+    town.hang_up(guest);
+    town.submit(SERVICE, ObjectId(51), Edit::Create(pose(90, 90, 500), on_layer(ROOM)));
+    town.run(50);
+    assert!(sees(&town, guest, ObjectId(51)));
+}
+
+/// The avatar stands just over the border, in a region of the second server's. Everyone is connected to
+/// the first, which can't tell whether the layer is revoked while the two are apart.
+#[test]
+fn a_layer_is_neither_seen_nor_used_while_nothing_is_heard_from_the_avatars_region() {
+    let mut town = Town::quiet();
+    let owners = Vec::from_iter(town.fronts[0].owners().map(|(_, owner)| owner));
+    assert_eq!(owners[0], ServerId(0));
+    let [x_m, y_m] = if owners[1] == owners[0] { [90, 105] } else { [105, 90] };
+    let guest = town.invite(with_the_room());
+    town.submit(guest, EVE, Edit::Login(pose(x_m, y_m, 1800), Data::default()));
+    town.run(20);
+    let land = town.guests[guest].session.world().unwrap().land;
+    let at_home = |first| (first..).map(ObjectId).find(|&id| land.home_of(id) == RegionId(0));
+    let [cup, secret] = [EVE.0 + 1, SECRET.0].map(|first| at_home(first).unwrap());
+    town.submit(guest, cup, Edit::Create(pose(90, 90, 1500), Data::default()));
+    town.run(20);
+    leave(&mut town, guest);
+
+    town.step_apart(100);
+    town.submit(SERVICE, secret, Edit::Create(pose(90, 90, 1500), on_layer(ROOM)));
+    let again = town.invite(with_the_room());
+    town.submit(again, cup, hide());
+    town.step_apart(250);
+    assert!(!sees(&town, again, secret));
+    assert_eq!(town.answers(again), [Err(Refusal::Unavailable)]);
+    town.run(150);
+    assert!(sees(&town, again, secret));
+}
