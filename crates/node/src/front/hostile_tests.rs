@@ -359,7 +359,7 @@ fn steps_until_a_blind_claim_is_refused(gem_at: Option<[u64; 2]>) -> Option<usiz
     (0..150).find(|_| {
         town.step();
         let mut notices = read(&mut town).into_iter().map(|it| split_message(&it).unwrap().0);
-        notices.any(|it| it.answers().any(|answer| answer == (2, Err(Refusal::Unavailable))))
+        notices.any(|it| it.answers().any(|answer| answer == Ok((2, Err(Refusal::Unavailable)))))
     })
 }
 
