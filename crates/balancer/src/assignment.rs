@@ -4,12 +4,18 @@
 //! takes a region on if it is the first of those that is available, and gives it up once an earlier
 //! one is ready for it. So a mirror never holds more than the map names that server for, and what
 //! the last map named it for until the successor is ready.
+//!
+//! A region may run while none of the three is available: they may be resting, or in a minority of the
+//! cluster. Then the fittest of them takes it on anyway, since slow frames are better than none.
 
-use std::collections::BTreeSet;
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use meridian_mesh::{Health, Presence};
 use meridian_placement::Map;
-use meridian_world::{RegionId, ServerId};
+use meridian_world::{Moment, RegionId, ServerId, timing};
 
 use crate::routes::Heard;
 
@@ -20,11 +26,13 @@ const REVIEWS_TO_TAKE_OVER: usize = 8;
 pub(crate) struct Assignment {
     me: ServerId,
     regions: BTreeSet<RegionId>,
+    /// The running regions that nobody serves and that fall to this server, each with since when.
+    neglected: BTreeMap<RegionId, Moment>,
 }
 
 impl Assignment {
     pub fn new(me: ServerId) -> Self {
-        Self { me, regions: BTreeSet::new() }
+        Self { me, regions: BTreeSet::new(), neglected: BTreeMap::new() }
     }
 
     pub fn regions(&self) -> impl Iterator<Item = RegionId> {
@@ -63,5 +71,31 @@ impl Assignment {
         let (can_wait, urgent): (Vec<_>, Vec<_>) =
             mine.into_iter().filter(|it| !self.regions.contains(it)).partition(|&it| is_served(it));
         self.regions.extend(urgent.into_iter().chain(can_wait.into_iter().take(share)));
+    }
+
+    /// Takes on those of the `running` regions that nobody else is going to serve.
+    pub fn take_on_neglected(
+        &mut self,
+        now: Moment,
+        map: &Map,
+        heard: &Heard,
+        running: impl Iterator<Item = RegionId>,
+    ) {
+        let working = || heard.iter().filter(|(_, said)| said.health > Health::Stalled);
+        let falls_to_me = |region: &RegionId| {
+            let ranked = map.servers_of(*region).iter().enumerate();
+            let health = |(rank, id)| Some((heard.get(id)?.health, Reverse(rank), *id));
+            let fittest = ranked.filter_map(health).filter(|it| it.0 > Health::Stalled).max();
+            fittest.is_some_and(|(.., id)| id == self.me)
+                && !self.regions.contains(region)
+                && !working()
+                    .any(|(_, it)| it.ready.contains(region) || it.loading.contains(region))
+        };
+        let since = |region| (region, self.neglected.get(&region).copied().unwrap_or(now));
+        self.neglected = running.filter(falls_to_me).map(since).collect();
+        // By then it has heard from every server that is there.
+        let overdue =
+            self.neglected.iter().filter(|(_, since)| now - **since >= timing::PEER_SILENCE);
+        self.regions.extend(overdue.map(|(region, _)| *region));
     }
 }

@@ -84,7 +84,7 @@ impl Balancer {
         self.heard.entry(self.me).or_default().is_starved = is_starved;
     }
 
-    /// Whether the thread that runs this server's views has fallen silent.
+    /// Whether this server's views or its host have fallen silent.
     pub fn set_stalled(&mut self, is_stalled: bool) {
         self.availability.set_stalled(is_stalled);
     }
@@ -96,6 +96,12 @@ impl Balancer {
         (own.has_room_after_rush, own.overruns) = (busy.has_room_after_rush(), busy.overruns);
         (own.front_busy, self.busy) = (busy.front, busy);
         self.availability.note_step(now);
+    }
+
+    /// Stands in for the viewers of those `running` regions that no fitter server will serve. Call it
+    /// before each [`Balancer::review`].
+    pub fn take_on_neglected(&mut self, now: Moment, running: impl Iterator<Item = RegionId>) {
+        self.assignment.take_on_neglected(now, &self.map, &self.heard, running);
     }
 
     /// Decides again what to mirror, and who helps. The mirror has the regions in `mirrored` in full,

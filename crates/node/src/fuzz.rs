@@ -1,6 +1,6 @@
 //! Mutants of real traffic, fed to real fronts, hosts and sessions that then go on running.
 
-use std::{collections::VecDeque, mem};
+use std::{collections::VecDeque, iter, mem};
 
 use meridian_fuzz::{Fuzzer, Grammar, fuzz, fuzz_decoder};
 use meridian_host::{ForHost, Message};
@@ -46,7 +46,8 @@ fn client_requests() {
     fuzz("client requests", |fuzzer| {
         let mut open = VecDeque::new();
         play(&mut Town::new(), |town| {
-            for _ in 0..50 {
+            // With many more in one town, the input at which a table doubled would pay for them all.
+            for _ in 0..25 {
                 let (line, now) = (fuzzer.pick(&lines), town.now);
                 let requests = &line.requests[..line.requests.len().min(5)];
                 let (front, at) = (&mut town.fronts[line.server], fuzzer.below(requests.len()));
@@ -158,7 +159,8 @@ fn relayed_packets() {
         play(&mut Town::new(), |town| {
             let most_mutants = if turns.next() < Some(spared_turns) { 0 } else { most_mutants };
             for (from, packet) in mem::take(&mut town.relayed) {
-                let (front, from) = (&mut town.fronts[1 - from], ServerId(from as u32));
+                let (front, views) = (&mut town.fronts[1 - from], &mut town.views[1 - from]);
+                let from = ServerId(from as u32);
                 // The last of the header is a number, without a new one of which each is a copy.
                 let ((sender, to, incarnation, _), messages) =
                     postcard::take_from_bytes::<(u32, u32, u64, u64)>(&packet).unwrap();
@@ -176,6 +178,9 @@ fn relayed_packets() {
                     };
                     fuzzer.feed(&mutant, |mutant| {
                         front.handle_packet(town.now, from, mutant.to_vec().into());
+                        // As on a server, the queue is emptied, so no input pays for what others have left.
+                        iter::from_fn(|| front.poll_views())
+                            .for_each(|it| views.handle_front(town.now, it));
                         let rest = mutant.get(header.len()..).unwrap_or_default();
                         postcard::take_from_bytes::<meridian_relay::Message>(rest).is_ok()
                     });

@@ -76,6 +76,8 @@ pub struct Town {
     /// The time from one step to the next.
     pub stride: Duration,
     pub hosts: [Host; 2],
+    /// This server's host does nothing.
+    pub stuck_host: Option<usize>,
     disks: [MemoryDisk; 2],
     pub fronts: [Front<Pipe>; 2],
     pub views: [Views; 2],
@@ -167,6 +169,7 @@ impl Town {
             now,
             stride: STEP,
             hosts,
+            stuck_host: None,
             disks: Default::default(),
             fronts,
             views: settings.each_ref().map(|it| Views::new(it, &map, now)),
@@ -235,6 +238,7 @@ impl Town {
         for (from, packet) in mem::take(&mut self.relayed) {
             self.fronts[1 - from].handle_packet(self.now, ServerId(from as u32), packet);
         }
+        self.packets.retain(|(from, _)| self.stuck_host != Some(1 - from));
         for (from, packet) in mem::take(&mut self.packets) {
             self.hosts[1 - from].handle_packet(self.now, ServerId(from as u32), packet);
         }
@@ -257,10 +261,13 @@ impl Town {
             views.handle_step_times(now, frames, StepTimes { frames, ..StepTimes::default() });
             views.poll_front().into_iter().for_each(|news| front.handle_views(now, news));
             self.farewells.extend(std::iter::from_fn(|| front.poll_closed()));
-            let for_host = std::iter::from_fn(|| front.poll_host().or_else(|| views.poll_host()));
-            for_host.for_each(|it| host.handle_front(now, it));
             let relayed = std::iter::from_fn(|| front.poll_packet());
             self.relayed.extend(relayed.filter(|(to, _)| to.0 < 2).map(|(_, it)| (at, it)));
+            if self.stuck_host == Some(at) {
+                continue;
+            }
+            let for_host = std::iter::from_fn(|| front.poll_host().or_else(|| views.poll_host()));
+            for_host.for_each(|it| host.handle_front(now, it));
             host.handle_timeout(now, Stamp(now.0));
             while let Some(write) = host.poll_write() {
                 host.handle_saved(now, self.disks[at].write(&[write]));

@@ -224,7 +224,7 @@ impl Views {
 
     /// Writes the first frames of new views, for as long as the step `has_time`.
     pub fn admit(&mut self, workers: &impl Workers, has_time: impl Fn() -> bool + Sync) {
-        self.server.admit(workers, has_time);
+        self.server.admit(self.timeouts.now(), workers, has_time);
         self.ask_feeds();
     }
 

@@ -78,6 +78,7 @@ mod tests {
             number: 0,
             floor,
             digest: 0,
+            set_size: 0,
             is_throttled,
             has_layers,
             is_replayable: false,

@@ -15,6 +15,7 @@ mod farewell;
 mod greeter;
 mod held_changes;
 mod line;
+mod long_watch;
 mod padding;
 mod redirects;
 mod relayed_set;

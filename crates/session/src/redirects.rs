@@ -7,7 +7,7 @@ use meridian_protocol::wire::Redirect;
 use meridian_world::{Moment, ServerId, Stamp, timing};
 use serde::{Deserialize, Serialize};
 
-use crate::{Context, context::Shared, view_link::ViewLink};
+use crate::{Context, context::Shared, view_link::ViewLink, viewing::Viewing};
 
 /// A view is followed once it has stayed on one server this long.
 const SETTLED_AFTER: Duration = Duration::from_millis(500);
@@ -48,18 +48,26 @@ pub(crate) struct Redirects {
     transfer: Option<Transfer>,
     /// Until then it isn't asked to leave.
     stays_until: Moment,
+    /// The server that it was last sent to, on account of a broken link.
+    sent_to: Option<ServerId>,
 }
 
 impl Redirects {
     pub fn new(now: Moment) -> Self {
         let stays_until = now + timing::SETTLING_IN;
-        Self { following: None, patience: FIRST_PATIENCE, transfer: None, stays_until }
+        Self {
+            following: None,
+            patience: FIRST_PATIENCE,
+            transfer: None,
+            stays_until,
+            sent_to: None,
+        }
     }
 
-    /// The Redirect that is due, if any. A viewer has a `link`, and a writer brings so many `changes`.
+    /// The Redirect that is due, if any. A client that only writes brings so many `changes`.
     pub fn review(
         &mut self,
-        link: Option<&ViewLink>,
+        viewing: Option<&Viewing>,
         changes: u64,
         cx: &mut Context,
         shared: &mut Shared,
@@ -70,8 +78,11 @@ impl Redirects {
         } else if shared.spare_redirects == 0 {
             return None;
         }
-        let redirect = match link {
-            Some(link) => self.review_viewer(link, lot, cx, shared),
+        let redirect = match viewing {
+            Some(viewing) => match viewing.silent_server() {
+                Some(server) => self.avoid_broken_link(server, lot, cx),
+                None => self.review_viewer(viewing.link(), lot, cx, shared),
+            },
             None if cx.balancer.is_draining() => self.leave(cx.balancer.refuges(), lot, cx),
             None if cx.now < self.stays_until => None,
             None => {
@@ -140,6 +151,19 @@ impl Redirects {
             transfer: signer.sign_transfer(transfer),
             leaving: false,
         })
+    }
+
+    /// The view's `server` is well, by its heartbeats, and yet says nothing. So the link between the two
+    /// fronts is down. The client is sent to that server, or if it has stayed, to any other.
+    fn avoid_broken_link(&mut self, server: ServerId, lot: u64, cx: &Context) -> Option<Redirect> {
+        // An overloaded server may only be slow to answer, and a move would add to its work.
+        let is_well = |it: &Presence| it.health > Health::Slow && it.load < Load::FULL;
+        if cx.is_late || !cx.balancer.presence_of(server).is_some_and(is_well) {
+            return None;
+        }
+        let has_stayed = self.sent_to == Some(server);
+        let servers = if has_stayed { cx.balancer.refuges() } else { vec![server] };
+        self.leave(servers, lot, cx).inspect(|_| self.sent_to = (!has_stayed).then_some(server))
     }
 
     fn leave(&mut self, mut servers: Vec<ServerId>, lot: u64, cx: &Context) -> Option<Redirect> {

@@ -9,6 +9,8 @@ use crate::redirects::Transfer;
 
 /// Short, since every frame carries one. A forger gets one guess for each connection.
 const TAG_BYTES: usize = 10;
+/// A signed stamp, without anything that may follow it.
+const FLOOR_BYTES: usize = size_of::<Stamp>() + TAG_BYTES;
 
 /// Names a session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,6 +33,7 @@ enum Label {
     Writer,
     DigestKey,
     Transfer,
+    SetSize,
 }
 
 /// Signs and checks with the cluster's secret.
@@ -90,7 +93,18 @@ impl Signer {
         signed: &[u8],
         (avatar, digest): (ObjectId, u64),
     ) -> Option<Stamp> {
-        self.check_stamp(Label::Floor, signed, digest ^ avatar.0)
+        self.check_stamp(Label::Floor, signed.get(..FLOOR_BYTES)?, digest ^ avatar.0)
+    }
+
+    /// Adds to a `signed` floor that this avatar has had a set of this `size`.
+    pub(crate) fn add_set_size(&self, size: u32, avatar: ObjectId, signed: &mut Vec<u8>) {
+        let body = size.to_le_bytes();
+        signed.extend(body.into_iter().chain(self.tag(Label::SetSize, &body, avatar.0)));
+    }
+
+    pub(crate) fn set_size_in(&self, floor: &[u8], avatar: ObjectId) -> Option<u32> {
+        let body = self.check(Label::SetSize, floor.get(FLOOR_BYTES..)?, avatar.0)?;
+        Some(u32::from_le_bytes(body.try_into().ok()?))
     }
 
     pub(crate) fn sign_timestamp(&self, clock: Stamp) -> Vec<u8> {

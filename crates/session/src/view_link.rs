@@ -182,6 +182,7 @@ mod tests {
             number: 3,
             floor,
             digest: 0,
+            set_size: 0,
             is_throttled,
             has_layers,
             is_replayable: true,

@@ -30,6 +30,8 @@ pub(crate) struct HostedView {
     is_login: bool,
     /// Whether it was ready for its first frame in the last step, and has not had its turn.
     is_in_line: bool,
+    /// When it first had its turn and could write no first frame, and when it last did.
+    vain_turns: Option<[Moment; 2]>,
     is_rationed: bool,
     /// It ends after its next frame.
     leaving: Option<Departure>,
@@ -76,6 +78,7 @@ impl HostedView {
             opened_at: now,
             is_login: held.objects.is_empty(),
             is_in_line: false,
+            vain_turns: None,
             is_rationed: false,
             leaving: None,
         }
@@ -122,14 +125,32 @@ impl HostedView {
         self.is_in_line = is_in_line;
     }
 
-    /// Whether it lacks only the server's time for its first frame.
-    pub fn is_kept_waiting(&self) -> bool {
+    /// Whether it waits for its turn to write a first frame.
+    pub fn is_in_line(&self) -> bool {
         self.is_in_line
     }
 
+    /// Whether it lacks only the server's time for its first frame.
+    pub fn is_kept_waiting(&self) -> bool {
+        self.is_in_line && self.stuck_turn().is_none()
+    }
+
+    /// It has had its turn. Without a frame, it waits for its avatar's feed to pass the client's floor.
+    pub fn note_turn(&mut self, now: Moment) {
+        let first = self.vain_turns.map_or(now, |[first, _]| first);
+        self.vain_turns = (self.frames == 0).then_some([first, now]);
+    }
+
+    /// Its last turn, if its turns have been in vain for so long that the feed must have stopped.
+    fn stuck_turn(&self) -> Option<Moment> {
+        let [first, last] = self.vain_turns?;
+        (last - first > timing::TICK).then_some(last)
+    }
+
     /// Orders those that wait for their first frames. A set that is growing old comes before a login.
+    /// Views that are stuck take turns after all others, so that they keep nobody waiting.
     pub fn place_in_line(&self) -> impl Ord + use<> {
-        (self.is_login, self.opened_at)
+        (self.stuck_turn(), self.is_login, self.opened_at)
     }
 
     /// Whether the same session's new connection may take it over.
@@ -219,8 +240,16 @@ impl HostedView {
             let (number, floor, is_throttled) = (self.frames, self.floor, self.is_throttled());
             let (has_layers, is_replayable) =
                 (self.viewer.has_layers(), self.viewer.is_replayable());
-            let header =
-                FrameHeader { number, floor, digest, is_throttled, has_layers, is_replayable };
+            let set_size = self.viewer.set_size() as u32;
+            let header = FrameHeader {
+                number,
+                floor,
+                digest,
+                set_size,
+                is_throttled,
+                has_layers,
+                is_replayable,
+            };
             send(header, &out[frame]);
             self.frames += 1;
         }

@@ -75,7 +75,8 @@ pub struct ViewServer {
     writer: FrameWriter,
     /// The slots of the views that may have their first frames in this step, in order.
     line: Vec<usize>,
-    /// About how many views have yet to write a frame, and since when a login has lacked only time for it.
+    /// About how many views lack only time for their first frames, and since when a login has. Those that
+    /// wait for an avatar or a feed take no time, and may be any number.
     unserved: usize,
     oldest_login: Option<Moment>,
     /// The weight of the views that are here for each region: as last counted, and being counted.
@@ -248,7 +249,6 @@ impl ViewServer {
         let is_concerned =
             |(_, view): &(_, &mut HostedView)| checks_all || state.view.is_due(view.viewer());
         let mut concerned: Vec<_> = self.views.iter_mut().filter(is_concerned).collect();
-        self.unserved = concerned.iter().filter(|(_, view)| view.frames() == 0).count();
         let (mut due, mut new, mut ending) = (Vec::new(), Vec::new(), Vec::new());
         let mut logins = Vec::new();
         let delivered = state.mirror.delivered_revision();
@@ -266,7 +266,7 @@ impl ViewServer {
                     && view.is_cleared(now, state);
                 let was_passed_over = view.is_kept_waiting();
                 view.set_in_line(is_ready && view.frames() == 0 && !ends);
-                if view.is_kept_waiting() {
+                if view.is_in_line() {
                     logins.extend((was_passed_over && view.is_login()).then(|| view.opened_at()));
                     new.push((*slot, &mut **view));
                 } else if is_ready && view.frames() > 0 {
@@ -275,6 +275,7 @@ impl ViewServer {
             }
         }
         self.oldest_login = logins.into_iter().min();
+        self.unserved = new.iter().filter(|(_, view)| view.is_kept_waiting()).count();
         new.retain(|(_, view)| takes_logins || !view.is_login());
         new.sort_unstable_by_key(|(slot, view)| (view.place_in_line(), *slot));
         new.truncate(LONGEST_LINE);
@@ -294,7 +295,12 @@ impl ViewServer {
     ///
     /// A first frame costs as much as dozens of others. So views that begin only in spare time can't
     /// delay those that are running, and come ever more slowly as the server fills up.
-    pub fn admit(&mut self, workers: &impl Workers, has_time: impl Fn() -> bool + Sync) {
+    pub fn admit(
+        &mut self,
+        now: Moment,
+        workers: &impl Workers,
+        has_time: impl Fn() -> bool + Sync,
+    ) {
         if !self.line.is_empty() {
             let delivered = self.state.mirror.delivered_revision();
             let line = self.views.at(&mem::take(&mut self.line)).into_iter();
@@ -303,8 +309,10 @@ impl ViewServer {
             );
             let written =
                 self.writer.write(&mut self.state, &mut due, workers, |_| has_time().into());
-            self.counters.turns +=
-                due.iter().filter(|it| !it.view.is_kept_waiting()).count() as u64;
+            for Due { view, .. } in due.into_iter().filter(|it| !it.view.is_in_line()) {
+                view.note_turn(now);
+                self.counters.turns += 1;
+            }
             self.send(written);
         }
     }
@@ -493,9 +501,102 @@ mod tests {
         server.state.view.insert(object, Source { region: Some(RegionId(0)), stamp: Stamp(1) });
         let is_full_after_a_step_without_time = |_| {
             server.write_frames(now, &Inline, true);
-            server.admit(&Inline, || false);
+            server.admit(now, &Inline, || false);
             server.is_line_full(now + 2 * LONGEST_LOGIN_WAIT)
         };
         assert_eq!([1, 2].map(is_full_after_a_step_without_time), [false, true]);
+    }
+
+    /// A server that mirrors two regions, of which the second has stopped.
+    struct Hall {
+        server: ViewServer,
+        now: Moment,
+    }
+
+    impl Hall {
+        const PLACES: [Place; 2] = [Place::new(9, 9, 0), Place::new(500_000, 9, 0)];
+        const FLOOR: Stamp = Stamp(9);
+
+        fn new() -> Self {
+            let world = "name = 'town'\nregions = [2, 1]\nregion_side_m = 256\nthreshold = 0.02";
+            let (world, now) = (World::from_toml(world).unwrap(), Moment(0));
+            let keys = (DigestKey([1, 2]), 0);
+            let mut server = ViewServer::new(ServerId(0), &world, Config::default(), keys, now);
+            server.assign(now, &[RegionId(0), RegionId(1)]);
+            server.state.view.set_passed(RegionId(0), Self::FLOOR);
+            Self { server, now }
+        }
+
+        fn add_avatar(&mut self, id: u64, region: u32) {
+            let pose = Pose { place: Self::PLACES[region as usize], size_mm: 1, ..Pose::default() };
+            let (id, version) = (ObjectId(id), Version(1));
+            let source = Source { region: Some(RegionId(region)), stamp: Stamp(1) };
+            self.server
+                .state
+                .view
+                .insert(Object { id, version, pose, data: <_>::default() }, source);
+        }
+
+        fn open(&mut self, id: u64, region: usize, held: Vec<u64>) {
+            let held = HeldSet::claimed(Self::FLOOR, (held.clone(), held)).into();
+            let (writer, avatar, place) =
+                (WriterId::new(id, false), ObjectId(id), Self::PLACES[region]);
+            let (version, terms) = (Version(1), Default::default());
+            let opening = Opening {
+                writer,
+                avatar,
+                place,
+                version,
+                clearance: None,
+                held,
+                credit: 12,
+                terms,
+            };
+            let (now, config) = (self.now, &Config::default());
+            let session = (ServerId(0), ViewId { connection: ConnectionId::SERVER, number: id });
+            let conditions = Conditions { now, config, is_overloaded: false };
+            self.server.handle(&conditions, session, ToView::Open(Box::new(opening)));
+        }
+
+        /// Takes a step, and returns the numbers of the views that wrote their first frames.
+        fn step(&mut self) -> Vec<u64> {
+            self.now = self.now + timing::STEP;
+            self.server.write_frames(self.now, &Inline, true);
+            self.server.admit(self.now, &Inline, || true);
+            let messages = std::iter::from_fn(|| self.server.poll_message());
+            let frames =
+                messages.filter(|(_, it)| matches!(it, FromView::Frame(it, _) if it.number == 0));
+            frames.map(|((_, view), _)| view.number).collect()
+        }
+    }
+
+    #[test]
+    fn views_that_cannot_begin_keep_out_neither_a_login_nor_a_teleport() {
+        for has_stale_avatars in [false, true] {
+            let mut hall = Hall::new();
+            for id in 10..2000 {
+                has_stale_avatars.then(|| hall.add_avatar(id, 1));
+                hall.open(id, 1, vec![id]);
+            }
+            (0..100).for_each(|_| assert_eq!(hall.step(), []));
+            assert!(!hall.server.is_line_full(hall.now));
+            for (id, held) in [(1, vec![]), (2, vec![2])] {
+                hall.add_avatar(id, 0);
+                hall.open(id, 0, held);
+            }
+            assert_eq!(hall.step(), [2, 1]);
+        }
+    }
+
+    #[test]
+    fn and_they_all_begin_once_their_region_runs_again() {
+        let mut hall = Hall::new();
+        for id in 10..1000 {
+            hall.add_avatar(id, 1);
+            hall.open(id, 1, vec![id]);
+        }
+        (0..100).for_each(|_| assert_eq!(hall.step(), []));
+        hall.server.state.view.set_passed(RegionId(1), Hall::FLOOR);
+        assert_eq!((0..5).map(|_| hall.step().len()).sum::<usize>(), 990);
     }
 }

@@ -9,6 +9,7 @@
 //! A client may bring the same set again and again, so the moment of a drop must not tell it that
 //! an object is hidden rather than gone. A hidden object is therefore read by id like any that the
 //! mirror lacks, and all such objects are dropped a fixed time after their reads began, wherever their regions are.
+//! Only one that this mirror has just seen vanish is dropped at once, since that is so whatever became of it.
 //!
 //! Whatever is held back or kept, the client never has a child without its parent.
 
@@ -464,7 +465,9 @@ impl Brought {
         // Its region may have stopped since, and then no read would be answered.
         let has_gone_since_floor = gate.objects.has_news_after(self.id, floor)
             && mirrored.is_some_and(|it| !gate.sees(it));
-        if has_gone_since_floor && !self.is_probe {
+        if has_gone_since_floor
+            && (!self.is_probe || gate.objects.has_just_vanished(self.id, floor, gate.now))
+        {
             return Some(floor);
         }
         let placed = placed.filter(|_| self.find(gate).is_some());

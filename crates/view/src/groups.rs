@@ -91,6 +91,25 @@ impl Groups {
         Some((Pose { place, ..*pose }, narrower(layer, index.layer(parent))))
     }
 
+    /// An object's place in the world, if its `root` is in that state instead of the mirror's.
+    pub fn place_under(
+        &self,
+        id: ObjectId,
+        root: Option<&Object>,
+        objects: &Objects,
+    ) -> Option<Place> {
+        let get = |id| {
+            let mirrored = || Some(&objects.entry(objects.find(id, None)?).object);
+            root.filter(|it| it.id == id).or_else(mirrored)
+        };
+        let upward = std::iter::successors(get(id), |below| get(below.data.parent()?));
+        let line = Vec::from_iter(upward.take(MAX_GROUP_DEPTH + 1));
+        let (top, below) = line.split_last().filter(|(top, _)| top.data.parent().is_none())?;
+        let own =
+            below.iter().rfold(Transform::of_root(&top.pose), |above, it| above.of_child(&it.pose));
+        Some(own.place_at(Offset::default(), &self.land))
+    }
+
     fn layer_of(&self, key: Key) -> Layer {
         self.private.get(&key).copied().unwrap_or(Layer::PUBLIC)
     }

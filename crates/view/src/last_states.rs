@@ -6,7 +6,7 @@
 use std::{iter, ops::Range};
 
 use meridian_protocol::frame::Writer;
-use meridian_world::{HashMap, Layer, Object, ObjectId, Place, Version};
+use meridian_world::{HashMap, HashSet, Layer, Object, ObjectId, Place, Version};
 
 use crate::{
     DigestKey, Key, Step, View, Viewer, admission::Moves, digest::SentParents, event_log::Logged,
@@ -35,6 +35,8 @@ pub(crate) struct Prelude<'a> {
     frames: Vec<Vec<&'a LastState>>,
     /// The newest version of each object in them.
     sent: HashMap<Key, Version>,
+    /// The objects of the last frame, and all that they hang from.
+    in_last_frame: HashSet<Key>,
 }
 
 impl View {
@@ -81,7 +83,7 @@ impl View {
                 && line.iter().all(|it| held.contains(it.key as usize))
                 && area.contains(*place)
             {
-                prelude.add(line.iter().filter(|it| it.changed > viewer.looked).collect());
+                prelude.add(line, viewer.looked);
             }
         }
         prelude
@@ -89,16 +91,21 @@ impl View {
 }
 
 impl<'a> Prelude<'a> {
-    /// Adds states that must be seen together.
-    fn add(&mut self, mut states: Vec<&'a LastState>) {
-        states.retain(|it| self.sent.get(&it.key) < Some(&it.object.version));
+    /// Adds what the client lacks of one `line`. It has all that was there by step `looked`.
+    fn add(&mut self, line: &'a [LastState], looked: Step) {
+        let is_lacking = |it: &&LastState| {
+            it.changed > looked && self.sent.get(&it.key) < Some(&it.object.version)
+        };
+        let states = Vec::from_iter(line.iter().filter(is_lacking));
         if states.is_empty() {
             return;
         }
-        // A frame names an object once.
-        if self.frames.is_empty() || states.iter().any(|it| self.sent.contains_key(&it.key)) {
+        // A later state of one of its objects would move what the last frame shows.
+        if self.frames.is_empty() || states.iter().any(|it| self.in_last_frame.contains(&it.key)) {
             self.frames.push(Vec::new());
+            self.in_last_frame.clear();
         }
+        self.in_last_frame.extend(line.iter().map(|it| it.key));
         self.sent.extend(states.iter().map(|it| (it.key, it.object.version)));
         self.frames.last_mut().into_iter().for_each(|frame| frame.extend(&states));
     }

@@ -47,6 +47,17 @@ struct Life {
     hung_since: Stamp,
     /// When it last got another parent or lost the one that it had, or 0.
     reparented: Step,
+    exposure: Exposure,
+}
+
+/// Whether everyone may know that an object is in the mirror.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Exposure {
+    Public,
+    /// It was public until this step and stamp, when it was hidden, deleted or went out of reach.
+    /// Which of those it was, and all that has become of it since, makes no difference here.
+    Vanished(Step, Stamp),
+    Secret,
 }
 
 impl Entry {
@@ -245,6 +256,7 @@ impl Objects {
             is_outrun: false,
             hung_since: source.stamp,
             reparented: 0,
+            exposure: Exposure::Secret,
         };
         if (key as usize) < self.entries.len() {
             (self.entries[key as usize], self.lives[key as usize]) = (entry, life);
@@ -285,6 +297,25 @@ impl Objects {
 
     pub fn set_outrun(&mut self, key: Key, is_outrun: bool) {
         self.lives[key as usize].is_outrun = is_outrun;
+    }
+
+    /// Notes that an object is in the mirror on the public layer.
+    pub fn note_public(&mut self, key: Key) {
+        self.lives[key as usize].exposure = Exposure::Public;
+    }
+
+    /// Notes that it is not, as of `stamp`.
+    pub fn note_vanished(&mut self, key: Key, stamp: Stamp, now: Step) {
+        let exposure = &mut self.lives[key as usize].exposure;
+        if *exposure == Exposure::Public {
+            *exposure = Exposure::Vanished(now, stamp);
+        }
+    }
+
+    /// Whether it was public until after `stamp`, and so lately that it would still linger if it were gone.
+    pub fn has_just_vanished(&self, id: ObjectId, stamp: Stamp, now: Step) -> bool {
+        let exposure = self.last_key(id).map(|key| self.lives[key as usize].exposure);
+        matches!(exposure, Some(Exposure::Vanished(then, at)) if at > stamp && now < then + LINGER / 2)
     }
 
     /// Notes how the mirror has learnt that an object is gone.

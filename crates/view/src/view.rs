@@ -14,7 +14,7 @@ use crate::{
     admission::{Admission, Feeds},
     earshot,
     event_log::{EventLog, Logged},
-    groups::{self, Groups},
+    groups::Groups,
     hearing::Hearing,
     last_states::LastStates,
     objects::{LINGER, Objects},
@@ -376,6 +376,7 @@ impl View {
         let data = &self.objects.entry(key).object.data;
         // The feed says which layer one that has a parent is on.
         let (None, layer) = (data.parent(), data.extras().layer) else { return };
+        self.note_exposure(key, layer);
         if self.groups.set_layer(key, layer) {
             self.groups.note_changed_parent(self.objects.entry(key).object.id, self.now + 1);
         }
@@ -384,6 +385,15 @@ impl View {
             return self.index.set_layer(key, Layer::PUBLIC);
         }
         self.index.set_layer(key, layer);
+    }
+
+    fn note_exposure(&mut self, key: Key, layer: Layer) {
+        match layer {
+            Layer::PUBLIC => self.objects.note_public(key),
+            _ => {
+                self.objects.note_vanished(key, self.objects.entry(key).source.stamp, self.now + 1)
+            }
+        }
     }
 
     /// A rider and what rides with it change at the same moments, but those changes arrive a step
@@ -431,7 +441,10 @@ impl View {
         let pose = self.observe(id).and_then(|it| it.pose);
         let is_in_step =
             pose.is_some_and(|it| (it.place, it.size_mm) == (event.pose.place, event.pose.size_mm));
-        let riders = if is_repeat { Vec::new() } else { self.riders_in_range(id, &event) };
+        let riders = match is_repeat {
+            true => Vec::new(),
+            false => self.riders_in_range((id, state.as_ref()), &event),
+        };
         let has_subscribers = self.subscribed_at.is_some_and(|then| self.now - then < LINGER);
         let states =
             if has_subscribers { self.last_states(id, state) } else { LastStates::default() };
@@ -440,8 +453,13 @@ impl View {
     }
 
     /// The avatars in an emitter's group that are near enough for its event. A feed tells of a group's
-    /// offsets and events in order, so as an event comes the offsets are those of its emission.
-    fn riders_in_range(&self, id: ObjectId, event: &Emitted) -> Vec<ObjectId> {
+    /// changes and events in order, so as an event comes the group is as it was at the emission. Only
+    /// a root's own `state` may have yet to be told of.
+    fn riders_in_range(
+        &self,
+        (id, state): (ObjectId, Option<&Object>),
+        event: &Emitted,
+    ) -> Vec<ObjectId> {
         let is_placed = self.objects.find(id, None).is_some_and(|key| self.has_true_place(key));
         let root = self.root_of(id).filter(|root| is_placed && self.groups.includes(root));
         let is_in_range = |&member: &ObjectId| {
@@ -449,10 +467,10 @@ impl View {
             let Extras { is_avatar, settings, .. } = self.objects.entry(key).object.data.extras();
             let range_mm =
                 || earshot::range_mm(event, settings.threshold.unwrap_or(self.threshold));
+            let is_near = |it: Place| it.distance_squared(event.pose.place) <= range_mm().pow(2);
             *is_avatar
                 && self.has_true_place(key)
-                && groups::distance_mm([member, id], &self.objects)
-                    .is_some_and(|it| it <= range_mm())
+                && self.groups.place_under(member, state, &self.objects).is_some_and(is_near)
         };
         let members = root.map(|it| self.groups.descendants_of(it.id).chain([it.id]));
         members.into_iter().flatten().filter(is_in_range).collect()
@@ -507,8 +525,23 @@ impl View {
             let children = self.groups.children_of(parent);
             let keys = children.filter_map(|id| self.objects.find(id, None));
             for key in Vec::from_iter(keys.filter(|&key| self.is_left_behind(key))) {
-                self.set_group_layer(key, Layer::CAMERA);
+                self.place_on_layer(key, Layer::CAMERA);
             }
+        }
+    }
+
+    /// Puts a child on its group's `layer`, unless it has been left behind.
+    fn place_on_layer(&mut self, key: Key, layer: Layer) {
+        let is_left_behind = self.is_left_behind(key);
+        self.objects.set_left_behind(key, is_left_behind);
+        if self.groups.set_layer(key, if is_left_behind { Layer::CAMERA } else { layer }) {
+            if is_left_behind {
+                let parent = self.objects.entry(key).object.data.parent();
+                self.groups.note_new_parent(key, parent, self.now + 1);
+            }
+            self.groups.note_changed_parent(self.objects.entry(key).object.id, self.now + 1);
+            // It may have the version that its viewers hold, so this is no edit.
+            self.groups.place(key, &self.objects, &mut self.index);
         }
     }
 
@@ -621,17 +654,8 @@ impl Scene for View {
     }
 
     fn set_group_layer(&mut self, key: Key, layer: Layer) {
-        let is_left_behind = self.is_left_behind(key);
-        self.objects.set_left_behind(key, is_left_behind);
-        if self.groups.set_layer(key, if is_left_behind { Layer::CAMERA } else { layer }) {
-            if is_left_behind {
-                let parent = self.objects.entry(key).object.data.parent();
-                self.groups.note_new_parent(key, parent, self.now + 1);
-            }
-            self.groups.note_changed_parent(self.objects.entry(key).object.id, self.now + 1);
-            // It may have the version that its viewers hold, so this is no edit.
-            self.groups.place(key, &self.objects, &mut self.index);
-        }
+        self.note_exposure(key, layer);
+        self.place_on_layer(key, layer);
     }
 
     fn orphan(&mut self, key: Key) {
@@ -641,6 +665,7 @@ impl Scene for View {
     fn remove(&mut self, key: Key, last: Observation, stamp: Stamp) {
         self.has_an_avatar_jumped |= self.objects.is_avatar(key);
         self.objects.set_was_read(key, false);
+        self.objects.note_vanished(key, stamp, self.now + 1);
         if self.groups.children_of(self.objects.entry(key).object.id).next().is_some() {
             self.orphan(key);
             self.leaving.insert(key, (last, stamp));

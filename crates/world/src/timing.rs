@@ -57,6 +57,8 @@ pub const CLIENT_SILENCE: Duration = ms(1500);
 pub const SIGN_OF_LIFE: Duration = part(3, CLIENT_SILENCE);
 /// A front that has announced nothing for this long is stuck, and its clients are leaving.
 pub const FRONT_SILENCE: Duration = CLIENT_SILENCE;
+/// A view on a server that is well has said nothing for this long only if the fronts' link is down.
+pub const VIEW_SILENCE: Duration = FRONT_SILENCE.saturating_add(times(5, HEARTBEAT));
 /// A server that was stalled or cut off for longer has lost its viewers, and has logs to catch up on.
 pub const ABSENCE: Duration = CLIENT_SILENCE;
 /// Deadlines hold again this long after a failure, or after an overload has ended.
@@ -186,6 +188,8 @@ const _: () = {
     rising(&[times(3, LOAD_MEMORY), SETTLING_AFTER_OVERLOAD, RECOVERY, FIRST_REST_WHEN_SLOW]);
     // Views may come for a region until everyone has heard that it was given up.
     rising(&[PEER_SILENCE, REGION_LINGER]);
+    // A stuck server is known to be so before its views' silence is put down to a link.
+    rising(&[FRONT_SILENCE, VIEW_SILENCE, RECOVERY]);
     // A view outlasts any silence that its session can recover from.
     rising(&[RECOVERY, VIEW_ABANDONED_AFTER]);
 };

@@ -44,13 +44,21 @@ struct Cluster {
     stalled: Vec<u32>,
     /// These never get all that they ask to mirror.
     starved: Vec<u32>,
+    /// The regions that have an owner.
+    running: Vec<RegionId>,
 }
 
 impl Cluster {
     fn new(map: Arc<Map>) -> Self {
         let servers = map.members.keys().map(|&id| Balancer::new(id, map.clone())).collect();
-        let mut cluster =
-            Self { servers, now: Moment(0), down: vec![], stalled: vec![], starved: vec![] };
+        let mut cluster = Self {
+            servers,
+            now: Moment(0),
+            down: vec![],
+            stalled: vec![],
+            starved: vec![],
+            running: map.world.land.regions().collect(),
+        };
         cluster.run(2000);
         cluster
     }
@@ -73,6 +81,7 @@ impl Cluster {
                 let is_fed = !self.starved.contains(&server.me.0);
                 server.set_peers(said.iter().filter(|(id, _)| *id != server.me).cloned().collect());
                 server.note_step(self.now, Load::default(), Busy::default(), false);
+                server.take_on_neglected(self.now, self.running.iter().copied());
                 server.review(self.now, if is_fed { &mirrored } else { &[] }, &BTreeMap::new());
             }
         }
@@ -113,6 +122,34 @@ fn a_standby_serves_until_a_primary_that_was_paused_has_rested_and_stayed_a_whil
     assert_eq!(cluster.state(), (Some(1), vec![0, 1]));
     cluster.run(500);
     assert_eq!(cluster.state(), (Some(0), vec![0]));
+}
+
+#[test]
+fn a_region_that_runs_in_a_minority_of_the_cluster_is_served_there_and_one_that_has_stopped_is_not()
+{
+    for (running, expected) in [(vec![RegionId(0)], Some(3)), (vec![], None)] {
+        let mut cluster = Cluster::new(placed([0, 3, 4]));
+        (cluster.down, cluster.running) = (vec![0, 1, 2], running);
+        cluster.run(1200);
+        assert_eq!(cluster.state().0, expected);
+        cluster.down.clear();
+        cluster.run(5000);
+        assert_eq!(cluster.state(), (Some(0), vec![0]));
+    }
+}
+
+#[test]
+fn a_server_that_rests_after_being_slow_serves_its_region_if_nobody_else_can() {
+    let mut cluster = Cluster::new(placed([0, 1, 2]));
+    cluster.servers[..2].iter_mut().for_each(|server| server.set_slow(true));
+    cluster.run(2000);
+    assert_eq!(cluster.state(), (Some(2), vec![2]));
+    cluster.down = vec![2];
+    cluster.run(1200);
+    assert_eq!(cluster.state(), (Some(0), vec![0, 2]));
+    cluster.down.clear();
+    cluster.run(5000);
+    assert_eq!(cluster.state(), (Some(2), vec![2]));
 }
 
 #[test]

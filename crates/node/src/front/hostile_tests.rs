@@ -226,8 +226,8 @@ fn a_transfer_that_no_server_has_offered_is_refused() {
     assert_eq!(last_close(&mut town), Some(Reason::Malformed));
 }
 
-/// For how many steps a replayed Watch keeps the gem.
-fn steps_until_dropped(fate: Fate, has_a_parent: bool) -> usize {
+/// For how many steps a Watch keeps the gem, if it is replayed so many steps `later`.
+fn steps_until_dropped(fate: Fate, has_a_parent: bool, later: usize) -> usize {
     let (mut town, ticket, watch, mut set) = town_with_a_gem(has_a_parent);
     town.submit(SERVICE, GEM, Edit::Update(Patch::detach()));
     let hide = Patch::from(ExtrasPatch { layer: Some(Layer(7)), ..ExtrasPatch::default() });
@@ -237,7 +237,7 @@ fn steps_until_dropped(fate: Fate, has_a_parent: bool) -> usize {
         Fate::HiddenAt([x, y]) => Edit::Update(Patch { place: Some(pose(x, y, 1).place), ..hide }),
     };
     town.submit(SERVICE, GEM, edit);
-    town.run(400);
+    town.run(later);
 
     let line = greet_with(&mut town, 0, pose(11, 10, 1).place, Some(ticket));
     say(&mut town, line, Kind::Watch(watch));
@@ -256,12 +256,19 @@ fn steps_until_dropped(fate: Fate, has_a_parent: bool) -> usize {
 #[test]
 fn a_replayed_watch_drops_a_hidden_object_just_when_it_would_drop_a_deleted_one() {
     let elsewhere = [[190, 10], [10, 190], [190, 190]].map(Fate::HiddenAt);
-    for has_a_parent in [false, true] {
-        let usual = steps_until_dropped(Fate::Deleted, has_a_parent);
+    for (has_a_parent, later) in
+        [5, 100, 200, 400].into_iter().flat_map(|it| [(false, it), (true, it)])
+    {
+        let usual = steps_until_dropped(Fate::Deleted, has_a_parent, later);
         for fate in [Fate::Hidden].into_iter().chain(elsewhere) {
-            assert_eq!(steps_until_dropped(fate, has_a_parent), usual, "{fate:?}");
+            assert_eq!(steps_until_dropped(fate, has_a_parent, later), usual, "{fate:?}");
         }
     }
+}
+
+#[test]
+fn what_has_gone_just_before_a_reconnection_is_dropped_in_the_first_frame() {
+    assert_eq!(steps_until_dropped(Fate::Deleted, false, 5), 1);
 }
 
 /// A town in which the player has logged in, and then so many more connections of its session on

@@ -70,3 +70,48 @@ fn an_object_that_it_holds_is_not_refused_as_unseen_by_a_view_that_has_yet_to_he
     });
     assert_eq!(found, Some(Ok::<_, Refusal>(cup)));
 }
+
+#[test]
+fn a_player_carries_on_however_many_objects_it_sees_and_though_one_is_attached() {
+    for count in [41_000, 62_000] {
+        let (mut town, player) = town_with_a_player();
+        for id in (1000..1000 + count).map(ObjectId) {
+            town.submit(SERVICE, id, Edit::Create(pose(90, 90, 1000), Data::default()));
+        }
+        town.submit(SERVICE, ObjectId(50), create_on(AVATAR));
+        town.run(100);
+        assert!(town.guests[player].session.set().len() > count as usize);
+        town.hang_up(player);
+        town.submit(SERVICE, ObjectId(51), create_on(AVATAR));
+        town.run(100);
+        assert_eq!(town.guests[player].session.end(), None);
+        assert!(town.guests[player].session.set().get(ObjectId(51)).is_some());
+    }
+}
+
+#[test]
+fn a_viewer_whose_view_is_beyond_a_broken_link_between_fronts_is_sent_to_that_view() {
+    let (mut town, player) = town_with_a_player();
+    town.run(50);
+    let far = pose(190, 190, 1000);
+    town.submit(SERVICE, ObjectId(50), Edit::Create(far, Data::default()));
+    town.submit(player, AVATAR, move_to(far.place));
+    for _ in 0..150 {
+        town.relayed.clear();
+        town.step();
+    }
+    assert!(town.guests[player].session.set().get(ObjectId(50)).is_some());
+}
+
+#[test]
+fn a_server_whose_host_is_stuck_sends_its_clients_away_and_takes_no_more() {
+    let (mut town, player) = town_with_a_player();
+    town.run(50);
+    town.stuck_host = Some(0);
+    town.run(150);
+    assert_eq!(town.guests[player].session.url(), Some("1"));
+    assert!(!town.fronts[0].is_open());
+    town.stuck_host = None;
+    town.run(300);
+    assert!(town.fronts[0].is_ready());
+}

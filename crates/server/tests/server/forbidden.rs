@@ -257,7 +257,7 @@ fn a_transfer_can_be_neither_forged_nor_stolen_nor_used_twice() {
     for (hello, reason, words) in [
         (wire::Hello { transfer: transfer.clone(), ..player(BOB) }, Reason::Unavailable, "a Watch"),
         (wire::Hello { transfer, ..player(ADA) }, Reason::Unavailable, "a Watch"),
-        (wire::Hello { transfer: forged, ..hers.clone() }, Reason::Unavailable, "a Watch"),
+        (wire::Hello { transfer: forged, ..hers.clone() }, Reason::Malformed, "transfer"),
         (wire::Hello { transfer: vec![0xff], ..hers.clone() }, Reason::Malformed, "transfer"),
         (
             wire::Hello { token: player(BOB).token, avatar: BOB, ..hers.clone() },

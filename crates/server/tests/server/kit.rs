@@ -161,7 +161,8 @@ impl Client {
     /// What a Watch on the next connection should say.
     pub fn watch(&mut self) -> wire::Watch {
         let (held_ids, held_versions) = self.set.renumber();
-        wire::Watch { floor: self.floor.clone(), held_ids, held_versions, held_parents: Vec::new() }
+        let held_parents = self.set.parents_of(&held_ids);
+        wire::Watch { floor: self.floor.clone(), held_ids, held_versions, held_parents }
     }
 
     /// Reads until the set holds exactly these objects.
