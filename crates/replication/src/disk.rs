@@ -32,7 +32,9 @@ use self::{
 };
 use crate::{Saved, Stored, Write, record::Base, upkeep::Upkeep};
 
-const FORMAT: u64 = 2;
+const FORMAT: u64 = 3;
+/// The oldest format whose records can still be read.
+const OLDEST_FORMAT: u64 = 2;
 /// The engine's group for facts about the whole disk. No region's number is this large.
 const DISK_GROUP: u64 = 1 << 32;
 const FORMAT_KEY: &[u8] = b"format";
@@ -170,8 +172,7 @@ impl Disk {
             let on_disk = || self.engine.last_index(group).unwrap_or(0);
             let index =
                 *last_numbers.entry(group).and_modify(|n| *n += 1).or_insert_with(|| on_disk() + 1);
-            let buffer = Vec::with_capacity(record.size_bytes());
-            let data = postcard::to_extend(record, buffer).map_err(io::Error::other)?;
+            let data = record.encode().map_err(io::Error::other)?;
             usage.add(record, data.len());
             self.lone_regions.follow(record);
             batch.add_entries::<Numbered>(
