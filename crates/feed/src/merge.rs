@@ -266,20 +266,24 @@ impl<K: Copy> Merge<K> {
     }
 
     fn take_event(&mut self, now: Moment, page: &Page, e: &Event, scene: &mut impl Scene<Key = K>) {
-        let (id, version, pose, data, departure, group_layer) = match *e {
-            Event::Gone(id, last, bounds) => {
-                return self.take_gone(now, (id, last, bounds), page.stamp, scene);
-            }
-            Event::Emitted(id, ref event) => return scene.hear(id, Emitted::clone(event), false),
+        match *e {
+            Event::Present { .. } => self.take_state(now, page, e, scene),
+            Event::Gone(id, last, bounds) => self.take_gone(now, (id, last, bounds), page.stamp, scene),
+            Event::Emitted(id, ref event) => scene.hear(id, Emitted::clone(event), false),
             Event::EmittedFrom(ref object, ref event) => {
-                return scene.hear_from(Object::clone(object), Emitted::clone(event));
+                scene.hear_from(Object::clone(object), Emitted::clone(event))
             }
-            Event::Repeated(_, ref event) if event.has_expired(page.stamp) => return,
-            Event::Repeated(id, ref event) => return scene.hear(id, Emitted::clone(event), true),
-            Event::Present { id, version, ref pose, ref data, ref departure, group_layer } => {
-                (id, version, pose, data.as_deref(), departure.as_ref(), group_layer)
-            }
+            Event::Repeated(_, ref event) if event.has_expired(page.stamp) => {}
+            Event::Repeated(id, ref event) => scene.hear(id, Emitted::clone(event), true),
+        }
+    }
+
+    #[inline(always)]
+    fn take_state(&mut self, now: Moment, page: &Page, e: &Event, scene: &mut impl Scene<Key = K>) {
+        let Event::Present { id, version, ref pose, ref data, ref departure, group_layer } = *e else {
+            return;
         };
+        let (data, departure) = (data.as_deref(), departure.as_ref());
         let stamp = departure.map_or(page.stamp, |departure| departure.stamp);
         let source = Source { region: departure.is_none().then_some(page.region), stamp };
         let wait =

@@ -2,7 +2,7 @@
 
 use std::cell::OnceCell;
 
-use meridian_world::{HashMap, ObjectId};
+use meridian_world::{HashMap, Object, ObjectId};
 
 use crate::{HeldSet, Key, Step, View, admission::Moves};
 
@@ -28,6 +28,12 @@ impl DigestKey {
     #[inline]
     pub(crate) fn link(self, id: ObjectId, parent: Option<ObjectId>) -> u64 {
         parent.map_or(0, |parent| self.term(ObjectId(self.term(id) ^ parent.0)))
+    }
+
+    /// Both, for an object that enters.
+    #[inline]
+    pub(crate) fn terms(self, object: &Object) -> u64 {
+        self.term(object.id).wrapping_add(self.link(object.id, object.data.parent()))
     }
 
     /// The digest of a whole set.

@@ -34,6 +34,8 @@ pub(crate) struct Earshot<'a> {
     pub from: &'a Viewpoint,
     /// Where it was at its last two looks, as far as that is known.
     pub trail: [Option<Place>; 2],
+    /// The finest that it has had, at those looks and this one.
+    pub finest_threshold: Threshold,
     /// A planted bug.
     pub ignores_layers: bool,
     pub eye: &'a Eye,
@@ -124,7 +126,7 @@ impl Earshot<'_> {
         let here = self.from.place;
         let ways = self.trail.into_iter().flatten().map(|it| here.distance_squared(it));
         let travelled_mm = ways.max().unwrap_or(0).isqrt();
-        let reach_mm = travelled_mm + range_mm(event, self.from.threshold);
+        let reach_mm = travelled_mm + range_mm(event, self.finest_threshold);
         travelled_mm > 0 && here.distance_squared(event.pose.place) <= reach_mm.saturating_pow(2)
     }
 

@@ -287,9 +287,11 @@ impl View {
     }
 
     fn choose_events(&self, viewer: &mut Viewer, from: &Viewpoint, scratch: &mut Scratch) {
-        let Viewer { avatar, hearing, eye, admission, ration, features, trail, .. } = viewer;
+        let Viewer { avatar, hearing, eye, admission, ration, features, trail, thresholds, .. } = viewer;
         let Scratch { moves, audible, .. } = scratch;
+        let earlier = std::mem::replace(thresholds, [thresholds[1], Some(from.threshold)]);
         let earshot = Earshot {
+            finest_threshold: earlier.into_iter().flatten().fold(from.threshold, Ord::min),
             objects: &self.objects,
             index: &self.index,
             groups: &self.groups,
@@ -370,10 +372,7 @@ impl View {
         let enters = |keys| {
             let entries = <[Key]>::iter(keys).zip(self.objects.entries_with_data(keys));
             entries.map(|(&key, Entry { object, .. })| {
-                let link = self.digest_key.link(object.id, object.data.parent());
-                digest.update(|sum| {
-                    sum.wrapping_add(self.digest_key.term(object.id)).wrapping_add(link)
-                });
+                digest.update(|sum| sum.wrapping_add(self.digest_key.terms(object)));
                 (key, object)
             })
         };
@@ -408,13 +407,8 @@ impl View {
         while !rest.is_empty() {
             count = filling.cut(rest, 2 * count);
             let (start, next) = (out.len(), rest.split_off(..count).unwrap_or_default());
-            Writer::new(out, avatar.version, viewer.features)
-                .for_viewer(avatar.id)
-                .drops(&[])
-                .leaves(&[])
-                .rebinds(iter::empty())
-                .enters(enters(next))
-                .updates(0);
+            let writer = Writer::new(out, avatar.version, viewer.features).for_viewer(avatar.id);
+            writer.drops(&[]).leaves(&[]).rebinds(iter::empty()).enters(enters(next)).updates(0);
             if let Some(events) = last_events.as_ref().filter(|_| rest.is_empty()) {
                 events.append_to(&self.events, out);
             }

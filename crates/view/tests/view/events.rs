@@ -86,6 +86,18 @@ fn the_allowance_for_a_viewer_that_has_moved_is_exact_too() {
 }
 
 #[test]
+fn a_viewer_that_has_come_with_an_object_was_in_range_by_the_threshold_that_it_had_then() {
+    let (mut stage, mut client) = scene();
+    ring(&mut stage, 10);
+    stage.put(BELL, east(2));
+    stage.edit(AVATAR, |it| {
+        it.pose.place = east(1);
+        it.data.edit_extras(|it| it.settings.threshold = Some("1.0".parse().unwrap()));
+    });
+    assert!(story_of_a_step(&mut stage, &mut client).contains(&(BELL, Some(0))));
+}
+
+#[test]
 fn an_event_goes_by_where_its_object_was_and_last_words_arrive() {
     let (mut stage, mut client) = scene();
     stage.put(BELL, east(400));
