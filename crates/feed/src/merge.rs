@@ -268,7 +268,9 @@ impl<K: Copy> Merge<K> {
     fn take_event(&mut self, now: Moment, page: &Page, e: &Event, scene: &mut impl Scene<Key = K>) {
         match *e {
             Event::Present { .. } => self.take_state(now, page, e, scene),
-            Event::Gone(id, last, bounds) => self.take_gone(now, (id, last, bounds), page.stamp, scene),
+            Event::Gone(id, last, bounds) => {
+                self.take_gone(now, (id, last, bounds), page.stamp, scene)
+            }
             Event::Emitted(id, ref event) => scene.hear(id, Emitted::clone(event), false),
             Event::EmittedFrom(ref object, ref event) => {
                 scene.hear_from(Object::clone(object), Emitted::clone(event))
@@ -280,7 +282,8 @@ impl<K: Copy> Merge<K> {
 
     #[inline(always)]
     fn take_state(&mut self, now: Moment, page: &Page, e: &Event, scene: &mut impl Scene<Key = K>) {
-        let Event::Present { id, version, ref pose, ref data, ref departure, group_layer } = *e else {
+        let Event::Present { id, version, ref pose, ref data, ref departure, group_layer } = *e
+        else {
             return;
         };
         let (data, departure) = (data.as_deref(), departure.as_ref());

@@ -287,7 +287,8 @@ impl View {
     }
 
     fn choose_events(&self, viewer: &mut Viewer, from: &Viewpoint, scratch: &mut Scratch) {
-        let Viewer { avatar, hearing, eye, admission, ration, features, trail, thresholds, .. } = viewer;
+        let Viewer { avatar, hearing, eye, admission, ration, features, trail, thresholds, .. } =
+            viewer;
         let Scratch { moves, audible, .. } = scratch;
         let earlier = std::mem::replace(thresholds, [thresholds[1], Some(from.threshold)]);
         let earshot = Earshot {

@@ -143,7 +143,7 @@ impl Judge<'_> {
             _ if request.has_cause(refusal) => return None,
             Refusal::Unavailable => true,
             Refusal::Forgotten => {
-                change.answered - change.scheduled >= self.terms.run.retry_limit()
+                self.terms.run.may_have_forgotten(change.scheduled..change.answered)
             }
             Refusal::OverLimit => may_be_too_fast,
             _ => false,

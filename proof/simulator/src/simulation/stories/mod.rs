@@ -11,6 +11,7 @@ mod forwarders;
 mod handoff;
 mod journey;
 mod overload;
+mod retry_limit;
 mod stopped_regions;
 mod transfers;
 mod views;
