@@ -14,7 +14,7 @@ use std::{
     time::Duration,
 };
 
-use meridian_region::{Departure, Found, IdTable};
+use meridian_region::{Departure, Fate, FormerChild, Found, IdTable};
 use meridian_world::{
     Bounds, Data, Emitted, HashMap, HashSet, Land, Layer, Moment, Object, ObjectId, Pose, RegionId,
     Stamp, Version, World,
@@ -275,6 +275,8 @@ impl<K: Copy> Merge<K> {
             Event::EmittedFrom(ref object, ref event) => {
                 scene.hear_from(Object::clone(object), Emitted::clone(event))
             }
+            Event::Left(_, ref child) if child.has_expired(page.stamp) => {}
+            Event::Left(_, ref child) => self.take_former_child(now, child, scene),
             Event::Repeated(_, ref event) if event.has_expired(page.stamp) => {}
             Event::Repeated(id, ref event) => scene.hear(id, Emitted::clone(event), true),
         }
@@ -364,6 +366,43 @@ impl<K: Copy> Merge<K> {
             self.orphan(vec![id], stamp, scene);
         } else {
             self.bury(now, (id, last), Grave::At(stamp), scene);
+        }
+    }
+
+    /// Takes news from a former parent, if the child's own feed has yet to bring it. That feed may never
+    /// say more, so the child is an orphan until it does.
+    #[cold]
+    fn take_former_child(
+        &mut self,
+        now: Moment,
+        child: &FormerChild,
+        scene: &mut impl Scene<Key = K>,
+    ) {
+        let stamp = child.stamp;
+        let is_behind = |id| self.objects.get(id).map(|it| it.key.is_some() && it.stamp < stamp);
+        match child.fate {
+            Fate::Deleted(id, version) if is_behind(id) == Some(true) => {
+                let last = Observation { version, ..Observation::of(None) };
+                self.bury(now, (id, last), Grave::At(stamp), scene);
+            }
+            Fate::Detached(ref group) if group.iter().all(|it| is_behind(it.id) == Some(true)) => {
+                let layer = group[0].data.extras().layer;
+                for Object { id, version, pose, data } in group {
+                    let Some(known) = self.objects.get_mut(*id) else { continue };
+                    let Some(key) = known.key else { continue };
+                    known.stamp = stamp;
+                    scene.update(
+                        key,
+                        *version,
+                        pose,
+                        Some(data.clone()),
+                        Source { region: None, stamp },
+                    );
+                    data.parent().into_iter().for_each(|_| scene.set_group_layer(key, layer));
+                }
+                self.orphan(group.iter().map(|it| it.id).collect(), stamp, scene);
+            }
+            _ => {}
         }
     }
 

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use bytes::Bytes;
-use meridian_region::{Departure, Transition};
+use meridian_region::{Departure, FormerChild, Transition};
 use meridian_world::{
     Bounds, Data, Emitted, Land, Layer, Object, ObjectId, Pose, RegionId, Stamp, Version,
 };
@@ -160,12 +160,18 @@ pub(crate) enum Event<'a> {
     Repeated(ObjectId, Cow<'a, Emitted>),
     /// It has just emitted this from a state that has yet to be told of, and may be skipped. It has no parent.
     EmittedFrom(Cow<'a, Object>, Cow<'a, Emitted>),
+    /// A child left the object before a handoff or a snapshot. The mirror has most likely heard of that.
+    Left(ObjectId, Cow<'a, FormerChild>),
 }
 
 impl<'a> Event<'a> {
-    /// Appends the recent events of an object that has just come to a region or to a mirror.
+    /// Appends the recent events and former children of an object that has just come to a region or to a mirror.
     #[inline]
-    pub fn repeat(&Transition { id, events, .. }: &Transition<'a>, page: &mut Vec<u8>) {
+    pub fn repeat(
+        &Transition { id, events, former_children, .. }: &Transition<'a>,
+        page: &mut Vec<u8>,
+    ) {
+        former_children.iter().for_each(|it| Self::Left(id, Cow::Borrowed(it)).append_to(page));
         Self::repeat_all(id, events, page);
     }
 
@@ -203,7 +209,8 @@ impl<'a> Event<'a> {
             Self::Present { id, .. }
             | Self::Gone(id, ..)
             | Self::Emitted(id, _)
-            | Self::Repeated(id, _) => *id,
+            | Self::Repeated(id, _)
+            | Self::Left(id, _) => *id,
             Self::EmittedFrom(object, _) => object.id,
         }
     }
@@ -214,6 +221,7 @@ impl<'a> Event<'a> {
             Self::EmittedFrom(object, event) => {
                 event.fits(land) && object.data.parent().is_none() && object.pose.fits(land)
             }
+            Self::Left(_, child) => child.fits(land),
             Self::Gone(_, last, _) => last.pose.is_none_or(|pose| pose.fits(land)),
             Self::Present { pose, data, departure, .. } => {
                 let fits_either = || pose.fits(land) || pose.fits_a_child();

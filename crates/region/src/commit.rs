@@ -1,13 +1,13 @@
 //! One log entry while it is applied: making changes, publishing them, and handing records off.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, iter::successors};
 
 use meridian_world::{
     Bounds, Land, Layer, ObjectId, Outcome, Pose, Refusal, RegionId, Stamp, Version,
 };
 
 use crate::{
-    Effects, InGroup, Transition,
+    Effects, Fate, InGroup, Transition,
     exchange::Exchange,
     expiry::{Passers, Uptime},
     forest::Forest,
@@ -61,6 +61,7 @@ pub(crate) struct Before(BTreeMap<ObjectId, Earlier>);
 #[derive(Clone, Copy)]
 struct Earlier {
     version: Version,
+    parent: Option<ObjectId>,
     pose: Option<Pose>,
     bounds: Option<Bounds>,
     /// Its root's.
@@ -96,7 +97,8 @@ impl Before {
         let (bounds, layer) = (root.record.bounds(), root.record.layer());
         self.0.extend(forest.downward(root.id).map(|it| {
             let (version, pose) = (it.record.version, it.record.pose());
-            (it.id, Earlier { version, pose, bounds, layer, is_visitor: false })
+            let parent = it.record.parent();
+            (it.id, Earlier { version, parent, pose, bounds, layer, is_visitor: false })
         }));
     }
 }
@@ -210,9 +212,31 @@ impl<E: Effects> Commit<'_, E> {
 
     /// Publishes every object in `before`, and hands off each group that now belongs elsewhere.
     pub fn publish_groups(&mut self, before: Before) {
+        if self.rules.are_current() {
+            self.note_former_children(&before);
+        }
         let roots = before.0.keys().copied().filter(|&id| self.forest[id].parent().is_none());
         for root in Vec::from_iter(roots) {
             self.publish_group(root, &before, self.residence(root), None);
+        }
+    }
+
+    /// Has each object that has lost a child carry the news. If it is deleted too, its own parent does.
+    fn note_former_children(&mut self, Before(before): &Before) {
+        let mut fates = BTreeMap::<_, Vec<_>>::new();
+        for (&id, earlier) in before.iter().filter(|(id, _)| self.forest[**id].parent().is_none()) {
+            let mut ancestors = successors(earlier.parent, |it| before[it].parent);
+            let Some(keeper) = ancestors.find(|&it| self.forest[it].body.is_some()) else {
+                continue;
+            };
+            let group = self.forest.downward(id).filter_map(|it| it.record.object(it.id));
+            fates.entry(keeper).or_default().push(match self.forest[id].body {
+                Some(_) => Fate::Detached(group.collect()),
+                None => Fate::Deleted(id, self.forest[id].version),
+            });
+        }
+        for (keeper, fates) in fates {
+            self.forest[keeper].links_mut().former_children.extend(self.stamp, fates);
         }
     }
 
@@ -232,8 +256,9 @@ impl<E: Effects> Commit<'_, E> {
         self.forest.measure(root);
         let departure = self.exchange.departure_to(target, self.stamp);
         for step in self.forest.arrivals(root, departure, self.land).take_while(|_| E::HEARD) {
-            let Earlier { version, pose, bounds, layer, is_visitor } = before[&step.id];
-            let sets_data = version != step.version || is_visitor;
+            let Earlier { version, pose, bounds, layer, is_visitor, .. } = before[&step.id];
+            // A mirror that hears of a detached group by way of its former parent needs all of it again.
+            let sets_data = version != step.version || is_visitor || before[&root].parent.is_some();
             let is_unchanged = !sets_data && layer == step.layer();
             let group =
                 step.group.map(|it| InGroup { before: bounds, is_unchanged, is_visitor, ..it });
@@ -264,7 +289,7 @@ impl<E: Effects> Commit<'_, E> {
 
     fn hand_off(&mut self, target: RegionId, mut handoff: Handoff) {
         for (id, record) in handoff.records_mut() {
-            record.events.trim(self.stamp);
+            record.trim_news(self.stamp);
             if self.rules.are_current() {
                 self.passers.note_departure(id, record, self.uptime);
             }

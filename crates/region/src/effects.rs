@@ -5,7 +5,7 @@ use meridian_world::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Admission, Affected, Answer, Command};
+use crate::{Admission, Affected, Answer, Command, FormerChild};
 
 /// Hears what a committed entry did. Only a region's owner passes it on.
 pub trait Effects {
@@ -75,6 +75,8 @@ pub struct Transition<'a> {
     pub sets_data: bool,
     /// The events that it has emitted lately.
     pub events: &'a [Emitted],
+    /// The children that have left it lately.
+    pub former_children: &'a [FormerChild],
     /// Where it went, if the step took it out of the region.
     pub departure: Option<Departure>,
     /// Absent if the object is on its own, and was so before. Only then are its poses sure to be

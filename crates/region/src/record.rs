@@ -12,6 +12,7 @@ use crate::{
     format::{Rules, since_4},
     format2,
     format3::Rounds,
+    former_children::{FormerChild, FormerChildren},
     gait::Gait,
     horizon::Retention,
     receipts::Receipts,
@@ -74,6 +75,8 @@ pub(crate) struct Links {
     pub handoffs: u64,
     /// The last change that named its parent was a player's.
     pub is_hung_by_player: bool,
+    #[serde(with = "since_4")]
+    pub former_children: FormerChildren,
 }
 
 impl Record {
@@ -140,6 +143,17 @@ impl Record {
         self.links.as_ref().map_or(&[], |links| &links.children)
     }
 
+    #[inline]
+    pub fn former_children(&self) -> &[FormerChild] {
+        self.links.as_ref().map_or(&[], |links| links.former_children.all())
+    }
+
+    /// Drops the events and the news of former children that have expired by `now`.
+    pub fn trim_news(&mut self, now: Stamp) {
+        self.events.trim(now);
+        self.links.iter_mut().for_each(|links| links.former_children.trim(now));
+    }
+
     pub fn links_mut(&mut self) -> &mut Links {
         self.links.get_or_insert_default()
     }
@@ -186,6 +200,7 @@ impl Record {
         };
         self.body.iter().all(|body| body.pose.fits_with(&body.data, land))
             && self.links.as_deref().is_none_or(are_sound)
+            && self.former_children().iter().all(|it| it.fits(land))
             && self.events.all().iter().all(|event| event.fits(land))
             && self.gait.iter().flat_map(|it| it.last_place).all(|place| land.contains(place))
     }
@@ -201,6 +216,7 @@ impl Record {
             after,
             sets_data: true,
             events: self.events.all(),
+            former_children: self.former_children(),
             departure,
             group: None,
         }
@@ -263,7 +279,7 @@ impl Record {
         if rules.are_current() && self.progress_on_arrival == Version(0) {
             self.progress_on_arrival = self.progress();
         }
-        self.events.trim(now);
+        self.trim_news(now);
         if self.retention.is_spared_from(horizon) {
             return false;
         }
@@ -293,6 +309,7 @@ impl From<format2::Record> for Record {
             radius_mm: it.radius_mm,
             handoffs: it.handoffs,
             is_hung_by_player,
+            former_children: FormerChildren::default(),
         });
         Self {
             version: old.version,

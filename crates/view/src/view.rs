@@ -655,8 +655,11 @@ impl Scene for View {
     }
 
     fn set_group_layer(&mut self, key: Key, layer: Layer) {
-        self.note_exposure(key, layer);
-        self.place_on_layer(key, layer);
+        // A former parent may have told of its detachment before its own feed tells of earlier versions.
+        if self.objects.entry(key).object.data.parent().is_some() {
+            self.note_exposure(key, layer);
+            self.place_on_layer(key, layer);
+        }
     }
 
     fn orphan(&mut self, key: Key) {

@@ -162,6 +162,7 @@ fn an_object_that_comes_into_reach_brings_its_recent_events() {
         Emitted { order, pose: small, layer: Layer::PUBLIC, group: None, payload, radius_mm: None };
     let mut edition = publisher.edition(region.id());
     edition.add(&Transition {
+        former_children: &[],
         id: ObjectId(7),
         version: Version(2),
         before: Some(small),

@@ -8,7 +8,7 @@ use meridian_world::{
     Patch, RegionId, Tenure, Version,
 };
 
-use super::{Simulation, after_opening, assert_kept, pose, spot};
+use super::{Blow, Simulation, after_opening, assert_kept, pose, spot};
 use crate::{
     Scenario,
     scenario::{faults::Fault, workload::Role},
@@ -169,4 +169,47 @@ fn a_late_part_that_stays_in_sight_can_be_claimed_at_any_moment() {
         }
     }
     assert!(refusals.is_empty(), "{}", refusals.join("\n"));
+}
+
+/// A part comes off its cart in the yard, and the cart goes on by way of the gallery. The yard stops before
+/// the viewer's server has heard of any of that. The cart is then deleted beside the viewer.
+#[test]
+fn a_deleted_parent_leaves_though_the_region_in_which_its_child_came_off_has_stopped() {
+    let with_children = Edit::DeleteWithChildren;
+    for (removal, is_kept) in [(Edit::Update(Patch::detach()), true), (with_children, false)] {
+        let mut scenario = Scenario::strip(5, 15, 1);
+        let placement = scenario.placement();
+        let [gallery, lookout] = [GALLERY, LOOKOUT].map(|it| placement[it.index()][0]);
+        let yard = &placement[YARD.index()];
+        let (start, cart) = (after_opening(0), scenario.ids_of(GALLERY).next().unwrap());
+        let [part, label, viewer, newcomer] =
+            [1, 2, 3, 4].map(|nth| scenario.ids_of(GALLERY).nth(nth).unwrap());
+        let mut builder = Role { entrance: Some(gallery), ..Role::default() };
+        builder.create(start, cart, spot(YARD, 0), 20_000);
+        for (id, parent) in [(part, cart), (label, part)] {
+            let data = Data::default().with_parent(Some(parent));
+            builder.submit(start, id, Edit::Create(pose(Offset::default().into(), 20_000), data));
+        }
+        builder.submit(after_opening(2000), part, removal);
+        builder.move_to(after_opening(2040), cart, spot(LOOKOUT, 0));
+        builder.submit(after_opening(9000), cart, Edit::Delete);
+        let watch =
+            |at, id| Role { entrance: Some(lookout), ..Role::viewer(at, id, spot(LOOKOUT, 0)) };
+        scenario.roles = vec![builder, watch(start, viewer), watch(after_opening(9500), newcomer)];
+        let (from, to) = (yard.clone(), vec![lookout]);
+        let loss = Fault::Cut { from, to, is_both_ways: false, is_held: false };
+        scenario.faults.push((after_opening(2000)..after_opening(2250), loss));
+        scenario.strike(Blow::Kill, &yard[..2], after_opening(2200), Duration::from_secs(10));
+        scenario.quiet = scenario.healed;
+
+        let mut simulation = Simulation::new(&scenario);
+        simulation.open();
+        simulation.play_until(after_opening(1900));
+        assert!([cart, part, label].iter().all(|&id| simulation.clients.holds(1, id)));
+        simulation.play_until(after_opening(11_000));
+        assert_eq!([1, 2].map(|client| simulation.clients.holds(client, cart)), [false; 2]);
+        assert_eq!([part, label].map(|id| simulation.clients.holds(1, id)), [is_kept; 2]);
+        let verdict = simulation.finish();
+        assert_kept(&verdict.history.unwrap(), &verdict.complaints, &scenario.to_string());
+    }
 }
