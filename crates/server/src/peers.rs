@@ -18,7 +18,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use meridian_placement::Map;
+use meridian_placement::{Comparison, DataFolder, Map, Recoveries};
 use meridian_socket::{Authority, Buffer, ClientTls, Ended, ServerTls};
 use meridian_world::{HashMap, Moment, ServerId, Workers, limits};
 use mio::{Registry, Token, event::Event, net::TcpStream};
@@ -30,7 +30,7 @@ use self::{
     inlet::{Inlet, Lane},
     link::{Batch, Link, MAX_PACKET_BYTES, Stage},
 };
-use crate::listener::Listener;
+use crate::{listener::Listener, open_files::OpenFiles};
 
 /// Links take the tokens from here up, so that a front can wait for them together with its clients.
 const FIRST_TOKEN: usize = usize::MAX / 2;
@@ -44,8 +44,9 @@ const SLOWEST_REDIAL: Duration = Duration::from_millis(250);
 const REDIAL_AFTER_REFUSAL: Duration = Duration::from_secs(3);
 const OPENING_TIME: Duration = Duration::from_secs(5);
 const SWEEP_PERIOD: Duration = Duration::from_millis(250);
-/// Bounds what strangers can tie up.
-const MAX_OPENING_LINKS: usize = 1024;
+/// What a connection gets to prove who it is, while others wait for its place.
+const CROWDED_OPENING_TIME: Duration = Duration::from_millis(250);
+const MAX_QUEUED_HANDOVERS: usize = 1024;
 const MAX_LINKS_A_PEER: usize = 2;
 
 pub struct Peers {
@@ -56,17 +57,25 @@ pub struct Peers {
     routes: BTreeMap<ServerId, String>,
     peers: HashMap<ServerId, Peer>,
     links: Slab<Link>,
+    /// How many accepted links may have yet to say who they are.
+    max_strangers: usize,
     /// Links with bytes to read.
     unread: Vec<usize>,
     /// Peers with packets to send.
     unsent: Vec<ServerId>,
     buffer: Buffer,
     next_sweep: Moment,
+    map_revision: u64,
+    is_replaced: bool,
+    /// Forced recoveries that a peer has told of, and that this server had not heard of.
+    news: Option<Recoveries>,
 }
 
 #[derive(Default)]
 struct Peer {
     address: Address,
+    /// The last data folder to have been given its name, by the map or by its own word.
+    folder: Option<DataFolder>,
     /// Its open links, oldest first.
     links: Vec<usize>,
     batch: Batch,
@@ -98,6 +107,8 @@ impl Peers {
             world: map.world.clone(),
             from: me,
             lane: Lane::Hosts,
+            folders: BTreeMap::new(),
+            recoveries: Recoveries::default(),
         };
         let tls = Authority::derive(secret, "peers")?.mutual()?;
         Ok(Self::with(inlet, (tls, greeting), routes, map, registry)?)
@@ -105,7 +116,7 @@ impl Peers {
 
     /// The links between this server's front and the others', which `registry` is to watch.
     pub fn open_front_lane(&mut self, map: &Map, registry: &Registry) -> io::Result<Self> {
-        let (to_front, from_host) = sync_channel(MAX_OPENING_LINKS);
+        let (to_front, from_host) = sync_channel(MAX_QUEUED_HANDOVERS);
         if let Inlet::Listener(_, way) = &mut self.inlet {
             *way = Some(to_front);
         }
@@ -129,10 +140,14 @@ impl Peers {
             routes,
             peers: HashMap::default(),
             links: Slab::new(),
+            max_strangers: OpenFiles::of_this_process().for_strangers(),
             unread: Vec::new(),
             unsent: Vec::new(),
             buffer: Buffer::default(),
             next_sweep: Moment(0),
+            map_revision: 0,
+            is_replaced: false,
+            news: None,
         };
         peers.handle_map(map);
         Ok(peers)
@@ -144,6 +159,30 @@ impl Peers {
             let address = self.routes.get(&id).unwrap_or(&member.peer_address);
             self.peers.entry(id).or_default().address.set(address);
         }
+        self.greeting.folders.clone_from(&map.folders);
+        self.map_revision = map.revision;
+        for (&id, &folder) in &map.folders {
+            let known = self.peers.get(&id).and_then(|peer| peer.folder);
+            if known.is_none_or(|known| known.since <= map.revision) {
+                self.set_folder(id, folder);
+            }
+        }
+        if matches!(
+            map.recoveries.compare(&self.greeting.recoveries),
+            Comparison::Longer | Comparison::Overruling
+        ) {
+            self.spread_recoveries(map.recoveries.clone());
+        }
+    }
+
+    /// A peer's list of forced recoveries, if it is longer than this server's or overrules it.
+    pub fn poll_recoveries(&mut self) -> Option<Recoveries> {
+        self.news.take()
+    }
+
+    /// Whether a peer has said that this server's name has passed to another data folder.
+    pub fn is_replaced(&self) -> bool {
+        self.is_replaced
     }
 
     /// Takes an event, which need not be of a link.
@@ -245,7 +284,9 @@ impl Peers {
         now: Moment,
         deliver: &mut impl FnMut(ServerId, Bytes),
     ) -> Option<io::Result<()>> {
+        let has_room = self.make_room(now);
         match &mut self.inlet {
+            Inlet::Listener(..) if !has_room => None,
             Inlet::Listener(listener, _) => listener.accept().map(|tcp| self.accept(now, tcp)),
             Inlet::Handed(from_host) => from_host.try_recv().ok().map(|(link, id, packets)| {
                 packets.into_iter().for_each(|packet| deliver(id, packet));
@@ -254,10 +295,25 @@ impl Peers {
         }
     }
 
-    fn accept(&mut self, now: Moment, tcp: TcpStream) -> io::Result<()> {
-        if self.links.len() >= MAX_OPENING_LINKS + MAX_LINKS_A_PEER * self.peers.len() {
-            return Err(io::Error::other("too many connections have yet to say who they are"));
+    /// Whether another connection can be accepted. If the oldest stranger never had to go, idle
+    /// connections could keep real peers out. Newcomers wait in the kernel meanwhile.
+    fn make_room(&mut self, now: Moment) -> bool {
+        if self.links.len() < self.max_strangers {
+            return true;
         }
+        let strangers = self.links.iter().filter_map(|(key, link)| match link.stage {
+            Stage::Opening { dialled: None, deadline } => Some((deadline, key)),
+            _ => None,
+        });
+        let strangers = Vec::from_iter(strangers);
+        match strangers.iter().min().filter(|_| strangers.len() >= self.max_strangers) {
+            None => true,
+            Some(&(deadline, _)) if deadline - now > OPENING_TIME - CROWDED_OPENING_TIME => false,
+            Some(&(_, oldest)) => self.links.try_remove(oldest).is_some(),
+        }
+    }
+
+    fn accept(&mut self, now: Moment, tcp: TcpStream) -> io::Result<()> {
         self.add(now, tcp, self.tls.0.accept()?.into(), None)
     }
 
@@ -314,18 +370,86 @@ impl Peers {
             self.unread.push(key);
         }
         while let Some(packet) = packets.next() {
-            match self.links[key].stage {
+            let link = &mut self.links[key];
+            match link.stage {
+                Stage::Open(id) if mem::take(&mut link.expects_greeting) => {
+                    self.take_greeting(key, &packet, Some(id))?;
+                }
+                Stage::Open(_) if packet.is_empty() => link.expects_greeting = true,
                 Stage::Open(id) => deliver(id, packet),
-                Stage::Opening { dialled, .. } => match self.greeting.check(&packet, dialled)? {
-                    (id, Lane::Fronts) if dialled.is_none() => {
-                        self.hand_over(key, id, packets.collect());
-                        break;
+                Stage::Opening { dialled, .. } => {
+                    match self.take_greeting(key, &packet, dialled)? {
+                        (id, Lane::Fronts) if dialled.is_none() => {
+                            self.hand_over(key, id, packets.collect());
+                            break;
+                        }
+                        (id, _) => self.open(key, id),
                     }
-                    (id, _) => self.open(key, id),
-                },
+                }
             }
         }
         Ok(())
+    }
+
+    /// Returns who the peer is and its lane, unless something old is speaking.
+    fn take_greeting(
+        &mut self,
+        key: usize,
+        packet: &[u8],
+        expected: Option<ServerId>,
+    ) -> Result<(ServerId, Lane), Mismatch> {
+        let Greeting { from, lane, folders, recoveries, .. } =
+            self.greeting.check(packet, expected)?;
+        let me = &self.greeting.from;
+        if let (Some(own), Some(listed)) = (self.greeting.folders.get(me), folders.get(me)) {
+            self.is_replaced |= own.id != listed.id && own.since < listed.since;
+        }
+        let folder = folders.get(&from).copied();
+        let known = self.peers.get(&from).and_then(|peer| peer.folder);
+        // This server's map may be the old one, so a folder that is too new for it is believed.
+        if let (Some(folder), Some(known)) = (folder, known)
+            && folder.id != known.id
+            && folder.since <= known.since.max(self.map_revision)
+        {
+            return Err(Mismatch::Replaced);
+        }
+        match recoveries.compare(&self.greeting.recoveries) {
+            Comparison::NothingNew => {}
+            Comparison::Longer => {
+                self.news = Some(recoveries.clone());
+                self.spread_recoveries(recoveries);
+            }
+            Comparison::Overruling => {
+                self.news = Some(recoveries);
+                return Err(Mismatch::Recoveries);
+            }
+            Comparison::Overruled => return Err(Mismatch::Recoveries),
+        }
+        self.links[key].folder = folder;
+        if let Some(folder) = folder.filter(|it| known.is_none_or(|known| known.since < it.since)) {
+            self.set_folder(from, folder);
+        }
+        Ok((from, lane))
+    }
+
+    /// Ends the links of any process that runs under this id on another folder.
+    fn set_folder(&mut self, id: ServerId, folder: DataFolder) {
+        let peer = self.peers.entry(id).or_default();
+        peer.folder = Some(folder);
+        let is_replaced =
+            |key: &mut usize| self.links[*key].folder.is_some_and(|it| it.id != folder.id);
+        for key in Vec::from_iter(peer.links.extract_if(.., is_replaced)) {
+            self.links.remove(key);
+        }
+    }
+
+    /// A server that was paused keeps its links, and may have no way to the directory when it wakes.
+    fn spread_recoveries(&mut self, recoveries: Recoveries) {
+        self.greeting.recoveries = recoveries;
+        if self.greeting.lane == Lane::Hosts {
+            let greeting = self.greeting.encode();
+            self.links.iter_mut().for_each(|(_, link)| link.greet_again(&greeting));
+        }
     }
 
     fn open(&mut self, key: usize, id: ServerId) {
