@@ -12,7 +12,15 @@ fn feed_events() {
         let rotation = Rotation { yaw: 9000, pitch, roll: 0 };
         let pose = Pose { place: Place::new(300_000, 70, 1_800), size_mm: 1_800, rotation };
         let (id, version, data) = (ObjectId(70_000), Version(300), data.map(Cow::Owned));
-        Event::Present { id, version, pose, data, departure: None, group_layer: None }
+        Event::Present {
+            id,
+            version,
+            pose,
+            data,
+            departure: None,
+            group_layer: None,
+            session: None,
+        }
     };
     let encode = |events: &[Event]| {
         let mut bytes = Vec::new();

@@ -14,7 +14,7 @@ use std::{
     time::Duration,
 };
 
-use meridian_region::{Departure, Fate, FormerChild, Found, IdTable};
+use meridian_region::{Departure, Fate, FormerChild, Found, IdTable, WriterId};
 use meridian_world::{
     Bounds, Data, Emitted, HashMap, HashSet, Land, Layer, Moment, Object, ObjectId, Pose, RegionId,
     Stamp, Version, World,
@@ -126,6 +126,8 @@ pub(crate) struct Merge<K> {
     pub withheld: Withheld,
     /// Objects whose target has not been heard to admit them, and since when.
     handoffs: BTreeMap<ObjectId, (Departure, Moment)>,
+    /// The session that is logged in as each avatar, as of the data that the scene has.
+    pub sessions: HashMap<ObjectId, WriterId>,
     /// Objects that have come, changed region or gone, since this was last taken.
     pub moves: Vec<Move>,
 }
@@ -185,6 +187,7 @@ impl<K: Copy> Merge<K> {
             horizon: Stamp(0),
             withheld: Withheld::default(),
             handoffs: BTreeMap::new(),
+            sessions: HashMap::default(),
             moves: Vec::new(),
         }
     }
@@ -284,7 +287,8 @@ impl<K: Copy> Merge<K> {
 
     #[inline(always)]
     fn take_state(&mut self, now: Moment, page: &Page, e: &Event, scene: &mut impl Scene<Key = K>) {
-        let Event::Present { id, version, ref pose, ref data, ref departure, group_layer } = *e
+        let Event::Present { id, version, ref pose, ref data, ref departure, group_layer, session } =
+            *e
         else {
             return;
         };
@@ -349,6 +353,11 @@ impl<K: Copy> Merge<K> {
         if let Some(&departure) = departure {
             self.handoffs.insert(id, (departure, now));
         }
+        match session {
+            Some(session) => _ = self.sessions.insert(id, session),
+            None if data.is_some() => _ = self.sessions.remove(&id),
+            None => {}
+        }
     }
 
     fn take_gone(
@@ -391,6 +400,7 @@ impl<K: Copy> Merge<K> {
                     let Some(known) = self.objects.get_mut(*id) else { continue };
                     let Some(key) = known.key else { continue };
                     known.stamp = stamp;
+                    self.sessions.remove(id);
                     scene.update(
                         key,
                         *version,
@@ -487,6 +497,7 @@ impl<K: Copy> Merge<K> {
 
     /// Returns the object's key, if the scene has it.
     fn forget(&mut self, id: ObjectId) -> Option<K> {
+        self.sessions.remove(&id);
         self.withheld.remove(id);
         self.handoffs.remove(&id);
         self.orphans.remove(&id);
@@ -527,6 +538,7 @@ impl<K: Copy> Merge<K> {
         self.grave_order.shrink_to(2 * self.grave_order.len());
         self.graves.shrink_to(2 * self.graves.len());
         self.objects.shrink();
+        self.sessions.shrink_to(2 * self.sessions.len());
         self.regions.iter_mut().for_each(|it| it.told.shrink_to(2 * it.told.len()));
     }
 

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use bytes::Bytes;
-use meridian_region::{Departure, FormerChild, Transition};
+use meridian_region::{Departure, FormerChild, Transition, WriterId};
 use meridian_world::{
     Bounds, Data, Emitted, Land, Layer, Object, ObjectId, Pose, RegionId, Stamp, Version,
 };
@@ -151,6 +151,8 @@ pub(crate) enum Event<'a> {
         departure: Option<Departure>,
         /// If it has a parent, the layer that its root is on. The mirror may have a newer root.
         group_layer: Option<Layer>,
+        /// With an avatar's data, the session that is logged in as it.
+        session: Option<WriterId>,
     },
     /// Deleted, or out of reach, as of this version. Unless it is deleted, it comes with its group's bounds.
     Gone(ObjectId, Observation, Option<Bounds>),
@@ -199,7 +201,8 @@ impl<'a> Event<'a> {
             Some((pose, data)) => {
                 let group_layer = data.parent().map(|_| transition.layer());
                 let data = (sets_data || !reached).then_some(Cow::Borrowed(data));
-                Self::Present { id, version, pose, data, departure, group_layer }
+                let session = transition.session.filter(|_| data.is_some());
+                Self::Present { id, version, pose, data, departure, group_layer, session }
             }
         }
     }
@@ -234,7 +237,15 @@ impl<'a> Event<'a> {
     #[inline]
     pub fn append_to(&self, events: &mut Vec<u8>) {
         match self {
-            Self::Present { id, version, pose, data: None, departure: None, group_layer: None } => {
+            Self::Present {
+                id,
+                version,
+                pose,
+                data: None,
+                departure: None,
+                group_layer: None,
+                ..
+            } => {
                 plain_move::append(*id, *version, pose, events);
             }
             _ => meridian_region::append(self, events),
@@ -247,9 +258,10 @@ impl<'a> Event<'a> {
     fn read(bytes: &mut &[u8], land: &Land, events: &mut Vec<Self>) -> Option<ObjectId> {
         if plain_move::is_next(bytes) {
             let (id, version, pose) = plain_move::take(bytes).filter(|it| it.2.fits(land))?;
-            let (data, departure, group_layer) = (None, None, None);
+            let (data, departure, group_layer, session) = (None, None, None, None);
             // `push` would build it on the stack first, and then wait to read that back.
-            let event = || Self::Present { id, version, pose, data, departure, group_layer };
+            let event =
+                || Self::Present { id, version, pose, data, departure, group_layer, session };
             events.extend(std::iter::once_with(event));
             return Some(id);
         }

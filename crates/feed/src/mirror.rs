@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use meridian_region::Found;
+use meridian_region::{Found, WriterId};
 use meridian_world::{Land, Moment, ObjectId, RegionId, ServerId, Stamp, World, timing};
 
 use crate::{
@@ -362,6 +362,11 @@ impl<K: Copy> Mirror<K> {
     pub fn owner(&self, region: RegionId) -> Option<ServerId> {
         let (server, _) = self.feeds.get(region.index()).filter(|feed| !feed.is_stopped)?.owner?;
         self.streams.contains_key(&server).then_some(server)
+    }
+
+    /// The session that is logged in as an avatar, by the state that the scene has.
+    pub fn session_of(&self, avatar: ObjectId) -> Option<WriterId> {
+        self.merge.sessions.get(&avatar).copied()
     }
 
     /// Whether the mirror would have heard of any change to an object, but for those of the last `silence`.

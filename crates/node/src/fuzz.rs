@@ -46,8 +46,7 @@ fn client_requests() {
     fuzz("client requests", |fuzzer| {
         let mut open = VecDeque::new();
         play(&mut Town::new(), |town| {
-            // With many more in one town, the input at which a table doubled would pay for them all.
-            for _ in 0..25 {
+            for _ in 0..50 {
                 let (line, now) = (fuzzer.pick(&lines), town.now);
                 let requests = &line.requests[..line.requests.len().min(5)];
                 let (front, at) = (&mut town.fronts[line.server], fuzzer.below(requests.len()));

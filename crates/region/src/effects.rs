@@ -5,7 +5,7 @@ use meridian_world::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Admission, Affected, Answer, Command, FormerChild};
+use crate::{Admission, Affected, Answer, Command, FormerChild, WriterId};
 
 /// Hears what a committed entry did. Only a region's owner passes it on.
 pub trait Effects {
@@ -73,6 +73,8 @@ pub struct Transition<'a> {
     pub after: Option<(Pose, &'a Data)>,
     /// Whether the step set the data.
     pub sets_data: bool,
+    /// If it is an avatar, the session that is logged in as it. A login sets the data.
+    pub session: Option<WriterId>,
     /// The events that it has emitted lately.
     pub events: &'a [Emitted],
     /// The children that have left it lately.

@@ -215,6 +215,7 @@ impl Record {
             before: None,
             after,
             sets_data: true,
+            session: self.login().map(|login| login.writer),
             events: self.events.all(),
             former_children: self.former_children(),
             departure,

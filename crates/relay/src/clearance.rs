@@ -1,24 +1,29 @@
 //! Which hidden things a player's session may be shown.
 //!
-//! A viewer sees by the layers that are saved on its avatar, and an earlier login may have left those
-//! there. So a session sees beyond its own token only once the avatar's region has said that the avatar
-//! is this session's. Any other layer is then one that a service has granted since its login.
+//! A viewer sees by the layers that are saved on its avatar, and another session's login may have put
+//! those there. So a session sees beyond its own token only while the avatar is its own. Any other
+//! layer is then one that a service has granted since its login.
 
-use meridian_world::{Layer, Layers, Version};
+use meridian_region::WriterId;
+use meridian_world::{Layer, Layers};
 use serde::{Deserialize, Serialize};
 
-/// What one player's session has shown that it may see.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// What one player's session may see.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Clearance {
+    /// The session.
+    pub session: WriterId,
     /// The private layers of its token, and the cameras' if it may be one.
     pub layers: Layers,
-    /// The avatar is known to have been the session's own at this version.
-    pub owned_at: Option<Version>,
 }
 
 impl Clearance {
-    /// Whether it may view from this `version` of its avatar, which sees or is on the `needed` layers.
-    pub fn covers(&self, version: Version, mut needed: impl Iterator<Item = Layer>) -> bool {
-        self.owned_at.is_some_and(|it| version >= it) || needed.all(|it| self.layers.allow(it))
+    /// Whether it may view from an avatar that sees or is on the `needed` layers, and has that `owner`.
+    pub fn covers(
+        &self,
+        mut needed: impl Iterator<Item = Layer>,
+        owner: impl FnOnce() -> Option<WriterId>,
+    ) -> bool {
+        needed.all(|it| self.layers.allow(it)) || owner() == Some(self.session)
     }
 }

@@ -108,8 +108,6 @@ pub struct Terms {
     pub steps_per_tick: u32,
     /// The optional parts of the protocol that it understands.
     pub features: Features,
-    /// As in its [`Clearance`], which may have grown since the view opened.
-    pub owned_at: Option<Version>,
 }
 
 /// From a view to its session.

@@ -35,8 +35,10 @@ pub(crate) struct Avatar {
     touched_at: Option<Moment>,
     /// The newest version heard of when the last touch was sent.
     touched_version: Version,
+    is_touch_awaited: bool,
+    /// When the connection began.
+    known_since: Moment,
     login: Login,
-    proof: Proof,
     /// How long the client has to log in.
     login_time: Duration,
 }
@@ -56,16 +58,6 @@ enum Login {
         why: Refusal,
         since: Moment,
     },
-}
-
-/// Whether a touch has shown it to be the session's own. An accepted change can't show that, since a
-/// client may have an old one answered again.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Proof {
-    Lacking,
-    Awaited,
-    /// It was, at this version or a later one.
-    Given(Version),
 }
 
 /// Where to open a view.
@@ -92,7 +84,8 @@ impl Avatar {
             touched_at: None,
             touched_version: Version(0),
             login: Login::Awaited { absent_since: None, was_refused: false },
-            proof: Proof::Lacking,
+            is_touch_awaited: false,
+            known_since: now,
             login_time: timing::LOGIN_TIME,
         }
     }
@@ -141,7 +134,10 @@ impl Avatar {
 
     /// The client has submitted a legal change to it.
     pub fn note_change(&mut self, now: Moment, sequence: u64, change: &Change) {
-        self.unanswered_logins += u64::from(matches!(change.edit, Edit::Login(..)));
+        // A session that has lost its avatar can't stay by sending one doomed login after another.
+        let is_too_late =
+            matches!(self.login, Login::Lost { since, .. } if now - since > LAST_ANSWERS);
+        self.unanswered_logins += u64::from(matches!(change.edit, Edit::Login(..)) && !is_too_late);
         self.unanswered += u64::from(change.edit.takes_a_version());
         if let Some(place) = change.edit.place().filter(|_| now >= self.distrusted_until) {
             self.pending_move = Some((sequence, place));
@@ -197,11 +193,7 @@ impl Avatar {
 
     /// A region has answered a touch. `None` means that it knows nothing of this session.
     pub fn note_touch(&mut self, now: Moment, answer: Option<Result<Place, Refusal>>) {
-        self.proof = match (answer, self.proof) {
-            (Some(Ok(_)), given @ Proof::Given(_)) => given,
-            (Some(Ok(_)), _) => Proof::Given(self.version),
-            _ => Proof::Lacking,
-        };
+        self.is_touch_awaited = false;
         match (answer, &mut self.login) {
             (None, Login::Awaited { absent_since, .. })
             | (Some(Err(_)), Login::Awaited { absent_since, was_refused: true }) => {
@@ -219,19 +211,7 @@ impl Avatar {
 
     /// A touch has found the avatar's region stopped.
     pub fn note_vain_touch(&mut self) {
-        if self.proof == Proof::Awaited {
-            self.proof = Proof::Lacking;
-        }
-    }
-
-    /// A version from which on it is known to be the session's own.
-    pub fn owned_at(&self) -> Option<Version> {
-        if let Proof::Given(version) = self.proof { Some(version) } else { None }
-    }
-
-    /// Whether it seems to be the session's own, and no touch has been sent to make sure.
-    pub fn lacks_proof(&self) -> bool {
-        matches!(self.login, Login::Owned) && self.proof == Proof::Lacking
+        self.is_touch_awaited = false;
     }
 
     /// A view has seen it. Returns whether that is news.
@@ -295,11 +275,16 @@ impl Avatar {
         self.touched_at.is_none_or(|then| now - then >= interval)
     }
 
+    /// Whether a touch can wait no longer for the client's other requests about it. Those may be reads,
+    /// or be refused for other reasons, and then never show that the avatar has been taken over.
+    pub fn is_touch_overdue(&self, now: Moment) -> bool {
+        let is_overdue = |then| now - then >= timing::MAX_TOUCH_INTERVAL + timing::TICK;
+        !self.is_touch_awaited && is_overdue(self.touched_at.unwrap_or(self.known_since))
+    }
+
     pub fn note_touch_sent(&mut self, now: Moment) {
         (self.touched_at, self.touched_version) = (Some(now), self.version);
-        if self.proof == Proof::Lacking {
-            self.proof = Proof::Awaited;
-        }
+        self.is_touch_awaited = true;
     }
 
     /// Its view has lost sight of it, so the next touch can't wait.

@@ -171,10 +171,6 @@ impl HostedView {
         is_overloaded: bool,
     ) -> bool {
         (self.credit, self.is_rationed) = (credit, is_overloaded);
-        if let Some(clearance) = &mut self.clearance {
-            // A session's new connection has yet to learn what its last one knew.
-            clearance.owned_at = clearance.owned_at.or(terms.owned_at);
-        }
         self.viewer.set_features(terms.features);
         self.viewer.set_steps_per_tick(terms.steps_per_tick.clamp(1, config.steps_per_tick));
         self.viewer.set_budget(terms.budget_bytes_per_s);

@@ -93,9 +93,9 @@ impl MirrorState {
         (avatar, viewer): (ObjectId, Option<&Viewer>),
         clearance: &Clearance,
     ) -> bool {
-        self.view.layers_of(avatar, viewer).is_some_and(|(version, sees, is_on)| {
+        self.view.layers_of(avatar, viewer).is_some_and(|(sees, is_on)| {
             let is_public = sees.is_empty() && !is_on.is_private();
-            clearance.covers(version, sees.iter().chain([is_on]))
+            clearance.covers(sees.iter().chain([is_on]), || self.mirror.session_of(avatar))
                 && (is_public || self.mirror.is_current(avatar, now, self.feed_silence))
         })
     }

@@ -128,9 +128,8 @@ impl ViewServer {
             (ToView::Adopt { from, writer }, _) => Some(self.adopt(now, from, writer, session)),
             (ToView::Close, _) => return self.close(name_of(session)),
             (ToView::Sees { avatar, id, clearance }, view) => {
-                let is_cleared = clearance
-                    .is_none_or(|it| self.state.may_show(now, (avatar, None), &it))
-                    || view.as_ref().is_some_and(|it| it.is_cleared(now, &self.state));
+                let is_cleared =
+                    clearance.is_none_or(|it| self.state.may_show(now, (avatar, None), &it));
                 // A mirror that lacks the avatar, or may be behind the client, says nothing yet.
                 // Without the view it can't tell whether it is behind.
                 let is_behind =

@@ -157,15 +157,10 @@ impl View {
         self.may_see_from(key, &from).then_some((from, is_seen))
     }
 
-    /// An avatar's version, the private layers that it sees, and the layer that it is seen on.
-    pub fn layers_of(
-        &self,
-        avatar: ObjectId,
-        viewer: Option<&Viewer>,
-    ) -> Option<(Version, &Layers, Layer)> {
+    /// The private layers that an avatar sees, and the layer that it is seen on.
+    pub fn layers_of(&self, avatar: ObjectId, viewer: Option<&Viewer>) -> Option<(&Layers, Layer)> {
         let key = self.find_avatar(avatar, viewer.and_then(|it| it.avatar_key))?;
-        let Object { version, data, .. } = &self.objects.entry(key).object;
-        Some((*version, &data.extras().settings.layers, self.index.layer(key)))
+        Some((&self.objects.entry(key).object.data.extras().settings.layers, self.index.layer(key)))
     }
 
     /// Whether the object is visible, or anything that hangs from it so many levels down.

@@ -7,7 +7,7 @@
 //! Two servers therefore list the same table in different orders. Nothing that replicas must agree on
 //! may depend on that order.
 
-use std::{hash::BuildHasher, sync::OnceLock};
+use std::{cell::Cell, hash::BuildHasher, sync::OnceLock};
 
 use foldhash::{
     SharedSeed,
@@ -15,6 +15,11 @@ use foldhash::{
 };
 
 static SECRET: OnceLock<(u64, SharedSeed)> = OnceLock::new();
+
+thread_local! {
+    /// Not 0 only inside [`Hashing::with_stand_in`].
+    static STAND_IN: Cell<u64> = const { Cell::new(0) };
+}
 
 /// A fast hash function. It gives the same hashes in every run, unless it has been seeded.
 #[derive(Clone, Debug)]
@@ -25,13 +30,24 @@ impl Hashing {
     pub fn seed(secret: [u64; 2]) {
         SECRET.get_or_init(|| (secret[0], SharedSeed::from_u64(secret[1])));
     }
+
+    /// Runs `work` as if on a server that had another secret, to show that nothing depends on that.
+    pub fn with_stand_in<T>(secret: u64, work: impl FnOnce() -> T) -> T {
+        let before = STAND_IN.replace(secret);
+        let result = work();
+        STAND_IN.set(before);
+        result
+    }
 }
 
 impl Default for Hashing {
     #[inline]
     fn default() -> Self {
-        let seeded = SECRET.get().map(|(own, shared)| SeedableRandomState::with_seed(*own, shared));
-        Self(seeded.unwrap_or_else(SeedableRandomState::fixed))
+        let (own, shared) = match SECRET.get() {
+            Some((own, shared)) => (*own, shared),
+            None => (0, SharedSeed::global_fixed()),
+        };
+        Self(SeedableRandomState::with_seed(own ^ STAND_IN.get(), shared))
     }
 }
 

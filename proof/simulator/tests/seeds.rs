@@ -234,7 +234,7 @@ fn keeping_a_brought_object_by_the_worlds_threshold_is_caught() {
 
 #[test]
 fn an_event_from_a_hidden_layer_is_caught() {
-    check_caught_from(FIRST_SEED_WITH_FEATURES, Bug::IgnoreLayersOfEvents, &[Promise::WrongState]);
+    check_caught_from(FIRST_SEED_WITH_FEATURES, Bug::IgnoreLayersOfEvents, &[Promise::Revealed]);
 }
 
 #[test]

@@ -78,6 +78,7 @@ fn page(region: u32, stamp: u64, kind: PageKind, events: &[Event]) -> Page {
 
 fn event(pose: Pose, data: &[u8], departure: Option<Departure>) -> Event<'_> {
     Event::Present {
+        session: None,
         group_layer: None,
         id: ObjectId(7),
         version: Version(1),
@@ -90,6 +91,7 @@ fn event(pose: Pose, data: &[u8], departure: Option<Departure>) -> Event<'_> {
 fn present(id: u64, version: u64) -> Event<'static> {
     let (id, version) = (ObjectId(id), Version(version));
     Event::Present {
+        session: None,
         id,
         version,
         pose: POSE,
@@ -259,7 +261,8 @@ fn a_move_without_data_is_not_applied_to_a_copy_that_its_region_had_given_up() {
     for mut stage in [with_an_orphan(), departed] {
         let (id, version) = (ObjectId(7), Version(3));
         let (data, departure, group_layer) = (None, None, None);
-        let moved = Event::Present { id, version, pose: POSE, data, departure, group_layer };
+        let moved =
+            Event::Present { id, version, pose: POSE, data, departure, group_layer, session: None };
         stage.tell(0, page(0, 20, Changes, &[moved]));
         assert_eq!(stage.shown.list(), [(7, 1)]);
     }

@@ -163,6 +163,7 @@ fn an_object_that_comes_into_reach_brings_its_recent_events() {
     let mut edition = publisher.edition(region.id());
     edition.add(&Transition {
         former_children: &[],
+        session: None,
         id: ObjectId(7),
         version: Version(2),
         before: Some(small),

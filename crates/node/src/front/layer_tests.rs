@@ -1,6 +1,7 @@
 //! Players who try to see a layer by an avatar that is out of date, or that another login has left.
 
 use meridian_access::Grant;
+use meridian_protocol::wire::close::Reason;
 use meridian_world::{
     Access, Data, Edit, ExtrasPatch, Layer, ObjectId, Patch, Refusal, RegionId, ServerId,
 };
@@ -121,4 +122,22 @@ fn a_layer_is_neither_seen_nor_used_while_nothing_is_heard_from_the_avatars_regi
     assert_eq!(town.answers(again), [Err(Refusal::Unavailable)]);
     town.run(150);
     assert!(sees(&town, again, secret));
+}
+
+#[test]
+fn a_session_that_is_taken_over_sees_nothing_by_the_new_login_and_ends_however_busy_it_keeps() {
+    let mut town = town_with_an_avatar(grant_of(EVE), Data::default());
+    let thief = town.invite(grant_of(EVE));
+    town.submit(thief, EVE, Edit::Login(pose(90, 90, 1800), Data::default()));
+    town.run(100);
+    let owner = town.invite(with_the_room());
+    town.submit(owner, EVE, Edit::Login(pose(90, 90, 1800), Data::default()));
+    for _ in 0..110 {
+        _ = town.guests[thief].session.read(EVE);
+        town.step();
+        assert!(!sees(&town, thief, SECRET));
+    }
+    assert!(sees(&town, owner, SECRET));
+    let mut closes = town.farewells.iter().filter_map(|pipe| pipe.last_notice()?.close);
+    assert!(closes.any(|close| close.reason() == Reason::Superseded));
 }

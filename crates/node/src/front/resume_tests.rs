@@ -84,7 +84,7 @@ fn a_player_carries_on_however_many_objects_it_sees_and_though_one_is_attached()
         town.hang_up(player);
         town.submit(SERVICE, ObjectId(51), create_on(AVATAR));
         town.run(100);
-        assert_eq!(town.guests[player].session.end(), None);
+        assert!(town.farewells.is_empty());
         assert!(town.guests[player].session.set().get(ObjectId(51)).is_some());
     }
 }

@@ -8,7 +8,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use meridian_checker::StateLog;
 use meridian_region::{Admission, Answer, Effects, Emitter, Region, Transition, Unheard};
 use meridian_replication::Event;
-use meridian_world::{Emitted, HashMap, Moment, Object, ObjectId, RegionId, ServerId, Version};
+use meridian_world::{
+    Emitted, HashMap, Hashing, Moment, Object, ObjectId, RegionId, ServerId, Version,
+};
+
+/// Real servers list their tables in different orders, and must still agree.
+const FOLLOWERS_SECRET: u64 = 0x5EED;
 
 pub(super) struct Commits {
     /// By server and region. The first applies entries as an owner does, and the second as a follower.
@@ -50,7 +55,8 @@ impl Commits {
     pub fn take(&mut self, now: Moment, server: usize, event: Event) {
         match event {
             Event::Restored { region, state } => {
-                self.shadows.insert((server, region), [(); 2].map(|()| Region::restore(&state)));
+                let restore = |secret| Hashing::with_stand_in(secret, || Region::restore(&state));
+                self.shadows.insert((server, region), [0, FOLLOWERS_SECRET].map(restore));
                 #[cfg(feature = "planted-bugs")]
                 if let (Some(bug), Some(both)) = (self.bug, self.shadows.get_mut(&(server, region)))
                 {
@@ -60,7 +66,7 @@ impl Commits {
             Event::Committed { region, entry } => {
                 let shadow = self.shadows.get_mut(&(server, region));
                 let [owner, follower] = shadow.expect("a region is restored before its entries");
-                follower.apply(&entry, &mut Unheard);
+                Hashing::with_stand_in(FOLLOWERS_SECRET, || follower.apply(&entry, &mut Unheard));
                 owner.apply(&entry, &mut Listener { now, region, stock: &mut self.stock });
             }
             _ => {}
