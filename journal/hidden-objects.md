@@ -36,7 +36,7 @@ In `crates/node/src/front/hostile_tests.rs` that was step 1 against step 4.
 
 The wait first began when the view opened, so a client could use it up by logging in late. And a reading was forgotten before the wait was over, so a quick read was made twice. The second reader found both.
 
-A Watch's list of parents is not signed, so a client could reach the same quick path by claiming that the object had a parent. That is closed too.
+A Watch's list of parents was not signed, so a client could reach the same quick path by claiming that the object had a parent. That was closed too, and the list [is now signed](bug-s1-forged-parents.md).
 
 ## What else we looked at
 

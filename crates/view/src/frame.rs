@@ -311,6 +311,7 @@ impl View {
         let distance_to = |it: &_| earshot.distance_to(it).filter(|_| understands);
         // A subscriber is promised an object's state before the events that came from that state.
         let must_wait = |id| from.area.is_some() && admission.has_unnamed(id);
+        hearing.listened = hearing.listened.max(self.horizon);
         hearing.listen(&self.events, audible, distance_to, must_wait);
         if let Some(budget) = ration.budget_bytes_per_s().filter(|_| audible.len() > 0) {
             let clock = (self.now, self.config.step_ms);

@@ -24,12 +24,15 @@ pub struct Heard {
     until: Stamp,
     /// And for these objects, in rising order of id, all up to this one.
     newest: Vec<(ObjectId, EventOrder)>,
+    /// How far the last view's mirror had come when that view last listened. A view may end some time
+    /// after that, with a higher floor.
+    listened: Stamp,
 }
 
 impl Heard {
     /// For a client of which only its floor is known.
     pub(crate) fn below(floor: Stamp) -> Self {
-        Self { until: floor, newest: Vec::new() }
+        Self { until: floor, newest: Vec::new(), listened: floor }
     }
 
     fn has(&self, &Logged { id, ref event, .. }: &Logged) -> bool {
@@ -47,6 +50,8 @@ pub(crate) struct Hearing {
     waiting: Vec<u64>,
     /// What events may take, as of a step. One event may overdraw it, so that none is too long.
     credit_bytes: (f32, Step),
+    /// How far the mirror had come at the last call of [`Self::listen`].
+    pub listened: Stamp,
     earlier: Box<Earlier>,
 }
 
@@ -54,15 +59,15 @@ pub(crate) struct Hearing {
 #[derive(Debug)]
 struct Earlier {
     heard: Heard,
-    /// An event up to this stamp that had come here by this step was not for the client. Otherwise
-    /// the last view's mirror would have had it too, by the time of its last frame.
-    passed_by: (Stamp, Step),
+    /// An event that had come here by this step was not for the client, if it is from before the last view
+    /// last listened. Otherwise that view's mirror would have had it too.
+    passed_by: Step,
 }
 
 impl Earlier {
     fn has(&self, logged: &Logged) -> bool {
-        let (floor, step) = self.passed_by;
-        logged.came <= step && logged.event.order.stamp <= floor || self.heard.has(logged)
+        logged.came <= self.passed_by && logged.event.order.stamp <= self.heard.listened
+            || self.heard.has(logged)
     }
 }
 
@@ -105,9 +110,9 @@ impl Audible {
 }
 
 impl Hearing {
-    pub fn new(heard: Heard, passed_by: (Stamp, Step)) -> Self {
-        let earlier = Earlier { heard, passed_by }.into();
-        Self { next: 0, waiting: Vec::new(), credit_bytes: (f32::MAX, 0), earlier }
+    pub fn new(heard: Heard, passed_by: Step) -> Self {
+        let (listened, earlier) = (heard.listened, Earlier { heard, passed_by }.into());
+        Self { next: 0, waiting: Vec::new(), credit_bytes: (f32::MAX, 0), listened, earlier }
     }
 
     /// Considers the events that have come since the last call. `distance_to` says how far each is,
@@ -186,6 +191,6 @@ impl Hearing {
         let mut newest = Vec::from_iter(all.filter(|(_, order)| order.stamp > until));
         newest.sort_unstable_by_key(|&(id, order)| (id, std::cmp::Reverse(order)));
         newest.dedup_by_key(|(id, _)| *id);
-        Heard { until, newest }
+        Heard { until, newest, listened: self.listened }
     }
 }

@@ -55,6 +55,8 @@ pub struct View {
     pub(crate) property_changes: PropertyChanges,
     pub(crate) events: EventLog,
     pub(crate) feeds: Feeds,
+    /// The highest stamp that any feed has passed.
+    pub(crate) horizon: Stamp,
     /// For each region, the stamp at which its newest snapshot began.
     snapshots: Vec<Stamp>,
     pub(crate) readings: Readings,
@@ -90,6 +92,7 @@ impl View {
             property_changes: PropertyChanges::default(),
             events: EventLog::default(),
             feeds: Feeds(vec![Stamp(0); world.land.region_count()]),
+            horizon: Stamp(0),
             snapshots: vec![Stamp(0); world.land.region_count()],
             readings: Readings::default(),
             leaving: BTreeMap::new(),
@@ -250,7 +253,7 @@ impl View {
             ration: Ration::new(self.config, 0, self.now),
             hearing: Hearing::new(
                 self.heard_by(held),
-                (held.floor, self.now.saturating_sub(self.config.steps_in(MIRRORS_DIFFER_MS))),
+                self.now.saturating_sub(self.config.steps_in(MIRRORS_DIFFER_MS)),
             ),
             has_layers: false,
             digest: self.digest_key.digest(held),
@@ -692,5 +695,6 @@ impl Scene for View {
 
     fn set_passed(&mut self, region: RegionId, stamp: Stamp) {
         self.feeds.0[region.index()] = stamp;
+        self.horizon = self.horizon.max(stamp);
     }
 }

@@ -3,7 +3,7 @@
 use meridian_feed::{Observation, Scene};
 use meridian_protocol::frame::{Event, Set};
 use meridian_view::{Features, HeldSet};
-use meridian_world::{Emitted, EventOrder, Layer, ObjectId, Offset, Place, Stamp};
+use meridian_world::{Emitted, EventOrder, Layer, ObjectId, Offset, Place, RegionId, Stamp};
 
 use crate::{
     stage::{AVATAR, Client, Stage, digest_of, east},
@@ -155,7 +155,9 @@ fn a_new_view_sends_what_the_last_one_did_not_whichever_mirror_is_ahead() {
 
 #[test]
 fn a_new_view_passes_over_what_its_mirror_had_long_before_the_last_frame() {
-    let (old, mut client) = scene();
+    let (mut old, mut client) = scene();
+    old.view.set_passed(RegionId(1), Stamp(99));
+    old.step([&mut client]);
     let mut new = old.twin();
     furnish(&mut new);
     ring(&mut new, 10);
@@ -164,6 +166,23 @@ fn a_new_view_passes_over_what_its_mirror_had_long_before_the_last_frame() {
     new.open(&mut client, &held);
     new.step([&mut client]);
     assert!(client.heard.is_empty());
+}
+
+#[test]
+fn but_not_over_what_was_emitted_after_that_frame_however_long_the_move_takes() {
+    let (mut old, mut client) = scene();
+    let mut new = old.twin();
+    furnish(&mut new);
+    for stage in [&mut old, &mut new] {
+        ring(stage, 10);
+        (0..10).for_each(|_| stage.tick_clock());
+        stage.put(BELL, east(11));
+    }
+    (0..10).for_each(|_| new.step([]));
+    let held = old.export(&client);
+    new.open(&mut client, &held);
+    new.step([&mut client]);
+    assert_eq!(heard(&client), [10]);
 }
 
 #[test]
