@@ -14,7 +14,7 @@ use std::{
     time::Duration,
 };
 
-use meridian_region::{Departure, Found, IdTable};
+use meridian_region::{Departure, Fate, FormerChild, Found, IdTable, WriterId};
 use meridian_world::{
     Bounds, Data, Emitted, HashMap, HashSet, Land, Layer, Moment, Object, ObjectId, Pose, RegionId,
     Stamp, Version, World,
@@ -59,11 +59,19 @@ pub trait Scene {
     fn set_group_layer(&mut self, _key: Self::Key, _layer: Layer) {}
     /// Its region no longer has it, so nothing is known of it beyond its source's stamp.
     fn orphan(&mut self, _key: Self::Key) {}
-    /// It was deleted or out of reach at the version `last`, whose stamp is no higher than `stamp`.
+    /// As of `stamp`, it was deleted or out of reach at the version `last`.
     fn remove(&mut self, key: Self::Key, last: Observation, stamp: Stamp);
+    /// A read has found it so, at some stamp that is no higher than `by`.
+    fn remove_as_read(&mut self, key: Self::Key, last: Observation, by: Stamp) {
+        self.remove(key, last, by);
+    }
     /// It emitted `event`, which the scene may have heard of. A repeat came with a handoff or
     /// a snapshot.
     fn hear(&mut self, _id: ObjectId, _event: Emitted, _is_repeat: bool) {}
+    /// The same for an event from a state that the region has yet to tell of, and may skip.
+    fn hear_from(&mut self, object: Object, event: Emitted) {
+        self.hear(object.id, event, false);
+    }
     /// A snapshot of `region` begins at `stamp`. Whatever has a lower stamp may have missed changes.
     fn begin_snapshot(&mut self, _region: RegionId, _stamp: Stamp) {}
     /// The scene has everything that `region` did up to `stamp`.
@@ -118,6 +126,8 @@ pub(crate) struct Merge<K> {
     pub withheld: Withheld,
     /// Objects whose target has not been heard to admit them, and since when.
     handoffs: BTreeMap<ObjectId, (Departure, Moment)>,
+    /// The session that is logged in as each avatar, as of the data that the scene has.
+    pub sessions: HashMap<ObjectId, WriterId>,
     /// Objects that have come, changed region or gone, since this was last taken.
     pub moves: Vec<Move>,
 }
@@ -177,6 +187,7 @@ impl<K: Copy> Merge<K> {
             horizon: Stamp(0),
             withheld: Withheld::default(),
             handoffs: BTreeMap::new(),
+            sessions: HashMap::default(),
             moves: Vec::new(),
         }
     }
@@ -193,6 +204,18 @@ impl<K: Copy> Merge<K> {
             .zip(0..)
             .filter(move |(it, _)| is_behind(it))
             .map(|(_, at)| RegionId(at))
+    }
+
+    /// The region whose feed will tell of an object's next change, if any will.
+    pub fn next_teller(&self, id: ObjectId) -> Option<RegionId> {
+        let known = self.objects.get(id).filter(|it| !it.is_orphan)?;
+        match self.handoffs.get(&id) {
+            Some((departure, _)) => Some(departure.target),
+            // Until its slice of a snapshot comes, it may be as old as the gap before that.
+            None => {
+                Some(known.teller).filter(|it| self.regions[it.index()].snapshots == known.snapshot)
+            }
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -246,17 +269,30 @@ impl<K: Copy> Merge<K> {
     }
 
     fn take_event(&mut self, now: Moment, page: &Page, e: &Event, scene: &mut impl Scene<Key = K>) {
-        let (id, version, pose, data, departure, group_layer) = match *e {
+        match *e {
+            Event::Present { .. } => self.take_state(now, page, e, scene),
             Event::Gone(id, last, bounds) => {
-                return self.take_gone(now, (id, last, bounds), page.stamp, scene);
+                self.take_gone(now, (id, last, bounds), page.stamp, scene)
             }
-            Event::Emitted(id, ref event) => return scene.hear(id, Emitted::clone(event), false),
-            Event::Repeated(_, ref event) if event.has_expired(page.stamp) => return,
-            Event::Repeated(id, ref event) => return scene.hear(id, Emitted::clone(event), true),
-            Event::Present { id, version, ref pose, ref data, ref departure, group_layer } => {
-                (id, version, pose, data.as_deref(), departure.as_ref(), group_layer)
+            Event::Emitted(id, ref event) => scene.hear(id, Emitted::clone(event), false),
+            Event::EmittedFrom(ref object, ref event) => {
+                scene.hear_from(Object::clone(object), Emitted::clone(event))
             }
+            Event::Left(_, ref child) if child.has_expired(page.stamp) => {}
+            Event::Left(_, ref child) => self.take_former_child(now, child, scene),
+            Event::Repeated(_, ref event) if event.has_expired(page.stamp) => {}
+            Event::Repeated(id, ref event) => scene.hear(id, Emitted::clone(event), true),
+        }
+    }
+
+    #[inline(always)]
+    fn take_state(&mut self, now: Moment, page: &Page, e: &Event, scene: &mut impl Scene<Key = K>) {
+        let Event::Present { id, version, ref pose, ref data, ref departure, group_layer, session } =
+            *e
+        else {
+            return;
         };
+        let (data, departure) = (data.as_deref(), departure.as_ref());
         let stamp = departure.map_or(page.stamp, |departure| departure.stamp);
         let source = Source { region: departure.is_none().then_some(page.region), stamp };
         let wait =
@@ -317,6 +353,11 @@ impl<K: Copy> Merge<K> {
         if let Some(&departure) = departure {
             self.handoffs.insert(id, (departure, now));
         }
+        match session {
+            Some(session) => _ = self.sessions.insert(id, session),
+            None if data.is_some() => _ = self.sessions.remove(&id),
+            None => {}
+        }
     }
 
     fn take_gone(
@@ -337,6 +378,44 @@ impl<K: Copy> Merge<K> {
         }
     }
 
+    /// Takes news from a former parent, if the child's own feed has yet to bring it. That feed may never
+    /// say more, so the child is an orphan until it does.
+    #[cold]
+    fn take_former_child(
+        &mut self,
+        now: Moment,
+        child: &FormerChild,
+        scene: &mut impl Scene<Key = K>,
+    ) {
+        let stamp = child.stamp;
+        let is_behind = |id| self.objects.get(id).map(|it| it.key.is_some() && it.stamp < stamp);
+        match child.fate {
+            Fate::Deleted(id, version) if is_behind(id) == Some(true) => {
+                let last = Observation { version, ..Observation::of(None) };
+                self.bury(now, (id, last), Grave::At(stamp), scene);
+            }
+            Fate::Detached(ref group) if group.iter().all(|it| is_behind(it.id) == Some(true)) => {
+                let layer = group[0].data.extras().layer;
+                for Object { id, version, pose, data } in group {
+                    let Some(known) = self.objects.get_mut(*id) else { continue };
+                    let Some(key) = known.key else { continue };
+                    known.stamp = stamp;
+                    self.sessions.remove(id);
+                    scene.update(
+                        key,
+                        *version,
+                        pose,
+                        Some(data.clone()),
+                        Source { region: None, stamp },
+                    );
+                    data.parent().into_iter().for_each(|_| scene.set_group_layer(key, layer));
+                }
+                self.orphan(group.iter().map(|it| it.id).collect(), stamp, scene);
+            }
+            _ => {}
+        }
+    }
+
     fn is_in_reach(&self, bounds: Option<Bounds>) -> bool {
         self.interest.is_reached_by(bounds.map(|it| self.ruler.reach(it)))
     }
@@ -350,7 +429,11 @@ impl<K: Copy> Merge<K> {
     ) {
         let (Grave::At(stamp) | Grave::By(stamp)) = grave;
         self.horizon = self.horizon.max(stamp);
-        self.forget(id).into_iter().for_each(|key| scene.remove(key, last, stamp));
+        match (self.forget(id), grave) {
+            (Some(key), Grave::At(_)) => scene.remove(key, last, stamp),
+            (Some(key), Grave::By(_)) => scene.remove_as_read(key, last, stamp),
+            (None, _) => {}
+        }
         // A lagging feed may tell of an earlier end than the one that a read has found.
         if !matches!(self.graves.get(&id), Some(&Grave::By(read)) if read > stamp) {
             self.graves.insert(id, grave);
@@ -414,6 +497,7 @@ impl<K: Copy> Merge<K> {
 
     /// Returns the object's key, if the scene has it.
     fn forget(&mut self, id: ObjectId) -> Option<K> {
+        self.sessions.remove(&id);
         self.withheld.remove(id);
         self.handoffs.remove(&id);
         self.orphans.remove(&id);
@@ -454,6 +538,7 @@ impl<K: Copy> Merge<K> {
         self.grave_order.shrink_to(2 * self.grave_order.len());
         self.graves.shrink_to(2 * self.graves.len());
         self.objects.shrink();
+        self.sessions.shrink_to(2 * self.sessions.len());
         self.regions.iter_mut().for_each(|it| it.told.shrink_to(2 * it.told.len()));
     }
 

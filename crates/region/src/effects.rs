@@ -5,7 +5,7 @@ use meridian_world::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Admission, Affected, Answer, Command};
+use crate::{Admission, Affected, Answer, Command, FormerChild, WriterId};
 
 /// Hears what a committed entry did. Only a region's owner passes it on.
 pub trait Effects {
@@ -18,16 +18,8 @@ pub trait Effects {
     fn has_other_audience(&mut self, _before: Option<Bounds>, _after: Option<Bounds>) -> bool {
         true
     }
-    /// An object emitted an event. The `bounds` are those of it or its group, as last published and as
-    /// they are now. It had lately emitted the `earlier` ones.
-    fn emitted(
-        &mut self,
-        _id: ObjectId,
-        _event: &Emitted,
-        _bounds: (Option<Bounds>, Bounds),
-        _earlier: &[Emitted],
-    ) {
-    }
+    /// An object emitted an event.
+    fn emitted(&mut self, _emitter: Emitter<'_>, _event: &Emitted) {}
     /// A gateway's batch was served, with one answer for each request.
     fn answered(&mut self, gateway: ServerId, batch: u64, answers: Vec<Answer>);
     /// `command` is for `region`. Like any command, it may be dropped.
@@ -53,6 +45,21 @@ impl Effects for Unheard {
     fn received(&mut self, _: RegionId, _: Admission) {}
 }
 
+/// An object at the moment that it emits an event.
+#[derive(Clone, Copy, Debug)]
+pub struct Emitter<'a> {
+    /// The object.
+    pub id: ObjectId,
+    /// Its state, if that has yet to be published. It never is, if the entry changes it again.
+    pub unpublished: Option<&'a Object>,
+    /// The bounds of it or its group as last published, unless it is new.
+    pub published: Option<Bounds>,
+    /// Those bounds now.
+    pub bounds: Bounds,
+    /// The events that it had emitted lately.
+    pub earlier: &'a [Emitted],
+}
+
 /// One step in an object's life, as one region saw it.
 #[derive(Clone, Copy, Debug)]
 pub struct Transition<'a> {
@@ -66,8 +73,12 @@ pub struct Transition<'a> {
     pub after: Option<(Pose, &'a Data)>,
     /// Whether the step set the data.
     pub sets_data: bool,
+    /// If it is an avatar, the session that is logged in as it. A login sets the data.
+    pub session: Option<WriterId>,
     /// The events that it has emitted lately.
     pub events: &'a [Emitted],
+    /// The children that have left it lately.
+    pub former_children: &'a [FormerChild],
     /// Where it went, if the step took it out of the region.
     pub departure: Option<Departure>,
     /// Absent if the object is on its own, and was so before. Only then are its poses sure to be

@@ -67,6 +67,14 @@ impl Groups {
         self.children.get(&id).into_iter().flatten().map(|child| child.id)
     }
 
+    /// All that hangs from an object, a level at a time.
+    pub fn descendants_of(&self, id: ObjectId) -> impl Iterator<Item = ObjectId> {
+        let below = |level: &Vec<ObjectId>| {
+            Some(Vec::from_iter(level.iter().flat_map(|&it| self.children_of(it))))
+        };
+        std::iter::successors(Some(vec![id]), below).skip(1).take(MAX_GROUP_DEPTH).flatten()
+    }
+
     /// An object's pose with its place in the world, and the layer on which it is seen there. One that
     /// has just been deleted is where it would be if it still hung from its parent.
     pub fn last_seen(&self, key: Key, objects: &Objects, index: &Index) -> Option<(Pose, Layer)> {
@@ -81,6 +89,25 @@ impl Groups {
         let (parent, above, _) = transform_of(parent, MAX_GROUP_DEPTH, objects)?;
         let place = above.place_at(pose.place.into(), &self.land);
         Some((Pose { place, ..*pose }, narrower(layer, index.layer(parent))))
+    }
+
+    /// An object's place in the world, if its `root` is in that state instead of the mirror's.
+    pub fn place_under(
+        &self,
+        id: ObjectId,
+        root: Option<&Object>,
+        objects: &Objects,
+    ) -> Option<Place> {
+        let get = |id| {
+            let mirrored = || Some(&objects.entry(objects.find(id, None)?).object);
+            root.filter(|it| it.id == id).or_else(mirrored)
+        };
+        let upward = std::iter::successors(get(id), |below| get(below.data.parent()?));
+        let line = Vec::from_iter(upward.take(MAX_GROUP_DEPTH + 1));
+        let (top, below) = line.split_last().filter(|(top, _)| top.data.parent().is_none())?;
+        let own =
+            below.iter().rfold(Transform::of_root(&top.pose), |above, it| above.of_child(&it.pose));
+        Some(own.place_at(Offset::default(), &self.land))
     }
 
     fn layer_of(&self, key: Key) -> Layer {
@@ -110,8 +137,9 @@ impl Groups {
         self.longest_ride = u64::MAX;
     }
 
-    /// A parent is on another layer. Until its descendants are told of too, it is as if each had a new parent.
-    pub fn note_new_layer(&mut self, parent: ObjectId, now: Step) {
+    /// A parent is on another layer, or is gone. Until its descendants are told of too, it is as if each
+    /// had a new parent.
+    pub fn note_changed_parent(&mut self, parent: ObjectId, now: Step) {
         let mut level = vec![parent];
         for _ in 0..MAX_GROUP_DEPTH {
             for parent in std::mem::take(&mut level) {

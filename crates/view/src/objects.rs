@@ -35,6 +35,8 @@ const _: () = assert!(size_of::<Entry>() == 128);
 struct Life {
     born: Step,
     removed: Option<Step>,
+    /// If it has been removed: a read found it gone, so it may have gone long before its stamp.
+    was_read: bool,
     /// Whether a viewer has ever stood at it.
     is_avatar: bool,
     /// If it has a parent: that has since been told of by another region.
@@ -43,6 +45,19 @@ struct Life {
     is_outrun: bool,
     /// If it has a parent: it has hung there as it does now since this stamp, if not before.
     hung_since: Stamp,
+    /// When it last got another parent or lost the one that it had, or 0.
+    reparented: Step,
+    exposure: Exposure,
+}
+
+/// Whether everyone may know that an object is in the mirror.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Exposure {
+    Public,
+    /// It was public until this step and stamp, when it was hidden, deleted or went out of reach.
+    /// Which of those it was, and all that has become of it since, makes no difference here.
+    Vanished(Step, Stamp),
+    Secret,
 }
 
 impl Entry {
@@ -154,6 +169,14 @@ impl Objects {
         self.last_key(id).map(|key| self.observe_key(key, index))
     }
 
+    /// Whether that news was still true after `stamp`.
+    pub fn has_news_after(&self, id: ObjectId, stamp: Stamp) -> bool {
+        self.last_key(id).is_some_and(|key| {
+            let is_undated = self.is_removed(key) && self.lives[key as usize].was_read;
+            self.entry(key).source.stamp > stamp && !is_undated
+        })
+    }
+
     /// One that is unplaced has no pose, as if it were deleted.
     #[inline(always)]
     pub fn observe_key(&self, key: Key, index: &Index) -> Observation {
@@ -227,10 +250,13 @@ impl Objects {
         let life = Life {
             born: now,
             removed: None,
+            was_read: false,
             is_avatar: false,
             is_left_behind: false,
             is_outrun: false,
             hung_since: source.stamp,
+            reparented: 0,
+            exposure: Exposure::Secret,
         };
         if (key as usize) < self.entries.len() {
             (self.entries[key as usize], self.lives[key as usize]) = (entry, life);
@@ -251,6 +277,15 @@ impl Objects {
         self.lives[key as usize].hung_since = stamp;
     }
 
+    /// The step in which an object last changed parent, or 0.
+    pub fn reparented(&self, key: Key) -> Step {
+        self.lives[key as usize].reparented
+    }
+
+    pub fn note_new_parent(&mut self, key: Key, now: Step) {
+        self.lives[key as usize].reparented = now;
+    }
+
     pub fn set_left_behind(&mut self, key: Key, is_left_behind: bool) {
         self.lives[key as usize].is_left_behind = is_left_behind;
     }
@@ -262,6 +297,30 @@ impl Objects {
 
     pub fn set_outrun(&mut self, key: Key, is_outrun: bool) {
         self.lives[key as usize].is_outrun = is_outrun;
+    }
+
+    /// Notes that an object is in the mirror on the public layer.
+    pub fn note_public(&mut self, key: Key) {
+        self.lives[key as usize].exposure = Exposure::Public;
+    }
+
+    /// Notes that it is not, as of `stamp`.
+    pub fn note_vanished(&mut self, key: Key, stamp: Stamp, now: Step) {
+        let exposure = &mut self.lives[key as usize].exposure;
+        if *exposure == Exposure::Public {
+            *exposure = Exposure::Vanished(now, stamp);
+        }
+    }
+
+    /// Whether it was public until after `stamp`, and so lately that it would still linger if it were gone.
+    pub fn has_just_vanished(&self, id: ObjectId, stamp: Stamp, now: Step) -> bool {
+        let exposure = self.last_key(id).map(|key| self.lives[key as usize].exposure);
+        matches!(exposure, Some(Exposure::Vanished(then, at)) if at > stamp && now < then + LINGER / 2)
+    }
+
+    /// Notes how the mirror has learnt that an object is gone.
+    pub fn set_was_read(&mut self, key: Key, was_read: bool) {
+        self.lives[key as usize].was_read = was_read;
     }
 
     pub fn mark_avatar(&mut self, key: Key) {

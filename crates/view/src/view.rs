@@ -5,16 +5,18 @@ use std::collections::BTreeMap;
 use meridian_feed::{Observation, Scene};
 use meridian_index::{Eye, Index, Mask, prefetch};
 use meridian_world::{
-    Data, Emitted, Extras, Land, Layer, MAX_GROUP_DEPTH, Object, ObjectId, Place, Pose, RegionId,
-    Stamp, Threshold, Version, Viewpoint, World,
+    Data, Emitted, Extras, Land, Layer, Layers, MAX_GROUP_DEPTH, Object, ObjectId, Place, Pose,
+    RegionId, Stamp, Threshold, Version, Viewpoint, World,
 };
 
 use crate::{
     Bug, Config, DigestKey, Features, Heard, HeldSet, Key, Reading, Source, Step, Viewer,
     admission::{Admission, Feeds},
+    earshot,
     event_log::{EventLog, Logged},
     groups::Groups,
     hearing::Hearing,
+    last_states::LastStates,
     objects::{LINGER, Objects},
     property_changes::PropertyChanges,
     ration::{Delays, Ration},
@@ -53,16 +55,20 @@ pub struct View {
     pub(crate) property_changes: PropertyChanges,
     pub(crate) events: EventLog,
     pub(crate) feeds: Feeds,
+    /// The highest stamp that any feed has passed.
+    pub(crate) horizon: Stamp,
     /// For each region, the stamp at which its newest snapshot began.
     snapshots: Vec<Stamp>,
     pub(crate) readings: Readings,
-    /// Objects that are gone, with the news of it. They stay for as long as anything hangs from them.
+    /// Parents that are gone, with the news of it. They stay until the next step, for their children's news to come.
     leaving: BTreeMap<Key, (Observation, Stamp)>,
     /// Parents that another region or a snapshot has told of since the last step. Their children should have come too.
     arrived_parents: Vec<ObjectId>,
     /// One for each length of tick, from 1 step up.
     staggers: Vec<Stagger>,
     has_an_avatar_jumped: bool,
+    /// The last step that served a subscriber, if any has.
+    subscribed_at: Option<Step>,
     /// The last step for which an object came back at the very version that it had left at.
     pub(crate) came_back_unchanged: Step,
     /// The last step taken.
@@ -86,12 +92,14 @@ impl View {
             property_changes: PropertyChanges::default(),
             events: EventLog::default(),
             feeds: Feeds(vec![Stamp(0); world.land.region_count()]),
+            horizon: Stamp(0),
             snapshots: vec![Stamp(0); world.land.region_count()],
             readings: Readings::default(),
             leaving: BTreeMap::new(),
             arrived_parents: Vec::new(),
             staggers: (1..=config.tick()).map(Stagger::new).collect(),
             has_an_avatar_jumped: false,
+            subscribed_at: None,
             came_back_unchanged: 0,
             now: 0,
             delays: Delays::default(),
@@ -126,7 +134,7 @@ impl View {
         self.readings.insert(id, reading, self.now + 2 * self.config.tick());
     }
 
-    /// Nobody sees from an avatar that is gone, even while others still see it.
+    /// Nobody sees from an avatar that is gone, even before the next step takes it out.
     #[inline]
     fn find_avatar(&self, id: ObjectId, guess: Option<Key>) -> Option<Key> {
         self.objects.find(id, guess).filter(|key| !self.leaving.contains_key(key))
@@ -152,6 +160,12 @@ impl View {
         self.may_see_from(key, &from).then_some((from, is_seen))
     }
 
+    /// The private layers that an avatar sees, and the layer that it is seen on.
+    pub fn layers_of(&self, avatar: ObjectId, viewer: Option<&Viewer>) -> Option<(&Layers, Layer)> {
+        let key = self.find_avatar(avatar, viewer.and_then(|it| it.avatar_key))?;
+        Some((&self.objects.entry(key).object.data.extras().settings.layers, self.index.layer(key)))
+    }
+
     /// Whether the object is visible, or anything that hangs from it so many levels down.
     fn is_in_sight(&self, id: ObjectId, from: &Viewpoint, levels: usize) -> bool {
         let Some(key) = self.objects.find(id, None) else { return false };
@@ -162,7 +176,7 @@ impl View {
 
     /// Whether the mirror knows where the object is. A child that was left behind is not marked until
     /// the next step, and questions may come before that.
-    fn has_true_place(&self, key: Key) -> bool {
+    pub(crate) fn has_true_place(&self, key: Key) -> bool {
         self.objects.placed(key, &self.index).is_some()
             && !self.index.upward(key).any(|it| self.is_left_behind(it))
     }
@@ -239,7 +253,7 @@ impl View {
             ration: Ration::new(self.config, 0, self.now),
             hearing: Hearing::new(
                 self.heard_by(held),
-                (held.floor, self.now.saturating_sub(self.config.steps_in(MIRRORS_DIFFER_MS))),
+                self.now.saturating_sub(self.config.steps_in(MIRRORS_DIFFER_MS)),
             ),
             has_layers: false,
             digest: self.digest_key.digest(held),
@@ -251,6 +265,7 @@ impl View {
             hurried_until: self.now + self.config.steps_in(HURRY_MS),
             stood: None,
             trail: held.trail,
+            thresholds: [None; 2],
             riding_until: 0,
             aimed: 0,
             looked: 0,
@@ -297,7 +312,7 @@ impl View {
     ///
     /// A viewer that is due may be left out until it is overdue, and then gets the newest state.
     pub fn step(&mut self, due: &mut [&mut Viewer]) {
-        self.remove_unneeded_parents();
+        self.remove_leaving_parents();
         self.unplace_children_left_behind();
         self.now += 1;
         for viewers in due.chunks_mut(LOOKAHEAD) {
@@ -339,6 +354,7 @@ impl View {
             let is_blind = self.config.has(Bug::SubscribeByRule);
             viewer.eye.set_area(area.filter(|_| !is_blind));
             viewer.ration.set_unlimited(area.is_some());
+            self.subscribed_at = area.map(|_| self.now).or(self.subscribed_at);
             viewer
                 .eye
                 .set_filter(settings, (self.index.layer(key) != Layer::PUBLIC).then_some(key));
@@ -359,14 +375,24 @@ impl View {
         let data = &self.objects.entry(key).object.data;
         // The feed says which layer one that has a parent is on.
         let (None, layer) = (data.parent(), data.extras().layer) else { return };
+        self.note_exposure(key, layer);
         if self.groups.set_layer(key, layer) {
-            self.groups.note_new_layer(self.objects.entry(key).object.id, self.now + 1);
+            self.groups.note_changed_parent(self.objects.entry(key).object.id, self.now + 1);
         }
         #[cfg(feature = "planted-bugs")]
         if self.config.bug == Some(crate::Bug::ShowCameras) && layer == Layer::CAMERA {
             return self.index.set_layer(key, Layer::PUBLIC);
         }
         self.index.set_layer(key, layer);
+    }
+
+    fn note_exposure(&mut self, key: Key, layer: Layer) {
+        match layer {
+            Layer::PUBLIC => self.objects.note_public(key),
+            _ => {
+                self.objects.note_vanished(key, self.objects.entry(key).source.stamp, self.now + 1)
+            }
+        }
     }
 
     /// A rider and what rides with it change at the same moments, but those changes arrive a step
@@ -394,23 +420,59 @@ impl View {
         }
     }
 
-    /// Whether anything that is not gone hangs from the object, so many levels down.
-    ///
     /// A parent goes only with its children or after them. So a child that is still here has news on
-    /// its way, perhaps from another region. Without the parent it would blink out until then.
-    fn is_needed(&self, key: Key, levels: usize) -> bool {
-        let needs = |child| !self.leaving.contains_key(&child) || self.is_needed(child, levels - 1);
-        let children = self.groups.children_of(self.objects.entry(key).object.id);
-        levels > 0 && children.filter_map(|id| self.objects.find(id, None)).any(needs)
-    }
-
-    fn remove_unneeded_parents(&mut self) {
-        let unneeded =
-            self.leaving.iter().filter(|(key, _)| !self.is_needed(**key, MAX_GROUP_DEPTH));
-        for (key, end) in Vec::from_iter(unneeded.map(|(&key, &end)| (key, end))) {
-            self.leaving.remove(&key);
+    /// its way, perhaps from a region that has stopped. Until that comes the child is unplaced, so
+    /// whoever holds it keeps it as it is, with its parent, and nobody else is sent either.
+    fn remove_leaving_parents(&mut self) {
+        for (key, end) in std::mem::take(&mut self.leaving) {
+            self.groups.note_changed_parent(self.objects.entry(key).object.id, self.now + 1);
             self.take_out(key, end);
         }
+    }
+
+    /// Keeps an event, with what must be known of this moment in order to judge it at a later one.
+    fn log_event(
+        &mut self,
+        (id, state): (ObjectId, Option<Object>),
+        event: Emitted,
+        is_repeat: bool,
+    ) {
+        let pose = self.observe(id).and_then(|it| it.pose);
+        let is_in_step =
+            pose.is_some_and(|it| (it.place, it.size_mm) == (event.pose.place, event.pose.size_mm));
+        let riders = match is_repeat {
+            true => Vec::new(),
+            false => self.riders_in_range((id, state.as_ref()), &event),
+        };
+        let has_subscribers = self.subscribed_at.is_some_and(|then| self.now - then < LINGER);
+        let states =
+            if has_subscribers { self.last_states(id, state) } else { LastStates::default() };
+        let came = self.now + 1;
+        self.events.push(Logged { id, event, came, is_repeat, is_in_step, riders, states });
+    }
+
+    /// The avatars in an emitter's group that are near enough for its event. A feed tells of a group's
+    /// changes and events in order, so as an event comes the group is as it was at the emission. Only
+    /// a root's own `state` may have yet to be told of.
+    fn riders_in_range(
+        &self,
+        (id, state): (ObjectId, Option<&Object>),
+        event: &Emitted,
+    ) -> Vec<ObjectId> {
+        let is_placed = self.objects.find(id, None).is_some_and(|key| self.has_true_place(key));
+        let root = self.root_of(id).filter(|root| is_placed && self.groups.includes(root));
+        let is_in_range = |&member: &ObjectId| {
+            let Some(key) = self.objects.find(member, None) else { return false };
+            let Extras { is_avatar, settings, .. } = self.objects.entry(key).object.data.extras();
+            let range_mm =
+                || earshot::range_mm(event, settings.threshold.unwrap_or(self.threshold));
+            let is_near = |it: Place| it.distance_squared(event.pose.place) <= range_mm().pow(2);
+            *is_avatar
+                && self.has_true_place(key)
+                && self.groups.place_under(member, state, &self.objects).is_some_and(is_near)
+        };
+        let members = root.map(|it| self.groups.descendants_of(it.id).chain([it.id]));
+        members.into_iter().flatten().filter(is_in_range).collect()
     }
 
     fn note_arrival(&mut self, id: ObjectId) {
@@ -462,8 +524,23 @@ impl View {
             let children = self.groups.children_of(parent);
             let keys = children.filter_map(|id| self.objects.find(id, None));
             for key in Vec::from_iter(keys.filter(|&key| self.is_left_behind(key))) {
-                self.set_group_layer(key, Layer::CAMERA);
+                self.place_on_layer(key, Layer::CAMERA);
             }
+        }
+    }
+
+    /// Puts a child on its group's `layer`, unless it has been left behind.
+    fn place_on_layer(&mut self, key: Key, layer: Layer) {
+        let is_left_behind = self.is_left_behind(key);
+        self.objects.set_left_behind(key, is_left_behind);
+        if self.groups.set_layer(key, if is_left_behind { Layer::CAMERA } else { layer }) {
+            if is_left_behind {
+                let parent = self.objects.entry(key).object.data.parent();
+                self.groups.note_new_parent(key, parent, self.now + 1);
+            }
+            self.groups.note_changed_parent(self.objects.entry(key).object.id, self.now + 1);
+            // It may have the version that its viewers hold, so this is no edit.
+            self.groups.place(key, &self.objects, &mut self.index);
         }
     }
 
@@ -484,6 +561,7 @@ impl View {
     #[cold]
     fn reparent(&mut self, key: Key, old: Option<ObjectId>) {
         self.groups.note_new_parent(key, old, self.now + 1);
+        self.objects.note_new_parent(key, self.now + 1);
         self.index.note_new_parent(key);
         old.into_iter()
             .for_each(|old| self.groups.unlist(key, old, &self.objects, &mut self.index));
@@ -575,16 +653,10 @@ impl Scene for View {
     }
 
     fn set_group_layer(&mut self, key: Key, layer: Layer) {
-        let is_left_behind = self.is_left_behind(key);
-        self.objects.set_left_behind(key, is_left_behind);
-        if self.groups.set_layer(key, if is_left_behind { Layer::CAMERA } else { layer }) {
-            if is_left_behind {
-                let parent = self.objects.entry(key).object.data.parent();
-                self.groups.note_new_parent(key, parent, self.now + 1);
-            }
-            self.groups.note_new_layer(self.objects.entry(key).object.id, self.now + 1);
-            // It may have the version that its viewers hold, so this is no edit.
-            self.groups.place(key, &self.objects, &mut self.index);
+        // A former parent may have told of its detachment before its own feed tells of earlier versions.
+        if self.objects.entry(key).object.data.parent().is_some() {
+            self.note_exposure(key, layer);
+            self.place_on_layer(key, layer);
         }
     }
 
@@ -594,7 +666,9 @@ impl Scene for View {
 
     fn remove(&mut self, key: Key, last: Observation, stamp: Stamp) {
         self.has_an_avatar_jumped |= self.objects.is_avatar(key);
-        if self.is_needed(key, MAX_GROUP_DEPTH) {
+        self.objects.set_was_read(key, false);
+        self.objects.note_vanished(key, stamp, self.now + 1);
+        if self.groups.children_of(self.objects.entry(key).object.id).next().is_some() {
             self.orphan(key);
             self.leaving.insert(key, (last, stamp));
         } else {
@@ -602,11 +676,17 @@ impl Scene for View {
         }
     }
 
+    fn remove_as_read(&mut self, key: Key, last: Observation, by: Stamp) {
+        self.remove(key, last, by);
+        self.objects.set_was_read(key, true);
+    }
+
     fn hear(&mut self, id: ObjectId, event: Emitted, is_repeat: bool) {
-        let pose = self.observe(id).and_then(|it| it.pose);
-        let is_in_step =
-            pose.is_some_and(|it| (it.place, it.size_mm) == (event.pose.place, event.pose.size_mm));
-        self.events.push(Logged { id, event, came: self.now + 1, is_repeat, is_in_step });
+        self.log_event((id, None), event, is_repeat);
+    }
+
+    fn hear_from(&mut self, object: Object, event: Emitted) {
+        self.log_event((object.id, Some(object)), event, false);
     }
 
     fn begin_snapshot(&mut self, region: RegionId, stamp: Stamp) {
@@ -615,5 +695,6 @@ impl Scene for View {
 
     fn set_passed(&mut self, region: RegionId, stamp: Stamp) {
         self.feeds.0[region.index()] = stamp;
+        self.horizon = self.horizon.max(stamp);
     }
 }
