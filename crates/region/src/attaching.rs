@@ -17,7 +17,8 @@ use crate::{
     rights,
 };
 
-/// Serves a new change that [concerns a group](crate::record::Record::concerns_group).
+/// Serves a new change that [concerns a group](crate::record::Record::concerns_group), or that
+/// leaves riders behind.
 pub(crate) fn serve(commit: &mut Commit<impl Effects>, attempt: Attempt) -> Answer {
     let id = attempt.id();
     // The batch's earlier changes may just have sent it away.
@@ -88,7 +89,8 @@ fn make(
     let (id, mut alone) = (attempt.id(), None);
     if let Ok(permit) = &permit {
         let record = &commit.forest[id];
-        if before.is_empty() && permit.parent().is_some() && permit.parent() == record.parent() {
+        let stays = permit.parent().is_some() && permit.parent() == record.parent();
+        if before.is_empty() && stays && !permit.leaves_riders_behind() {
             // The usual case, a step on a deck or a door that opens, looks at no other object.
             alone =
                 Some(Unpublished { sets_data: permit.sets_data(), ..Unpublished::of(id, record) });

@@ -151,15 +151,16 @@ impl<E: Effects> Commit<'_, E> {
         self.keep_receipt(attempt, outcome)
     }
 
-    /// [`Self::judge`] and [`Self::make`] together.
+    /// [`Self::judge`] and [`Self::make`] together, unless the change would alter other objects too.
     #[inline(always)]
-    pub fn judge_and_make(&mut self, attempt: Attempt) -> Outcome {
+    pub fn make_alone(&mut self, attempt: Attempt) -> Option<Outcome> {
         if let Some(outcome) = Permit::move_plainly(attempt, &mut self.forest[attempt.id()]) {
             self.note_presence(attempt);
-            return self.keep_receipt(attempt, outcome);
+            return Some(self.keep_receipt(attempt, outcome));
         }
         let permit = self.judge(attempt);
-        self.make(attempt, permit)
+        (!permit.as_ref().is_ok_and(Permit::leaves_riders_behind))
+            .then(|| self.make(attempt, permit))
     }
 
     /// Any change to its own avatar shows that a session is still there, even one that is refused.

@@ -96,6 +96,28 @@ impl Forest {
         1 + carried.map(|&it| self.load(it, apart)).sum::<usize>()
     }
 
+    /// The same, each with the guest that it is or that carries it, if there is one.
+    ///
+    /// A guest is another player's avatar that has boarded by itself, which needs nobody's consent.
+    /// With no `driver`, nobody counts as one.
+    pub fn downward_with_guests<'a>(
+        &'a self,
+        id: ObjectId,
+        driver: Option<&'a Player>,
+    ) -> impl Iterator<Item = (Member<'a>, Option<ObjectId>)> {
+        let mut above = Vec::new();
+        self.downward(id).map(move |it| {
+            let is_guest = driver.is_some_and(|driver| driver.avatar != Some(it.id))
+                && it.depth > 0
+                && it.record.is_avatar()
+                && it.record.is_hung_by_player();
+            above.truncate(it.depth);
+            let guest = is_guest.then_some(it.id).or(above.last().copied().flatten());
+            above.push(guest);
+            (it, guest)
+        })
+    }
+
     /// How far from the object its descendants can be.
     pub fn reach_mm(&self, id: ObjectId) -> u32 {
         self.downward(id).map(|it| it.radius_mm()).max().unwrap_or(0)
@@ -288,6 +310,14 @@ impl Forest {
             let layer = self.layer_once_detached(id, None, None);
             self[id].put_down(pose.place, pose.rotation, layer);
             self.relink(id, Some(parent), None);
+        }
+    }
+
+    /// Detaches an object that nobody has sent a change, so it takes a version of its own.
+    pub fn let_off(&mut self, id: ObjectId, land: &Land) {
+        if self[id].parent().is_some() {
+            self.detach(id, land);
+            self[id].take_version();
         }
     }
 

@@ -61,6 +61,7 @@ mod revocations;
 mod rights;
 mod serving;
 mod snapshot;
+mod toll;
 mod whereabouts;
 
 pub use answer::{Answer, Contents, Found};

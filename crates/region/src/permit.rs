@@ -10,7 +10,8 @@ use crate::{
     plan::{self, Plan, State},
     record::{Body, Login, Record},
     request::Attempt,
-    rights::{self, Charges, Rights},
+    rights::{self, Rights},
+    toll::Charges,
 };
 
 pub(crate) struct Permit<'a> {
@@ -33,9 +34,9 @@ impl<'a> Permit<'a> {
         plan::admits(record, attempt)?;
         let rights = attempt.player().map(|player| Rights { player, attempt, forest, land });
         rights.iter().try_for_each(Rights::check_names)?;
-        let plan = Plan::of(attempt, record, forest, land, rules)?;
-        let charges = match (rights, &plan) {
-            (Some(rights), Plan::Put(state)) => rights.check_effects(state)?,
+        let mut plan = Plan::of(attempt, record, forest, land, rules)?;
+        let charges = match (rights, &mut plan) {
+            (Some(rights), Plan::Put(state)) => rights.check_effects(state, rules)?,
             _ => Charges::new(),
         };
         Ok(Self { attempt, plan, charges })
@@ -67,6 +68,11 @@ impl<'a> Permit<'a> {
         if let Plan::Put(state) = &self.plan { state.parent } else { None }
     }
 
+    /// Whether it takes riders off the object.
+    pub fn leaves_riders_behind(&self) -> bool {
+        matches!(&self.plan, Plan::Put(state) if !state.left_behind.is_empty())
+    }
+
     /// Whether the object's data will be set.
     pub fn sets_data(&self) -> bool {
         matches!(self.plan, Plan::Put(State { data: Some(_), .. }))
@@ -79,6 +85,9 @@ impl<'a> Permit<'a> {
         let Self { attempt, plan, charges } = self;
         for (payer, gait) in charges {
             **forest[payer].gait.get_or_insert_default() = gait;
+        }
+        if let Plan::Put(state) = &plan {
+            state.left_behind.iter().for_each(|&rider| forest.let_off(rider, land));
         }
         let (id, record) = (attempt.id(), &mut forest[attempt.id()]);
         record.is_unused = false;
@@ -107,7 +116,7 @@ impl<'a> Permit<'a> {
 
 #[inline]
 fn put(record: &mut Record, state: State, attempt: Attempt, now: Uptime) {
-    let State { version, pose, data, revocations, parent: _ } = state;
+    let State { version, pose, data, revocations, .. } = state;
     record.version = version;
     revocations.into_iter().for_each(|it| record.revocations = it);
     match (attempt.edit(), &mut record.body) {

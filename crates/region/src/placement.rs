@@ -5,7 +5,7 @@ use meridian_world::{
     ObjectId, Offset, Place, Pose, Refusal, Rotation, Transform,
 };
 
-use crate::forest::Forest;
+use crate::{Player, forest::Forest};
 
 /// How an object hangs after a change.
 #[derive(Clone, Copy, Debug)]
@@ -46,8 +46,7 @@ impl Placement {
             _ => forest.transform(change.id).map(|it| kept(&it, above, land)).unwrap_or_default(),
         };
         let (place, rotation) = (place.unwrap_or(kept_place), rotation.unwrap_or(kept_rotation));
-        let placement = Self { parent, place, rotation };
-        placement.check(change.id, forest).map(|()| placement)
+        Ok(Self { parent, place, rotation })
     }
 
     /// Where that is in the world, and which way it faces there.
@@ -63,9 +62,15 @@ impl Placement {
         Self { parent: None, place, rotation }
     }
 
-    /// Checks that the object `id`, with all that hangs from it, makes a legal group there.
-    fn check(self, id: ObjectId, forest: &Forest) -> Result<(), Refusal> {
-        let Some(parent) = self.parent else { return Ok(()) };
+    /// Checks that the object `id`, with all that hangs from it, makes a legal group there. Returns
+    /// the [guests](Forest::downward_with_guests) of its `driver` that must be left behind for that.
+    pub fn check(
+        self,
+        id: ObjectId,
+        forest: &Forest,
+        driver: Option<&Player>,
+    ) -> Result<Vec<ObjectId>, Refusal> {
+        let Some(parent) = self.parent else { return Ok(Vec::new()) };
         if forest.upward(parent).any(|it| it.id == id) {
             return Err(Refusal::Cycle);
         }
@@ -75,12 +80,12 @@ impl Placement {
                 && own_mm.saturating_add(root.path_mm + path_mm) <= MAX_GROUP_RADIUS_MM
         };
         let is_new = forest[id].parent() != Some(parent);
-        if !forest.downward(id).all(|it| fits(it.depth, it.path_mm))
-            || (is_new && count_with(forest, root.id, id) > MAX_GROUP_OBJECTS)
-        {
+        if is_new && count_with(forest, root.id, id) > MAX_GROUP_OBJECTS {
             return Err(Refusal::GroupTooLarge);
         }
-        Ok(())
+        let members = forest.downward_with_guests(id, driver);
+        let misfits = members.filter(|(it, _)| !fits(it.depth, it.path_mm));
+        misfits.map(|(_, guest)| guest.ok_or(Refusal::GroupTooLarge)).collect()
     }
 }
 

@@ -30,6 +30,9 @@ pub(crate) struct State {
     /// Absent if they stay as they are, as for nearly every change.
     pub data: Option<Data>,
     pub revocations: Option<Revocations>,
+    /// Other players' avatars that come off the object first, since they would stand in the way of
+    /// the change. One may be named several times.
+    pub left_behind: Vec<ObjectId>,
 }
 
 impl Plan {
@@ -66,7 +69,8 @@ impl Plan {
             }
         };
         let version = version_after(record, attempt);
-        let mut state = State { version, parent: None, pose, data, revocations };
+        let mut state =
+            State { version, parent: None, pose, data, revocations, left_behind: Vec::new() };
         if let Some((data, change)) = state.data.as_mut().zip(edit.control()) {
             let control = change.applied_to(data.extras().control, version);
             data.edit_extras(|extras| extras.control = control);
@@ -94,6 +98,7 @@ impl State {
         let old = forest[id].body.as_ref().map(|body| &body.data);
         let mut data = self.data.take().or_else(|| old.cloned()).unwrap_or_default();
         let mut placement = Placement::of(&attempt.submission.change, forest, land)?;
+        self.left_behind = placement.check(id, forest, attempt.driver(rules))?;
         let Control { holder, .. } = data.extras().control;
         if edit.attachment().parent.is_none() && forest.comes_off_for(id, holder) {
             placement = placement.detached(forest, land);

@@ -3,7 +3,7 @@
 use meridian_world::{Change, Edit, Land, Layers, ObjectId, Refusal, RegionId, Stamp};
 use serde::{Deserialize, Serialize};
 
-use crate::{Pace, Replaced, receipts::Author};
+use crate::{Pace, Replaced, format::Rules, receipts::Author};
 
 /// One client's session, through all its connections.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -178,6 +178,12 @@ impl<'a> Attempt<'a> {
     #[inline]
     pub fn player(self) -> Option<&'a Player> {
         self.submission.player.as_deref()
+    }
+
+    /// The player, if its change leaves behind the riders that are in its way. A service's is refused,
+    /// since a service can take them off itself.
+    pub fn driver(self, rules: Rules) -> Option<&'a Player> {
+        self.player().filter(|_| rules.are_current())
     }
 
     #[inline]

@@ -13,16 +13,15 @@
 use std::borrow::Cow;
 
 use meridian_world::{ControlChange, Edit, Land, Layer, Layers, ObjectId, Refusal};
-use smallvec::{SmallVec, smallvec};
 
 use crate::{
     Player,
     forest::Forest,
-    gait::{self, Gait},
-    placement::Placement,
+    format::Rules,
     plan::State,
     record::Record,
     request::Attempt,
+    toll::{Charges, Toll},
 };
 
 /// Whether a player's deletion of an ancestor may take this object along.
@@ -56,9 +55,6 @@ pub(crate) fn is_hidden(attempt: Attempt, forest: &Forest, land: &Land) -> bool 
     attempt.player().is_some_and(|it| forest[attempt.id()].body.is_none() || !sees(it))
 }
 
-/// What a move costs: each object whose allowance it uses, and that object's gait afterwards.
-pub(crate) type Charges = SmallVec<[(ObjectId, Gait); 1]>;
-
 /// One change of one player, and the groups that it may reach.
 pub(crate) struct Rights<'a> {
     pub player: &'a Player,
@@ -89,7 +85,8 @@ impl Rights<'_> {
     }
 
     /// Checks all that follows from leaving the object in this `state`, and returns what that costs.
-    pub fn check_effects(&self, state: &State) -> Result<Charges, Refusal> {
+    /// Riders that can't pay their share are added to those that the state leaves behind.
+    pub fn check_effects(&self, state: &mut State, rules: Rules) -> Result<Charges, Refusal> {
         let record = &self.forest[self.attempt.id()];
         let new_parent = state.parent.filter(|&it| Some(it) != record.parent());
         if let Some(parent) = new_parent {
@@ -105,7 +102,8 @@ impl Rights<'_> {
                 above.filter(|&it| it != Layer::CAMERA).unwrap_or(data.extras().layer),
             )?;
         }
-        self.charge(record, state)
+        let toll = Toll { attempt: self.attempt, forest: self.forest, land: self.land, rules };
+        toll.charge(state)
     }
 
     fn sees(&self, layer: Layer) -> bool {
@@ -176,65 +174,5 @@ impl Rights<'_> {
         let load = forest.load(id, id) + carrier.map_or(0, |it| forest.load(it, id));
         let is_over = self.player.most_carried.is_some_and(|most| load > 1 + most as usize);
         if is_over { Err(Refusal::OverLimit) } else { Ok(()) }
-    }
-
-    /// Holds a move to the caps on speed, so that a change of vehicle gains nothing.
-    ///
-    /// The player's avatar pays for whatever move takes it along. If it isn't aboard, there are no
-    /// teleports, and the distance counts against the object and against each of its riders.
-    fn charge(&self, record: &Record, state: &State) -> Result<Charges, Refusal> {
-        let (id, forest, as_avatar) =
-            (self.attempt.id(), self.forest, self.attempt.submission.as_avatar);
-        let Some(pace) = self.player.pace.filter(|_| as_avatar || !record.children().is_empty())
-        else {
-            return Ok(Charges::new());
-        };
-        let gait = |id: ObjectId| forest[id].gait.as_deref().copied().unwrap_or_default();
-        let is_aboard = |&it: &ObjectId| forest.has(it) && forest.upward(it).any(|it| it.id == id);
-        let distance_mm = self.distance_mm(record, state);
-        let charges = match if as_avatar { Some(id) } else { self.player.avatar.filter(is_aboard) }
-        {
-            Some(avatar) => {
-                let after =
-                    gait(avatar).walk(distance_mm, pace).or_else(|| gait(avatar).teleport(pace));
-                after.map(|after| smallvec![(avatar, after)])
-            }
-            None => {
-                let riders = forest.downward(id).filter(|it| it.record.is_avatar());
-                let rides = riders.map(|it| Some((it.id, gait(it.id).ride(distance_mm, pace)?)));
-                rides.chain([gait(id).walk(distance_mm, pace).map(|after| (id, after))]).collect()
-            }
-        };
-        charges.ok_or(Refusal::OverLimit)
-    }
-
-    /// How far the change moves the object, or by turning it one of its descendants.
-    ///
-    /// A service or a vehicle may have taken the object anywhere since its last move. So this counts
-    /// from where it is, or else from where it was deleted.
-    fn distance_mm(&self, record: &Record, &State { parent, pose, .. }: &State) -> u64 {
-        let (id, forest) = (self.attempt.id(), self.forest);
-        let from = forest.world_place(id, self.land).or_else(|| record.gait.as_ref()?.last_place);
-        let after =
-            || Placement { parent, place: pose.place, rotation: pose.rotation }.transform(forest);
-        let to = if parent.is_some() { after().place(self.land) } else { pose.place };
-        let way_mm = from.map_or(0, |from| from.distance_squared(to).isqrt());
-        let carrier = record.pose().filter(|_| !record.children().is_empty());
-        let Some((old, before)) = carrier.and_then(|it| Some((it, forest.transform(id)?))) else {
-            return way_mm;
-        };
-        let (from, to) = match parent == record.parent() {
-            true => (old.rotation, pose.rotation),
-            // Rotations under two parents can't be compared, but those in the world can.
-            false => (before.rotation(), after().rotation()),
-        };
-        let lever_mm = || {
-            let levers =
-                forest.downward(id).map(|it| gait::lever_mm(it.path_mm, it.record.is_avatar()));
-            levers.max().unwrap_or(0)
-        };
-        let swing_mm = if from == to { 0 } else { gait::swing_mm(from, to, lever_mm()) };
-        // Children go the whole way, even while the object itself is off the land and counts as at its edge.
-        before.distance_mm(&after()) + swing_mm
     }
 }

@@ -145,16 +145,15 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
             return Answer::Changed(outcome, self.commit.residence(id));
         }
         let record = &self.commit.forest[id];
-        if record.concerns_group(edit) {
+        let (first, is_alone) = (Unpublished::of(id, record), !record.concerns_group(edit));
+        let Some(outcome) = is_alone.then(|| self.commit.make_alone(attempt)).flatten() else {
             self.publish();
             let answer = attaching::serve(self.commit, attempt);
             if let Answer::Seek(parent) = answer {
                 self.seeker = Some(Seeker { writer: attempt.writer, child: id, parent });
             }
             return answer;
-        }
-        let first = Unpublished::of(id, record);
-        let outcome = self.commit.judge_and_make(attempt);
+        };
         match (outcome, edit) {
             (Err(_), _) => {}
             (Ok(_), Edit::Emit(emission)) => self.emit(id, emission),

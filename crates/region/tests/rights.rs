@@ -740,3 +740,46 @@ fn other_players_refused_claims_cost_a_player_no_answer_about_its_avatar_or_its_
         assert_eq!(by(stage, ADA, |it| it.update(hat.0, Patch::default())), Ok(()));
     }
 }
+
+/// Bob boards something of Ada's, so far ahead of it.
+fn stow_away(stage: &mut Stage, on: u64, x_mm: i32) {
+    let seat = Patch::attach_at(ObjectId(on), Offset::new(x_mm, 0, 0), Rotation::default());
+    by(stage, BOB, |it| it.update(BOB, seat)).unwrap();
+}
+
+#[test]
+fn a_rider_pays_for_its_own_swing_and_is_left_behind_if_it_cant() {
+    for (is_aboard, x_mm, parent) in [(true, 1, ADA + 1), (true, 900, 0), (false, 900, 0)] {
+        let stage = &mut town();
+        capped_with_no_teleports(stage);
+        stage.edit(ADA + 1, create_in(B)).unwrap();
+        if is_aboard {
+            stage.update(ADA, attach(ADA + 1)).unwrap();
+        }
+        stow_away(stage, ADA + 1, x_mm);
+        capped(stage);
+        // She has all of her 5 mm for the drive.
+        assert_eq!(stage.update(ADA + 1, Patch { rotation: Some(NORTH), ..step_to(1005) }), Ok(()));
+        let expected = if parent == 0 { [1000 + x_mm, 0] } else { [x_mm, 0] };
+        assert_eq!(stage.at(BOB), Some((B, parent, expected)));
+    }
+}
+
+#[test]
+fn a_rider_that_would_make_the_group_too_large_is_left_behind_by_a_player_but_not_by_a_service() {
+    for is_far in [true, false] {
+        let stage = &mut town();
+        stow_away(stage, GEM, if is_far { 500_000 } else { 0 });
+        for n in (1..8).filter(|_| !is_far) {
+            by(stage, BOB, |it| it.hang(BOB + n, BOB + n - 1, 0)).unwrap();
+        }
+        let version = stage.find(BOB).unwrap().1.version;
+        let in_hand = Patch::attach_at(ObjectId(ADA), Offset::new(5, 0, 0), Rotation::default());
+        assert_eq!(stage.update(GEM, in_hand.clone()), Err(Refusal::GroupTooLarge));
+        stage.update(GEM, give_to(Some(ADA))).unwrap();
+        assert_eq!(as_holder(stage, GEM, ControlChange::Use, in_hand), Ok(()));
+        assert_eq!([GEM, BOB].map(|id| state(stage, id).0), [ADA, 0]);
+        assert_eq!(stage.find(BOB).unwrap().1.version, version.next());
+        assert_eq!(stage.at(BOB).unwrap().0, if is_far { HOME } else { B });
+    }
+}

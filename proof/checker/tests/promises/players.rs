@@ -2,7 +2,8 @@
 
 use meridian_checker::{Player, Promise::*};
 use meridian_world::{
-    ControlChange, Edit, Emission, ExtrasPatch, ObjectId, Refusal, Tenure, Version,
+    ControlChange, Edit, Emission, ExtrasPatch, ObjectId, Offset, Patch, Refusal, Rotation, Tenure,
+    Version,
 };
 
 use crate::{
@@ -156,5 +157,23 @@ fn an_event_needs_its_term_of_control() {
             Emission { radius_mm: Some(1), tenure: Some(in_term(term)), ..Emission::default() };
         story.write(5000, CART, Edit::Emit(emission.into())).session = AVATAR;
         story.serve().check(broken);
+    }
+}
+
+#[test]
+fn a_rider_may_be_left_behind_only_if_it_would_make_the_group_too_large() {
+    let at = |parent, x_mm| {
+        Edit::Update(Patch::attach_at(
+            ObjectId(parent),
+            Offset::new(x_mm, 0, 0),
+            Rotation::default(),
+        ))
+    };
+    for (x_mm, is_in_the_way) in [(490_001, true), (490_000, false)] {
+        let mut story = market();
+        story.write(2100, AVATAR, at(CART, -10_000));
+        story.happen(3000, AVATAR, &Edit::Update(Patch::detach()));
+        story.write(3000, CART, at(POST, x_mm));
+        story.serve().check(if is_in_the_way { &[] } else { &[WrongState] });
     }
 }

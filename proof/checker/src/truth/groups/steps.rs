@@ -7,10 +7,12 @@ use std::sync::Arc;
 
 use meridian_world::{ObjectId, Place, Rotation};
 
-use super::{MAX_DEPTH, Stance};
+use super::{MAX_DEPTH, MAX_RADIUS_MM, Stance};
 use crate::{
     Promise,
+    composition::length_mm,
     findings::Findings,
+    spans::Span,
     truth::{
         Instant, Parts, Presence, State, Track, Truth,
         oracle::{is_worn, may_change_seen_layer},
@@ -36,6 +38,7 @@ pub(crate) enum Step {
 pub(crate) enum Cause {
     /// By a change from this player, or else from a service.
     Asked(Option<Arc<Player>>),
+    /// Or else, for a rider, it was [left behind](is_left_behind).
     ParentDeleted,
     HolderChanged,
 }
@@ -82,7 +85,28 @@ fn date(truth: &Truth, track: &Track, version: u64) -> Option<(ObjectId, usize)>
         let own = parent.commit(it, truth.clock_error);
         own.start < commit.end && commit.start < own.end
     };
-    Some((parent.id, *parent.losses.keys().find(is_near)? as usize))
+    let deletion = parent.losses.keys().find(is_near).map(|&it| (parent.id, it as usize));
+    deletion.or_else(|| move_above(truth, parent, &commit))
+}
+
+/// The change that may have left a rider of `parent` behind at this `commit`: the first that moved
+/// that parent, or else one of its ancestors, under some other object.
+fn move_above<'a>(
+    truth: &'a Truth,
+    mut parent: &'a Track,
+    commit: &Span,
+) -> Option<(ObjectId, usize)> {
+    for _level in 0..MAX_DEPTH {
+        let versions = parent.versions_in(commit, truth.clock_error);
+        let hanging = |version| parent.possible(version).first().map(|it| (it.parent, it.place));
+        let moves =
+            |&it: &u64| hanging(it).is_some_and(|it| it.0 != 0) && hanging(it) != hanging(it - 1);
+        if let Some(version) = versions.clone().skip(1).find(moves) {
+            return Some((parent.id, version as usize));
+        }
+        parent = truth.track(ObjectId(hanging(versions.start)?.0))?;
+    }
+    None
 }
 
 impl Step {
@@ -155,6 +179,7 @@ impl Version<'_> {
                     Cause::HolderChanged => self.must_come_off(before, after),
                     Cause::ParentDeleted => {
                         losses_above(before, id).iter().any(|loss| !takes_along(before, loss, id))
+                            || is_left_behind(before, id)
                     }
                 };
                 has_cause && was.is_none_or(|was| self.is_kept(before, after, kept, was))
@@ -240,6 +265,33 @@ fn losses_above(before: &mut Instant, id: ObjectId) -> Vec<Loss> {
         }
     }
     all
+}
+
+/// Whether `id` is an avatar that has boarded by itself, and the next version of one of its ancestors
+/// hangs where the avatar, or what that carries, would make the group too large.
+fn is_left_behind(before: &mut Instant, id: ObjectId) -> bool {
+    if !before.is_avatar(id) || before.ties(id).hung_by.is_none() {
+        return false;
+    }
+    let carried = before.below(id);
+    before.upward(id).split_off(1).into_iter().any(|moved| {
+        let next = before.ask(moved, |version, _| version + 1);
+        let states = before.truth.track(moved).map_or(&[][..], |it| it.possible(next));
+        states.iter().filter(|it| it.parent != 0).any(|state| {
+            let mut above = before.upward(ObjectId(state.parent));
+            let depth = above.len();
+            above.pop();
+            let above_mm: u64 = above.into_iter().map(|it| before.offset_mm(it)).sum();
+            state.unreported.place
+                || carried.iter().chain([&id]).any(|&last| {
+                    let mut below = before.upward(last);
+                    below.truncate(below.iter().position(|&it| it == moved).unwrap_or(0));
+                    let below_mm: u64 = below.iter().map(|&it| before.offset_mm(it)).sum();
+                    depth + below.len() > MAX_DEPTH
+                        || above_mm + length_mm(state.place) + below_mm > MAX_RADIUS_MM
+                })
+        })
+    })
 }
 
 /// Whether `id` is deleted too, when its parent is lost in this way.
