@@ -100,6 +100,7 @@ impl Monitor {
             revision: map.revision,
             is_ready,
             clients: front.sessions.connections,
+            clock_error_s: host.clock_error_s,
             viewers: views.views.views,
             copies: replicas.iter().filter(|replica| replica.last > 0).count(),
             owned,

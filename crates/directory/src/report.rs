@@ -63,6 +63,9 @@ pub struct Health {
     pub is_ready: bool,
     /// Its clients, viewers or not.
     pub clients: usize,
+    /// How far its wall clock is ahead of most others', or 0 if it is right.
+    #[serde(default)]
+    pub clock_error_s: i64,
     /// Its viewers.
     pub viewers: usize,
     /// How many regions it holds a copy of.

@@ -205,6 +205,7 @@ impl Status {
         list("that have met two records for one id, which their owners' logs show", |r| {
             r.duplicates > 0
         });
+        problems.extend(self.servers.iter().filter_map(wrong_clock));
         problems
     }
 }
@@ -246,4 +247,10 @@ impl RegionStatus {
             && self.voters.len() == self.placement.len()
             && self.voters.iter().all(|voter| self.placement.contains(voter))
     }
+}
+
+fn wrong_clock(server: &ServerStatus) -> Option<String> {
+    let error_s = Some(server.health.as_ref()?.clock_error_s).filter(|&it| it != 0)?;
+    let (name, way) = (&server.profile.name, if error_s > 0 { "ahead of" } else { "behind" });
+    Some(format!("{name}'s clock is {} s {way} the others': set it right", error_s.unsigned_abs()))
 }

@@ -178,8 +178,14 @@ fn a_change_that_has_waited_in_the_gateway_says_for_how_long() {
     let mut stage = Stage::new(None);
     let [creation] = stage.flush();
     let [speed_mm_per_s, teleport_burst] = [1, 2].map(|n| n.try_into().unwrap());
-    let pace =
-        Pace { at: Stamp(0), waited_us: 0, speed_mm_per_s, teleport_gap_s: 5, teleport_burst };
+    let pace = Pace {
+        at: Stamp(0),
+        waited_us: 0,
+        held_up_ms: 0,
+        speed_mm_per_s,
+        teleport_gap_s: 5,
+        teleport_burst,
+    };
     let player = Some(Box::new(Player { pace: Some(pace), ..Player::default() }));
     let (id, edit) = (ObjectId(2), Edit::Update(Patch::attach(PARENT)));
     let change = Submission { player, ..Submission::new(Change { id, edit, expected: None }, 2) };

@@ -25,7 +25,7 @@ use meridian_world::{
 use crate::{
     ForFront, ForHost, Instruction, Message, News, Peers, ToFront, ToHost, ceding::Ceding,
     expiry::Reach, follower::Unapplied, lateness::Lateness, ownership::Ownership, pace::Paces,
-    succession::Successions,
+    succession::Successions, wall_clocks::WallClocks,
 };
 
 /// What a host is told when it starts.
@@ -61,6 +61,7 @@ pub struct Host {
     outlier: Outlier,
     /// The hybrid logical clock: at least the wall clock, and every stamp heard of.
     clock: Stamp,
+    wall_clocks: WallClocks,
     mesh: Mesh<Message>,
     replicas: Replicas,
     regions: HashMap<RegionId, Region>,
@@ -132,6 +133,8 @@ pub struct HostCounters {
     pub commit_time: Timings,
     /// Other servers that can be reached now.
     pub reachable_servers: usize,
+    /// How far this server's wall clock is ahead of most others', or 0 if it is right.
+    pub clock_error_s: i64,
 }
 
 impl Host {
@@ -145,6 +148,7 @@ impl Host {
             lateness: Lateness::new(now, timing::STEP),
             outlier: Outlier::default(),
             clock: newest_stamp(&stored),
+            wall_clocks: WallClocks::default(),
             mesh: Mesh::new(settings.me, settings.incarnation),
             replicas: Replicas::new(settings.replication.clone(), stored, now),
             regions: HashMap::default(),
@@ -287,6 +291,7 @@ impl Host {
     pub fn handle_timeout(&mut self, now: Moment, wall_clock: Stamp) {
         self.now = self.timeouts.advance(now);
         self.clock = self.clock.max(wall_clock);
+        self.wall_clocks.note_own(now, wall_clock);
         self.applied_bytes = 0;
         if now >= self.next_tick {
             self.next_tick = now.next_beat(timing::STEP, timing::SLOT_PHASE + self.settings.slot);
@@ -367,6 +372,7 @@ impl Host {
         HostCounters {
             relayed_packets: self.mesh.relayed,
             reachable_servers: self.reachable.len(),
+            clock_error_s: self.wall_clocks.error_s(),
             ..self.counters
         }
     }
@@ -435,9 +441,11 @@ impl Host {
             paces: self.paces.recent(self.now),
             millicores: self.lateness.millicores(),
             is_starved: self.lateness.is_starved(),
+            wall_clock: self.wall_clocks.reading(self.timeouts.real_now()),
             ..self.presence.clone()
         });
         let peers = self.peers();
+        self.compare_clocks(&peers);
         let reachable: Vec<_> = peers.iter().map(|(server, ..)| *server).collect();
         for &lost in self.reachable.iter().filter(|old| reachable.binary_search(old).is_err()) {
             tracing::warn!(server = %lost, "lost touch with a server");
@@ -468,6 +476,21 @@ impl Host {
         self.mesh.lossy().collect::<Vec<_>>().into_iter().for_each(|server| self.mend_loss(server));
     }
 
+    fn compare_clocks(&mut self, peers: &[(ServerId, ServerId, Presence)]) {
+        let was_wrong = self.wall_clocks.error_s() != 0;
+        let readings = peers.iter().map(|(server, _, said)| (*server, said.wall_clock));
+        self.wall_clocks.compare(self.timeouts.real_now(), readings, self.map.members.len() == 1);
+        if let ahead_s = self.wall_clocks.error_s()
+            && ahead_s != 0
+            && !was_wrong
+        {
+            tracing::warn!(
+                ahead_s,
+                "this server's clock differs from most others', so tokens and caps go by theirs; set it right"
+            );
+        }
+    }
+
     fn peers(&self) -> Vec<(ServerId, ServerId, Presence)> {
         self.mesh.reachable().map(|(id, hop, said)| (id, hop, said.clone())).collect()
     }
@@ -478,6 +501,7 @@ impl Host {
             host_load: self.lateness.own_load(),
             host_busy: self.lateness.busy(),
             median_load: self.mesh.median_load(self.lateness.load(self.timeouts.real_now())),
+            time_of_day: self.wall_clocks.agreed(),
             is_slow: self.outlier.is_slow(),
             is_starved: self.lateness.is_starved(),
         });

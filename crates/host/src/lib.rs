@@ -17,7 +17,9 @@ mod ownership;
 mod pace;
 mod stopwatch;
 mod succession;
+mod wall_clocks;
 
 pub use expiry::{RollCall, RollCallAnswer};
 pub use host::{Config, Host, HostCounters};
 pub use message::{ForFront, ForHost, Instruction, Message, News, Peers, ToFront, ToHost};
+pub use wall_clocks::TimeOfDay;

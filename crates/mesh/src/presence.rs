@@ -1,6 +1,6 @@
 //! What each server tells all the others about its viewers, with every heartbeat.
 
-use meridian_world::{Land, RegionId, ServerId};
+use meridian_world::{Land, RegionId, ServerId, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{Load, Room};
@@ -19,6 +19,15 @@ pub enum Health {
     OnProbation,
     /// It has been available for a while.
     Healthy,
+}
+
+/// What a server's wall clock says.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WallClock {
+    /// The time of day.
+    pub reading: Stamp,
+    /// For how long it has been seen to run without a jump.
+    pub steady_s: u32,
 }
 
 /// One server's offer to compute views. A view is opened only on a server that lists its region.
@@ -45,6 +54,8 @@ pub struct Presence {
     /// Whether it has lately been kept waiting for its CPU. It then only seems to have much to do, and
     /// other servers are likely as short. So it passes on no work, unless it is found to be slow.
     pub is_starved: bool,
+    /// Its own, however wrong.
+    pub wall_clock: WallClock,
     /// Whether it is too overloaded for new players.
     pub refuses_logins: bool,
     /// The regions that it serves as their primary or standby, and has mirrored in full.

@@ -75,6 +75,8 @@ pub struct Town {
     pub now: Moment,
     /// The time from one step to the next.
     pub stride: Duration,
+    /// How far each server's wall clock is ahead of `now`.
+    pub clocks_ahead: [Duration; 2],
     pub hosts: [Host; 2],
     disks: [MemoryDisk; 2],
     pub fronts: [Front<Pipe>; 2],
@@ -166,6 +168,7 @@ impl Town {
         let mut town = Self {
             now,
             stride: STEP,
+            clocks_ahead: Default::default(),
             hosts,
             disks: Default::default(),
             fronts,
@@ -247,7 +250,8 @@ impl Town {
             while let Some(news) = host.poll_front() {
                 if news.is_feed() { views.handle_host(news) } else { front.handle_host(now, news) }
             }
-            front.handle_wall_clock(Stamp(now.0));
+            let wall_clock = Stamp((now + self.clocks_ahead[at]).0);
+            front.handle_wall_clock(wall_clock);
             front.step(now);
             std::iter::from_fn(|| front.poll_views()).for_each(|it| views.handle_front(now, it));
             views.take_feeds(now);
@@ -261,7 +265,7 @@ impl Town {
             for_host.for_each(|it| host.handle_front(now, it));
             let relayed = std::iter::from_fn(|| front.poll_packet());
             self.relayed.extend(relayed.filter(|(to, _)| to.0 < 2).map(|(_, it)| (at, it)));
-            host.handle_timeout(now, Stamp(now.0));
+            host.handle_timeout(now, wall_clock);
             while let Some(write) = host.poll_write() {
                 host.handle_saved(now, self.disks[at].write(&[write]));
             }

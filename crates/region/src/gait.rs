@@ -9,7 +9,7 @@ use std::num::NonZeroU32;
 use meridian_world::{Place, Rotation, Stamp};
 use serde::{Deserialize, Serialize};
 
-use crate::format2;
+use crate::{format::since_4, format2};
 
 /// An avatar can save up this much walking, so that moves that were held up may come together.
 const SAVED_UP_US: u64 = 5_000_000;
@@ -26,6 +26,9 @@ pub struct Pace {
     /// How long after that the change left the gateway. This tells a change that was held up from
     /// a clock that has gone back.
     pub waited_us: u64,
+    /// The gateway had just been stalled for so long, which the player may spend as well as its savings.
+    #[serde(with = "since_4")]
+    pub held_up_ms: u32,
     /// Any faster move is a teleport.
     pub speed_mm_per_s: NonZeroU32,
     /// The time in which an avatar earns one teleport.
@@ -91,7 +94,8 @@ impl Gait {
 
 /// When something that was busy `until` then would have gone so far at full speed, if that is by now.
 fn arrival(until: Stamp, distance_mm: u64, pace: Pace) -> Option<Stamp> {
-    let set_out = until.0.max(pace.at.0.saturating_sub(SAVED_UP_US));
+    let saved_up_us = SAVED_UP_US + 1000 * u64::from(pace.held_up_ms);
+    let set_out = until.0.max(pace.at.0.saturating_sub(saved_up_us));
     let way_us = distance_mm * 1_000_000 / u64::from(pace.speed_mm_per_s.get());
     Some(Stamp(set_out.saturating_add(way_us))).filter(|&it| it <= pace.at || distance_mm == 0)
 }
@@ -129,8 +133,14 @@ mod tests {
         let (mut gait, mut from_m) = (Gait::default(), 0);
         for &(second, x_m, is_allowed) in moves {
             let at = Stamp((1000 + second) * 1_000_000);
-            let pace =
-                Pace { at, waited_us: 0, speed_mm_per_s, teleport_gap_s: 60, teleport_burst };
+            let pace = Pace {
+                at,
+                waited_us: 0,
+                held_up_ms: 0,
+                speed_mm_per_s,
+                teleport_gap_s: 60,
+                teleport_burst,
+            };
             gait.rewind_to(at);
             let next =
                 gait.walk(u64::from(x_m.abs_diff(from_m)) * 1000, pace).or(gait.teleport(pace));

@@ -155,8 +155,14 @@ mod tests {
     fn whatever_is_more_than_a_plain_move_loses_nothing() {
         let moved = Patch { place: Some(Place::new(1, 2, 3)), ..Patch::default() };
         let [speed_mm_per_s, teleport_burst] = [6, 8].map(|n| n.try_into().unwrap());
-        let pace =
-            Pace { at: Stamp(5), waited_us: 0, speed_mm_per_s, teleport_gap_s: 7, teleport_burst };
+        let pace = Pace {
+            at: Stamp(5),
+            waited_us: 0,
+            held_up_ms: 0,
+            speed_mm_per_s,
+            teleport_gap_s: 7,
+            teleport_burst,
+        };
         let change = |patch: &Patch, expected, pace: Option<Pace>| {
             let change = Change { id: ObjectId(8), edit: Edit::Update(patch.clone()), expected };
             let player = pace.map(|_| Player { pace, ..Player::default() }.into());

@@ -33,7 +33,8 @@ pub(crate) fn serve(commit: &mut Commit<impl Effects>, batch: Batch) {
 pub(crate) fn serve_packed(commit: &mut Commit<impl Effects>, batch: &mut BatchReader) {
     let mut serving = Serving::new(commit, batch.heading, batch.most_left());
     let mut requests = Vec::new();
-    while batch.read(&mut requests).expect("an entry holds commands") {
+    let rules = serving.commit.rules;
+    while rules.read(|| batch.read(&mut requests)).expect("an entry holds commands") {
         serving.answer_all(&requests);
     }
     serving.finish();

@@ -104,8 +104,14 @@ fn a_move_that_is_too_fast_is_refused() {
         let Operation::Change(it) = &mut operation else { unreachable!() };
         it.as_avatar = true;
         let at = Stamp(1_500_000);
-        let pace =
-            Some(Pace { at, waited_us: 0, speed_mm_per_s, teleport_gap_s: 60, teleport_burst });
+        let pace = Some(Pace {
+            at,
+            waited_us: 0,
+            held_up_ms: 0,
+            speed_mm_per_s,
+            teleport_gap_s: 60,
+            teleport_burst,
+        });
         it.player = Some(Player { pace, ..Player::default() }.into());
         let Answer::Changed(outcome, _) = serve(world, 1, operation) else { unreachable!() };
         outcome.map(drop)

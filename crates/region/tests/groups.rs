@@ -137,6 +137,7 @@ fn a_players_own_object_carries_only_so_much_and_swings_it_only_so_fast() {
     let pace = Pace {
         at: Stamp(5_000_000),
         waited_us: 0,
+        held_up_ms: 0,
         speed_mm_per_s,
         teleport_gap_s: 60,
         teleport_burst,
@@ -165,6 +166,7 @@ fn a_cap_on_speed_counts_only_a_riders_own_movement() {
     let pace = Pace {
         at: Stamp(5_000_000),
         waited_us: 0,
+        held_up_ms: 0,
         speed_mm_per_s,
         teleport_gap_s: 60,
         teleport_burst,

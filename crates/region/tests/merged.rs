@@ -69,6 +69,7 @@ fn a_capped_avatars_teleport_is_not_hidden_in_a_merge() {
             let pace = Some(Pace {
                 at: Stamp(0),
                 waited_us: 0,
+                held_up_ms: 0,
                 speed_mm_per_s,
                 teleport_gap_s: 5,
                 teleport_burst,

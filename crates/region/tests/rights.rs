@@ -326,6 +326,7 @@ fn capped(stage: &mut Stage) {
     let pace = Some(Pace {
         at: Stamp(1 << 40),
         waited_us: 0,
+        held_up_ms: 0,
         speed_mm_per_s,
         teleport_gap_s: 60,
         teleport_burst,

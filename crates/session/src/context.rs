@@ -1,16 +1,17 @@
 //! What a session needs from the rest of its server.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
-use meridian_access::{Accounts, Authenticator, Caps, TokenKey};
+use meridian_access::{Accounts, Authenticator, Caps, Denial, Identity, Rejection, TokenKey};
 use meridian_balancer::{Balancer, OverloadLevel};
 use meridian_gateway::{ConnectionId, Gateway, Pending, Sighting, Subject};
 use meridian_placement::Map;
+use meridian_protocol::wire::close::Reason;
 use meridian_region::Operation;
 use meridian_relay::{ToView, ViewId};
 use meridian_world::{Moment, ObjectId, Place, ServerId, Stamp, Version};
 
-use crate::{SessionCounters, Signer, attendance::Attendance};
+use crate::{SessionCounters, Signer, attendance::Attendance, farewell::Farewell};
 
 /// What a server's sessions are started with.
 pub struct Config {
@@ -38,8 +39,12 @@ pub struct Context<'a> {
     pub real_now: Moment,
     /// The highest stamp heard of. A stamp that a client brings raises it.
     pub clock: &'a mut Stamp,
-    /// The wall clock, which matters only to tokens and caps. It may jump.
+    /// The time of day, as most servers have it. It matters only to tokens and caps, and may jump.
     pub wall_clock: Stamp,
+    /// Whether that has been compared with another server's clock yet, if there is another.
+    pub is_wall_clock_checked: bool,
+    /// For how long this server has just been stalled, if it has.
+    pub held_up: Duration,
     /// The cluster.
     pub map: &'a Map,
     /// Where views belong.
@@ -104,7 +109,7 @@ impl Context<'_> {
 pub(crate) struct Shared {
     pub me: ServerId,
     pub signer: Signer,
-    pub authenticator: Authenticator,
+    authenticator: Authenticator,
     pub accounts: Accounts,
     pub attendance: Attendance,
     pub caps: Caps,
@@ -141,6 +146,25 @@ impl Shared {
             spare_intake: usize::MAX,
             buffer: Vec::new(),
             last_number: seed,
+        }
+    }
+
+    /// Who bears `token`, if they may view from `avatar`.
+    pub fn authenticate(
+        &self,
+        cx: &Context,
+        token: &str,
+        avatar: Option<ObjectId>,
+    ) -> Result<Identity, Farewell> {
+        match self.authenticator.authenticate((cx.real_now, cx.wall_clock), token, avatar) {
+            // Either would end the session for good, and another server might decide differently.
+            Err(Denial::Token(Rejection::Expired | Rejection::Early))
+                if !cx.is_wall_clock_checked =>
+            {
+                let problem = "the token is not valid by this server's clock, which it has yet to compare with the others'; try another server";
+                Err(Farewell::new(Reason::Unavailable, problem))
+            }
+            result => Ok(result?),
         }
     }
 

@@ -35,8 +35,7 @@ pub(crate) fn welcome(
         return Err(Farewell(Reason::WrongProtocol, problem));
     }
     let avatar = (hello.avatar != 0).then_some(ObjectId(hello.avatar));
-    let who =
-        shared.authenticator.authenticate((cx.real_now, cx.wall_clock), &hello.token, avatar)?;
+    let who = shared.authenticate(cx, &hello.token, avatar)?;
     shared.accounts.charge_hello(cx.now, &who)?;
     if avatar > Some(ObjectId::MAX) {
         return Err(Farewell::malformed(&format!("the avatar's id is bad: {}", Refusal::BadId)));

@@ -150,7 +150,14 @@ impl Requests {
         }
         let pace = caps.speed_mm_per_s.map(|speed_mm_per_s| {
             let (teleport_gap_s, teleport_burst) = (caps.teleport_gap_s, caps.teleport_burst);
-            Pace { at: cx.wall_clock, waited_us: 0, speed_mm_per_s, teleport_gap_s, teleport_burst }
+            Pace {
+                at: cx.wall_clock,
+                waited_us: 0,
+                held_up_ms: cx.held_up.as_millis() as u32,
+                speed_mm_per_s,
+                teleport_gap_s,
+                teleport_burst,
+            }
         });
         let player = who.is_player().then(|| {
             let (avatar, objects) = (who.grant().avatar, who.grant().objects);

@@ -15,6 +15,8 @@ use meridian_world::{Moment, ObjectId, RegionId, ServerId, Stamp, TimeoutClock, 
 use super::mirror_digest::MirrorDigest;
 use crate::{Settings, letters::Request};
 
+use super::timekeeper::Timekeeper;
+
 /// So many connections are fetched at a time.
 const LOOKAHEAD: usize = 16;
 
@@ -26,7 +28,7 @@ pub(super) struct Parts<O> {
     pub timeouts: TimeoutClock,
     /// The highest stamp heard of.
     pub clock: Stamp,
-    pub wall_clock: Stamp,
+    pub time: Timekeeper,
     pub sessions: Sessions<O>,
     pub gateway: Gateway,
     pub mirror: MirrorDigest,
@@ -58,7 +60,7 @@ impl<O: Outlet> Parts<O> {
             config,
             timeouts: TimeoutClock::new(now),
             clock: Stamp(0),
-            wall_clock: Stamp(0),
+            time: Timekeeper::new(now),
             sessions: Sessions::new(of_sessions, world),
             gateway,
             mirror: MirrorDigest::default(),
@@ -80,7 +82,9 @@ impl<O: Outlet> Parts<O> {
             now,
             real_now: self.timeouts.real_now(),
             clock: &mut self.clock,
-            wall_clock: self.wall_clock,
+            wall_clock: self.time.wall_clock(self.timeouts.real_now()),
+            is_wall_clock_checked: self.time.agreed.is_some() || self.map.members.len() == 1,
+            held_up: self.time.held_up(self.timeouts.real_now()),
             map: &self.map,
             balancer: &mut self.balancer,
             gateway: &mut self.gateway,
@@ -100,7 +104,7 @@ impl<O: Outlet> Parts<O> {
         let mut recipients = Recipients {
             now,
             clock: self.clock,
-            wall_clock: self.wall_clock,
+            wall_clock: self.time.wall_clock(self.timeouts.real_now()),
             world: &self.map.world,
             sessions: &mut self.sessions,
             mirror: &self.mirror,

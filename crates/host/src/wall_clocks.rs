@@ -1,0 +1,162 @@
+//! The time of day, as most of the cluster has it.
+//!
+//! Tokens and the caps on speed go by the wall clock. If each server trusted its own, one that was
+//! ahead would end sessions whose tokens are good, and one that was behind would give players back
+//! what they had used. So heartbeats carry each server's reading, and all go by the middle one.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use meridian_mesh::WallClock;
+use meridian_world::{Moment, ServerId, Stamp};
+
+/// A clock that is this near to the cluster's is right. Two such differ by less than the five
+/// seconds of walking that an avatar may save up.
+const TOLERANCE_US: u64 = 2_000_000;
+/// A reading that was held up on its way seems behind. So the furthest ahead of each server's
+/// readings counts, for this long or twice as long.
+const MEMORY: Duration = Duration::from_secs(5);
+/// Two servers that started together have run for the same time, to within this.
+const SAME_AGE_S: u32 = 5;
+
+/// A wall clock, as how far it is ahead of this process's steady clock.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct TimeOfDay {
+    lead_us: i64,
+}
+
+impl TimeOfDay {
+    fn of(reading: Stamp, now: Moment) -> Self {
+        Self { lead_us: reading.0.wrapping_sub(now.0) as i64 }
+    }
+
+    fn agrees_with(self, other: Self) -> bool {
+        self.lead_us.abs_diff(other.lead_us) <= TOLERANCE_US
+    }
+
+    /// The time `now`. That is what this machine's `own` clock reads, unless it is wrong.
+    pub fn correct(self, own: Stamp, now: Moment) -> Stamp {
+        if self.agrees_with(Self::of(own, now)) {
+            return own;
+        }
+        Stamp(now.0.saturating_add_signed(self.lead_us))
+    }
+}
+
+/// This server's wall clock and the others'. Every `now` is by the steady clock.
+#[derive(Default)]
+pub(crate) struct WallClocks {
+    own: TimeOfDay,
+    /// When it last jumped, or was first read.
+    steady_since: Moment,
+    /// What was heard of each other server in this period, and in the one before.
+    heard: [BTreeMap<ServerId, TimeOfDay>; 2],
+    period_ends: Moment,
+    agreed: Option<TimeOfDay>,
+}
+
+impl WallClocks {
+    pub fn note_own(&mut self, now: Moment, reading: Stamp) {
+        let own = TimeOfDay::of(reading, now);
+        if !std::mem::replace(&mut self.own, own).agrees_with(own) {
+            self.steady_since = now;
+        }
+    }
+
+    /// What to tell the others.
+    pub fn reading(&self, now: Moment) -> WallClock {
+        let reading = Stamp(now.0.saturating_add_signed(self.own.lead_us));
+        WallClock { reading, steady_s: (now - self.steady_since).as_secs() as u32 }
+    }
+
+    /// Takes the readings of the servers in reach. If there are none, the last agreement stands,
+    /// unless this server `is_alone` in its cluster.
+    pub fn compare(
+        &mut self,
+        now: Moment,
+        peers: impl Iterator<Item = (ServerId, WallClock)>,
+        is_alone: bool,
+    ) {
+        if now >= self.period_ends {
+            self.period_ends = now + MEMORY;
+            self.heard = [BTreeMap::new(), std::mem::take(&mut self.heard[0])];
+        }
+        let mut clocks = vec![(self.own, self.reading(now).steady_s)];
+        for (server, WallClock { reading, steady_s }) in peers {
+            let theirs = TimeOfDay::of(reading, now);
+            let best = self.heard[0].entry(server).or_insert(theirs);
+            *best = theirs.max(*best);
+            let best = *best;
+            clocks.push((self.heard[1].get(&server).map_or(best, |&it| it.max(best)), steady_s));
+        }
+        if clocks.len() > 1 || is_alone {
+            self.agreed = Some(middle(clocks));
+        }
+    }
+
+    /// The cluster's time, once this server has had any other's to compare its own with.
+    pub fn agreed(&self) -> Option<TimeOfDay> {
+        self.agreed
+    }
+
+    /// By how many seconds this server's own clock is ahead of that, or 0 if it is right.
+    pub fn error_s(&self) -> i64 {
+        let agreed = self.agreed.filter(|it| !it.agrees_with(self.own));
+        agreed.map_or(0, |it| self.own.lead_us.saturating_sub(it.lead_us) / 1_000_000)
+    }
+}
+
+/// An even number of clocks have two in the middle. Then the one counts that has run longer without
+/// a jump, or else the earlier, which ends no session too soon. Every server chooses alike.
+fn middle(mut clocks: Vec<(TimeOfDay, u32)>) -> TimeOfDay {
+    clocks.sort_unstable();
+    let (earlier, later) = (clocks[(clocks.len() - 1) / 2], clocks[clocks.len() / 2]);
+    if later.1 > earlier.1.saturating_add(SAME_AGE_S) { later.0 } else { earlier.0 }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NOON_S: u64 = 1_000_000;
+
+    fn at(second: u64) -> Moment {
+        Moment(second * 1_000_000)
+    }
+
+    /// Its own clock has been right for a minute. The others are so far ahead, and so long steady.
+    fn error_among(others: &[(i64, u32)]) -> i64 {
+        let mut clocks = WallClocks::default();
+        let reading = |ahead_s| Stamp((NOON_S + 60).saturating_add_signed(ahead_s) * 1_000_000);
+        clocks.note_own(at(0), reading(-60));
+        let peers = others
+            .iter()
+            .map(|&(ahead_s, steady_s)| WallClock { reading: reading(ahead_s), steady_s });
+        clocks.compare(at(60), (1..).map(ServerId).zip(peers), false);
+        clocks.error_s()
+    }
+
+    #[test]
+    fn the_middle_clock_counts() {
+        assert_eq!(error_among(&[(1, 60), (3600, 600)]), 0);
+        assert_eq!(error_among(&[(-3600, 600), (-1, 60)]), 0);
+        assert_eq!(error_among(&[(12, 60), (12, 60)]), -12);
+    }
+
+    #[test]
+    fn of_two_clocks_the_steadier_counts_and_else_the_earlier() {
+        assert_eq!([-12, 12].map(|it| error_among(&[(it, 3)])), [0, 0]);
+        assert_eq!([-12, 12].map(|it| error_among(&[(it, 600)])), [12, -12]);
+        assert_eq!([-12, 12].map(|it| error_among(&[(it, 61)])), [12, 0]);
+    }
+
+    #[test]
+    fn readings_that_were_held_up_make_no_clock_seem_wrong() {
+        let mut clocks = WallClocks::default();
+        let noon = WallClock { reading: Stamp(NOON_S * 1_000_000), steady_s: 600 };
+        clocks.note_own(at(0), noon.reading);
+        for second in 0..=8 {
+            clocks.compare(at(second), [1, 2].map(|it| (ServerId(it), noon)).into_iter(), false);
+            assert_eq!(clocks.error_s(), 0);
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! A wall clock that is wrong, and a server that has stood still.
+
+use std::time::Duration;
+
+use meridian_world::{Data, Edit, Outcome, Place, Refusal};
+
+use super::script::{grant_of, move_to};
+use crate::town::{ADA, Town, pose};
+
+/// Players may go at 10 m/s. The clocks have agreed for a while, and tokens last for 9,999 s.
+fn town() -> Town {
+    let mut town = Town::new();
+    town.guests.clear();
+    town.run(500);
+    town
+}
+
+/// Ada logs in through server 0, and returns her number.
+fn log_in(town: &mut Town) -> usize {
+    let ada = town.invite(grant_of(ADA));
+    town.submit(ada, ADA, Edit::Login(pose(10, 10, 1800), Data::default()));
+    town.run(20);
+    ada
+}
+
+fn go_to(town: &mut Town, ada: usize, x_m: u32) -> Outcome {
+    town.submit(ada, ADA, move_to(Place::new(x_m * 1000, 10_000, 0)));
+    town.run(10);
+    town.answers(ada).pop().unwrap()
+}
+
+#[test]
+fn a_server_whose_clock_is_hours_ahead_ends_no_session_whose_token_is_good() {
+    let town = &mut town();
+    town.clocks_ahead[0] = Duration::from_secs(3 * 3600);
+    let ada = log_in(town);
+    assert!(matches!(town.answers(ada)[..], [Ok(_)]));
+    assert_eq!(town.hosts.each_ref().map(|it| it.counters().clock_error_s / 60), [180, 0]);
+}
+
+#[test]
+fn a_clock_that_goes_back_and_forth_earns_a_player_no_teleports() {
+    let town = &mut town();
+    let ada = log_in(town);
+    let (mut x_m, mut teleports) = (10, 0);
+    for _ in 0..10 {
+        town.clocks_ahead[0] = Duration::ZERO;
+        go_to(town, ada, x_m).unwrap();
+        town.clocks_ahead[0] = Duration::from_secs(12);
+        if go_to(town, ada, 200 - x_m).is_ok() {
+            (x_m, teleports) = (200 - x_m, teleports + 1);
+        }
+    }
+    // She has saved up four at most, and these 4 s earn her one more at most.
+    assert!(teleports <= 5, "{teleports}");
+}
+
+#[test]
+fn moves_that_a_stall_has_held_up_are_no_teleports() {
+    for (stall_s, last) in [(12, Ok(())), (0, Err(Refusal::OverLimit))] {
+        let town = &mut town();
+        let ada = log_in(town);
+        town.run(600);
+        town.now = town.now + Duration::from_secs(stall_s);
+        // Twelve seconds of walking, in strides too long to be merged.
+        for x_m in (12..=120).step_by(2) {
+            town.submit(ada, ADA, move_to(Place::new(x_m * 1000, 10_000, 0)));
+        }
+        town.run(200);
+        assert_eq!(town.answers(ada).pop().unwrap().map(drop), last, "{stall_s} s");
+    }
+}
