@@ -47,8 +47,8 @@ fn a_clock_that_goes_back_and_forth_earns_a_player_no_teleports() {
         town.clocks_ahead[0] = Duration::ZERO;
         go_to(town, ada, x_m).unwrap();
         town.clocks_ahead[0] = Duration::from_secs(12);
-        if go_to(town, ada, 200 - x_m).is_ok() {
-            (x_m, teleports) = (200 - x_m, teleports + 1);
+        if go_to(town, ada, 100 - x_m).is_ok() {
+            (x_m, teleports) = (100 - x_m, teleports + 1);
         }
     }
     // She has saved up four at most, and these 4 s earn her one more at most.
