@@ -48,13 +48,6 @@ pub(crate) fn is_unseen_claim(attempt: Attempt, forest: &Forest, land: &Land) ->
         || !Rights { player, attempt, forest, land }.sees(forest.seen_layer(attempt.id()))
 }
 
-/// Whether the changed id is unused, or on a layer that its player may not see. Its record must be here.
-pub(crate) fn is_hidden(attempt: Attempt, forest: &Forest, land: &Land) -> bool {
-    let sees =
-        |player| Rights { player, attempt, forest, land }.sees(forest.seen_layer(attempt.id()));
-    attempt.player().is_some_and(|it| forest[attempt.id()].body.is_none() || !sees(it))
-}
-
 /// One change of one player, and the groups that it may reach.
 pub(crate) struct Rights<'a> {
     pub player: &'a Player,

@@ -190,17 +190,9 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
         // The term may be yet to begin, and a late copy must be refused even then. One that is over
         // leaves a receipt too, or the number of its receipts would tell a player the object's version.
         let recalled = self.commit.recall(attempt);
-        let outcome = recalled.unwrap_or_else(|| self.commit.make(attempt, Err(why)));
-        let Commit { forest, land, horizon, .. } = &*self.commit;
-        Some(match outcome {
-            // A record may be spared from the horizon, and an unused id never is.
-            Err(Refusal::Unavailable | Refusal::NotInControl)
-                if attempt.born < horizon.stamp() && rights::is_hidden(attempt, forest, land) =>
-            {
-                Err(Refusal::Forgotten)
-            }
+        Some(match recalled.unwrap_or_else(|| self.commit.make(attempt, Err(why))) {
             Err(Refusal::Unavailable | Refusal::NotInControl) => Err(why),
-            _ => outcome,
+            outcome => outcome,
         })
     }
 

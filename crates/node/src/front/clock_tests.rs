@@ -24,6 +24,8 @@ fn log_in(town: &mut Town) -> usize {
 }
 
 fn go_to(town: &mut Town, ada: usize, x_m: u32) -> Outcome {
+    // The servers read their clocks first.
+    town.step();
     town.submit(ada, ADA, move_to(Place::new(x_m * 1000, 10_000, 0)));
     town.run(10);
     town.answers(ada).pop().unwrap()
@@ -33,6 +35,7 @@ fn go_to(town: &mut Town, ada: usize, x_m: u32) -> Outcome {
 fn a_server_whose_clock_is_hours_ahead_ends_no_session_whose_token_is_good() {
     let town = &mut town();
     town.clocks_ahead[0] = Duration::from_secs(3 * 3600);
+    town.step();
     let ada = log_in(town);
     assert!(matches!(town.answers(ada)[..], [Ok(_)]));
     assert_eq!(town.hosts.each_ref().map(|it| it.counters().clock_error_s / 60), [180, 0]);
@@ -42,11 +45,13 @@ fn a_server_whose_clock_is_hours_ahead_ends_no_session_whose_token_is_good() {
 fn a_clock_that_goes_back_and_forth_earns_a_player_no_teleports() {
     let town = &mut town();
     let ada = log_in(town);
+    town.run(200);
+    let server = town.guests[ada].lines.values().last().unwrap().server;
     let (mut x_m, mut teleports) = (10, 0);
     for _ in 0..10 {
-        town.clocks_ahead[0] = Duration::ZERO;
+        town.clocks_ahead[server] = Duration::ZERO;
         go_to(town, ada, x_m).unwrap();
-        town.clocks_ahead[0] = Duration::from_secs(12);
+        town.clocks_ahead[server] = Duration::from_secs(12);
         if go_to(town, ada, 100 - x_m).is_ok() {
             (x_m, teleports) = (100 - x_m, teleports + 1);
         }
