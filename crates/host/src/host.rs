@@ -14,7 +14,7 @@ use std::{
 use bytes::Bytes;
 use meridian_feed::{Bundle, Publisher, ToPublisher, Tree};
 use meridian_mesh::{Health, Load, Mesh, Outlier, Presence};
-use meridian_placement::Map;
+use meridian_placement::{Map, Recoveries};
 use meridian_region::{Entry, Region};
 use meridian_replication::{Event, ForceError, KeptCopy, Replicas, Saved, Stored, Write};
 use meridian_trace::{Commit, Recent};
@@ -85,6 +85,7 @@ pub struct Host {
     /// Servers that may yet show this disk to be an old one. Until they have said, only replicas
     /// talk with them, so that a false history reaches no other server's regions, mirror or clients.
     unconsulted: BTreeSet<ServerId>,
+    stopping_since: Option<Moment>,
     reach: Reach,
     ceding: Ceding,
     paces: Paces,
@@ -165,6 +166,7 @@ impl Host {
             announced_at: now,
             reachable: Vec::new(),
             unconsulted: BTreeSet::new(),
+            stopping_since: None,
             reach: Reach::default(),
             ceding: Ceding::new(settings.me),
             paces: Paces::default(),
@@ -209,8 +211,16 @@ impl Host {
     /// The directory has a new map.
     pub fn handle_map(&mut self, now: Moment, map: Arc<Map>) {
         self.now = self.timeouts.advance(now);
+        self.handle_recoveries(&map.recoveries);
         self.map = map;
         self.follow_map();
+    }
+
+    /// The map, or another server, tells of these forced recoveries.
+    pub fn handle_recoveries(&mut self, recoveries: &Recoveries) {
+        for (region, number) in recoveries.numbers() {
+            self.replicas.set_last_recovery(region, number);
+        }
     }
 
     /// A packet has come from another server.
@@ -346,10 +356,10 @@ impl Host {
     }
 
     /// Restarts a stopped region from this server's copy, or empty if there is none, and loses
-    /// whatever was committed without it. `revision` is the map's, as of the operator's order.
-    pub fn force_recovery(&mut self, region: RegionId, revision: u64) -> Result<(), ForceError> {
+    /// whatever was committed without it. `number` is the recovery's.
+    pub fn force_recovery(&mut self, region: RegionId, number: u64) -> Result<(), ForceError> {
         let genesis = Region::new(region, self.map.world.land).snapshot().into();
-        self.replicas.force_recovery(region, revision.try_into().unwrap_or(u32::MAX), genesis)
+        self.replicas.force_recovery(region, number.try_into().unwrap_or(u32::MAX), genesis)
     }
 
     /// Deletes a copy that was set aside because a forced recovery chose another.

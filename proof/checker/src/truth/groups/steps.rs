@@ -218,11 +218,13 @@ impl Version<'_> {
         let unknown = after.unreported;
         (!kept.place || unknown.place || after.place == place)
             && (!kept.rotation || unknown.rotation || after.rotation == rotation)
-            && (!kept.layer || unknown.layer || after.layer == self.layer_alone(before, own.layer))
+            && (!kept.layer
+                || unknown.layer
+                || after.layer == self.layer_alone(before, after, own.layer))
     }
 
     /// The layer that it gets when it is taken off a group that is seen on `layer`.
-    fn layer_alone(&self, before: &mut Instant, layer: u32) -> u32 {
+    fn layer_alone(&self, before: &mut Instant, after: &State, layer: u32) -> u32 {
         let id = self.track.id;
         let own = before.own_layer(id).unwrap_or(PUBLIC);
         let layer = if layer == CAMERA {
@@ -237,9 +239,8 @@ impl Version<'_> {
             return layer;
         }
         // Going back to its own layer must not do what its player has no right to.
-        let settings = before.state(id, |it| it.settings).unwrap_or(0);
         let is_own = |id| matches!(self.step, Step::Rehung { cause: Cause::Asked(Some(it)), .. } if it.owns(id));
-        let is_barred = !self.track.settings.allows(settings, own)
+        let is_barred = !self.track.settings.allows(after.settings, own)
             || before.below(id).into_iter().any(|it| {
                 let ties = before.ties(it);
                 ties.tenure.holder.is_some()
