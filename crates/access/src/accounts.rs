@@ -31,6 +31,9 @@ const ATTACHMENT_COST: usize = 20;
 /// A new layer or holder has all of an object's data sent to every viewer again. A new threshold may
 /// bring a whole set to each of the player's views, and costs this much for each.
 const RESTATEMENT_COST: usize = 20;
+/// A change that names a term leaves a receipt on any id, used or not, until the retry limit. One
+/// session's refusals on one id share a receipt, so only the first costs this much more.
+const NEW_ID_COST: usize = 10;
 /// Moves that come in one tick reach a viewer as one, but every event is sent.
 const EVENT_COST: usize = 5;
 /// The feeds carry all of an object's data and extras when any property changes.
@@ -179,6 +182,17 @@ impl Accounts {
             base + edit.carried_bytes() / DATA_BYTES_A_MESSAGE
         };
         self.charge(now, who, changes.into_iter().map(cost).sum::<usize>().saturating_sub(1))
+    }
+
+    /// Counts so many `ids` that are not the player's own, for which its connection uses control for
+    /// the first time.
+    pub fn charge_new_ids(
+        &mut self,
+        now: Moment,
+        who: &Identity,
+        ids: usize,
+    ) -> Result<(), Denial> {
+        self.charge(now, who, ids * NEW_ID_COST)
     }
 
     /// Whether a player should not be read for now.

@@ -65,7 +65,8 @@ impl WallClocks {
     /// What to tell the others.
     pub fn reading(&self, now: Moment) -> WallClock {
         let reading = Stamp(now.0.saturating_add_signed(self.own.lead_us));
-        WallClock { reading, steady_s: (now - self.steady_since).as_secs() as u32 }
+        let steady_s = (now - self.steady_since).as_secs() as u32;
+        WallClock { reading, steady_s, is_wrong: self.error_s() != 0 }
     }
 
     /// Takes the readings of the servers in reach. If there are none, the last agreement stands,
@@ -80,13 +81,13 @@ impl WallClocks {
             self.period_ends = now + MEMORY;
             self.heard = [BTreeMap::new(), std::mem::take(&mut self.heard[0])];
         }
-        let mut clocks = vec![(self.own, self.reading(now).steady_s)];
-        for (server, WallClock { reading, steady_s }) in peers {
-            let theirs = TimeOfDay::of(reading, now);
+        let mut clocks = vec![(self.own, self.reading(now))];
+        for (server, said) in peers {
+            let theirs = TimeOfDay::of(said.reading, now);
             let best = self.heard[0].entry(server).or_insert(theirs);
             *best = theirs.max(*best);
             let best = *best;
-            clocks.push((self.heard[1].get(&server).map_or(best, |&it| it.max(best)), steady_s));
+            clocks.push((self.heard[1].get(&server).map_or(best, |&it| it.max(best)), said));
         }
         if clocks.len() > 1 || is_alone {
             self.agreed = Some(middle(clocks));
@@ -105,12 +106,19 @@ impl WallClocks {
     }
 }
 
-/// An even number of clocks have two in the middle. Then the one counts that has run longer without
-/// a jump, or else the earlier, which ends no session too soon. Every server chooses alike.
-fn middle(mut clocks: Vec<(TimeOfDay, u32)>) -> TimeOfDay {
-    clocks.sort_unstable();
-    let (earlier, later) = (clocks[(clocks.len() - 1) / 2], clocks[clocks.len() / 2]);
-    if later.1 > earlier.1.saturating_add(SAME_AGE_S) { later.0 } else { earlier.0 }
+/// An even number of clocks have two in the middle, and every server must choose alike. One that was
+/// found wrong while there were more to compare doesn't count. Otherwise the one does that has run
+/// longer without a jump, or else the earlier, which ends no session too soon.
+fn middle(mut clocks: Vec<(TimeOfDay, WallClock)>) -> TimeOfDay {
+    clocks.sort_by_key(|(time, _)| *time);
+    let ((earlier, first), (later, second)) =
+        (clocks[(clocks.len() - 1) / 2], clocks[clocks.len() / 2]);
+    let is_later_better = match (first.is_wrong, second.is_wrong) {
+        (true, false) => true,
+        (false, true) => false,
+        _ => second.steady_s > first.steady_s.saturating_add(SAME_AGE_S),
+    };
+    if is_later_better { later } else { earlier }
 }
 
 #[cfg(test)]
@@ -128,9 +136,11 @@ mod tests {
         let mut clocks = WallClocks::default();
         let reading = |ahead_s| Stamp((NOON_S + 60).saturating_add_signed(ahead_s) * 1_000_000);
         clocks.note_own(at(0), reading(-60));
-        let peers = others
-            .iter()
-            .map(|&(ahead_s, steady_s)| WallClock { reading: reading(ahead_s), steady_s });
+        let peers = others.iter().map(|&(ahead_s, steady_s)| WallClock {
+            reading: reading(ahead_s),
+            steady_s,
+            is_wrong: false,
+        });
         clocks.compare(at(60), (1..).map(ServerId).zip(peers), false);
         clocks.error_s()
     }
@@ -150,9 +160,28 @@ mod tests {
     }
 
     #[test]
+    fn a_clock_that_was_found_wrong_stays_so_when_only_one_other_is_left() {
+        for ahead_s in [-3600, 3600] {
+            let time = |ahead_s, second| {
+                Stamp((NOON_S + second).saturating_add_signed(ahead_s) * 1_000_000)
+            };
+            let (mut wrong, mut restarted) = (WallClocks::default(), WallClocks::default());
+            wrong.note_own(at(0), time(ahead_s, 0));
+            let right = WallClock { reading: time(0, 0), ..WallClock::default() };
+            wrong.compare(at(0), [1, 2].map(|it| (ServerId(it), right)).into_iter(), false);
+            restarted.note_own(at(60), time(0, 60));
+            for now in (60..90).map(at) {
+                restarted.compare(now, [(ServerId(0), wrong.reading(now))].into_iter(), false);
+                wrong.compare(now, [(ServerId(1), restarted.reading(now))].into_iter(), false);
+                assert_eq!([wrong.error_s(), restarted.error_s()], [ahead_s, 0]);
+            }
+        }
+    }
+
+    #[test]
     fn readings_that_were_held_up_make_no_clock_seem_wrong() {
         let mut clocks = WallClocks::default();
-        let noon = WallClock { reading: Stamp(NOON_S * 1_000_000), steady_s: 600 };
+        let noon = WallClock { reading: Stamp(NOON_S * 1_000_000), steady_s: 600, is_wrong: false };
         clocks.note_own(at(0), noon.reading);
         for second in 0..=8 {
             clocks.compare(at(second), [1, 2].map(|it| (ServerId(it), noon)).into_iter(), false);

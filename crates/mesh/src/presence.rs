@@ -28,6 +28,8 @@ pub struct WallClock {
     pub reading: Stamp,
     /// For how long it has been seen to run without a jump.
     pub steady_s: u32,
+    /// Whether the server has found it to differ from most others.
+    pub is_wrong: bool,
 }
 
 /// One server's offer to compute views. A view is opened only on a server that lists its region.

@@ -1,5 +1,7 @@
 //! One connection's changes, reads and scans, from the client to the gateway and back.
 
+use std::collections::BTreeSet;
+
 use meridian_access::Identity;
 use meridian_gateway::{ConnectionId, Pending, Subject};
 use meridian_protocol::{
@@ -18,9 +20,12 @@ use crate::{
     farewell::Farewell,
     held_changes::{Accepted, Envelope},
     padding::Padding,
+    scans::Report,
 };
 
 const MAX_READS_WAITING: usize = 256;
+/// More than a player can keep moving.
+const MAX_CONTROLLED: usize = 256;
 
 /// Whose change it is.
 pub(crate) struct Sender<'a> {
@@ -38,6 +43,8 @@ pub(crate) struct Requests {
     changes_taken: u64,
     answers_given: u64,
     padding: Padding,
+    /// Ids, other than the player's own, for which it has named a term on this connection.
+    controlled: BTreeSet<ObjectId>,
     reads_waiting: usize,
     /// How many changes had been taken at the last review.
     reviewed_changes: u64,
@@ -52,6 +59,7 @@ impl Requests {
             changes_taken: 0,
             answers_given: 0,
             padding: Padding::default(),
+            controlled: BTreeSet::new(),
             reads_waiting: 0,
             reviewed_changes: 0,
         }
@@ -91,10 +99,23 @@ impl Requests {
             }
         }
         shared.accounts.charge_changes(cx.now, who, changes.iter().map(|(_, change)| change))?;
+        let new_ids = changes.iter().filter(|(_, it)| self.is_first_use(who, it)).count();
+        shared.accounts.charge_new_ids(cx.now, who, new_ids)?;
         shared.spare_intake = shared.spare_intake.saturating_sub(changes.len());
         let envelope =
             Envelope { answers_read: submit.answers_read, timestamp, is_resent: submit.resent };
         Ok((envelope, changes))
+    }
+
+    /// Notes a change that names a term for somebody else's id. Returns whether it is the connection's
+    /// first, unless it is a claim or a release, which cost more as it is.
+    fn is_first_use(&mut self, who: &Identity, change: &Change) -> bool {
+        let control = change.edit.control().filter(|_| !who.grant().may_read(change.id));
+        let Some(control) = control else { return false };
+        if self.controlled.len() >= MAX_CONTROLLED {
+            self.controlled.clear();
+        }
+        self.controlled.insert(change.id) && matches!(control, ControlChange::Use(_))
     }
 
     /// Tells the gateway what a Submit says, ahead of its changes to these `objects`.
@@ -226,21 +247,33 @@ impl Requests {
     ) {
         let (refusal, object) =
             (self.end_read(result.err(), counters), result.ok().map(Into::into));
-        notice.readings.push(wire::Reading { request, refusal, object });
+        notice.readings.push(wire::Reading { request, refusal, object, revoked: None });
+    }
+
+    pub fn answer_read_with_revocations(
+        &mut self,
+        request: u64,
+        (object, revoked): (Option<Object>, wire::Revoked),
+        notice: &mut Notice,
+        counters: &mut SessionCounters,
+    ) {
+        let refusal = self.end_read(object.is_none().then_some(Refusal::UnknownId), counters);
+        let (object, revoked) = (object.as_ref().map(Into::into), Some(revoked));
+        notice.readings.push(wire::Reading { request, refusal, object, revoked });
     }
 
     pub fn answer_scan(
         &mut self,
-        request: u64,
-        result: Result<&Contents, Refusal>,
+        Report { request, result, is_last }: Report,
         notice: &mut Notice,
         counters: &mut SessionCounters,
     ) {
-        let nothing = Contents::default();
-        let Contents { owned, departed, away, avatars, revoked } = result.unwrap_or(&nothing);
+        let refusal = result.as_ref().err().copied();
+        let Contents { owned, departed, away, avatars, revoked } = result.unwrap_or_default();
         notice.scans.push(wire::Scanned {
             request,
-            refusal: self.end_read(result.err(), counters),
+            refusal: if is_last { self.end_read(refusal, counters) } else { 0 },
+            more_follow: !is_last,
             owned: owned.iter().map(Into::into).collect(),
             departed: departed.iter().map(Into::into).collect(),
             away: away.iter().map(|id| id.0).collect(),

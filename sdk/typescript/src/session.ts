@@ -11,6 +11,7 @@ import { Listeners, throwLater } from "./events.js";
 import { type Close, NO_BYTES, type Notice, readNotice, type Redirect } from "./notices.js";
 import type { Options } from "./options.js";
 import { Outbox } from "./outbox.js";
+import { Pieces } from "./pieces.js";
 import { Pulse } from "./pulse.js";
 import { Reader } from "./reader.js";
 import * as requests from "./requests.js";
@@ -27,6 +28,9 @@ interface Current {
   connection: Connection;
   pulse: Pulse;
   sender: Sender;
+  pieces: Pieces;
+  /** The one that its Hello had. */
+  token: string;
 }
 
 /** One writer and its set, carried from connection to connection. */
@@ -49,7 +53,7 @@ export class Session {
   /** Whether the avatar's end was asked for, and is no error. */
   isLoggingOut = false;
   /** Who waits for the first welcome. */
-  #caller?: { resolve(): void; reject(error: Error): void };
+  #callers: { resolve(world: World): void; reject(error: Error): void }[] = [];
   #token: string;
   #budgetBytesPerS: number;
   #spendsBudget: boolean;
@@ -86,11 +90,17 @@ export class Session {
   }
 
   /** Starts to connect, and resolves at the first welcome. */
-  start(): Promise<void> {
+  start(): Promise<World> {
+    const welcome = this.firstWelcome();
+    if (!this.#end) this.#dialer.search();
+    return welcome;
+  }
+
+  /** Resolves once a server has described the world, which none has yet. */
+  firstWelcome(): Promise<World> {
     return new Promise((resolve, reject) => {
       if (this.#end) throw this.#end;
-      this.#caller = { resolve, reject };
-      this.#dialer.search();
+      this.#callers.push({ resolve, reject });
     });
   }
 
@@ -123,11 +133,11 @@ export class Session {
   /** Ends the session, and makes sure that somebody hears why. */
   finish(error: MeridianError): void {
     if (this.#end) return;
-    const isAwaited = !!this.#caller || this.changes.size + this.queries.size > 0;
+    const isAwaited = this.#callers.length + this.changes.size + this.queries.size > 0;
     this.#end = error;
     this.#stopDialling();
     this.#hangUp();
-    this.#caller?.reject(error);
+    for (const caller of this.#callers.splice(0)) caller.reject(error);
     this.changes.rejectAll(error);
     this.queries.rejectAll(error);
     if (error instanceof StoppedError) return;
@@ -168,25 +178,25 @@ export class Session {
     );
     if (this.#transfer) return this.#transfer.connect(connection, token);
     if (avatar) connection.send(requests.watch({ floor: this.#floor, held: this.set.renumber() }));
-    this.#switchTo(connection);
+    this.#switchTo(connection, token);
   }
 
   /**
    * The one moment at which reading moves to another connection. The floor and the set that a
    * Watch carries are final only because the old connection is never read again.
    */
-  #switchTo(connection: Connection): void {
+  #switchTo(connection: Connection, token: string): void {
     const pulse = new Pulse(this.#current?.pulse, () => this.#lose(connection, "it fell silent"));
     const sender = new Sender(connection, this.changes, this.queries);
     this.#hangUp();
-    this.#current = { connection, pulse, sender };
+    this.#current = { connection, pulse, sender, pieces: new Pieces(), token };
     if (this.#budgetBytesPerS > 0 || this.#spendsBudget) this.setBudget(this.#budgetBytesPerS);
     this.#takeFlags({ throttled: false, pushedBack: false });
   }
 
   /** Takes a message on the current connection. */
   #take(current: Current, notice: Notice, frame: Reader): void {
-    const { connection, pulse, sender } = current;
+    const { connection, pulse, sender, pieces } = current;
     const wasSilent = this.#dialer.isSearching;
     pulse.hear(notice.maxSilenceMs);
     if (wasSilent) this.#dialer.stop();
@@ -194,7 +204,8 @@ export class Session {
       ({ ticket: this.#ticket, world: this.world, window: sender.window } = notice.welcome);
     }
     for (const answer of notice.answers) this.changes.answer(answer);
-    for (const answer of [...notice.readings, ...notice.scans]) this.queries.answer(answer);
+    const scans = notice.scans.flatMap((page) => pieces.addPage(page) ?? []);
+    for (const answer of [...notice.readings, ...scans]) this.queries.answer(answer);
     sender.answersRead += notice.answers.length;
     if (notice.ping) connection.send(requests.pong(notice.ping));
     if (notice.servers.length > 0) this.#roster.learn(notice.servers);
@@ -205,6 +216,11 @@ export class Session {
     if (notice.welcome || (wasSilent && !notice.close)) this.#tellConnected(connection.url);
     if (notice.stoppedRegions) this.listeners.tell("regionsStopped", notice.stoppedRegions);
     this.#takeFlags(notice);
+    if (notice.part) {
+      const whole = pieces.addPart(frame.rest(), notice.part.isLast);
+      if (whole && !this.#end) this.#handleMessage(connection, whole);
+      return;
+    }
     if (!frame.isDone) this.listeners.tell("frame", this.set.apply(frame));
 
     // A listener may have closed the client by now.
@@ -216,8 +232,8 @@ export class Session {
 
   #tellConnected(url: string): void {
     this.#dialer.handleServed(url);
-    this.#caller?.resolve();
-    this.#caller = undefined;
+    const { world } = this;
+    if (world) for (const caller of this.#callers.splice(0)) caller.resolve(world);
     this.listeners.tell("connected", url);
   }
 
@@ -232,7 +248,9 @@ export class Session {
   #takeClose(connection: Connection, { reason, isFinal, message, retryAfterMs }: Close): void {
     if (reason === "AVATAR_GONE" && this.isLoggingOut)
       return this.finish(new StoppedError(message));
-    if (isFinal) return this.finish(new ClosedError(reason, message));
+    // The server may never have read the Renew. The next Hello has the new token.
+    const hasNewerToken = reason === "TOKEN_EXPIRED" && this.#current?.token !== this.#token;
+    if (isFinal && !hasNewerToken) return this.finish(new ClosedError(reason, message));
     this.listeners.tell("turnedAway", reason, retryAfterMs);
     this.#handleBreak(connection, message, retryAfterMs);
   }
@@ -251,7 +269,7 @@ export class Session {
     if (!successor) return this.#handleBreak(old, "the session moved to a connection that broke");
     const { connection, token, kept } = successor;
     if (token !== this.#token) connection.send(requests.renew(this.#token));
-    this.#switchTo(connection);
+    this.#switchTo(connection, token);
     for (const message of kept) {
       if (this.#current?.connection === connection) this.#handleMessage(connection, message);
     }

@@ -289,3 +289,20 @@ fn a_read_a_boarding_or_a_claim_is_refused_alike_and_as_soon_for_a_hidden_object
         }
     }
 }
+
+#[test]
+fn naming_a_term_for_one_id_after_another_soon_uses_up_a_players_rate() {
+    for (ids, is_pushed_back) in [(1, false), (40, true)] {
+        let mut town = Town::quiet();
+        let eve = town.invite(grant_of(EVE));
+        town.run(10);
+        let control = Some(ControlChange::Use(Tenure { avatar: EVE, term: Version(1) }));
+        for n in 0..40 {
+            let patch = ExtrasPatch { control, ..ExtrasPatch::default() };
+            town.submit(eve, ObjectId(9000 + n % ids), Edit::Update(patch.into()));
+        }
+        town.run(2);
+        let line = town.guests[eve].lines.values().last().unwrap();
+        assert_eq!(town.fronts[line.server].wants_input(line.end), !is_pushed_back);
+    }
+}
