@@ -162,7 +162,7 @@ mod tests {
     #[test]
     fn a_clock_that_was_found_wrong_stays_so_when_only_one_other_is_left() {
         for ahead_s in [-3600, 3600] {
-            let time = |ahead_s, second| {
+            let time = |ahead_s, second: u64| {
                 Stamp((NOON_S + second).saturating_add_signed(ahead_s) * 1_000_000)
             };
             let (mut wrong, mut restarted) = (WallClocks::default(), WallClocks::default());
