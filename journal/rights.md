@@ -187,5 +187,3 @@ Now only a login that is the session's first change is taken to mean that there 
 
 - A player's layers are known exactly only in its avatar's region. Elsewhere the region goes by the view's word, which can be 250 ms old when the change is sent. Making that exact would need a transaction across two regions.
 - One object on its own can still take 2,048 receipts over a border with each move.
-- If one change both revokes a rider's own layer and detaches her, she returns to that layer, as if it had been revoked just afterwards. The guide's recipe for throwing someone out avoids that.
-- Other players' refused claims on what a player carries seem to count towards that player's 2,048 receipts. Her oldest retries could then be answered `FORGOTTEN`. This comes from reading, and has not been reproduced.

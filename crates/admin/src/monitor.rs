@@ -69,12 +69,7 @@ impl Monitor {
 
     /// How the server is doing by `map`, unless it is too busy or too broken to say.
     pub fn examine(&mut self, server: &Server, map: &Map) -> Option<Vitals> {
-        let is_disk_stuck = server.saving_for() >= DISK_STUCK_AFTER;
-        if is_disk_stuck && !self.is_disk_stuck {
-            tracing::error!("a write to the log has taken {DISK_STUCK_AFTER:?}; check the disk");
-        }
-        self.is_disk_stuck = is_disk_stuck;
-        if is_disk_stuck {
+        if self.finds_disk_stuck(server) {
             return None;
         }
         let (replicas, work, counts, (conditions, kept, affected)) =
@@ -119,6 +114,7 @@ impl Monitor {
             revision: map.revision,
             is_ready,
             clients: front.sessions.connections,
+            clock_error_s: host.clock_error_s,
             viewers: views.views.views,
             copies: replicas.iter().filter(|replica| replica.last > 0).count(),
             owned,
@@ -141,6 +137,14 @@ impl Monitor {
             regions_unheard,
             regions_under_replicated: unsettled.count(),
         })
+    }
+
+    fn finds_disk_stuck(&mut self, server: &Server) -> bool {
+        let is_stuck = server.saving_for() >= DISK_STUCK_AFTER;
+        if !std::mem::replace(&mut self.is_disk_stuck, is_stuck) && is_stuck {
+            tracing::error!("a write to the log has taken {DISK_STUCK_AFTER:?}; check the disk");
+        }
+        is_stuck
     }
 
     /// The regions that are owned here, given the `work` done for each so far and, for those that

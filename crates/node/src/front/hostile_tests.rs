@@ -377,3 +377,20 @@ fn and_so_is_a_claim_from_a_session_that_has_no_view() {
         assert_eq!(steps_until_a_blind_claim_is_refused(Some(place)), Some(usual), "at {place:?}");
     }
 }
+
+#[test]
+fn naming_a_term_for_one_id_after_another_soon_uses_up_a_players_rate() {
+    for (ids, is_pushed_back) in [(1, false), (40, true)] {
+        let mut town = Town::quiet();
+        let eve = town.invite(grant_of(EVE));
+        town.run(10);
+        let control = Some(ControlChange::Use(Tenure { avatar: EVE, term: Version(1) }));
+        for n in 0..40 {
+            let patch = ExtrasPatch { control, ..ExtrasPatch::default() };
+            town.submit(eve, ObjectId(9000 + n % ids), Edit::Update(patch.into()));
+        }
+        town.run(2);
+        let line = town.guests[eve].lines.values().last().unwrap();
+        assert_eq!(town.fronts[line.server].wants_input(line.end), !is_pushed_back);
+    }
+}
