@@ -97,3 +97,73 @@ Not every rival was built, so the last column says what each choice rests on.
 
 Three pages are lists rather than decisions: [past runs](past-runs.md), [the bugs found](bugs-found.md), with what found each, and
 [the changes to fault tests](test-changes.md), with a second reader's verdicts.
+
+## The bugs of the last review
+
+A review of d486b28 found most of these, and the attempts to break their fixes found the rest. Each entry says how the bug showed, what caused it, what was done and which test shows it.
+
+| bug | what went wrong | state |
+| --- | --- | --- |
+| **Lost data** | | |
+| [L1](bug-l1-old-disk-rolls-world-back.md) | One old disk rolls back all three copies. | fixed |
+| [L2](bug-l2-two-votes-in-one-domain.md) | A move puts two of a region's three votes in one failure domain. | fixed |
+| [L3](bug-l3-torn-rewrite-ruins-log.md) | A power cut during a rewrite ruins the log. | fixed |
+| [L4](bug-l4-woken-server-evicts-replacement.md) | A hung server that wakes shuts down its healthy replacement. | fixed |
+| [L5](bug-l5-orders-never-lapse.md) | An order to start a region empty never lapses. | fixed |
+| [L6](bug-l6-earlier-recovery-forgotten.md) | An earlier forced recovery is forgotten. | fixed |
+| [L7](bug-l7-acknowledged-on-one-disk.md) | Changes are acknowledged on one disk. | fixed |
+| [L8](bug-l8-safe-recovery-undoes-deletions.md) | A recovery that loses nothing brought deleted objects back. | fixed |
+| [L9](bug-l9-uncommitted-entries-win.md) | A change that was acknowledged just after a forced recovery lost to entries that were never committed. | fixed |
+| [L10](bug-l10-files-not-synced.md) | Files and folders aren't synced. | fixed |
+| [L11](bug-l11-start-destroys-damaged-log.md) | Starting on a damaged log destroys what was intact. | fixed |
+| [L12](bug-l12-export-drops-revocations.md) | An export reports success, and leaves out a player's revocations. | fixed |
+| [L13](bug-l13-sdks-save-something-else.md) | Two SDKs report success for changes that saved something else. | fixed |
+| [L14](bug-l14-deletion-ignores-term.md) | A deletion ignores the term of control that it names. | fixed |
+| **Wrong answers** | | |
+| [W1](bug-w1-flipped-ledger-spreads.md) | One flipped bit in a ledger changes the world's threshold on every server. | fixed |
+| [W2](bug-w2-two-servers-one-id.md) | An old or stale directory gives two servers one id. | fixed |
+| [W4](bug-w4-stale-route-refuses-healthy-object.md) | An object in a running region was refused as `UNAVAILABLE`. | fixed |
+| [W5](bug-w5-refused-term-is-made-later.md) | A change that was refused as `NOT_IN_CONTROL` was made afterwards. | fixed |
+| [W6](bug-w6-forgotten-too-early.md) | `FORGOTTEN` answered changes that were well inside the retry limit. | fixed |
+| [W7](bug-w7-deletion-forgotten-early.md) | A child that was deleted with its parent was forgotten within 30 s. | fixed |
+| [W8](bug-w8-claim-told-wrong-term.md) | A claim that was resent after a recovery was told a version that was not its term. | fixed |
+| [W10](bug-w10-avatars-expire-at-the-wrong-time.md) | Avatars expired too early, too late or never. | fixed |
+| [W11](bug-w11-one-wrong-clock.md) | One wrong clock ended good sessions, or lifted the caps. | fixed |
+| [W12](bug-w12-renewed-token-expires.md) | A token that was renewed in time still ends the session. | fixed |
+| **Security** | | |
+| [S2](bug-s2-rider-lands-on-revoked-layer.md) | A rider landed on a layer that the same change revoked. | fixed |
+| [S4](bug-s4-any-web-page.md) | Any web page can read and change the world of `meridian up` or `demo`. | fixed |
+| [S5](bug-s5-strangers-use-up-connections.md) | Strangers with no secret can kill a server, or shut the directory. | fixed |
+| [S6](bug-s6-stowaway.md) | A stowaway had a driver's legal changes refused. | fixed |
+| **Crashes and hangs** | | |
+| [H1](bug-h1-large-entry-sets-off-elections.md) | One large entry sets off elections without end. | fixed |
+| [H2](bug-h2-snapshot-is-one-packet.md) | A snapshot is one packet, and one write. | fixed |
+| [H3](bug-h3-large-scan-never-arrives.md) | A large scan or frame never arrives, and is asked for again for ever. | fixed |
+| [H4](bug-h4-sdks-wait-on-dead-server.md) | The SDKs sit on a dead server for up to 60 s. | fixed |
+| [H8](bug-h8-damaged-log-never-starts.md) | One damaged log file keeps a server from ever starting. | fixed |
+| [H9](bug-h9-bus-frozen-by-stopped-region.md) | Objects in running regions stood still while another region was stopped. | partly fixed |
+| [H10](bug-h10-neither-refused-nor-answered.md) | Requests that needed a stopped region were neither refused nor answered. | fixed |
+| [H12](bug-h12-failing-disk-counts-as-copy.md) | A server with a hung or failing disk still counts as a copy. | fixed |
+| [H13](bug-h13-restart-while-one-is-dead.md) | With one server dead, a restart of another stops their regions. | fixed |
+| [H14](bug-h14-restart-without-directory.md) | After an orderly stop, no player is served while the directory is down. | fixed |
+| [H15](bug-h15-drain-undone.md) | A pause undoes a finished drain. | fixed |
+| [H16](bug-h16-late-report-kills-server.md) | A restarted server exits when a paused etcd wakes. | fixed |
+| [H18](bug-h18-typescript-endless-loops.md) | Two TypeScript calls loop for ever. | fixed |
+| **Deadlines, and other promises** | | |
+| [D1](bug-d1-attachments-wait-a-step-at-each-hop.md) | Attachments missed the 250 ms on an idle cluster. | partly fixed |
+| [D2](bug-d2-mutual-attachments.md) | Roots that attach to each other passed on the way. | partly fixed |
+| [D3](bug-d3-overload-freezes-near-objects.md) | Overload freezes near objects for over 5 s. | open |
+| [D5](bug-d5-edge-of-sight.md) | A pair at the edge of sight stays wrong if its writers are at different distances. | open |
+| [D6](bug-d6-the-concert.md) | The concert misses deadlines at full speed. | open |
+| [D7](bug-d7-smaller-untruths.md) | Smaller untruths. | fixed |
+| [D8](bug-d8-unexplained.md) | Things that were seen and never explained. | partly fixed |
+| **Holes in the tests** | | |
+| [T1](bug-t1-failing-seeds-were-swapped.md) | Failing seeds were swapped, and not fixed. | partly fixed |
+| [T2](bug-t2-checker-overlooks-a-lost-object.md) | The checker passed the loss of an object that it could not trace. | fixed |
+| [T3](bug-t3-excuses-too-wide.md) | The checker's excuses were too wide. | partly fixed |
+| [T4](bug-t4-faults-missed-old-maps.md) | Replication's random faults never had an old map or a failure domain. | fixed |
+| **What can't be fixed** | | |
+| | [A narrow link makes a viewer late, and a cluster with no CPU makes no progress](bug-narrow-link-or-no-cpu.md). | impossible |
+| | [After a power cut, a region waits for all three of its servers](bug-power-cut-waits-for-all.md). | impossible |
+| | [A long enough queue of one writer's attachments is late](bug-queue-of-attachments.md). | impossible |
+| | [Two old disks of three can lose a change](bug-two-old-disks.md). | impossible |

@@ -1,6 +1,16 @@
-# H9. A vehicle freezes if its cargo is sent to a region that is just stopping
+# H9. Objects in running regions stood still while another region was stopped
 
-State: open.
+State: partly fixed.
+
+## A change waited at its id's stopped home: fixed
+
+A change that was resent went to the id's home, and stayed there while that was stopped, with all later ones behind it. It now [searches the running regions](bug-w4-stale-route-refuses-healthy-object.md), like any other.
+The test is `an_object_whose_home_has_stopped_is_found_in_whichever_running_region_has_it`, in the same file as the one below.
+
+`refused` fell from 8,773 to about 5,000 in `churn --scale 0.15 --servers 5 --seconds 60 --faults long-stop --seed 26`, and from 6,716 to 4,313 with `long-split` and seed 16.
+Of the rest, those that we read were creations of ids whose home was stopped, changes to objects in a stopped region or on their way to one, or changes to attached objects, which the next part may explain.
+
+## A vehicle freezes if its cargo is sent to a region that is just stopping: open
 
 **How it shows.** A service moves a crate from a bus to a ship in another region, at about the moment when the ship's region loses its majority. Changes to the bus are then refused as `UNAVAILABLE` until that region is back, though the bus's region and its home are running. Nothing is lost.
 A player can do this only to a group that it may drive.

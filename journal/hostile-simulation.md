@@ -68,7 +68,7 @@ Each row is `simulate FIRST --count 100000 --hostile`, on seeds that had never b
 
 The last of those was not repeated after the checker was mended. Its one seed then passed.
 
-A sweep with the new balancer, at 67a703c, ran 157,100 seeds: the first 1,500 to 5,000 of each 10,000, from 9000000 to 9489999. **Six were reported as wrong.** 1,293 only missed a deadline, and are [listed](../proof/simulator/tests/late-hostile-seeds.txt).
+A sweep with the new balancer, at 67a703c, ran 157,100 seeds: the first 1,500 to 5,000 of each 10,000, from 9000000 to 9489999. **Six were reported as wrong.** 1,293 only missed a deadline, and are [listed](../proof/simulator/tests/late-seeds.txt).
 That is 0.82%, against 0.62 to 0.80% in the sweeps above.
 
 Five of the six were [bugs in the servers](bugs-found.md), and one was [the checker's mistake](test-changes.md#skipped-versions-in-a-young-world). All are fixed, and their seeds are tests.

@@ -1,5 +1,7 @@
 # Seeds that are known to fail, and bugs that are planted
 
+The choice below was a mistake, and [has been undone](bug-t1-failing-seeds-were-swapped.md): no seed is replaced any more. What it says of planted bugs still holds.
+
 ## Problem
 
 Seeds that still failed were named only in prose, or not at all, and one test passed by ignoring the promise that two of its seeds broke. Nobody would have noticed one of them getting worse.

@@ -119,13 +119,18 @@ impl Stage {
         }
     }
 
-    /// The new owner has `applied` some entries as a follower. Its own `first` follows the `inherited`.
+    /// The new owner has `applied` some entries as a follower. Its own `first` follows the `inherited`,
+    /// and begins the `lineage` if that is new.
     fn take_over(&mut self, lineage: u64, applied: &[u64], inherited: &[u64], first: u64) {
         let new = &mut self.servers[1];
         applied.iter().for_each(|&stamp| new.region.apply(&entry(stamp), &mut Unheard));
         let inherited = Vec::from_iter(inherited.iter().copied().map(entry));
-        new.publisher.open(&mut new.region, lineage, &inherited, &entry(first));
-        new.commit(&entry(first));
+        let first = match lineage {
+            0 => entry(first),
+            _ => Entry::encode(Stamp(first), &Command::Recover { lineage }.encode()).into(),
+        };
+        new.publisher.open(&mut new.region, lineage, &inherited, &first);
+        new.commit(&first);
         new.is_owner = true;
         self.talk(&[NEW]);
     }

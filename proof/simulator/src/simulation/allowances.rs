@@ -1,6 +1,8 @@
 //! How much CPU each machine has, in a scenario where work takes time.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
+
+use meridian_world::Moment;
 
 use super::Simulation;
 use crate::scenario::faults::Fault;
@@ -8,21 +10,19 @@ use crate::scenario::faults::Fault;
 /// What the servers used while they were measured, in cores.
 #[derive(Default)]
 pub(super) struct Usage {
-    /// When the measuring began.
-    before: Vec<Duration>,
     cores: Vec<f64>,
 }
 
 impl Simulation<'_> {
-    pub(super) fn begin_measuring(&mut self) {
-        self.usage.before = self.used_so_far();
-    }
-
-    /// From now on, no machine has more than its allowance.
-    pub(super) fn end_measuring(&mut self, length: Duration) {
-        let used = self.used_so_far().into_iter().zip(&self.usage.before);
+    /// Plays until the end of this `span`. From then on, no machine has more than its allowance.
+    pub(super) fn measure(&mut self, span: Range<Moment>) {
+        self.play_until(span.start);
+        let before = self.used_so_far();
+        self.play_until(span.end);
+        let used = self.used_so_far().into_iter().zip(before);
+        let length = span.end - span.start;
         self.usage.cores =
-            used.map(|(now, before)| (now - *before).div_duration_f64(length)).collect();
+            used.map(|(now, before)| (now - before).div_duration_f64(length)).collect();
         tracing::debug!(cores = ?self.usage.cores, "the servers have been measured");
         self.allot_cpu();
     }

@@ -111,10 +111,7 @@ impl<'a> Simulation<'a> {
         if let Some(Overload { measured, .. }) = &self.scenario.overload
             && !measured.is_empty()
         {
-            self.play_until(measured.start);
-            self.begin_measuring();
-            self.play_until(measured.end);
-            self.end_measuring(measured.end - measured.start);
+            self.measure(measured.clone());
         }
         self.play_until(self.scenario.quiet);
         self.settle();

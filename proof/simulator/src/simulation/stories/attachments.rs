@@ -33,16 +33,29 @@ fn check(service: impl Fn() -> Role + Sync) {
     });
 }
 
+/// Hangs one object on parents in four other regions in turn, so many times at once.
+fn queue_of_attachments(length: usize) -> Role {
+    let (mut service, hat) = (Role::default(), ObjectId(1));
+    service.create(after_opening(0), hat, spot(STAGE, 0), 100_000);
+    let pegs = (2..).map(ObjectId).zip([0, 4, 1, 3].map(RegionId));
+    pegs.clone().for_each(|(peg, at)| service.create(after_opening(0), peg, spot(at, 0), 1));
+    for (peg, _) in pegs.cycle().take(length) {
+        service.submit(after_opening(BEGINS_MS), hat, hang_from(peg));
+    }
+    service
+}
+
 #[test]
 fn an_object_that_is_hung_on_parents_in_four_regions_in_turn_is_seen_in_time() {
-    check(|| {
-        let (mut service, hat) = (Role::default(), ObjectId(1));
-        service.create(after_opening(0), hat, spot(STAGE, 0), 100_000);
-        let pegs = (2..).map(ObjectId).zip([0, 4, 1, 3].map(RegionId));
-        pegs.clone().for_each(|(peg, at)| service.create(after_opening(0), peg, spot(at, 0), 1));
-        pegs.for_each(|(peg, _)| service.submit(after_opening(BEGINS_MS), hat, hang_from(peg)));
-        service
-    });
+    check(|| queue_of_attachments(4));
+}
+
+#[test]
+#[should_panic(expected = "known issue D1")]
+fn and_so_is_one_that_is_hung_on_them_a_hundred_times_at_once() {
+    let verdict = calm(queue_of_attachments(100), 0).run();
+    assert!(verdict.harms().iter().all(|it| *it == crate::Harm::MissedDeadline), "{verdict}");
+    assert!(verdict.is_clean(), "known issue D1: {:?}", verdict.failures());
 }
 
 #[test]

@@ -10,7 +10,7 @@ use meridian_workloads::{Kind, Recipe, Workload};
 use meridian_world::{Moment, RegionId, timing};
 use rayon::prelude::*;
 
-use super::{Simulation, after_opening, assert_kept, judge};
+use super::{Fault, Simulation, after_opening, assert_kept, judge};
 use crate::{
     Harm, Scenario, Weather,
     dice::Dice,
@@ -175,4 +175,26 @@ fn check_full_house(luck: u64) {
 #[test]
 fn a_cluster_with_no_room_refuses_logins_and_keeps_its_promises_to_those_who_are_in() {
     (0..3).into_par_iter().for_each(check_full_house);
+}
+
+#[test]
+fn logins_are_taken_again_two_seconds_after_every_server_was_starved_for_one() {
+    (0..3).into_par_iter().for_each(|luck| {
+        let mut scenario = script(FANS_ALONE, luck);
+        scenario.roles.iter_mut().for_each(|role| role.gives_up = true);
+        let [measured, from, until, over] =
+            [3000, 4000, 5000, 7000].map(|ms| after_opening(DOORS_OPEN_MS + ms));
+        let servers = (0..FANS_ALONE.servers).collect();
+        scenario.faults = vec![(from..until, Fault::Throttle { servers, percent: 10 })];
+        // Otherwise each machine has all the CPU that the growing crowd will need.
+        scenario.overload.as_mut().unwrap().load_percent = 5;
+        let mut simulation = Simulation::new(&scenario);
+        simulation.open();
+        simulation.measure(measured..after_opening(DOORS_OPEN_MS + 3900));
+        let [refused, in_all] = [over, scenario.quiet].map(|then| {
+            simulation.play_until(then);
+            simulation.coverage[GAVE_UP]
+        });
+        assert_eq!(refused, in_all, "luck {luck}: {scenario}");
+    });
 }
