@@ -77,14 +77,15 @@ impl Mark {
     }
 
     pub fn set(&mut self, is_set: bool) -> io::Result<()> {
-        match (self.is_set, is_set) {
-            (false, true) => meridian_files::replace(&self.file, |_| Ok(()))?,
-            (true, false) => {
-                fs::remove_file(&self.file)?;
-                self.file.parent().map_or(Ok(()), meridian_files::sync_folder)?;
-            }
-            _ => {}
+        if is_set == self.is_set {
+            return Ok(());
+        } else if is_set {
+            fs::File::create(&self.file)?;
+        } else {
+            fs::remove_file(&self.file)?;
         }
+        // It has no contents, so its name is all that must be synced.
+        self.file.parent().map_or(Ok(()), meridian_files::sync_folder)?;
         self.is_set = is_set;
         Ok(())
     }
