@@ -10,6 +10,7 @@ use std::{
 use bytes::Bytes;
 use meridian_world::{RegionId, ServerId};
 use raft_engine::Engine;
+use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tempfile::TempDir;
 
 use super::{
@@ -80,6 +81,11 @@ fn rewrite_appended(engine: &Engine) {
 
 fn rewrite_rewritten(engine: &Engine) {
     engine.purge_manager().must_rewrite_rewrite_queue();
+}
+
+/// This begins a new file in each queue, and can delete none that is still needed.
+fn begin_new_files(engine: &Engine) {
+    engine.purge_manager().must_purge_all_stale();
 }
 
 /// The log is refused as the only copy, and set aside as one of several. Neither changes it.
@@ -211,4 +217,37 @@ fn a_log_counts_as_the_only_copy_until_a_second_voter_has_saved_a_commit() {
     assert_eq!(save(4, Base::Earlier, None), OnDamage::SetAside);
     assert_eq!(save(4, Base::Earlier, change(5, 1)), OnDamage::Refuse);
     assert_eq!(save(0, Base::Nothing, None), OnDamage::SetAside, "the region has moved away");
+}
+
+#[test]
+fn no_harm_to_any_file_loses_an_entry_unnoticed() {
+    let (original, _) = used_folder();
+    let mut states = Default::default();
+    // This leaves two files in each queue.
+    for step in [rewrite_appended, begin_new_files] {
+        rewrite(&original, step);
+        let mut server = Server::start(original.path(), OnDamage::Refuse).unwrap();
+        server.commit(REGIONS[0], 5, 100);
+        states = server.states;
+    }
+    let (mut rng, mut refusals) = (SmallRng::seed_from_u64(1), 0);
+    for round in 0..100 {
+        let folder = copy_of(original.path());
+        let all = [files(folder.path(), "raftlog"), files(folder.path(), "rewrite")].concat();
+        let file = &all[round % all.len()];
+        let at = rng.random_range(0..fs::metadata(file).unwrap().len() as usize);
+        match rng.random_range(0..8) {
+            0 => fs::remove_file(file).unwrap(),
+            1 => edit(file, |bytes| bytes.truncate(at)),
+            2 => edit(file, |bytes| bytes[at..].fill(0)),
+            _ => edit(file, |bytes| bytes[at] ^= 1 << rng.random_range(0..8)),
+        }
+        if let Ok(server) = Server::start(folder.path(), OnDamage::Refuse) {
+            assert_eq!(server.states, states, "round {round}");
+        } else {
+            refusals += 1;
+            assert_is_damaged_and_kept(folder.path());
+        }
+    }
+    assert!(refusals > 50);
 }
