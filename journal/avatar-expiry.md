@@ -18,6 +18,8 @@ The split was not quite what it seemed. A region with two copies on the small si
 
 ## Choice
 
+Records [have since come to add up time](bug-w10-avatars-expire-at-the-wrong-time.md), instead of counting roll calls. The rest of this entry describes the first design.
+
 Four times in each grace period, a region's owner takes a roll call (`crates/host/src/expiry.rs`). Touches and changes still show that a session is there, so in normal operation only vanished clients are asked about.
 Each server answers how long ago it last had the session. The answer comes from a table, and doesn't wait behind the session's changes.
 

@@ -3,9 +3,9 @@
 use std::borrow::Cow;
 
 use bytes::Bytes;
-use meridian_region::{Departure, Transition};
+use meridian_region::{Departure, FormerChild, Transition, WriterId};
 use meridian_world::{
-    Bounds, Data, Emitted, Land, Layer, ObjectId, Pose, RegionId, Stamp, Version,
+    Bounds, Data, Emitted, Land, Layer, Object, ObjectId, Pose, RegionId, Stamp, Version,
 };
 use serde::{Deserialize, Serialize};
 
@@ -151,6 +151,8 @@ pub(crate) enum Event<'a> {
         departure: Option<Departure>,
         /// If it has a parent, the layer that its root is on. The mirror may have a newer root.
         group_layer: Option<Layer>,
+        /// With an avatar's data, the session that is logged in as it.
+        session: Option<WriterId>,
     },
     /// Deleted, or out of reach, as of this version. Unless it is deleted, it comes with its group's bounds.
     Gone(ObjectId, Observation, Option<Bounds>),
@@ -158,12 +160,20 @@ pub(crate) enum Event<'a> {
     Emitted(ObjectId, Cow<'a, Emitted>),
     /// It did so before a handoff or a snapshot. The mirror may have heard of that already.
     Repeated(ObjectId, Cow<'a, Emitted>),
+    /// It has just emitted this from a state that has yet to be told of, and may be skipped. It has no parent.
+    EmittedFrom(Cow<'a, Object>, Cow<'a, Emitted>),
+    /// A child left the object before a handoff or a snapshot. The mirror has most likely heard of that.
+    Left(ObjectId, Cow<'a, FormerChild>),
 }
 
 impl<'a> Event<'a> {
-    /// Appends the recent events of an object that has just come to a region or to a mirror.
+    /// Appends the recent events and former children of an object that has just come to a region or to a mirror.
     #[inline]
-    pub fn repeat(&Transition { id, events, .. }: &Transition<'a>, page: &mut Vec<u8>) {
+    pub fn repeat(
+        &Transition { id, events, former_children, .. }: &Transition<'a>,
+        page: &mut Vec<u8>,
+    ) {
+        former_children.iter().for_each(|it| Self::Left(id, Cow::Borrowed(it)).append_to(page));
         Self::repeat_all(id, events, page);
     }
 
@@ -191,22 +201,30 @@ impl<'a> Event<'a> {
             Some((pose, data)) => {
                 let group_layer = data.parent().map(|_| transition.layer());
                 let data = (sets_data || !reached).then_some(Cow::Borrowed(data));
-                Self::Present { id, version, pose, data, departure, group_layer }
+                let session = transition.session.filter(|_| data.is_some());
+                Self::Present { id, version, pose, data, departure, group_layer, session }
             }
         }
     }
 
     pub fn id(&self) -> ObjectId {
-        let (Self::Present { id, .. }
-        | Self::Gone(id, ..)
-        | Self::Emitted(id, _)
-        | Self::Repeated(id, _)) = self;
-        *id
+        match self {
+            Self::Present { id, .. }
+            | Self::Gone(id, ..)
+            | Self::Emitted(id, _)
+            | Self::Repeated(id, _)
+            | Self::Left(id, _) => *id,
+            Self::EmittedFrom(object, _) => object.id,
+        }
     }
 
     fn fits(&self, land: &Land) -> bool {
         match self {
             Self::Emitted(_, event) | Self::Repeated(_, event) => event.fits(land),
+            Self::EmittedFrom(object, event) => {
+                event.fits(land) && object.data.parent().is_none() && object.pose.fits(land)
+            }
+            Self::Left(_, child) => child.fits(land),
             Self::Gone(_, last, _) => last.pose.is_none_or(|pose| pose.fits(land)),
             Self::Present { pose, data, departure, .. } => {
                 let fits_either = || pose.fits(land) || pose.fits_a_child();
@@ -219,7 +237,15 @@ impl<'a> Event<'a> {
     #[inline]
     pub fn append_to(&self, events: &mut Vec<u8>) {
         match self {
-            Self::Present { id, version, pose, data: None, departure: None, group_layer: None } => {
+            Self::Present {
+                id,
+                version,
+                pose,
+                data: None,
+                departure: None,
+                group_layer: None,
+                ..
+            } => {
                 plain_move::append(*id, *version, pose, events);
             }
             _ => meridian_region::append(self, events),
@@ -232,9 +258,10 @@ impl<'a> Event<'a> {
     fn read(bytes: &mut &[u8], land: &Land, events: &mut Vec<Self>) -> Option<ObjectId> {
         if plain_move::is_next(bytes) {
             let (id, version, pose) = plain_move::take(bytes).filter(|it| it.2.fits(land))?;
-            let (data, departure, group_layer) = (None, None, None);
+            let (data, departure, group_layer, session) = (None, None, None, None);
             // `push` would build it on the stack first, and then wait to read that back.
-            let event = || Self::Present { id, version, pose, data, departure, group_layer };
+            let event =
+                || Self::Present { id, version, pose, data, departure, group_layer, session };
             events.extend(std::iter::once_with(event));
             return Some(id);
         }

@@ -7,7 +7,7 @@ use meridian_protocol::wire::Redirect;
 use meridian_world::{Moment, ServerId, Stamp, timing};
 use serde::{Deserialize, Serialize};
 
-use crate::{Context, context::Shared, view_link::ViewLink};
+use crate::{Context, context::Shared, view_link::ViewLink, viewing::Viewing};
 
 /// A view is followed once it has stayed on one server this long.
 const SETTLED_AFTER: Duration = Duration::from_millis(500);
@@ -35,16 +35,8 @@ pub(crate) struct Transfer {
 }
 
 impl Transfer {
-    pub fn read(bytes: &[u8]) -> Option<Self> {
-        postcard::from_bytes(bytes).ok()
-    }
-
     pub fn has_expired(&self, clock: Stamp) -> bool {
         Duration::from_micros(clock.0.saturating_sub(self.offered.0)) > TRANSFER_LIFE
-    }
-
-    fn write(self) -> Vec<u8> {
-        postcard::to_stdvec(&self).expect("plain data")
     }
 }
 
@@ -56,18 +48,26 @@ pub(crate) struct Redirects {
     transfer: Option<Transfer>,
     /// Until then it isn't asked to leave.
     stays_until: Moment,
+    /// The server that it was last sent to, on account of a broken link.
+    sent_to: Option<ServerId>,
 }
 
 impl Redirects {
     pub fn new(now: Moment) -> Self {
         let stays_until = now + timing::SETTLING_IN;
-        Self { following: None, patience: FIRST_PATIENCE, transfer: None, stays_until }
+        Self {
+            following: None,
+            patience: FIRST_PATIENCE,
+            transfer: None,
+            stays_until,
+            sent_to: None,
+        }
     }
 
-    /// The Redirect that is due, if any. A viewer has a `link`, and a writer brings so many `changes`.
+    /// The Redirect that is due, if any. A client that only writes brings so many `changes`.
     pub fn review(
         &mut self,
-        link: Option<&ViewLink>,
+        viewing: Option<&Viewing>,
         changes: u64,
         cx: &mut Context,
         shared: &mut Shared,
@@ -78,8 +78,11 @@ impl Redirects {
         } else if shared.spare_redirects == 0 {
             return None;
         }
-        let redirect = match link {
-            Some(link) => self.review_viewer(link, lot, cx, shared.me),
+        let redirect = match viewing {
+            Some(viewing) => match viewing.silent_server() {
+                Some(server) => self.avoid_broken_link(server, lot, cx),
+                None => self.review_viewer(viewing.link(), lot, cx, shared),
+            },
             None if cx.balancer.is_draining() => self.leave(cx.balancer.refuges(), lot, cx),
             None if cx.now < self.stays_until => None,
             None => {
@@ -102,7 +105,7 @@ impl Redirects {
         link: &ViewLink,
         lot: u64,
         cx: &mut Context,
-        me: ServerId,
+        &Shared { me, ref signer, .. }: &Shared,
     ) -> Option<Redirect> {
         let (server, id) = match link {
             ViewLink::Live(live) if live.at.0 == me || cx.now - live.since < SETTLED_AFTER => {
@@ -132,14 +135,35 @@ impl Redirects {
             let servers = if is_untried { vec![server] } else { cx.balancer.refuges() };
             let redirect = self.leave(servers, lot, cx)?;
             (self.following, self.transfer) = (Some((server, cx.now)), Some(transfer));
-            return Some(Redirect { transfer: transfer.write(), leaving: true, ..redirect });
+            return Some(Redirect {
+                transfer: signer.sign_transfer(transfer),
+                leaving: true,
+                ..redirect
+            });
         }
         let has_stayed = asked_until.is_some_and(|until| cx.now >= until);
         let url = url.filter(|_| asked_until.is_none() || has_stayed)?;
         self.patience =
             if has_stayed { LAST_PATIENCE.min(2 * self.patience) } else { FIRST_PATIENCE };
         (self.following, self.transfer) = (Some((server, cx.now + self.patience)), Some(transfer));
-        Some(Redirect { urls: vec![url.to_owned()], transfer: transfer.write(), leaving: false })
+        Some(Redirect {
+            urls: vec![url.to_owned()],
+            transfer: signer.sign_transfer(transfer),
+            leaving: false,
+        })
+    }
+
+    /// The view's `server` is well, by its heartbeats, and yet says nothing. So the link between the two
+    /// fronts is down. The client is sent to that server, or if it has stayed, to any other.
+    fn avoid_broken_link(&mut self, server: ServerId, lot: u64, cx: &Context) -> Option<Redirect> {
+        // An overloaded server may only be slow to answer, and a move would add to its work.
+        let is_well = |it: &Presence| it.health > Health::Slow && it.load < Load::FULL;
+        if cx.is_late || !cx.balancer.presence_of(server).is_some_and(is_well) {
+            return None;
+        }
+        let has_stayed = self.sent_to == Some(server);
+        let servers = if has_stayed { cx.balancer.refuges() } else { vec![server] };
+        self.leave(servers, lot, cx).inspect(|_| self.sent_to = (!has_stayed).then_some(server))
     }
 
     fn leave(&mut self, mut servers: Vec<ServerId>, lot: u64, cx: &Context) -> Option<Redirect> {

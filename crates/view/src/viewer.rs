@@ -1,7 +1,7 @@
 //! What is kept for one viewer.
 
 use meridian_index::{Eye, Mask, Slot};
-use meridian_world::{ObjectId, Place, Stamp};
+use meridian_world::{ObjectId, Place, Stamp, Threshold};
 
 use crate::{
     Features, Key, Step, admission::Admission, hearing::Hearing, ration::Ration, stagger::Turn,
@@ -20,7 +20,7 @@ pub struct Viewer {
     pub(crate) hearing: Hearing,
     /// Whether the settings in its last frame had any private layer.
     pub(crate) has_layers: bool,
-    /// Of the ids that the client holds.
+    /// Of the set that the client holds.
     pub(crate) digest: u64,
     /// What it sees is what the client holds under handles.
     pub(crate) eye: Eye,
@@ -37,10 +37,12 @@ pub struct Viewer {
     pub(crate) riding_until: Step,
     /// Where it was at its last two looks, in this view or an earlier one.
     pub(crate) trail: [Option<Place>; 2],
+    /// Its thresholds then, as far as this view knows.
+    pub(crate) thresholds: [Option<Threshold>; 2],
     /// The last steps that aimed its eye, and in which it looked. They are 0 before the first.
     pub(crate) aimed: Step,
     pub(crate) looked: Step,
-    /// An object in its set hangs from one that may not be sent yet, so it can have no more frames.
+    /// Its set has an object that must wait as it is. One with a handle can't, so there are no more frames.
     pub(crate) must_reopen: bool,
 }
 
@@ -113,6 +115,12 @@ impl Viewer {
         self.due = 0;
     }
 
+    /// Has its view end in the coming step, so that a new one can take over the set.
+    pub(crate) fn reopen(&mut self) {
+        self.must_reopen = true;
+        self.hurry();
+    }
+
     /// The floor that it brought, raised by any deletion that it has learnt of from a read.
     pub fn floor(&self) -> Stamp {
         self.admission.floor()
@@ -126,6 +134,11 @@ impl Viewer {
     /// Whether its client holds this object, of which the view has had no news yet.
     pub fn awaits_news_of(&self, id: ObjectId) -> bool {
         self.admission.has_unnamed(id)
+    }
+
+    /// Whether its set still has objects from a `Watch` that no frame has named.
+    pub fn is_replayable(&self) -> bool {
+        self.admission.is_replayable()
     }
 
     /// Whether it has had a frame, and nothing of its set waits for a feed.

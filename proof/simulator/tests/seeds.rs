@@ -56,6 +56,7 @@ fn every_known_failure_is_run_and_is_tied_to_a_known_issue() {
     let (issues, late) = (from_issues.split("\n#").next().unwrap(), late_seeds());
     for KnownFailure { failure, bug } in known_failures() {
         assert!(late.contains(&failure.recipe), "add {} to late-seeds.txt", failure.recipe);
+        assert!(!failure.symptoms.contains("refused"), "no refusal may be listed: {failure}");
         assert!(issues.contains(&format!("[{bug}](")), "the README has no known issue {bug}");
     }
 }
@@ -73,7 +74,9 @@ fn the_hostile_seeds_that_failed_once_keep_every_promise() {
         120396, 205695, 209888, 217352, 228501, 6065837, 6089555, 6089662, 7024858, 9011320,
         9141594, 9252202, 9351463, 9420208, 9451099, 13000299, 13000695, 13002483,
     ];
-    check_recipes(Vec::from(seeds.map(|seed| format!("{seed} --hostile").parse().unwrap())));
+    let distant = [21000038, 21000189].map(|seed| format!("{seed} --hostile --links internet"));
+    let recipes = seeds.map(|seed| format!("{seed} --hostile")).into_iter().chain(distant);
+    check_recipes(recipes.map(|it| it.parse().unwrap()).collect());
 }
 
 #[test]
@@ -234,7 +237,7 @@ fn keeping_a_brought_object_by_the_worlds_threshold_is_caught() {
 
 #[test]
 fn an_event_from_a_hidden_layer_is_caught() {
-    check_caught_from(FIRST_SEED_WITH_FEATURES, Bug::IgnoreLayersOfEvents, &[Promise::WrongState]);
+    check_caught_from(FIRST_SEED_WITH_FEATURES, Bug::IgnoreLayersOfEvents, &[Promise::Revealed]);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Each thing that `docs/security.md` forbids a client, tried and refused.
 
 use std::{
+    hash::BuildHasher,
     io::Write,
     thread,
     time::{Duration, SystemTime},
@@ -8,7 +9,7 @@ use std::{
 
 use meridian_access::{Caps, Claims, Grant, Role, TokenKey};
 use meridian_protocol::wire::{self, close::Reason, request::Kind};
-use meridian_world::{Change, Edit, ObjectId, Patch, Pose, Refusal, Version};
+use meridian_world::{Change, Edit, Hashing, ObjectId, Patch, Pose, Refusal, Version};
 
 use crate::kit::*;
 
@@ -266,7 +267,7 @@ fn a_transfer_can_be_neither_forged_nor_stolen_nor_used_twice() {
     for (hello, reason, words) in [
         (wire::Hello { transfer: transfer.clone(), ..player(BOB) }, Reason::Unavailable, "a Watch"),
         (wire::Hello { transfer, ..player(ADA) }, Reason::Unavailable, "a Watch"),
-        (wire::Hello { transfer: forged, ..hers.clone() }, Reason::Unavailable, "a Watch"),
+        (wire::Hello { transfer: forged, ..hers.clone() }, Reason::Malformed, "transfer"),
         (wire::Hello { transfer: vec![0xff], ..hers.clone() }, Reason::Malformed, "transfer"),
         (
             wire::Hello { token: player(BOB).token, avatar: BOB, ..hers.clone() },
@@ -419,4 +420,13 @@ fn pings_and_empty_fragments_count_against_the_rate_and_a_stranger_may_send_few(
         ada.check_closed(Reason::OverLimit, "100 messages or changes a second");
         stranger.check_closed(Reason::OverLimit, "send a Hello first");
     }
+}
+
+#[test]
+fn no_client_can_work_out_which_numbers_collide_in_a_servers_tables() {
+    let _cluster = town(Caps::default());
+    assert_ne!(
+        Hashing::default().hash_one(ADA),
+        foldhash::fast::FixedState::default().hash_one(ADA)
+    );
 }

@@ -7,14 +7,14 @@ use meridian_world::{
     Emitted, EventOrder, Layer, Object, ObjectId, Offset, Place, RegionId, Stamp, Version,
 };
 
-use crate::stage::{AVATAR, Client, Stage, east};
+use crate::stage::{AVATAR, Client, Stage, digest_of, east};
 
-const VAN: u64 = 2;
-const FRIEND: u64 = 3;
-const ROOM: Layer = Layer(7);
+pub const VAN: u64 = 2;
+pub const FRIEND: u64 = 3;
+pub const ROOM: Layer = Layer(7);
 
 /// The avatar and a friend, who both ride a van on this layer.
-fn ride(layer: Layer) -> (Stage, Viewer) {
+pub fn ride(layer: Layer) -> (Stage, Viewer) {
     let mut stage = Stage::new();
     stage.tick_clock();
     stage.edit(VAN, |van| van.data.edit_extras(|extras| extras.layer = layer));
@@ -30,16 +30,18 @@ fn ride(layer: Layer) -> (Stage, Viewer) {
 }
 
 /// Takes a step, and returns the objects that the viewer is sent and how many events it hears.
-fn step(stage: &mut Stage, viewer: &mut Viewer, set: &mut Set) -> (Vec<Object>, usize) {
+pub fn step(stage: &mut Stage, viewer: &mut Viewer, set: &mut Set) -> (Vec<Object>, usize) {
     stage.view.step(&mut [viewer]);
     let (mut frame, mut sent, mut heard) = (Vec::new(), Vec::new(), 0);
-    if stage.view.write_frame(viewer, &mut stage.scratch, &mut frame).bytes > 0 {
+    stage.view.write_frame(viewer, &mut stage.scratch, &mut frame);
+    for (range, digest) in stage.scratch.frames() {
         let note = |event: Event| match event {
             Event::Enter(object) | Event::Update(object) => sent.push(object.clone()),
             Event::Emitted(..) => heard += 1,
             _ => {}
         };
-        set.apply(&frame, note).unwrap();
+        set.apply(&frame[range], note).unwrap();
+        assert_eq!(digest, digest_of(set));
     }
     (sent, heard)
 }
@@ -99,6 +101,40 @@ fn an_event_that_is_repeated_later_is_for_a_fellow_rider_only_if_that_was_near_a
         stage.view.hear(ObjectId(FRIEND), whisper, true);
         assert_eq!(step(&mut stage, &mut viewer, &mut set).1, heard, "from {offset_mm} mm");
     }
+}
+
+/// Both riders are avatars. The van jumps, the friend whispers from this offset, and the van comes back.
+/// Returns how many events the viewer hears if `then` follows before its next frame.
+fn heard_in_spite_of(offset_mm: i32, then: impl FnOnce(&mut Stage)) -> usize {
+    let ((mut stage, mut viewer), mut set) = (ride(Layer::PUBLIC), Set::default());
+    stage.edit(AVATAR, |it| it.data.edit_extras(|extras| extras.is_avatar = true));
+    stage.put(FRIEND, Offset::new(offset_mm, 0, 0).into());
+    (0..3).for_each(|_| _ = step(&mut stage, &mut viewer, &mut set));
+    stage.put(VAN, east(200));
+    let whisper = whisper_of(&stage, FRIEND);
+    stage.source.stamp = whisper.order.stamp;
+    stage.view.hear(ObjectId(FRIEND), whisper, false);
+    stage.put(VAN, east(0));
+    then(&mut stage);
+    step(&mut stage, &mut viewer, &mut set).1
+}
+
+#[test]
+fn a_rider_that_was_in_range_hears_a_whisper_though_it_shifts_in_its_seat() {
+    for (offset_mm, heard) in [(300, 1), (9000, 0)] {
+        let shift = |it: &mut Stage| it.put(AVATAR, Offset::new(offset_mm, 50, 0).into());
+        assert_eq!(heard_in_spite_of(offset_mm, shift), heard, "from {offset_mm} mm");
+    }
+}
+
+#[test]
+fn and_though_it_takes_a_threshold_by_which_it_would_not_have_seen_the_speaker() {
+    let squint_and_lean_in = |stage: &mut Stage| {
+        let threshold = Some("1.0".parse().unwrap());
+        stage.edit(AVATAR, |it| it.data.edit_extras(|it| it.settings.threshold = threshold));
+        stage.put(FRIEND, Offset::new(300, 0, 0).into());
+    };
+    assert_eq!(heard_in_spite_of(2900, squint_and_lean_in), 1);
 }
 
 /// What is carried off the land counts as being at its edge, so a turn can bring two riders nearer.
@@ -198,17 +234,18 @@ fn last_words_are_not_heard_by_way_of_a_hidden_place_or_of_a_size_from_before_th
 
 #[test]
 fn a_child_whose_news_is_late_stays_in_the_set_when_its_former_parent_is_deleted() {
-    let ((mut stage, _), mut set) = (ride(Layer::PUBLIC), Set::default());
+    let (mut stage, _) = ride(Layer::PUBLIC);
     stage.put(4, east(1));
-    let mut viewer = stage.connect(4, 0, Set::default()).viewer;
+    let mut client = stage.connect(4, 0, Set::default());
     let mut ids_after_a_step = |stage: &mut Stage| {
-        step(stage, &mut viewer, &mut set);
-        [AVATAR, VAN, FRIEND].map(|id| stage.view.is_held(&viewer, ObjectId(id)))
+        size_after_a_step(stage, &mut client);
+        [AVATAR, VAN, FRIEND].map(|id| client.ids().contains(&id))
     };
     assert_eq!(ids_after_a_step(&mut stage), [true; 3]);
     // Both riders have stepped off into other regions, whose feeds have yet to say so.
     stage.remove(VAN);
     assert_eq!(ids_after_a_step(&mut stage), [true; 3]);
+    stage.tick_clock();
     stage.remove(AVATAR);
     assert_eq!(ids_after_a_step(&mut stage), [false, true, true]);
     stage
@@ -381,7 +418,7 @@ fn watch_a_large_van() -> (Stage, Client) {
 }
 
 /// The size of the client's set after one step. A view that is overdue is opened afresh.
-fn size_after_a_step(stage: &mut Stage, client: &mut Client) -> usize {
+pub fn size_after_a_step(stage: &mut Stage, client: &mut Client) -> usize {
     step(stage, &mut client.viewer, &mut client.set);
     if stage.view.is_overdue(&client.viewer) {
         let held = stage.export(client);
