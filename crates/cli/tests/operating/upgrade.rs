@@ -148,7 +148,7 @@ impl OldWorld {
         assert_eq!(export(stage), before);
         let label = fs::read_to_string(stage.cluster.data_dir(0).join("identity.toml")).unwrap();
         assert!(
-            fixture.format == 3 || !label.contains(&format!("format = {}\n", fixture.format)),
+            !label.contains(&format!("format = {}\n", fixture.format)),
             "the old release would open this folder"
         );
         self
