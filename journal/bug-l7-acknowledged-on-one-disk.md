@@ -14,8 +14,10 @@ No planner asks for that, but a directory that has been restored and then edited
 **The fix, for recovered regions.** After any restart that leaves one voter, the leader takes no changes until a server in another domain has a vote (`replica/lone.rs`). If the placement's servers don't come within half a second, it asks any other.
 It goes on alone only if the region is meant to have one copy, or if no server of another domain could be reached at the restart. If all such servers go away while it waits, the region stops again, and the operator can decide again.
 
+A leader also takes no change between the entry that adds a voter and its commit. The Raft library would let the old voters alone commit such a change, so a second voter could know that it was one and still lack it.
+
 A forced recovery now also saves its new lineage and its lone voter in one record. Before, a crash between the two made the other servers set their copies aside, and left the region waiting for them.
 
 **The tests** are `a_leader_with_an_old_map_gives_up_no_copy` in `replication/src/tests/old_folders.rs`, and `a_recovered_region_takes_no_change_until_it_has_a_second_copy` and those after it in `domains.rs`.
 
-**The cost.** Each message between replicas is two or three bytes longer, and so is each record. A recovered region stays unavailable for as long as its second copy takes to make.
+**The cost.** Adding a voter holds changes up for one commit. Each message between replicas is two or three bytes longer, and so is each record. A recovered region stays unavailable for as long as its second copy takes to make.

@@ -20,13 +20,16 @@ It leaves out the one case that L1's entry says can't be helped.
 
 **On the old rules**, 117 of the first 1,003 seeds failed: in 18 an old disk's log spread (L1), in 81 an entry was committed in one domain (L2), in 11 on one disk (L7), and 7 didn't end whole.
 
-**On the first draft of the new rules** they found four mistakes.
+**On drafts of the new rules** they found these mistakes. The last was in the old rules as well.
 
 | mistake | harm |
 | --- | --- |
 | A recovered region took a second voter from its own domain for enough. | a commit in one domain |
 | After a crash in a forced recovery, the survivor waited for the copies that it had overruled. | stuck |
 | Two of four voters could now go on alone, but a recovery without them was still called safe. | loss |
-| A report that had been on its way for seconds let an old disk restart alone. | fork |
+| A voter restarted alone by an entry that its partner never had, so a recovery on the partner was called safe. | loss |
+| A server that was joining or being drained wasn't asked to take a recovered region's second copy. | a commit on one disk |
+| A wiped voter never found a leader that the placement didn't name, and that leader waited for it. | stuck |
+| A report that had been on its way for seconds let an old disk restart alone, or made a recovery look safe. | fork, or loss |
 
 **The cost.** The test takes about 25 seconds of one core.

@@ -71,6 +71,11 @@ impl Log {
         self.changes.iter().filter(move |(at, _)| *at > index).map(|(_, voters)| voters)
     }
 
+    /// The position of the last entry after the snapshot that names voters.
+    pub fn last_change_of_voters(&self) -> Option<Position> {
+        self.position_at(self.changes.last()?.0)
+    }
+
     /// Whether an entry at `index` would follow or replace one that is held, above the snapshot.
     pub fn can_append_at(&self, index: u64) -> bool {
         index > self.snapshot_index() && index - 1 <= self.last().index

@@ -77,6 +77,9 @@ pub enum ProposeError {
     /// Try again shortly, unless deposed meanwhile.
     #[error("leadership is being handed over")]
     Transferring,
+    /// Try again after the next commit.
+    #[error("a voter is being added")]
+    AddingVoter,
 }
 
 /// All of one server's Raft groups. The same seed and calls give the same output.

@@ -69,6 +69,8 @@ pub(crate) struct Survey<'a> {
     pub unprompted: Vec<ServerId>,
     /// Each set of voters that may be in force, by this replica's log. The newest is last.
     pub voter_sets: Vec<Voters>,
+    /// Where the log names the newest of those, if there is more than one.
+    pub newest_voters_at: Position,
     pub placement: &'a [ServerId],
     /// Every server in the cluster.
     pub servers: &'a [ServerId],
@@ -189,7 +191,10 @@ impl Survey<'_> {
 
     /// What a restart from this replica's log could lose, given that no other that answers is better.
     pub fn risk(&self) -> Risk {
-        let is_absent = |server: &_| self.report_of(*server).is_none_or(|it| !it.has_copy);
+        let is_absent = |server: &_| {
+            self.report_of(*server).is_none_or(|it| !it.has_copy)
+                || self.unprompted.contains(server)
+        };
         let could_commit = |voters: &Voters| could_go_on_alone(voters, is_absent);
         let may_have_grown = self.lone_voter().is_some() && self.unlisted.is_some();
         if may_have_grown || self.sets_that_count().iter().any(could_commit) {
@@ -210,9 +215,18 @@ impl Survey<'_> {
         self.must_hear().into_iter().filter(is_unheard).collect()
     }
 
-    /// A lone voter has saved all that it ever sent, so no other copy can add to its own.
+    /// A lone voter has saved all that it ever sent, so no other copy can add to its own. But it
+    /// isn't alone if its last partner never got the entry that says so, and still counts on it.
     fn lone_voter(&self) -> Option<ServerId> {
-        lone_server(self.voter_sets.last()?)
+        let (newest, earlier) = self.voter_sets.split_last()?;
+        let has_missed_it = |partner: &ReplicaId| {
+            let report = self.report_of(partner.server());
+            report.is_some_and(|it| it.has_copy && it.position < self.newest_voters_at)
+        };
+        let is_the_lone_one = |id: &&ReplicaId| Some(id.server()) == lone_server(newest);
+        let mut partners = earlier.last().into_iter().flatten().filter(|id| !is_the_lone_one(id));
+        lone_server(newest)
+            .filter(|_| self.own.alone_since.is_some() || !partners.any(has_missed_it))
     }
 
     /// The sets of voters whose disks may hold what this one lacks.

@@ -93,11 +93,15 @@ impl LeaderState {
 
 impl Replica {
     pub fn propose(&mut self, cx: &mut Context, entry: Bytes) -> Result<(), ProposeError> {
+        let is_adding_voter = self.is_adding_voter();
         let leader_state =
             self.leader_state.as_mut().filter(|leader_state| leader_state.is_serving);
         let leader_state = leader_state.ok_or(ProposeError::NotLeader)?;
         if self.raft.lead_transferee.is_some() {
             return Err(ProposeError::Transferring);
+        }
+        if is_adding_voter {
+            return Err(ProposeError::AddingVoter);
         }
         if leader_state.uncommitted_bytes >= cx.config.max_uncommitted_bytes || cx.is_disk_behind()
         {

@@ -155,9 +155,7 @@ impl Replica {
     /// The servers of other domains that could take a second copy now, if the region is to have one.
     pub(super) fn partners<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = ServerId> {
         cx.roster.heard_within(cx.now, cx.config.patience()).filter(|server| {
-            self.placement.len() > 1
-                && !cx.roster.domains.are_neighbours(*server, cx.config.me)
-                && (self.placement.contains(server) || !cx.roster.off_duty.contains(server))
+            self.placement.len() > 1 && !cx.roster.domains.are_neighbours(*server, cx.config.me)
         })
     }
 

@@ -20,16 +20,15 @@ use crate::{
 };
 
 impl Replica {
-    /// A server that has never held the region may not know where its leader is.
+    /// A server that has no copy of the region may not know where its leader is.
     pub(super) fn invite_newcomers(&self, cx: &mut Context) {
         let Some(leader_state) = &self.leader_state else { return };
         if self.is_provisional() {
             return self.ask_witnesses(cx);
         }
         for &server in &self.placement {
-            if server != cx.config.me
-                && !leader_state.peers.iter().any(|peer| peer.id.server() == server)
-            {
+            let is_there = |peer: &Peer| peer.id.server() == server && self.is_present(cx, peer.id);
+            if server != cx.config.me && !leader_state.peers.iter().any(is_there) {
                 self.send(cx, ReplicaId::any_on(server), Body::Ask(self.report(cx)));
             }
         }
@@ -132,6 +131,12 @@ impl Replica {
 
     pub(super) fn is_changing_voters(&self) -> bool {
         self.log().voters_after(self.applied()).next().is_some()
+    }
+
+    /// Whether a voter is being added. The library would let the old voters alone commit any entry
+    /// that follows, though a recovery goes by the new ones.
+    pub(super) fn is_adding_voter(&self) -> bool {
+        self.log().voters_after(self.applied()).any(|next| next.len() > self.voters().len())
     }
 
     /// The voters that answer, if this is the leader.

@@ -361,6 +361,7 @@ impl Replica {
                 .map(|it| it.report.replica.server())
                 .collect(),
             voter_sets: [self.voters().into()].into_iter().chain(later).collect(),
+            newest_voters_at: self.log().last_change_of_voters().unwrap_or_default(),
             placement: &self.placement,
             servers: &cx.servers,
             witnesses: self.witnesses.heard().collect(),

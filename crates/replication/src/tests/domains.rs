@@ -26,7 +26,8 @@ impl Cluster {
         };
         let mut cluster = Self::found_with_map(1, domains, map, tune);
         cluster.converge(200);
-        cluster.is_redundant = placement.len() > 1;
+        cluster.is_redundant =
+            placement.iter().any(|it| !cluster.neighbours_of(placement[0]).contains(it));
         cluster.run(1_000);
         cluster
     }
@@ -246,4 +247,35 @@ fn a_crash_at_any_moment_of_a_forced_recovery_needs_no_second_order() {
         (0..4).for_each(|server| cluster.start(server));
         cluster.converge(3_000);
     }
+}
+
+#[test]
+fn once_a_second_voter_knows_that_it_is_one_it_has_every_entry_that_was_committed() {
+    for after_ms in 0..200 {
+        let mut cluster = Cluster::on_domains("aa", 2, &[0], USUAL);
+        cluster.servers[0].fsync_ms = 60;
+        cluster.run(after_ms);
+        cluster.network.mishaps = 0.3;
+        cluster.move_to(&[1]);
+        let is_second = |cluster: &Cluster| cluster.status(1, 0).unwrap().voters.len() == 2;
+        cluster.run_until(5_000, is_second);
+        cluster.network.mishaps = 0.0;
+        cluster.kill(0);
+        cluster.run(2_000);
+        if cluster.status(1, 0).unwrap().risk == Some(Risk::MinorityAbsent) {
+            assert!(cluster.states_in_log(1).contains(&cluster.ledgers[0].head()), "{after_ms}");
+        }
+    }
+}
+
+#[test]
+fn a_voter_does_not_go_on_alone_by_an_entry_that_its_partner_never_had() {
+    let mut cluster = Cluster::on_domains("aa", 2, &[0, 1], USUAL);
+    cluster.network.cuts.insert((0, 1));
+    cluster.move_to(&[0]);
+    cluster.run(300);
+    (0..2).for_each(|server| cluster.restart(server));
+    cluster.network.cuts.clear();
+    assert!(cluster.run_until(2_000, |cluster| cluster.totals()["recoveries_completed"] == 1));
+    assert_eq!(cluster.status(0, 0).unwrap().voters.len(), 2);
 }

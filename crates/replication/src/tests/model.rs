@@ -168,6 +168,7 @@ impl Rejoining {
             servers: &[],
             unprompted: Vec::new(),
             witnesses: Vec::new(),
+            newest_voters_at: Position::NONE,
             unlisted: None,
             domains: &Domains::default(),
             has_waited: true,

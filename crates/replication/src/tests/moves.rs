@@ -170,6 +170,7 @@ impl Moving {
             servers: &servers,
             unprompted: Vec::new(),
             witnesses: Vec::new(),
+            newest_voters_at: Position::NONE,
             unlisted: None,
             domains: &Domains::default(),
             has_waited: true,

@@ -28,7 +28,8 @@ const FAULTS_A_RUN: usize = 70;
 /// Each server's failure domain. Servers join in this order.
 const LAYOUTS: [&str; 8] = ["abc", "abcd", "abcde", "abca", "abcab", "abcabc", "aabc", "abab"];
 /// Seeds outside the usual range that have failed before.
-const REGRESSIONS: &[u64] = &[4447, 5779, 9476, 31_565, 128_643];
+const REGRESSIONS: &[u64] =
+    &[4447, 5779, 9476, 31_565, 128_643, 220_614, 242_291, 250_468, 261_985];
 
 struct Trial {
     cluster: Cluster,
@@ -394,6 +395,7 @@ impl Trial {
             self.note("recoveries ordered again");
             let (server, _) = self.offer().expect("some server offers its copy");
             self.order(server);
+            self.heal();
         }
     }
 
@@ -440,7 +442,7 @@ fn draw(map: &Map, old: &[ServerId], rng: &mut SmallRng) -> Vec<ServerId> {
 
 impl Cluster {
     /// The states that the first region passes through, by the whole of the log that `server` has.
-    fn states_in_log(&mut self, server: usize) -> Vec<Chain> {
+    pub fn states_in_log(&mut self, server: usize) -> Vec<Chain> {
         let log = self.replicas(server).log(RegionId(0));
         let Some(snapshot) = log.latest_snapshot() else { return Vec::new() };
         let mut states = vec![Chain::decode(&snapshot.state)];
