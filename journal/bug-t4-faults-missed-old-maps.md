@@ -29,6 +29,7 @@ It leaves out the one case that L1's entry says can't be helped.
 | Two of four voters could now go on alone, but a recovery without them was still called safe. | loss |
 | A voter restarted alone by an entry that its partner never had, so a recovery on the partner was called safe. | loss |
 | A server that was joining or being drained wasn't asked to take a recovered region's second copy. | a commit on one disk |
+| A recovered copy restarted on a map from when the world had one copy, and waited for no second. | a commit on one disk |
 | A wiped voter never found a leader that the placement didn't name, and that leader waited for it. | stuck |
 | A report that had been on its way for seconds let an old disk restart alone, or made a recovery look safe. | fork, or loss |
 

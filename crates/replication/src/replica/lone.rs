@@ -152,8 +152,16 @@ impl Replica {
         self.placement.iter().any(|server| *server != cx.config.me)
     }
 
+    /// Whether a voter that has just restarted alone must wait for another. After a forced recovery,
+    /// an old map's word that one copy is enough isn't taken.
+    pub(super) fn needs_second_voter(&self, cx: &Context) -> bool {
+        let is_in_doubt =
+            self.header.lineage > 0 && self.placement.len() < 2 && cx.roster.is_map_old();
+        is_in_doubt || self.partners(cx).next().is_some()
+    }
+
     /// The servers of other domains that could take a second copy now, if the region is to have one.
-    pub(super) fn partners<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = ServerId> {
+    fn partners<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = ServerId> {
         cx.roster.heard_within(cx.now, cx.config.patience()).filter(|server| {
             self.placement.len() > 1 && !cx.roster.domains.are_neighbours(*server, cx.config.me)
         })
@@ -164,7 +172,7 @@ impl Replica {
     pub(super) fn seek_second_voter(&mut self, cx: &mut Context, since: Moment) {
         let Some(leader_state) = &mut self.leader_state else { return };
         if self.placement.len() < 2 {
-            leader_state.awaits_second_voter = None;
+            leader_state.awaits_second_voter.take_if(|_| !cx.roster.is_map_old());
             return;
         }
         let is_elsewhere = |server| !cx.roster.domains.are_neighbours(server, cx.config.me);

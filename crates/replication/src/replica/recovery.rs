@@ -202,7 +202,7 @@ impl Replica {
         }
         let voters: Voters = promised.iter().copied().chain([self.id()]).collect();
         let voters = cx.roster.domains.in_order(&voters);
-        let must_wait = promised.is_empty() && self.partners(cx).next().is_some();
+        let must_wait = promised.is_empty() && self.needs_second_voter(cx);
         set_voters(&mut self.raft, &voters);
         // The promises were the election. The library only knows how to move on a term by standing.
         self.raft.term -= 1;
