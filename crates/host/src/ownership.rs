@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use meridian_feed::Edition;
-use meridian_region::{Admission, Affected, Answer, Command, Effects, Region, Transition};
+use meridian_region::{Admission, Affected, Answer, Command, Effects, Emitter, Region, Transition};
 use meridian_world::{
     Bounds, Emitted, Moment, Object, ObjectId, RegionId, ServerId, TimeoutClock, World, limits,
 };
@@ -154,14 +154,8 @@ impl Effects for Consequences<'_> {
         self.edition.has_other_audience(before, after)
     }
 
-    fn emitted(
-        &mut self,
-        id: ObjectId,
-        event: &Emitted,
-        bounds: (Option<Bounds>, Bounds),
-        earlier: &[Emitted],
-    ) {
-        self.edition.add_event(id, event, bounds, earlier);
+    fn emitted(&mut self, emitter: Emitter<'_>, event: &Emitted) {
+        self.edition.add_event(emitter, event);
     }
 
     fn answered(&mut self, gateway: ServerId, batch: u64, answers: Vec<Answer>) {
@@ -203,4 +197,21 @@ pub(crate) fn log_duplicate(id: ObjectId, set_aside: Option<&Object>) {
         ?set_aside,
         "a region has met two records for one id, which is a bug; it serves one and keeps the other, which is shown here"
     );
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flood_of_commands_is_cut_into_entries_of_a_bounded_size_in_order() {
+        let world = "name = 'town'\nregions = [1, 1]\nregion_side_m = 100\nthreshold = 0.02";
+        let (world, now) = (World::from_toml(world).unwrap(), Moment(0));
+        let mut ownership = Ownership::new((now, now), RegionId(0), &world, REPORT_INTERVAL);
+        let taken = (0..=u8::MAX).take_while(|&it| ownership.enqueue(&vec![it; 1 << 20])).count();
+        assert_eq!(taken << 20, limits::MAX_WAITING_COMMAND_BYTES);
+        let entries = || ownership.slot.iter().chain(&ownership.later_slots);
+        assert!(entries().all(|entry| entry.len() == limits::FULL_ENTRY_BYTES));
+        assert!(entries().flatten().is_sorted());
+    }
 }

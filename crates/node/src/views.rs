@@ -218,13 +218,13 @@ impl Views {
         self.keep_time(real_now);
         let review = Review::new(&self.cue.routes, STEPS_PER_REVIEW, self.stride, excess_share);
         self.server.review(now, review, self.steps);
-        self.server.write_frames(workers, load < Load::FULL);
+        self.server.write_frames(now, workers, load < Load::FULL);
         self.report = Some(self.make_report());
     }
 
     /// Writes the first frames of new views, for as long as the step `has_time`.
     pub fn admit(&mut self, workers: &impl Workers, has_time: impl Fn() -> bool + Sync) {
-        self.server.admit(workers, has_time);
+        self.server.admit(self.timeouts.now(), workers, has_time);
         self.ask_feeds();
     }
 

@@ -10,8 +10,8 @@ use meridian_region::WriterId;
 use meridian_world::{Moment, ObjectId, Place, Refusal};
 
 use crate::{
-    Context, avatar::Avatar, context::Shared, farewell::Farewell, redirects::Transfer,
-    round_trip::RoundTrip, session::Session, signer::Ticket, viewing::Viewing,
+    Context, avatar::Avatar, context::Shared, farewell::Farewell, round_trip::RoundTrip,
+    session::Session, signer::Ticket, viewing::Viewing,
 };
 
 /// Puts the Greeting in `notice`.
@@ -35,8 +35,7 @@ pub(crate) fn welcome(
         return Err(Farewell(Reason::WrongProtocol, problem));
     }
     let avatar = (hello.avatar != 0).then_some(ObjectId(hello.avatar));
-    let who =
-        shared.authenticator.authenticate((cx.real_now, cx.wall_clock), &hello.token, avatar)?;
+    let who = shared.authenticate(cx, &hello.token, avatar)?;
     shared.accounts.charge_hello(cx.now, &who)?;
     if avatar > Some(ObjectId::MAX) {
         return Err(Farewell::malformed(&format!("the avatar's id is bad: {}", Refusal::BadId)));
@@ -51,9 +50,9 @@ pub(crate) fn welcome(
     let transfer = match &hello.transfer[..] {
         [] => None,
         transfer => {
-            Some(Transfer::read(transfer).filter(|_| avatar.is_some()).ok_or_else(|| {
-                Farewell::malformed("the transfer is not from a Redirect to this viewer")
-            })?)
+            Some(shared.signer.check_transfer(transfer).filter(|_| avatar.is_some()).ok_or_else(
+                || Farewell::malformed("the transfer is not from a Redirect to this viewer"),
+            )?)
         }
     };
     if transfer
@@ -85,6 +84,7 @@ pub(crate) fn welcome(
         let round_trip = RoundTrip::new(cx.now, cx.now - greeted_at);
         let avatar = Avatar::new(cx.now, avatar, near);
         let mut viewing = Viewing::new(cx.now, (id, writer), avatar, round_trip, features);
+        viewing.restrict_to(who.grant());
         viewing.fit_tick(&shared.view);
         viewing
     });

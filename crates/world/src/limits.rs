@@ -16,7 +16,7 @@ pub const MAX_WAITING_REQUESTS: usize = 2 * BACKLOG_REQUESTS;
 /// The most requests in one batch for a region.
 pub const MAX_BATCH_REQUESTS: usize = 8192;
 /// So much of heavy writers' data may be on its way from one gateway to one owner. The same goes for
-/// objects on their way from one region to another. It takes a tenth of a second at 100 Mbit/s.
+/// all the objects that one server is handing off. It takes a tenth of a second at 100 Mbit/s.
 pub const CHANGE_WINDOW_BYTES: usize = 1 << 20;
 /// An entry takes no more commands once it has this much. They wait for the next.
 pub const FULL_ENTRY_BYTES: usize = 2 << 20;
@@ -39,9 +39,16 @@ pub const QUEUED_BATCHES: usize = 4096;
 pub const QUEUED_BATCHES_OF_FRAMES: usize = 4;
 /// Packets for a peer that is this far behind are dropped.
 pub const MAX_PEER_BACKLOG_BYTES: usize = 32 << 20;
+/// A larger scan goes in pages of about this size, between servers and to a client.
+pub const SCAN_PAGE_BYTES: usize = 1 << 20;
 
 // From a view to its client.
 
+/// Objects that enter a set together are cut into frames with about this much of their data.
+pub const MAX_ENTERING_BYTES: usize = 256 << 10;
+/// A client sees nothing of a message until it has all of it, and takes 1.5 s of silence for a
+/// failure. So a longer one goes in parts, of which a link of 100 kbit/s carries one in that time.
+pub const MESSAGE_PART_BYTES: usize = 16 << 10;
 /// A client this far behind gets no more frames until it has caught up, and then the newest state.
 pub const MAX_CLIENT_BACKLOG_BYTES: usize = 32 << 10;
 /// The kernel's buffer for each client. It is small, so that a slow reader soon shows as a backlog.
