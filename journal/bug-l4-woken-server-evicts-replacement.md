@@ -24,6 +24,10 @@ Each data folder draws a random id, and the ledger says which folder has each na
 A replaced folder must be able to take its name back, since an operator may only have forgotten to mount the disk. But if its replacement has held copies, it is known to be an old disk.
 A region masks one of those, so only one at a time is let in, until it has caught up. Meanwhile `recover --if-safe` refuses.
 
+The first version of this fix froze some viewers for up to 3 s, just after a replacement on another address had begun to serve. The others had ended their links with the hung process, and dialled it again,
+since the new address came a second after the new folder. A hung process takes a dial and never answers, and no second dial was made until that one timed out.
+Now the folder and the address change in one edit, and a new address or folder ends any dial that is under way.
+
 ## Tests
 
 `directory/src/member/tests` plays real members, on real folders, in virtual time. `names.rs` has the stories, and `faults.rs` random faults: old and empty directories, old folders, pauses and repeated orders.

@@ -248,7 +248,10 @@ impl Member {
         silent_at: Revision,
     ) -> Result<(), Error> {
         let former = self.state.lock().cache.as_ref().map(Cache::tenure);
-        ledger.replace_folder(ledger.find(&self.name)?, self.folder, former)?;
+        let (id, profile) = (ledger.find(&self.name)?, self.state.lock().report.profile.clone());
+        ledger.replace_folder(id, self.folder, former)?;
+        // Or the others would dial the old process's address until the coordinator's next round.
+        ledger.listings.entry(id).and_modify(|listing| listing.profile = profile);
         ledger.revision += 1;
         if self.directory.write_ledger_if_silent(&ledger, read_at, &self.name, silent_at)? {
             tracing::warn!("this data folder has taken the place of a silent one");

@@ -168,7 +168,9 @@ impl Peers {
     pub fn handle_map(&mut self, map: &Map) {
         for (&id, member) in &map.members {
             let address = self.routes.get(&id).unwrap_or(&member.peer_address);
-            self.peers.entry(id).or_default().address.set(address);
+            if self.peers.entry(id).or_default().address.set(address) {
+                self.dial_afresh(id);
+            }
         }
         self.greeting.folders.clone_from(&map.folders);
         self.map_revision = map.revision;
@@ -176,6 +178,9 @@ impl Peers {
             let known = self.peers.get(&id).and_then(|peer| peer.folder);
             if known.is_none_or(|known| known.since <= map.revision) {
                 self.set_folder(id, folder);
+                if known.is_some_and(|known| known.id != folder.id) {
+                    self.dial_afresh(id);
+                }
             }
         }
         if matches!(
@@ -457,6 +462,14 @@ impl Peers {
             self.set_folder(from, folder);
         }
         Ok((from, lane))
+    }
+
+    /// Gives up on whoever was at the peer's old address. A process that hangs there takes a dial,
+    /// and never answers it.
+    fn dial_afresh(&mut self, id: ServerId) {
+        self.links.retain(|_, link| !link.is_dial_to(id));
+        let peer = self.peers.entry(id).or_default();
+        (peer.next_dial, peer.redial) = (Moment(0), Duration::ZERO);
     }
 
     /// Ends the links of any process that runs under this id on another folder.

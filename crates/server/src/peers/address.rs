@@ -15,11 +15,13 @@ pub struct Address {
 }
 
 impl Address {
-    /// Follows `host:port` from now on.
-    pub fn set(&mut self, name: &str) {
-        if self.name != name {
+    /// Follows `host:port` from now on, and says whether that is a change.
+    pub fn set(&mut self, name: &str) -> bool {
+        let is_new = self.name != name;
+        if is_new {
             *self = Self { name: name.to_owned(), ..Self::default() };
         }
+        is_new
     }
 
     /// The address to try next, if any is known yet. Each call has the name looked up afresh.

@@ -71,14 +71,18 @@ impl End {
     }
 
     fn turn(&mut self) {
+        self.turn_at(self.clock.now());
+    }
+
+    fn turn_at(&mut self, now: Moment) {
         let mut events = Events::with_capacity(16);
         self.poll.poll(&mut events, Some(Duration::ZERO)).unwrap();
         events.iter().for_each(|event| self.peers.handle_event(event));
-        self.peers.receive(self.clock.now(), |from, packet| {
+        self.peers.receive(now, |from, packet| {
             assert_eq!(from, self.other);
             self.received.push(packet);
         });
-        self.peers.flush(self.clock.now(), &meridian_world::Inline);
+        self.peers.flush(now, &meridian_world::Inline);
     }
 }
 
@@ -328,4 +332,28 @@ fn the_express_lane_passes_a_backlog_on_the_hosts_lane() {
         !b_express.received.is_empty()
     });
     assert!(!b.received.contains(&entry) && !b.received.contains(&"vote".into()));
+}
+
+#[test]
+fn a_dial_that_a_hung_server_has_taken_does_not_hold_up_the_link_to_its_replacement() {
+    let (listeners, map) = cluster("127.0.0.1");
+    let hung = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut old_map = map.clone();
+    old_map.members.get_mut(&ServerId(1)).unwrap().peer_address =
+        hung.local_addr().unwrap().to_string();
+    let [mut a, mut b] =
+        [(0, &old_map), (1, &map)].map(|(me, it)| End::new(me, SECRET, &listeners, it));
+    // The clocks stand still, so that the dial can't simply time out.
+    let mut turn = |a: &mut End| {
+        a.peers.send(Moment(0), a.other, "hello".into());
+        a.turn_at(Moment(0));
+        b.turn_at(Moment(0));
+        thread::sleep(Duration::from_millis(1));
+        !b.received.is_empty()
+    };
+    while !a.peers.links.iter().any(|(_, link)| link.is_connected) {
+        turn(&mut a);
+    }
+    a.peers.handle_map(&map);
+    assert!((0..20_000).any(|_| turn(&mut a)));
 }
