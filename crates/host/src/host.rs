@@ -3,6 +3,7 @@
 mod copies;
 mod leaders;
 mod log;
+mod membership;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -14,7 +15,7 @@ use bytes::Bytes;
 use meridian_feed::{Bundle, Publisher, ToPublisher, Tree};
 use meridian_mesh::{Health, Load, Mesh, Outlier, Presence};
 use meridian_placement::Map;
-use meridian_region::Region;
+use meridian_region::{Entry, Region};
 use meridian_replication::{Event, ForceError, KeptCopy, Replicas, Saved, Stored, Write};
 use meridian_trace::{Commit, Recent};
 use meridian_world::{
@@ -73,11 +74,16 @@ pub struct Host {
     successions: Successions,
     /// For each region, the owner as last heard.
     owners: Vec<Option<ServerId>>,
+    /// The regions whose last known owner has gone, and has no successor yet.
+    ownerless: BTreeSet<RegionId>,
     publisher: Publisher,
     tree: Tree,
     presence: Presence,
     announced_at: Moment,
     reachable: Vec<ServerId>,
+    /// Servers that may yet show this disk to be an old one. Until they have said, only replicas
+    /// talk with them, so that a false history reaches no other server's regions, mirror or clients.
+    unconsulted: BTreeSet<ServerId>,
     reach: Reach,
     ceding: Ceding,
     paces: Paces,
@@ -138,7 +144,7 @@ impl Host {
             timeouts: TimeoutClock::new(now),
             lateness: Lateness::new(now, timing::STEP),
             outlier: Outlier::default(),
-            clock: Stamp(0),
+            clock: newest_stamp(&stored),
             mesh: Mesh::new(settings.me, settings.incarnation),
             replicas: Replicas::new(settings.replication.clone(), stored, now),
             regions: HashMap::default(),
@@ -147,12 +153,14 @@ impl Host {
             snapshot_ids: HashMap::default(),
             owned: BTreeMap::new(),
             successions: Successions::default(),
+            ownerless: BTreeSet::new(),
             owners: vec![None; map.world.land.region_count()],
             publisher: Publisher::new(&map.world, settings.feed, settings.incarnation),
             tree: Tree::new(settings.feed.fan_out),
             presence: Presence::default(),
             announced_at: now,
             reachable: Vec::new(),
+            unconsulted: BTreeSet::new(),
             reach: Reach::default(),
             ceding: Ceding::new(settings.me),
             paces: Paces::default(),
@@ -179,6 +187,11 @@ impl Host {
         host
     }
 
+    /// The highest stamp that it has heard of, or found on its disk.
+    pub fn clock(&self) -> Stamp {
+        self.clock
+    }
+
     /// When the next of the entries that were lately committed here was proposed and committed.
     pub fn poll_commit_time(&mut self) -> Option<Commit> {
         self.commit_times.pop()
@@ -192,18 +205,19 @@ impl Host {
     /// The directory has a new map.
     pub fn handle_map(&mut self, now: Moment, map: Arc<Map>) {
         self.now = self.timeouts.advance(now);
-        self.mesh.set_members(&map.members.keys().copied().collect());
-        self.replicas.set_servers(map.members.keys().copied());
-        for region in map.world.land.regions() {
-            self.replicas.set_placement(region, map.servers_of(region));
-        }
         self.map = map;
+        self.follow_map();
     }
 
     /// A packet has come from another server.
     pub fn handle_packet(&mut self, now: Moment, from: ServerId, packet: Bytes) {
         self.now = self.timeouts.advance(now);
-        let Some((from, clock, messages)) = self.mesh.handle_packet(from, &packet) else { return };
+        let mail = self.mesh.handle_packet(from, &packet);
+        if let Some((server, revision)) = self.mesh.take_unlisted() {
+            self.replicas.handle_unlisted(server, revision);
+        }
+        let Some((from, clock, mut messages)) = mail else { return };
+        messages.retain(|message| self.may_exchange(from, message));
         self.clock = self.clock.max(clock);
         for message in messages {
             if message.is_sound(&self.map.world.land) {
@@ -242,8 +256,10 @@ impl Host {
                 self.mesh.announce_teams(&presence);
                 (self.presence, self.announced_at) = (presence, self.now)
             }
+            Instruction::Ownerless(regions) => self.ownerless = regions,
             Instruction::Owners { owners, are_new } => {
                 for (region, owner) in owners {
+                    self.ownerless.remove(&region);
                     if self.owners[region.index()].replace(owner) != Some(owner) || are_new {
                         self.owned.values_mut().for_each(|owned| owned.courier.start_over(region));
                         self.next_tick = now;
@@ -366,6 +382,7 @@ impl Host {
         self.timeouts.set_stretch(self.mesh.median_load(self.lateness.load(real_now)).stretch());
         self.replicas.handle_timeout(self.now);
         self.catch_up();
+        self.review_unconsulted();
         self.tend_copies();
         let is_open = |id: &RegionId| self.owned.get(id).is_some_and(|owned| owned.is_open);
         self.publisher.handle_tick(|id| self.regions.get(&id).filter(|_| is_open(&id)));
@@ -432,6 +449,7 @@ impl Host {
         self.reach.running_at.extend(running.map(|(id, _)| (id, self.now)));
         let is_in_reach = |id| id == me || reachable.binary_search(&id).is_ok();
         self.reach.is_majority = self.map.compare_to_half(is_in_reach).is_gt();
+        self.replicas.handle_reachable(reachable.iter().copied());
         self.reachable = reachable;
         let is_unready = |it: &Presence| it.health < Health::OnProbation || !it.loading.is_empty();
         let unready = peers.iter().filter(|(.., said)| is_unready(said));
@@ -501,14 +519,14 @@ impl Host {
             self.counters.forwarded_deliveries += bundle.0.len() as u64;
         }
         for (to, bundle) in self.tree.split(bundle) {
-            self.mesh.send(to, Message::Host(ForHost::Bundle(origin, bundle)));
+            self.send(to, Message::Host(ForHost::Bundle(origin, bundle)));
         }
     }
 
     fn send(&mut self, to: ServerId, message: Message) {
         if to == self.settings.me {
             self.receive(to, self.clock, message)
-        } else {
+        } else if self.may_exchange(to, &message) {
             self.mesh.send(to, message)
         }
     }
@@ -524,6 +542,9 @@ impl Host {
                     self.hurry();
                 }
                 self.replicas.handle_message(self.now, from, message);
+            }
+            Message::Host(ForHost::Hurry(region, command)) => {
+                self.enqueue_in_a_hurry(region, &command);
             }
             Message::Host(ForHost::Rush(region, command, quarry)) => {
                 self.rush(region, command, quarry)
@@ -566,6 +587,14 @@ impl Host {
             }
         }
     }
+}
+
+/// Stamps stay ahead of every wall clock if one was once too fast, or if all are now too slow.
+fn newest_stamp(stored: &Stored) -> Stamp {
+    let stamps = stored.copies().map(|(snapshot, entries)| {
+        entries.fold(Region::stamp_of(snapshot), |stamp, entry| Entry::stamp_after(stamp, entry))
+    });
+    stamps.max().unwrap_or_default()
 }
 
 fn open_regions<'a>(

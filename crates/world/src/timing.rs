@@ -51,6 +51,8 @@ pub const PEER_SILENCE: Duration = times(7, HEARTBEAT);
 /// Left alone, TCP doubles its wait after each loss, and would sleep through the end of a long
 /// partition. A new connection finds the way open at once.
 pub const LINK_PATIENCE: Duration = PEER_SILENCE.saturating_add(HEARTBEAT);
+/// A process restarts no region for this long, so that every server that knows of it can reach it first.
+pub const FIRST_RESTART: Duration = times(10, HEARTBEAT);
 /// A client tries other servers after this long without a word, unless it has been told otherwise.
 pub const CLIENT_SILENCE: Duration = ms(1500);
 /// However slow its steps are, a server speaks to each client this often.
@@ -63,6 +65,12 @@ pub const ABSENCE: Duration = CLIENT_SILENCE;
 pub const RECOVERY: Duration = ms(5000);
 /// A mirror stops waiting for a region that has had no owner for this long. No failover takes so long.
 pub const FEED_STOPPED_AFTER: Duration = RECOVERY.saturating_sub(ms(500));
+/// Few failovers take longer. A request that has waited for one looks for its object in other regions.
+pub const SEARCH_AFTER: Duration = ms(1500);
+/// A round of that search lasts at most this long, which is enough for 150 regions.
+pub const SEARCH_ROUND: Duration = ms(3000);
+/// The pause between two rounds. A new request waits it out before it can be refused.
+pub const SEARCH_AGAIN_AFTER: Duration = ms(500);
 /// A region with no owner for longer than any failover takes has lost its majority.
 pub const REGION_STOPPED_AFTER: Duration = RECOVERY;
 
@@ -165,6 +173,8 @@ const _: () = {
         LAST_BATCH_PATIENCE,
         REGION_STOPPED_AFTER,
     ]);
+    // Running regions are searched before a request is refused.
+    rising(&[SEARCH_AGAIN_AFTER, SEARCH_AFTER, SEARCH_ROUND, REGION_STOPPED_AFTER]);
     rising(&[FIRST_HANDOFF_PATIENCE, LAST_HANDOFF_PATIENCE, RECOVERY]);
     // A server that is back has heard from all the others before it stands in for any, and is back
     // at work within the time for recovery.

@@ -1,0 +1,162 @@
+//! The search for an object whose last known region has no owner.
+//!
+//! Whatever a gateway knows of an object's place may be old: its own last answer, the mirror, and even
+//! a region's forwarding pointer. So before a request waits for a stopped region, or is refused for
+//! it, it tries the running regions that might have the object. A region that lacks the object does
+//! nothing with the request, so a detour is always safe.
+//!
+//! A search goes in rounds. Each follows the clues, and then goes on with a tour of all running regions,
+//! nearest first. A request is refused only as a round ends, so never on the strength of an old search.
+
+use std::collections::BTreeSet;
+
+use meridian_world::{Land, Moment, ObjectId, Place, RegionId, timing};
+use smallvec::SmallVec;
+
+use crate::Clients;
+
+/// What is known of the object that is sought.
+pub(crate) struct Clues {
+    pub id: ObjectId,
+    /// The places that its writer's waiting changes name.
+    pub places: SmallVec<[Place; 2]>,
+    /// Whether the object may be somewhere that no clue points to.
+    pub may_be_anywhere: bool,
+}
+
+/// What a request should do next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Stop {
+    /// Try a region that a clue points to.
+    Likely(RegionId),
+    /// Try the next region of the tour.
+    Unlikely(RegionId),
+    /// Wait for the search to go on.
+    Later,
+    /// A round has just ended in vain.
+    Nowhere,
+}
+
+#[derive(Debug)]
+pub(crate) struct Detour {
+    /// The region that had no owner when the search began.
+    origin: RegionId,
+    round: Round,
+    /// The regions that were tried in this round.
+    asked: BTreeSet<RegionId>,
+    /// The regions that the tour has passed, and those that had no owner when it began.
+    toured: BTreeSet<RegionId>,
+    stopped: Vec<RegionId>,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Round {
+    NotBefore(Moment),
+    Since(Moment),
+}
+
+impl Detour {
+    pub fn new(now: Moment, origin: RegionId) -> Self {
+        let (asked, toured, stopped) = Default::default();
+        Self { origin, round: Round::Since(now), asked, toured, stopped }
+    }
+
+    /// Unless it `may_tour` just now, it goes only where a clue points.
+    pub fn next(
+        &mut self,
+        now: Moment,
+        land: &Land,
+        clues: &Clues,
+        may_tour: bool,
+        clients: &impl Clients,
+    ) -> Stop {
+        let began = match self.round {
+            Round::NotBefore(then) if now < then => return Stop::Later,
+            Round::NotBefore(_) => now,
+            Round::Since(then) => then,
+        };
+        self.round = Round::Since(began);
+        if let Some(region) = self.likely(land, clues, clients) {
+            self.asked.insert(region);
+            return Stop::Likely(region);
+        }
+        if clues.may_be_anywhere && now - began < timing::SEARCH_ROUND {
+            if !may_tour {
+                return Stop::Later;
+            } else if let Some(region) = self.tour(land, clues, clients) {
+                return Stop::Unlikely(region);
+            }
+        }
+        self.asked.clear();
+        self.round = Round::NotBefore(now + timing::SEARCH_AGAIN_AFTER);
+        Stop::Nowhere
+    }
+
+    fn likely(&self, land: &Land, clues: &Clues, clients: &impl Clients) -> Option<RegionId> {
+        let is_open = |it: &RegionId| !self.asked.contains(it) && clients.owner(*it).is_some();
+        let home = land.home_of(clues.id);
+        let seen = clients.locate(clues.id).map(|(region, _)| region);
+        let named = clues.places.iter().map(|&it| land.region_at(it));
+        let destination = clues.places.first().filter(|_| clients.owner(home).is_none());
+        let nearby = destination.into_iter().flat_map(|&it| regions_near(land, it));
+        [self.origin].into_iter().chain(seen).chain([home]).chain(named).chain(nearby).find(is_open)
+    }
+
+    fn tour(&mut self, land: &Land, clues: &Clues, clients: &impl Clients) -> Option<RegionId> {
+        // An object can leave a stopped region only if that runs again, so until then one tour is enough.
+        let (stopped, running): (Vec<_>, Vec<_>) =
+            land.regions().partition(|&it| clients.owner(it).is_none());
+        if stopped != self.stopped {
+            (self.stopped, self.toured) = (stopped, BTreeSet::new());
+        }
+        let start = clues.places.first().map_or(self.origin, |&it| land.region_at(it));
+        let left =
+            running.into_iter().filter(|it| !self.toured.contains(it) && !self.asked.contains(it));
+        let next = left.min_by_key(|&it| steps_between(land, start, it));
+        match next {
+            Some(region) => _ = self.toured.insert(region),
+            // But with no home to vouch for that, the tour may have missed an object on the move.
+            None if clients.owner(land.home_of(clues.id)).is_none() => self.toured.clear(),
+            None => {}
+        }
+        next
+    }
+}
+
+/// How many borders lie between two regions.
+fn steps_between(land: &Land, from: RegionId, to: RegionId) -> u32 {
+    let columns = land.columns;
+    (from.0 % columns).abs_diff(to.0 % columns) + (from.0 / columns).abs_diff(to.0 / columns)
+}
+
+/// The other regions within half a region's side of `place`, over the nearest border first.
+fn regions_near(land: &Land, place: Place) -> SmallVec<[RegionId; 3]> {
+    let side = land.region_side_mm;
+    // Along one axis: how far the nearer border is, and the first millimetre beyond it.
+    let cross = |at: u32| match at % side {
+        within if within < side / 2 => (within, at.wrapping_sub(within + 1)),
+        within => (side - within, at + (side - within)),
+    };
+    let ((x_gap, x), (y_gap, y)) = (cross(place.x), cross(place.y));
+    let mut beyond = [Place { x, ..place }, Place { y, ..place }, Place { x, y, ..place }];
+    if y_gap < x_gap {
+        beyond.swap(0, 1);
+    }
+    beyond.into_iter().filter(|&it| land.contains(it)).map(|it| land.region_at(it)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nearby_regions_are_on_the_land_and_the_nearest_comes_first() {
+        let land = Land { columns: 3, rows: 3, region_side_mm: 1000 };
+        let near =
+            |x, y| Vec::from_iter(regions_near(&land, Place::new(x, y, 0)).iter().map(|it| it.0));
+        assert_eq!(near(1000, 1900), [3, 7, 6]);
+        assert_eq!(near(1900, 1010), [1, 5, 2]);
+        assert_eq!(near(0, 999), [3]);
+        assert_eq!(near(2999, 2999), []);
+    }
+}
