@@ -2,8 +2,8 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use meridian_region::Found;
-use meridian_world::{Land, Moment, RegionId, ServerId, Stamp, World, timing};
+use meridian_region::{Found, WriterId};
+use meridian_world::{Land, Moment, ObjectId, RegionId, ServerId, Stamp, World, timing};
 
 use crate::{
     Ask, Delivery, Interest, Move, Orphan, Scene, Takeover, ToPublisher,
@@ -41,6 +41,9 @@ struct Feed {
     began: Stamp,
     /// The lineage of the last snapshot.
     lineage: u64,
+    /// The highest lineage that any owner has claimed. Those below it are dead ends, however high
+    /// their stamps go.
+    newest_lineage: u64,
     /// Whether the owner's pages don't follow from what the mirror has, and so are ignored.
     needs_snapshot: bool,
     /// When the owner was last asked something, unless it has spoken since.
@@ -201,6 +204,16 @@ impl<K: Copy> Mirror<K> {
         let passed = self.merge.passed(page.region);
         let revision = self.told.get(&page.region).copied().or(feed.revision);
         let newest = passed.max(feed.began);
+        if let PageKind::Snapshot { lineage } | PageKind::Continued(Takeover { lineage, .. }) =
+            page.kind
+        {
+            if lineage < feed.newest_lineage {
+                return true;
+            }
+            if lineage > std::mem::replace(&mut feed.newest_lineage, lineage) {
+                feed.owner = None;
+            }
+        }
         let is_followed = feed.owner == Some(sender) && !feed.needs_snapshot;
         match page.kind {
             // Each owner commits a stamp before its first page, so a deposed one is behind.
@@ -349,6 +362,21 @@ impl<K: Copy> Mirror<K> {
     pub fn owner(&self, region: RegionId) -> Option<ServerId> {
         let (server, _) = self.feeds.get(region.index()).filter(|feed| !feed.is_stopped)?.owner?;
         self.streams.contains_key(&server).then_some(server)
+    }
+
+    /// The session that is logged in as an avatar, by the state that the scene has.
+    pub fn session_of(&self, avatar: ObjectId) -> Option<WriterId> {
+        self.merge.sessions.get(&avatar).copied()
+    }
+
+    /// Whether the mirror would have heard of any change to an object, but for those of the last `silence`.
+    pub fn is_current(&self, id: ObjectId, now: Moment, silence: Duration) -> bool {
+        let feed = self.merge.next_teller(id).map(|region| &self.feeds[region.index()]);
+        let owner = feed.filter(|it| !it.needs_snapshot).and_then(|it| it.owner);
+        owner.is_some_and(|(server, subscription)| {
+            let stream = self.streams.get(&server).filter(|it| it.subscription == subscription);
+            stream.is_some_and(|it| now - it.heard_at <= silence)
+        })
     }
 
     /// The regions that have had no owner for so long that nothing waits for them.

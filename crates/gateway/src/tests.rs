@@ -1,9 +1,11 @@
 //! A writer that creates a parent and names it, without waiting for the answer.
 
+use std::time::Duration;
+
 use meridian_region::{Answer, Batch, Command, Operation, Pace, Player, Submission, WriterId};
 use meridian_world::{
     Change, Data, Edit, Land, Moment, ObjectId, Patch, Pose, RegionId, ServerId, Stamp, Version,
-    timing,
+    limits, timing,
 };
 
 use crate::{Clients, ConnectionId, Gateway, Pending, Sighting, Subject};
@@ -178,8 +180,14 @@ fn a_change_that_has_waited_in_the_gateway_says_for_how_long() {
     let mut stage = Stage::new(None);
     let [creation] = stage.flush();
     let [speed_mm_per_s, teleport_burst] = [1, 2].map(|n| n.try_into().unwrap());
-    let pace =
-        Pace { at: Stamp(0), waited_us: 0, speed_mm_per_s, teleport_gap_s: 5, teleport_burst };
+    let pace = Pace {
+        at: Stamp(0),
+        waited_us: 0,
+        held_up_ms: 0,
+        speed_mm_per_s,
+        teleport_gap_s: 5,
+        teleport_burst,
+    };
     let player = Some(Box::new(Player { pace: Some(pace), ..Player::default() }));
     let (id, edit) = (ObjectId(2), Edit::Update(Patch::attach(PARENT)));
     let change = Submission { player, ..Submission::new(Change { id, edit, expected: None }, 2) };
@@ -211,4 +219,63 @@ fn a_refused_creation_is_not_forgotten_when_an_earlier_one_is_answered() {
     stage.answer(&retry, made.into());
     stage.gateway.flush((stage.now, Stamp(0)), &mut stage.front);
     assert_eq!(stage.front.replies, [(3, false), (1, true), (2, true), (4, false)]);
+}
+
+#[test]
+fn a_backlog_of_large_changes_goes_a_window_at_a_time_and_holds_no_other_writer_up() {
+    let mut stage = Stage::new(None);
+    let home = LAND.home_of(PARENT);
+    let mut ids = (2..).map(ObjectId).filter(|&id| LAND.home_of(id) == home);
+    let create = || Edit::Create(Pose::default(), Data::from(&[0; 1000][..]));
+    (2..5000).for_each(|number| stage.submit(number, ids.next().unwrap(), create()));
+    let [mut batch] = stage.flush();
+    let [] = stage.flush();
+
+    stage.connection = ConnectionId::new(2, 0);
+    stage.gateway.open(stage.connection, WriterId(3));
+    stage.submit(1, ids.next().unwrap(), create());
+    let [light] = stage.flush();
+    assert_eq!(light.requests.len(), 1);
+    loop {
+        assert!(1000 * batch.requests.len() < limits::CHANGE_WINDOW_BYTES + 3000);
+        let made = Answer::Changed(Ok(Version(1)), home);
+        stage.answer(&batch, vec![made; batch.requests.len()]);
+        if stage.front.replies.len() == 4999 {
+            break;
+        }
+        [batch] = stage.flush();
+    }
+}
+
+/// Both look for objects whose home has stopped, and that no running region has.
+#[test]
+fn one_writers_many_searches_do_not_hold_up_anothers_and_die_down() {
+    let home = LAND.home_of(PARENT);
+    let (mut stage, other) = (Stage::new(Some(home)), ConnectionId::new(2, 0));
+    stage.gateway.open(other, WriterId(4));
+    let mut ids = (2..).map(ObjectId).filter(|&id| LAND.home_of(id) == home);
+    for (number, connection) in (2..).zip([stage.connection; 2000].into_iter().chain([other])) {
+        let id = ids.next().unwrap();
+        let deletion = Submission::new(Change { id, edit: Edit::Delete, expected: None }, number);
+        let pending = Pending::new(Operation::Change(deletion), number, true);
+        stage.gateway.submit(stage.now, (connection, Subject::Object(id)), pending, |_| None);
+    }
+    let mut count_requests = |span: Duration| {
+        let (mut requests, until) = (Vec::new(), stage.now + span);
+        while stage.now < until {
+            stage.now = stage.now + timing::STEP;
+            for (.., command) in stage.gateway.flush((stage.now, Stamp(0)), &mut stage.front) {
+                let (Command::Serve(batch) | Command::Pursue { batch, .. }) = command else {
+                    panic!()
+                };
+                stage.answer(&batch, vec![Answer::Elsewhere(home); batch.requests.len()]);
+                requests.extend(batch.requests);
+            }
+        }
+        [2, 4].map(|id| requests.iter().filter(|it| it.writer == WriterId(id)).count())
+    };
+    let running = LAND.region_count() - 1;
+    assert_eq!(count_requests(timing::SEARCH_AFTER + 10 * timing::STEP)[1], running);
+    count_requests(Duration::from_secs(60));
+    assert!(count_requests(Duration::from_secs(30))[0] <= 2000 * running);
 }

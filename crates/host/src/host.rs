@@ -14,7 +14,7 @@ use std::{
 use bytes::Bytes;
 use meridian_feed::{Bundle, Publisher, ToPublisher, Tree};
 use meridian_mesh::{Health, Load, Mesh, Outlier, Presence};
-use meridian_placement::Map;
+use meridian_placement::{Map, Recoveries};
 use meridian_region::{Entry, Region};
 use meridian_replication::{Event, ForceError, KeptCopy, Replicas, Saved, Stored, Write};
 use meridian_trace::{Commit, Recent};
@@ -24,8 +24,8 @@ use meridian_world::{
 
 use crate::{
     ForFront, ForHost, Instruction, Message, News, Peers, ToFront, ToHost, ceding::Ceding,
-    expiry::Reach, follower::Unapplied, lateness::Lateness, ownership::Ownership, pace::Paces,
-    succession::Successions,
+    courier::Window, expiry::Reach, follower::Unapplied, lateness::Lateness, ownership::Ownership,
+    pace::Paces, scans::Scans, succession::Successions, wall_clocks::WallClocks,
 };
 
 /// What a host is told when it starts.
@@ -61,6 +61,7 @@ pub struct Host {
     outlier: Outlier,
     /// The hybrid logical clock: at least the wall clock, and every stamp heard of.
     clock: Stamp,
+    wall_clocks: WallClocks,
     mesh: Mesh<Message>,
     replicas: Replicas,
     regions: HashMap<RegionId, Region>,
@@ -71,6 +72,7 @@ pub struct Host {
     /// How many ids each region's last snapshot has.
     snapshot_ids: HashMap<RegionId, usize>,
     owned: BTreeMap<RegionId, Ownership>,
+    handoff_window: Window,
     successions: Successions,
     /// For each region, the owner as last heard.
     owners: Vec<Option<ServerId>>,
@@ -84,9 +86,11 @@ pub struct Host {
     /// Servers that may yet show this disk to be an old one. Until they have said, only replicas
     /// talk with them, so that a false history reaches no other server's regions, mirror or clients.
     unconsulted: BTreeSet<ServerId>,
+    stopping_since: Option<Moment>,
     reach: Reach,
     ceding: Ceding,
     paces: Paces,
+    scans: Scans,
     to_front: VecDeque<ToFront>,
     commits: VecDeque<Event>,
     /// A shell that takes none loses the oldest.
@@ -132,6 +136,8 @@ pub struct HostCounters {
     pub commit_time: Timings,
     /// Other servers that can be reached now.
     pub reachable_servers: usize,
+    /// How far this server's wall clock is ahead of most others', or 0 if it is right.
+    pub clock_error_s: i64,
 }
 
 impl Host {
@@ -145,6 +151,7 @@ impl Host {
             lateness: Lateness::new(now, timing::STEP),
             outlier: Outlier::default(),
             clock: newest_stamp(&stored),
+            wall_clocks: WallClocks::default(),
             mesh: Mesh::new(settings.me, settings.incarnation),
             replicas: Replicas::new(settings.replication.clone(), stored, now),
             regions: HashMap::default(),
@@ -152,6 +159,7 @@ impl Host {
             snapshotting: BTreeSet::new(),
             snapshot_ids: HashMap::default(),
             owned: BTreeMap::new(),
+            handoff_window: Window::default(),
             successions: Successions::default(),
             ownerless: BTreeSet::new(),
             owners: vec![None; map.world.land.region_count()],
@@ -161,9 +169,11 @@ impl Host {
             announced_at: now,
             reachable: Vec::new(),
             unconsulted: BTreeSet::new(),
+            stopping_since: None,
             reach: Reach::default(),
             ceding: Ceding::new(settings.me),
             paces: Paces::default(),
+            scans: Scans::new(settings.incarnation),
             to_front: VecDeque::new(),
             commits: VecDeque::new(),
             commit_times: Recent::default(),
@@ -205,8 +215,16 @@ impl Host {
     /// The directory has a new map.
     pub fn handle_map(&mut self, now: Moment, map: Arc<Map>) {
         self.now = self.timeouts.advance(now);
+        self.handle_recoveries(&map.recoveries);
         self.map = map;
         self.follow_map();
+    }
+
+    /// The map, or another server, tells of these forced recoveries.
+    pub fn handle_recoveries(&mut self, recoveries: &Recoveries) {
+        for (region, number) in recoveries.numbers() {
+            self.replicas.set_last_recovery(region, number);
+        }
     }
 
     /// A packet has come from another server.
@@ -287,6 +305,7 @@ impl Host {
     pub fn handle_timeout(&mut self, now: Moment, wall_clock: Stamp) {
         self.now = self.timeouts.advance(now);
         self.clock = self.clock.max(wall_clock);
+        self.wall_clocks.note_own(now, wall_clock);
         self.applied_bytes = 0;
         if now >= self.next_tick {
             self.next_tick = now.next_beat(timing::STEP, timing::SLOT_PHASE + self.settings.slot);
@@ -316,6 +335,18 @@ impl Host {
         self.mesh.poll_packet(self.clock)
     }
 
+    /// Names the servers whose links have so much on them that a heartbeat might wait for long.
+    pub fn set_congested(&mut self, servers: &[ServerId]) {
+        self.mesh.set_congested(servers);
+        self.replicas.set_congested(servers.iter().copied());
+    }
+
+    /// The next small packet for one of those, to be sent in a way that passes all else.
+    /// Call it after [`Host::poll_packet`].
+    pub fn poll_express_packet(&mut self) -> Option<(ServerId, Bytes)> {
+        self.mesh.poll_express_packet()
+    }
+
     /// The next thing to write and fsync.
     pub fn poll_write(&mut self) -> Option<Write> {
         if self.next_write.is_some() {
@@ -341,10 +372,10 @@ impl Host {
     }
 
     /// Restarts a stopped region from this server's copy, or empty if there is none, and loses
-    /// whatever was committed without it. `revision` is the map's, as of the operator's order.
-    pub fn force_recovery(&mut self, region: RegionId, revision: u64) -> Result<(), ForceError> {
+    /// whatever was committed without it. `number` is the recovery's.
+    pub fn force_recovery(&mut self, region: RegionId, number: u64) -> Result<(), ForceError> {
         let genesis = Region::new(region, self.map.world.land).snapshot().into();
-        self.replicas.force_recovery(region, revision.try_into().unwrap_or(u32::MAX), genesis)
+        self.replicas.force_recovery(region, number.try_into().unwrap_or(u32::MAX), genesis)
     }
 
     /// Deletes a copy that was set aside because a forced recovery chose another.
@@ -367,6 +398,7 @@ impl Host {
         HostCounters {
             relayed_packets: self.mesh.relayed,
             reachable_servers: self.reachable.len(),
+            clock_error_s: self.wall_clocks.error_s(),
             ..self.counters
         }
     }
@@ -384,6 +416,7 @@ impl Host {
         self.catch_up();
         self.review_unconsulted();
         self.tend_copies();
+        self.scans.tidy(self.now);
         let is_open = |id: &RegionId| self.owned.get(id).is_some_and(|owned| owned.is_open);
         self.publisher.handle_tick(|id| self.regions.get(&id).filter(|_| is_open(&id)));
         let (mut with_handoffs, mut roll_calls) = (Vec::new(), Vec::new());
@@ -394,6 +427,8 @@ impl Host {
             self.has_waiting |= ownership.slot.is_some();
             with_handoffs.extend(region.targets().next().map(|_| *id));
         }
+        self.handoff_window.used_bytes =
+            self.owned.values().map(|it| it.courier.unconfirmed_bytes()).sum();
         with_handoffs.into_iter().for_each(|region| self.dispatch_handoffs(region));
         for (servers, call) in roll_calls {
             let ask = |to| self.send(to, Message::Front(ForFront::RollCall(call.clone())));
@@ -435,9 +470,11 @@ impl Host {
             paces: self.paces.recent(self.now),
             millicores: self.lateness.millicores(),
             is_starved: self.lateness.is_starved(),
+            wall_clock: self.wall_clocks.reading(self.timeouts.real_now()),
             ..self.presence.clone()
         });
         let peers = self.peers();
+        self.compare_clocks(&peers);
         let reachable: Vec<_> = peers.iter().map(|(server, ..)| *server).collect();
         for &lost in self.reachable.iter().filter(|old| reachable.binary_search(old).is_err()) {
             tracing::warn!(server = %lost, "lost touch with a server");
@@ -468,6 +505,21 @@ impl Host {
         self.mesh.lossy().collect::<Vec<_>>().into_iter().for_each(|server| self.mend_loss(server));
     }
 
+    fn compare_clocks(&mut self, peers: &[(ServerId, ServerId, Presence)]) {
+        let was_wrong = self.wall_clocks.error_s() != 0;
+        let readings = peers.iter().map(|(server, _, said)| (*server, said.wall_clock));
+        self.wall_clocks.compare(self.timeouts.real_now(), readings, self.map.members.len() == 1);
+        if let ahead_s = self.wall_clocks.error_s()
+            && ahead_s != 0
+            && !was_wrong
+        {
+            tracing::warn!(
+                ahead_s,
+                "this server's clock differs from most others', so tokens and caps go by theirs; set it right"
+            );
+        }
+    }
+
     fn peers(&self) -> Vec<(ServerId, ServerId, Presence)> {
         self.mesh.reachable().map(|(id, hop, said)| (id, hop, said.clone())).collect()
     }
@@ -478,6 +530,7 @@ impl Host {
             host_load: self.lateness.own_load(),
             host_busy: self.lateness.busy(),
             median_load: self.mesh.median_load(self.lateness.load(self.timeouts.real_now())),
+            time_of_day: self.wall_clocks.agreed(),
             is_slow: self.outlier.is_slow(),
             is_starved: self.lateness.is_starved(),
         });

@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use meridian_feed::Edition;
-use meridian_region::{Admission, Affected, Answer, Command, Effects, Region, Transition};
+use meridian_region::{Admission, Affected, Answer, Command, Effects, Emitter, Region, Transition};
 use meridian_world::{
     Bounds, Emitted, Moment, Object, ObjectId, RegionId, ServerId, TimeoutClock, World, limits,
 };
@@ -29,6 +29,8 @@ pub(crate) struct Ownership {
     pub lineage: u64,
     /// The commands for the next entry. `Some` of nothing asks for an entry that only has a stamp.
     pub slot: Option<Vec<u8>>,
+    /// The commands for the entries after that, if it is full.
+    pub later_slots: VecDeque<Vec<u8>>,
     /// By the steady clock, for each entry that is not yet committed. Replication bounds those.
     pub proposed_at: VecDeque<Moment>,
     pub courier: Courier,
@@ -56,6 +58,7 @@ impl Ownership {
             is_open: false,
             lineage: 0,
             slot: Some(Vec::new()),
+            later_slots: VecDeque::new(),
             proposed_at: VecDeque::new(),
             courier: Courier::default(),
             work: 0,
@@ -79,14 +82,17 @@ impl Ownership {
         self.slot = Some(Command::Recover { lineage }.encode());
     }
 
-    /// Adds an encoded command to the next entry, if there is room.
+    /// Adds an encoded command to the first entry that isn't full, unless too many are.
     pub fn enqueue(&mut self, command: &[u8]) -> bool {
-        let slot = self.slot.get_or_insert_default();
-        let has_room = slot.len() < limits::MAX_WAITING_COMMAND_BYTES;
-        if has_room {
-            slot.extend_from_slice(command);
+        let waiting_bytes: usize = self.slot.iter().chain(&self.later_slots).map(Vec::len).sum();
+        if waiting_bytes >= limits::MAX_WAITING_COMMAND_BYTES {
+            return false;
         }
-        has_room
+        match self.later_slots.back_mut().unwrap_or(self.slot.get_or_insert_default()) {
+            last if last.len() < limits::FULL_ENTRY_BYTES => last.extend_from_slice(command),
+            _ => self.later_slots.push_back(command.to_vec()),
+        }
+        true
     }
 
     /// Counts what it took to give `answers`.
@@ -148,14 +154,8 @@ impl Effects for Consequences<'_> {
         self.edition.has_other_audience(before, after)
     }
 
-    fn emitted(
-        &mut self,
-        id: ObjectId,
-        event: &Emitted,
-        bounds: (Option<Bounds>, Bounds),
-        earlier: &[Emitted],
-    ) {
-        self.edition.add_event(id, event, bounds, earlier);
+    fn emitted(&mut self, emitter: Emitter<'_>, event: &Emitted) {
+        self.edition.add_event(emitter, event);
     }
 
     fn answered(&mut self, gateway: ServerId, batch: u64, answers: Vec<Answer>) {
@@ -197,4 +197,21 @@ pub(crate) fn log_duplicate(id: ObjectId, set_aside: Option<&Object>) {
         ?set_aside,
         "a region has met two records for one id, which is a bug; it serves one and keeps the other, which is shown here"
     );
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flood_of_commands_is_cut_into_entries_of_a_bounded_size_in_order() {
+        let world = "name = 'town'\nregions = [1, 1]\nregion_side_m = 100\nthreshold = 0.02";
+        let (world, now) = (World::from_toml(world).unwrap(), Moment(0));
+        let mut ownership = Ownership::new((now, now), RegionId(0), &world, REPORT_INTERVAL);
+        let taken = (0..=u8::MAX).take_while(|&it| ownership.enqueue(&vec![it; 1 << 20])).count();
+        assert_eq!(taken << 20, limits::MAX_WAITING_COMMAND_BYTES);
+        let entries = || ownership.slot.iter().chain(&ownership.later_slots);
+        assert!(entries().all(|entry| entry.len() == limits::FULL_ENTRY_BYTES));
+        assert!(entries().flatten().is_sorted());
+    }
 }

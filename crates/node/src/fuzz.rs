@@ -1,6 +1,6 @@
 //! Mutants of real traffic, fed to real fronts, hosts and sessions that then go on running.
 
-use std::{collections::VecDeque, mem};
+use std::{collections::VecDeque, iter, mem};
 
 use meridian_fuzz::{Fuzzer, Grammar, fuzz, fuzz_decoder};
 use meridian_host::{ForHost, Message};
@@ -158,7 +158,8 @@ fn relayed_packets() {
         play(&mut Town::new(), |town| {
             let most_mutants = if turns.next() < Some(spared_turns) { 0 } else { most_mutants };
             for (from, packet) in mem::take(&mut town.relayed) {
-                let (front, from) = (&mut town.fronts[1 - from], ServerId(from as u32));
+                let (front, views) = (&mut town.fronts[1 - from], &mut town.views[1 - from]);
+                let from = ServerId(from as u32);
                 // The last of the header is a number, without a new one of which each is a copy.
                 let ((sender, to, incarnation, _), messages) =
                     postcard::take_from_bytes::<(u32, u32, u64, u64)>(&packet).unwrap();
@@ -176,6 +177,9 @@ fn relayed_packets() {
                     };
                     fuzzer.feed(&mutant, |mutant| {
                         front.handle_packet(town.now, from, mutant.to_vec().into());
+                        // As on a server, the queue is emptied, so no input pays for what others have left.
+                        iter::from_fn(|| front.poll_views())
+                            .for_each(|it| views.handle_front(town.now, it));
                         let rest = mutant.get(header.len()..).unwrap_or_default();
                         postcard::take_from_bytes::<meridian_relay::Message>(rest).is_ok()
                     });
@@ -199,6 +203,7 @@ fn packet_checks() {
     fuzz_decoder("packet checks", Grammar::Varints, &valid, |input| {
         let Ok(packet) = postcard::from_bytes(input) else { return false };
         let (Packet::Direct(envelope)
+        | Packet::Express(envelope)
         | Packet::Relay { envelope, .. }
         | Packet::Relayed { envelope, .. }) = packet;
         envelope.messages.iter().all(|message| message.is_sound(&land))

@@ -43,6 +43,13 @@ impl Pipe {
         mem::take(&mut self.0)
     }
 
+    /// Reads the first bytes of what has been sent, and throws them away.
+    pub fn skip(&mut self, mut bytes: usize) {
+        for message in &mut self.0 {
+            bytes -= message.drain(..bytes.min(message.len())).len();
+        }
+    }
+
     pub fn notices(&self) -> impl Iterator<Item = Notice> {
         self.0.iter().map(|message| split_message(message).unwrap().0)
     }
@@ -75,7 +82,11 @@ pub struct Town {
     pub now: Moment,
     /// The time from one step to the next.
     pub stride: Duration,
+    /// How far each server's wall clock is ahead of `now`.
+    pub clocks_ahead: [Duration; 2],
     pub hosts: [Host; 2],
+    /// This server's host does nothing.
+    pub stuck_host: Option<usize>,
     disks: [MemoryDisk; 2],
     pub fronts: [Front<Pipe>; 2],
     pub views: [Views; 2],
@@ -166,7 +177,9 @@ impl Town {
         let mut town = Self {
             now,
             stride: STEP,
+            clocks_ahead: Default::default(),
             hosts,
+            stuck_host: None,
             disks: Default::default(),
             fronts,
             views: settings.each_ref().map(|it| Views::new(it, &map, now)),
@@ -235,6 +248,7 @@ impl Town {
         for (from, packet) in mem::take(&mut self.relayed) {
             self.fronts[1 - from].handle_packet(self.now, ServerId(from as u32), packet);
         }
+        self.packets.retain(|(from, _)| self.stuck_host != Some(1 - from));
         for (from, packet) in mem::take(&mut self.packets) {
             self.hosts[1 - from].handle_packet(self.now, ServerId(from as u32), packet);
         }
@@ -247,7 +261,8 @@ impl Town {
             while let Some(news) = host.poll_front() {
                 if news.is_feed() { views.handle_host(news) } else { front.handle_host(now, news) }
             }
-            front.handle_wall_clock(Stamp(now.0));
+            let wall_clock = Stamp((now + self.clocks_ahead[at]).0);
+            front.handle_wall_clock(wall_clock);
             front.step(now);
             std::iter::from_fn(|| front.poll_views()).for_each(|it| views.handle_front(now, it));
             views.take_feeds(now);
@@ -257,11 +272,14 @@ impl Town {
             views.handle_step_times(now, frames, StepTimes { frames, ..StepTimes::default() });
             views.poll_front().into_iter().for_each(|news| front.handle_views(now, news));
             self.farewells.extend(std::iter::from_fn(|| front.poll_closed()));
-            let for_host = std::iter::from_fn(|| front.poll_host().or_else(|| views.poll_host()));
-            for_host.for_each(|it| host.handle_front(now, it));
             let relayed = std::iter::from_fn(|| front.poll_packet());
             self.relayed.extend(relayed.filter(|(to, _)| to.0 < 2).map(|(_, it)| (at, it)));
-            host.handle_timeout(now, Stamp(now.0));
+            if self.stuck_host == Some(at) {
+                continue;
+            }
+            let for_host = std::iter::from_fn(|| front.poll_host().or_else(|| views.poll_host()));
+            for_host.for_each(|it| host.handle_front(now, it));
+            host.handle_timeout(now, wall_clock);
             while let Some(write) = host.poll_write() {
                 host.handle_saved(now, self.disks[at].write(&[write]));
             }

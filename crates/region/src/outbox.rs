@@ -99,14 +99,21 @@ impl Outbox {
     }
 
     /// The waiting handoffs for `target` from number `from` on, after the number of the first.
-    pub fn waiting_from(&self, target: RegionId, from: u64) -> Option<(u64, Vec<Handoff>)> {
+    /// They end with the one that uses up `room_bytes`.
+    pub fn waiting_from(
+        &self,
+        target: RegionId,
+        from: u64,
+        room_bytes: usize,
+    ) -> Option<(u64, Vec<Handoff>)> {
         let confirmed = self.confirmed(target);
         let first = from.max(confirmed);
         let waiting = self.waiting.get(&target)?.iter().skip((first - confirmed) as usize);
-        let mut records = 0;
+        let (mut records, mut bytes) = (0, 0);
         let has_room = |handoff: &&Handoff| {
-            records += handoff.weight();
-            records <= MAX_SHIPMENT_RECORDS
+            let fits = bytes < room_bytes || handoff.carried_bytes() == 0;
+            (records, bytes) = (records + handoff.weight(), bytes + handoff.carried_bytes());
+            fits && records <= MAX_SHIPMENT_RECORDS
         };
         let handoffs: Vec<_> = waiting.take_while(has_room).cloned().collect();
         (!handoffs.is_empty()).then_some((first, handoffs))

@@ -3,8 +3,8 @@
 use meridian_world::{Edit, Emission, Emitted, ObjectId, Outcome, Refusal};
 
 use crate::{
-    Answer, Batch, Command, Effects, Found, Merged, Operation, Request, Submission, WriterId,
-    attaching,
+    Answer, Batch, Command, Effects, Emitter, Found, Merged, Operation, Request, Submission,
+    WriterId, attaching,
     batch_reader::{BatchReader, Heading},
     commit::{Commit, Unpublished},
     record::Record,
@@ -33,7 +33,8 @@ pub(crate) fn serve(commit: &mut Commit<impl Effects>, batch: Batch) {
 pub(crate) fn serve_packed(commit: &mut Commit<impl Effects>, batch: &mut BatchReader) {
     let mut serving = Serving::new(commit, batch.heading, batch.most_left());
     let mut requests = Vec::new();
-    while batch.read(&mut requests).expect("an entry holds commands") {
+    let rules = serving.commit.rules;
+    while rules.read(|| batch.read(&mut requests)).expect("an entry holds commands") {
         serving.answer_all(&requests);
     }
     serving.finish();
@@ -102,8 +103,15 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
             Operation::Change(submission) => self.change_with_replaced(request, submission),
             Operation::Touch(id) => self.touch(writer, *id),
             Operation::Read(id) => Answer::Read(forest.read(*id, land).map(Box::new)),
+            Operation::ReadWithRevocations(id) => {
+                let record = forest.get(*id);
+                let revoked = record.and_then(|it| it.revocations.layers().cloned());
+                let object = record.and_then(|it| it.object(*id));
+                Answer::ReadWithRevocations(Box::new((object, revoked.unwrap_or_default())))
+            }
             // A follower's answer goes nowhere, and this one would be costly.
             Operation::Scan if !E::HEARD || exchange.is_missing_records() => Answer::Unavailable,
+            Operation::ContinueScan(cursor) => Answer::ScanNotKept(*cursor),
             Operation::Scan => Answer::Scanned(Box::new(exchange.contents_with(forest))),
         }
     }
@@ -145,16 +153,15 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
             return Answer::Changed(outcome, self.commit.residence(id));
         }
         let record = &self.commit.forest[id];
-        if record.concerns_group(edit) {
+        let (first, is_alone) = (Unpublished::of(id, record), !record.concerns_group(edit));
+        let Some(outcome) = is_alone.then(|| self.commit.make_alone(attempt)).flatten() else {
             self.publish();
             let answer = attaching::serve(self.commit, attempt);
             if let Answer::Seek(parent) = answer {
                 self.seeker = Some(Seeker { writer: attempt.writer, child: id, parent });
             }
             return answer;
-        }
-        let first = Unpublished::of(id, record);
-        let outcome = self.commit.judge_and_make(attempt);
+        };
         match (outcome, edit) {
             (Err(_), _) => {}
             (Ok(_), Edit::Emit(emission)) => self.emit(id, emission),
@@ -190,17 +197,9 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
         // The term may be yet to begin, and a late copy must be refused even then. One that is over
         // leaves a receipt too, or the number of its receipts would tell a player the object's version.
         let recalled = self.commit.recall(attempt);
-        let outcome = recalled.unwrap_or_else(|| self.commit.make(attempt, Err(why)));
-        let Commit { forest, land, horizon, .. } = &*self.commit;
-        Some(match outcome {
-            // A record may be spared from the horizon, and an unused id never is.
-            Err(Refusal::Unavailable | Refusal::NotInControl)
-                if attempt.born < horizon.stamp() && rights::is_hidden(attempt, forest, land) =>
-            {
-                Err(Refusal::Forgotten)
-            }
+        Some(match recalled.unwrap_or_else(|| self.commit.make(attempt, Err(why))) {
             Err(Refusal::Unavailable | Refusal::NotInControl) => Err(why),
-            _ => outcome,
+            outcome => outcome,
         })
     }
 
@@ -208,7 +207,9 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
         let Commit { forest, effects, land, stamp, .. } = &mut *self.commit;
         let Some(Found { world, bounds, layer, .. }) = forest.read(id, land) else { return };
         let record = &mut forest[id];
-        let published = match self.unpublished.as_ref().filter(|_| record.parent().is_none()) {
+        let run = self.unpublished.as_ref().filter(|_| record.parent().is_none());
+        let unpublished = run.and_then(|_| record.object(id));
+        let published = match run {
             Some(run) => run.before.map(|pose| record.bounds_at(pose)),
             None => Some(bounds),
         };
@@ -216,7 +217,8 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
         let (payload, radius_mm) = (emission.payload.clone(), emission.radius_mm);
         let order = record.events.next_order(*stamp);
         let event = Emitted { order, pose: world, layer, group, payload, radius_mm };
-        effects.emitted(id, &event, (published, bounds), record.events.all());
+        let (unpublished, earlier) = (unpublished.as_ref(), record.events.all());
+        effects.emitted(Emitter { id, unpublished, published, bounds, earlier }, &event);
         record.events.push(event);
     }
 }

@@ -9,6 +9,8 @@ use meridian_view::{Features, HeldSet, Observation};
 use meridian_world::{Land, ObjectId, Place, ServerId, Stamp, Version, Viewpoint};
 use serde::{Deserialize, Serialize};
 
+use crate::Clearance;
+
 /// Names one view among those of one server's sessions.
 ///
 /// A session ignores every view but its newest, so it is always safe to give one up for dead.
@@ -65,6 +67,8 @@ pub enum ToView {
         avatar: ObjectId,
         /// The object.
         id: ObjectId,
+        /// As in [`Opening`].
+        clearance: Option<Box<Clearance>>,
     },
     /// Write one last frame at once, and end.
     Stop,
@@ -83,6 +87,8 @@ pub struct Opening {
     pub place: Place,
     /// Older news of the avatar is no reason for the view to end.
     pub version: Version,
+    /// What a player may be shown. A service may be shown anything.
+    pub clearance: Option<Box<Clearance>>,
     /// What the client holds.
     pub held: Arc<HeldSet>,
     /// As in [`ToView::Poll`].
@@ -143,10 +149,14 @@ pub struct FrameHeader {
     pub floor: Stamp,
     /// Of the set as this frame leaves it.
     pub digest: u64,
+    /// How many objects the set has, once the run of frames that this one is in has come.
+    pub set_size: u32,
     /// Whether distant objects are being slowed.
     pub is_throttled: bool,
     /// Whether the viewer may see any private layer.
     pub has_layers: bool,
+    /// Whether the set still has objects from a `Watch` that no frame has named.
+    pub is_replayable: bool,
 }
 
 /// A view's last word.

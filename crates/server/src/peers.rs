@@ -18,7 +18,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use meridian_placement::Map;
+use meridian_placement::{Comparison, DataFolder, Map, Recoveries};
 use meridian_socket::{Authority, Buffer, ClientTls, Ended, ServerTls};
 use meridian_world::{HashMap, Moment, ServerId, Workers, limits};
 use mio::{Registry, Token, event::Event, net::TcpStream};
@@ -30,10 +30,8 @@ use self::{
     inlet::{Inlet, Lane},
     link::{Batch, Link, MAX_PACKET_BYTES, Stage},
 };
-use crate::listener::Listener;
+use crate::{listener::Listener, open_files::OpenFiles};
 
-/// Links take the tokens from here up, so that a front can wait for them together with its clients.
-const FIRST_TOKEN: usize = usize::MAX / 2;
 const LISTENER: Token = Token(usize::MAX);
 /// So are those that have waited this long for a link.
 const MAX_WAIT: Duration = Duration::from_secs(1);
@@ -44,9 +42,14 @@ const SLOWEST_REDIAL: Duration = Duration::from_millis(250);
 const REDIAL_AFTER_REFUSAL: Duration = Duration::from_secs(3);
 const OPENING_TIME: Duration = Duration::from_secs(5);
 const SWEEP_PERIOD: Duration = Duration::from_millis(250);
-/// Bounds what strangers can tie up.
-const MAX_OPENING_LINKS: usize = 1024;
+/// What a connection gets to prove who it is, while others wait for its place.
+const CROWDED_OPENING_TIME: Duration = Duration::from_millis(250);
+const MAX_QUEUED_HANDOVERS: usize = 1024;
 const MAX_LINKS_A_PEER: usize = 2;
+/// A link counts as congested for a while after it is given so much at once, or has a backlog.
+/// The kernels at its ends may hold megabytes, and there is no telling how fast those go.
+const BURST_BYTES: usize = 128 << 10;
+const CONGESTED_FOR: Duration = Duration::from_secs(3);
 
 pub struct Peers {
     registry: Registry,
@@ -56,21 +59,30 @@ pub struct Peers {
     routes: BTreeMap<ServerId, String>,
     peers: HashMap<ServerId, Peer>,
     links: Slab<Link>,
+    /// How many accepted links may have yet to say who they are.
+    max_strangers: usize,
     /// Links with bytes to read.
     unread: Vec<usize>,
     /// Peers with packets to send.
     unsent: Vec<ServerId>,
     buffer: Buffer,
     next_sweep: Moment,
+    map_revision: u64,
+    is_replaced: bool,
+    /// Forced recoveries that a peer has told of, and that this server had not heard of.
+    news: Option<Recoveries>,
 }
 
 #[derive(Default)]
 struct Peer {
     address: Address,
+    /// The last data folder to have been given its name, by the map or by its own word.
+    folder: Option<DataFolder>,
     /// Its open links, oldest first.
     links: Vec<usize>,
     batch: Batch,
     batch_began: Moment,
+    congested_until: Moment,
     next_dial: Moment,
     redial: Duration,
 }
@@ -92,12 +104,14 @@ impl Peers {
         map: &Map,
         registry: &Registry,
     ) -> anyhow::Result<Self> {
-        let inlet = Inlet::Listener(Listener::new(listener, registry, LISTENER)?, None);
+        let inlet = Inlet::Listener(Listener::new(listener, registry, LISTENER)?, Vec::new());
         let greeting = Greeting {
             cluster: map.cluster,
             world: map.world.clone(),
             from: me,
             lane: Lane::Hosts,
+            folders: BTreeMap::new(),
+            recoveries: Recoveries::default(),
         };
         let tls = Authority::derive(secret, "peers")?.mutual()?;
         Ok(Self::with(inlet, (tls, greeting), routes, map, registry)?)
@@ -105,13 +119,21 @@ impl Peers {
 
     /// The links between this server's front and the others', which `registry` is to watch.
     pub fn open_front_lane(&mut self, map: &Map, registry: &Registry) -> io::Result<Self> {
-        let (to_front, from_host) = sync_channel(MAX_OPENING_LINKS);
-        if let Inlet::Listener(_, way) = &mut self.inlet {
-            *way = Some(to_front);
+        self.open_lane(Lane::Fronts, map, registry)
+    }
+
+    /// The links on which small packets pass whatever is waiting on these.
+    pub fn open_express_lane(&mut self, map: &Map, registry: &Registry) -> io::Result<Self> {
+        self.open_lane(Lane::Express, map, registry)
+    }
+
+    fn open_lane(&mut self, lane: Lane, map: &Map, registry: &Registry) -> io::Result<Self> {
+        let (way, handed) = sync_channel(MAX_QUEUED_HANDOVERS);
+        if let Inlet::Listener(_, ways) = &mut self.inlet {
+            ways.push((lane, way));
         }
-        let credentials =
-            (self.tls.clone(), Greeting { lane: Lane::Fronts, ..self.greeting.clone() });
-        Self::with(Inlet::Handed(from_host), credentials, self.routes.clone(), map, registry)
+        let credentials = (self.tls.clone(), Greeting { lane, ..self.greeting.clone() });
+        Self::with(Inlet::Handed(handed), credentials, self.routes.clone(), map, registry)
     }
 
     fn with(
@@ -129,10 +151,14 @@ impl Peers {
             routes,
             peers: HashMap::default(),
             links: Slab::new(),
+            max_strangers: OpenFiles::of_this_process().for_strangers(),
             unread: Vec::new(),
             unsent: Vec::new(),
             buffer: Buffer::default(),
             next_sweep: Moment(0),
+            map_revision: 0,
+            is_replaced: false,
+            news: None,
         };
         peers.handle_map(map);
         Ok(peers)
@@ -144,13 +170,37 @@ impl Peers {
             let address = self.routes.get(&id).unwrap_or(&member.peer_address);
             self.peers.entry(id).or_default().address.set(address);
         }
+        self.greeting.folders.clone_from(&map.folders);
+        self.map_revision = map.revision;
+        for (&id, &folder) in &map.folders {
+            let known = self.peers.get(&id).and_then(|peer| peer.folder);
+            if known.is_none_or(|known| known.since <= map.revision) {
+                self.set_folder(id, folder);
+            }
+        }
+        if matches!(
+            map.recoveries.compare(&self.greeting.recoveries),
+            Comparison::Longer | Comparison::Overruling
+        ) {
+            self.spread_recoveries(map.recoveries.clone());
+        }
+    }
+
+    /// A peer's list of forced recoveries, if it is longer than this server's or overrules it.
+    pub fn poll_recoveries(&mut self) -> Option<Recoveries> {
+        self.news.take()
+    }
+
+    /// Whether a peer has said that this server's name has passed to another data folder.
+    pub fn is_replaced(&self) -> bool {
+        self.is_replaced
     }
 
     /// Takes an event, which need not be of a link.
     pub fn handle_event(&mut self, event: &Event) {
         if let (LISTENER, Inlet::Listener(listener, _)) = (event.token(), &mut self.inlet) {
             listener.handle_event();
-        } else if let Some(key) = event.token().0.checked_sub(FIRST_TOKEN)
+        } else if let Some(key) = event.token().0.checked_sub(self.greeting.lane.first_token())
             && let Some(link) = self.links.get_mut(key)
         {
             link.stream.handle_event(event);
@@ -192,6 +242,9 @@ impl Peers {
     pub fn send(&mut self, now: Moment, to: ServerId, packet: Bytes) {
         let Some(peer) = self.peers.get_mut(&to) else { return };
         let backlog = peer.links.last().map_or(0, |&key| self.links[key].stream.backlog_bytes());
+        if backlog > 0 || peer.batch.size_bytes() + packet.len() >= BURST_BYTES {
+            peer.congested_until = now + CONGESTED_FOR;
+        }
         if backlog + peer.batch.size_bytes() > limits::MAX_PEER_BACKLOG_BYTES
             || packet.len() > MAX_PACKET_BYTES
         {
@@ -202,6 +255,15 @@ impl Peers {
             self.unsent.push(to);
         }
         peer.batch.push(packet);
+    }
+
+    /// The peers to which a packet may take long, behind all that was sent before it.
+    pub fn congested(&self, now: Moment) -> Vec<ServerId> {
+        self.peers
+            .iter()
+            .filter(|(_, peer)| now < peer.congested_until)
+            .map(|(&id, _)| id)
+            .collect()
     }
 
     /// Writes each peer's batch with one system call, and dials those that have no link.
@@ -245,7 +307,9 @@ impl Peers {
         now: Moment,
         deliver: &mut impl FnMut(ServerId, Bytes),
     ) -> Option<io::Result<()>> {
+        let has_room = self.make_room(now);
         match &mut self.inlet {
+            Inlet::Listener(..) if !has_room => None,
             Inlet::Listener(listener, _) => listener.accept().map(|tcp| self.accept(now, tcp)),
             Inlet::Handed(from_host) => from_host.try_recv().ok().map(|(link, id, packets)| {
                 packets.into_iter().for_each(|packet| deliver(id, packet));
@@ -254,10 +318,25 @@ impl Peers {
         }
     }
 
-    fn accept(&mut self, now: Moment, tcp: TcpStream) -> io::Result<()> {
-        if self.links.len() >= MAX_OPENING_LINKS + MAX_LINKS_A_PEER * self.peers.len() {
-            return Err(io::Error::other("too many connections have yet to say who they are"));
+    /// Whether another connection can be accepted. If the oldest stranger never had to go, idle
+    /// connections could keep real peers out. Newcomers wait in the kernel meanwhile.
+    fn make_room(&mut self, now: Moment) -> bool {
+        if self.links.len() < self.max_strangers {
+            return true;
         }
+        let strangers = self.links.iter().filter_map(|(key, link)| match link.stage {
+            Stage::Opening { dialled: None, deadline } => Some((deadline, key)),
+            _ => None,
+        });
+        let strangers = Vec::from_iter(strangers);
+        match strangers.iter().min().filter(|_| strangers.len() >= self.max_strangers) {
+            None => true,
+            Some(&(deadline, _)) if deadline - now > OPENING_TIME - CROWDED_OPENING_TIME => false,
+            Some(&(_, oldest)) => self.links.try_remove(oldest).is_some(),
+        }
+    }
+
+    fn accept(&mut self, now: Moment, tcp: TcpStream) -> io::Result<()> {
         self.add(now, tcp, self.tls.0.accept()?.into(), None)
     }
 
@@ -287,17 +366,21 @@ impl Peers {
     }
 
     fn insert(&mut self, mut link: Link) -> io::Result<usize> {
-        link.stream.register(&self.registry, Token(FIRST_TOKEN + self.links.vacant_key()))?;
+        link.stream.register(
+            &self.registry,
+            Token(self.greeting.lane.first_token() + self.links.vacant_key()),
+        )?;
         Ok(self.links.insert(link))
     }
 
-    /// Gives a link to the front. If that is too far behind to take it, the peer dials again.
-    fn hand_over(&mut self, key: usize, id: ServerId, packets: Vec<Bytes>) {
+    /// Gives a link to its lane. If that is too far behind to take it, the peer dials again.
+    fn hand_over(&mut self, key: usize, id: ServerId, lane: Lane, packets: Vec<Bytes>) {
         let mut link = self.links.remove(key);
-        if let (Ok(()), Inlet::Listener(_, Some(to_front))) =
+        if let (Ok(()), Inlet::Listener(_, ways)) =
             (link.stream.deregister(&self.registry), &self.inlet)
+            && let Some((_, way)) = ways.iter().find(|(to, _)| *to == lane)
         {
-            _ = to_front.try_send((link, id, packets));
+            _ = way.try_send((link, id, packets));
         }
     }
 
@@ -314,18 +397,86 @@ impl Peers {
             self.unread.push(key);
         }
         while let Some(packet) = packets.next() {
-            match self.links[key].stage {
+            let link = &mut self.links[key];
+            match link.stage {
+                Stage::Open(id) if mem::take(&mut link.expects_greeting) => {
+                    self.take_greeting(key, &packet, Some(id))?;
+                }
+                Stage::Open(_) if packet.is_empty() => link.expects_greeting = true,
                 Stage::Open(id) => deliver(id, packet),
-                Stage::Opening { dialled, .. } => match self.greeting.check(&packet, dialled)? {
-                    (id, Lane::Fronts) if dialled.is_none() => {
-                        self.hand_over(key, id, packets.collect());
-                        break;
+                Stage::Opening { dialled, .. } => {
+                    match self.take_greeting(key, &packet, dialled)? {
+                        (id, lane) if dialled.is_none() && lane != Lane::Hosts => {
+                            self.hand_over(key, id, lane, packets.collect());
+                            break;
+                        }
+                        (id, _) => self.open(key, id),
                     }
-                    (id, _) => self.open(key, id),
-                },
+                }
             }
         }
         Ok(())
+    }
+
+    /// Returns who the peer is and its lane, unless something old is speaking.
+    fn take_greeting(
+        &mut self,
+        key: usize,
+        packet: &[u8],
+        expected: Option<ServerId>,
+    ) -> Result<(ServerId, Lane), Mismatch> {
+        let Greeting { from, lane, folders, recoveries, .. } =
+            self.greeting.check(packet, expected)?;
+        let me = &self.greeting.from;
+        if let (Some(own), Some(listed)) = (self.greeting.folders.get(me), folders.get(me)) {
+            self.is_replaced |= own.id != listed.id && own.since < listed.since;
+        }
+        let folder = folders.get(&from).copied();
+        let known = self.peers.get(&from).and_then(|peer| peer.folder);
+        // This server's map may be the old one, so a folder that is too new for it is believed.
+        if let (Some(folder), Some(known)) = (folder, known)
+            && folder.id != known.id
+            && folder.since <= known.since.max(self.map_revision)
+        {
+            return Err(Mismatch::Replaced);
+        }
+        match recoveries.compare(&self.greeting.recoveries) {
+            Comparison::NothingNew => {}
+            Comparison::Longer => {
+                self.news = Some(recoveries.clone());
+                self.spread_recoveries(recoveries);
+            }
+            Comparison::Overruling => {
+                self.news = Some(recoveries);
+                return Err(Mismatch::Recoveries);
+            }
+            Comparison::Overruled => return Err(Mismatch::Recoveries),
+        }
+        self.links[key].folder = folder;
+        if let Some(folder) = folder.filter(|it| known.is_none_or(|known| known.since < it.since)) {
+            self.set_folder(from, folder);
+        }
+        Ok((from, lane))
+    }
+
+    /// Ends the links of any process that runs under this id on another folder.
+    fn set_folder(&mut self, id: ServerId, folder: DataFolder) {
+        let peer = self.peers.entry(id).or_default();
+        peer.folder = Some(folder);
+        let is_replaced =
+            |key: &mut usize| self.links[*key].folder.is_some_and(|it| it.id != folder.id);
+        for key in Vec::from_iter(peer.links.extract_if(.., is_replaced)) {
+            self.links.remove(key);
+        }
+    }
+
+    /// A server that was paused keeps its links, and may have no way to the directory when it wakes.
+    fn spread_recoveries(&mut self, recoveries: Recoveries) {
+        self.greeting.recoveries = recoveries;
+        if self.greeting.lane == Lane::Hosts {
+            let greeting = self.greeting.encode();
+            self.links.iter_mut().for_each(|(_, link)| link.greet_again(&greeting));
+        }
     }
 
     fn open(&mut self, key: usize, id: ServerId) {

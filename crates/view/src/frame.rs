@@ -13,7 +13,8 @@ use meridian_world::{HashSet, ObjectId, Place, Pose, RegionId, Stamp, ViewSettin
 use crate::{
     Bug, Features, Step, View, Viewer,
     admission::{Awaited, Claims, Gate, Moves},
-    earshot::Earshot,
+    digest::SentParents,
+    earshot::{Earshot, mask_of},
     filling::Filling,
     hearing::Audible,
     objects::Entry,
@@ -22,7 +23,8 @@ use crate::{
 };
 
 /// A client can use nothing of a frame until it has all of it, and TCP may take several round trips
-/// over a whole set. So a set is filled by a run of frames, each with twice the enters of the last.
+/// over a whole set. So a set is filled by a run of frames, each with twice the enters of the last,
+/// up to a limit in bytes.
 /// With little data on each object, the first fits the 14 kB that a new connection may send at once.
 const FIRST_ENTERS: usize = 200;
 
@@ -47,7 +49,7 @@ pub struct Scratch {
 }
 
 impl Scratch {
-    /// The frames that were last written: where each is in the buffer, and the digest of the ids
+    /// The frames that were last written: where each is in the buffer, and the digest of the set
     /// that the client holds once it has applied it.
     pub fn frames(&self) -> impl ExactSizeIterator<Item = (Range<usize>, u64)> {
         self.frames.iter().cloned()
@@ -122,27 +124,55 @@ impl View {
             return Written::default();
         }
         // Only an object that has no handle can wait for its new parent, so the view must start again.
-        viewer.must_reopen |= self.holds_a_waiting_child(viewer, &mut gate);
-        if viewer.must_reopen {
-            viewer.hurry();
+        if viewer.must_reopen || self.holds_a_waiting_child(viewer, &mut gate) {
+            viewer.reopen();
             return Written::default();
         }
+        let eye_before = viewer.admission.has_unnamed_children().then(|| viewer.eye.clone());
         scratch.moves.clear();
         self.index.look_and_fetch(&mut viewer.eye, &mut scratch.look, &viewer.owed);
         scratch.moves.leaves.extend(scratch.look.left());
         let notes = (&mut scratch.claims, &mut scratch.moves);
-        viewer.admission.admit(&mut scratch.look, &mut viewer.eye, &mut gate, notes);
+        if viewer.admission.admit(&mut scratch.look, &mut viewer.eye, &mut gate, notes).is_err() {
+            eye_before.into_iter().for_each(|eye| viewer.eye = eye);
+            viewer.reopen();
+            return Written::default();
+        }
         let Gate { from: viewpoint, .. } = gate;
-        self.digest_leaves(viewer, &scratch.moves);
 
         let since = [viewer.looked, viewer.ration.oldest()];
         self.choose_updates(viewer, avatar, scratch);
         self.list_updates(viewer, since, scratch);
         self.choose_events(viewer, &viewpoint, scratch);
-        viewer.looked = self.now;
+        let (start, sent) = (out.len(), SentParents::new(self, viewer.looked));
+        let digest = viewer.digest.wrapping_add(self.digest_of_moves(&scratch.moves, &sent));
+        self.write_prelude(viewer, avatar, &sent, scratch, out);
+        (viewer.looked, viewer.digest) = (self.now, digest);
         let written = self.write(viewer, (avatar, from), since, scratch, out);
-        viewer.ration.spend(written.bytes);
-        written
+        viewer.ration.spend(out.len() - start);
+        Written { bytes: out.len() - start, ..written }
+    }
+
+    /// Sends a subscriber the last states of what emits and leaves.
+    fn write_prelude(
+        &self,
+        viewer: &Viewer,
+        avatar: Key,
+        sent: &SentParents,
+        Scratch { moves, keys, frames, audible, .. }: &mut Scratch,
+        out: &mut Vec<u8>,
+    ) {
+        let prelude = self.prelude(viewer, moves, audible.iter(&self.events));
+        if prelude.is_empty() {
+            return;
+        }
+        let Entry { object: camera, history, .. } = self.objects.entry(avatar);
+        let lacks_camera = history.changed > viewer.looked;
+        let digests = prelude.digests(viewer.digest, self.digest_key, sent);
+        frames.extend(prelude.write(viewer, ((avatar, camera), lacks_camera), out).zip(digests));
+        let is_owed =
+            |&key: &Key| key != avatar && !prelude.has(key, self.objects.entry(key).object.version);
+        keys.iter_mut().chain([&mut moves.restated]).for_each(|keys| keys.retain(is_owed));
     }
 
     /// Whether an object in the set now hangs from one that may not be sent yet.
@@ -162,14 +192,6 @@ impl View {
         );
         let mut held = eye.seen().iter().map(|slot| eye.key(slot));
         !candidates.is_empty() && held.any(|key| candidates.contains(&key) && must_wait(key, eye))
-    }
-
-    /// Takes what leaves out of the digest. What enters is added with its frame.
-    fn digest_leaves(&self, viewer: &mut Viewer, moves: &Moves) {
-        let left = self.objects.entries(&moves.leaves, |&key| key).map(|entry| entry.object.id);
-        let terms =
-            left.chain(moves.dropped_ids.iter().copied()).map(|id| self.digest_key.term(id));
-        viewer.digest = terms.fold(viewer.digest, u64::wrapping_sub);
     }
 
     fn choose_updates(&self, viewer: &mut Viewer, avatar: Key, scratch: &mut Scratch) {
@@ -266,11 +288,12 @@ impl View {
     }
 
     fn choose_events(&self, viewer: &mut Viewer, from: &Viewpoint, scratch: &mut Scratch) {
-        let Viewer { avatar, hearing, eye, admission, ration, features, trail, .. } = viewer;
+        let Viewer { avatar, hearing, eye, admission, ration, features, trail, thresholds, .. } =
+            viewer;
         let Scratch { moves, audible, .. } = scratch;
-        // Events go in the first frame of a run, and most of a set that is being filled comes later.
-        let is_run = moves.enters.len() > FIRST_ENTERS;
+        let earlier = std::mem::replace(thresholds, [thresholds[1], Some(from.threshold)]);
         let earshot = Earshot {
+            finest_threshold: earlier.into_iter().flatten().fold(from.threshold, Ord::min),
             objects: &self.objects,
             index: &self.index,
             groups: &self.groups,
@@ -282,13 +305,14 @@ impl View {
             eye,
             admission,
             moves,
-            latecomer_until: self.now.saturating_sub(if is_run { 0 } else { self.config.tick() }),
+            latecomer_until: self.now.saturating_sub(self.config.tick()),
             lists: Default::default(),
         };
         let understands = features.has(Features::EVENTS);
         let distance_to = |it: &_| earshot.distance_to(it).filter(|_| understands);
         // A subscriber is promised an object's state before the events that came from that state.
         let must_wait = |id| from.area.is_some() && admission.has_unnamed(id);
+        hearing.listened = hearing.listened.max(self.horizon);
         hearing.listen(&self.events, audible, distance_to, must_wait);
         if let Some(budget) = ration.budget_bytes_per_s().filter(|_| audible.len() > 0) {
             let clock = (self.now, self.config.step_ms);
@@ -342,7 +366,9 @@ impl View {
         }
         let filling = Filling { objects: &self.objects, index: &self.index };
         let mut count = moves.enters.len();
-        if count > 1 && 2 * count > viewer.eye.seen().len() {
+        let is_large =
+            || count > FIRST_ENTERS && filling.count_to_fill(&moves.enters, count) < count;
+        if (count > 1 && 2 * count > viewer.eye.seen().len()) || is_large() {
             let urgent = filling.sort(moves, viewpoint);
             count = filling.cut(&moves.enters, urgent + FIRST_ENTERS);
         }
@@ -351,7 +377,7 @@ impl View {
         let enters = |keys| {
             let entries = <[Key]>::iter(keys).zip(self.objects.entries_with_data(keys));
             entries.map(|(&key, Entry { object, .. })| {
-                digest.update(|sum| sum.wrapping_add(self.digest_key.term(object.id)));
+                digest.update(|sum| sum.wrapping_add(self.digest_key.terms(object)));
                 (key, object)
             })
         };
@@ -380,20 +406,27 @@ impl View {
             viewer.has_layers = !avatar.data.extras().settings.layers.is_empty();
             writer.settings(&avatar.data.extras().settings);
         }
+        let last_events = (!rest.is_empty()).then(|| self.split_off_events(rest, audible));
         audible.append_to(&self.events, out);
         frames.push((start..out.len(), digest.get()));
         while !rest.is_empty() {
-            count = filling.cut(rest, 2 * count);
+            count = filling.cut(rest, filling.count_to_fill(rest, 2 * count));
             let (start, next) = (out.len(), rest.split_off(..count).unwrap_or_default());
-            Writer::new(out, avatar.version, viewer.features)
-                .for_viewer(avatar.id)
-                .drops(&[])
-                .leaves(&[])
-                .rebinds(iter::empty())
-                .enters(enters(next))
-                .updates(0);
+            let writer = Writer::new(out, avatar.version, viewer.features).for_viewer(avatar.id);
+            writer.drops(&[]).leaves(&[]).rebinds(iter::empty()).enters(enters(next)).updates(0);
+            if let Some(events) = last_events.as_ref().filter(|_| rest.is_empty()) {
+                events.append_to(&self.events, out);
+            }
             frames.push((start..out.len(), digest.get()));
         }
-        Written { bytes: out.len() - start, ..written }
+        written
+    }
+
+    /// An event can't come before its object. So those of the `later` enters go in a run's last frame.
+    fn split_off_events(&self, later: &[Key], audible: &mut Audible) -> Audible {
+        let all = OnceCell::new();
+        let is_later =
+            |key: Key| all.get_or_init(|| mask_of(later.iter().copied())).contains(key as usize);
+        audible.split_off(&self.events, |id| self.objects.last_key(id).is_some_and(is_later))
     }
 }

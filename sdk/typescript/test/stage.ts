@@ -13,6 +13,10 @@ const field = (at: number, bytes: number[]) => [...varint((at << 3) | 2), bytes.
 export const WINDOW = 3;
 export const RENUMBER = number(14, 1);
 export const MOVED = number(17, 1);
+export const part = (isLast: boolean) => number(18, isLast ? 2 : 1);
+/** A page of the answer to the first scan, which has this one id as away. */
+export const page = (away: number, moreFollow: boolean) =>
+  field(8, [...number(1, 1), ...field(5, [away]), ...number(9, Number(moreFollow))]);
 export const floor = (byte: number) => field(1, [byte]);
 export const timestamp = (byte: number) => field(13, [byte]);
 export const ping = (value: number) => number(15, value);
@@ -104,9 +108,10 @@ class End extends EventTarget implements Socket {
     this.say([...field(16, field(2, [byte])), ...timestamp(byte)]);
   }
 
-  /** Sends a Welcome, with the ticket 42. */
+  /** Sends a Welcome, with the ticket 42 and a land of 2 × 2 regions. */
   welcome(): void {
-    this.say(field(4, [...field(1, [42]), ...number(3, WINDOW)]));
+    const world = field(2, [...number(2, 2), ...number(3, 2), ...number(4, 256_000)]);
+    this.say(field(4, [...field(1, [42]), ...world, ...number(3, WINDOW)]));
   }
 
   /** Greets and welcomes the client, and ignores what it says meanwhile. */

@@ -78,6 +78,7 @@ fn page(region: u32, stamp: u64, kind: PageKind, events: &[Event]) -> Page {
 
 fn event(pose: Pose, data: &[u8], departure: Option<Departure>) -> Event<'_> {
     Event::Present {
+        session: None,
         group_layer: None,
         id: ObjectId(7),
         version: Version(1),
@@ -90,6 +91,7 @@ fn event(pose: Pose, data: &[u8], departure: Option<Departure>) -> Event<'_> {
 fn present(id: u64, version: u64) -> Event<'static> {
     let (id, version) = (ObjectId(id), Version(version));
     Event::Present {
+        session: None,
         id,
         version,
         pose: POSE,
@@ -259,7 +261,8 @@ fn a_move_without_data_is_not_applied_to_a_copy_that_its_region_had_given_up() {
     for mut stage in [with_an_orphan(), departed] {
         let (id, version) = (ObjectId(7), Version(3));
         let (data, departure, group_layer) = (None, None, None);
-        let moved = Event::Present { id, version, pose: POSE, data, departure, group_layer };
+        let moved =
+            Event::Present { id, version, pose: POSE, data, departure, group_layer, session: None };
         stage.tell(0, page(0, 20, Changes, &[moved]));
         assert_eq!(stage.shown.list(), [(7, 1)]);
     }
@@ -338,4 +341,25 @@ fn a_region_whose_owner_has_resigned_has_none() {
     let mut stage = Stage::new();
     stage.tell(0, page(0, 1, Resigned, &[]));
     assert_eq!(stage.mirror.owner(RegionId(0)), None);
+}
+
+#[test]
+fn a_copy_that_a_forced_recovery_passed_over_is_not_followed_however_new_its_stamps() {
+    let mut stage = Stage::new();
+    stage.tell(1, page(0, 9, PageKind::Snapshot { lineage: 1 << 32 }, &[present(7, 1)]));
+    for kind in [SNAPSHOT, takeover(1, 20), Changes, Resigned] {
+        stage.tell(0, page(0, 20, kind, &[present(8, 1)]));
+    }
+    stage.tell(1, page(0, 10, Changes, &[present(7, 2)]));
+    assert_eq!(stage.shown.list(), [(7, 2)]);
+    assert_eq!(stage.mirror.owner(RegionId(0)), Some(ServerId(1)));
+}
+
+#[test]
+fn and_one_that_was_followed_is_left_as_soon_as_the_chosen_copy_is_heard() {
+    let mut stage = Stage::new();
+    stage.tell(0, page(0, 20, Changes, &[]));
+    stage.tell(1, page(0, 9, PageKind::Snapshot { lineage: 1 << 32 }, &[]));
+    stage.tell(0, page(0, 21, Changes, &[present(8, 1)]));
+    assert_eq!((stage.shown.list(), stage.questions_at(1)), (vec![], vec![(0, 21)]));
 }

@@ -3,6 +3,7 @@
 //! The Raft library decides votes, log matching and commitment. Time, the disk and membership are
 //! ours: we never call its `tick`, whose timeouts come from a random source that no seed replays.
 
+mod congestion;
 mod election;
 mod leader;
 mod lone;
@@ -18,7 +19,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use meridian_world::{RegionId, ServerId};
+use meridian_world::{Moment, RegionId, ServerId};
 use raft::{
     Raft, StateRole,
     eraftpb::{self, ConfChangeSingle, ConfChangeType, ConfChangeV2, MessageType},
@@ -59,6 +60,8 @@ pub(crate) struct Replica {
     saved_commit: u64,
     compaction: Compaction,
     election_timer: ElectionTimer,
+    /// When the last of the library's messages came, other than of a pre-vote.
+    raft_heard_at: Moment,
     /// By server, the answers that a candidate got before its own term was saved.
     early_votes: BTreeMap<ServerId, eraftpb::Message>,
     /// The last term for which a leader told it to stand.
@@ -86,6 +89,7 @@ impl Replica {
             saved_commit: 0,
             compaction: Compaction::default(),
             election_timer: ElectionTimer::new(cx),
+            raft_heard_at: cx.now,
             summoned_for: 0,
             early_votes: BTreeMap::new(),
             search: Search::default(),
@@ -98,7 +102,7 @@ impl Replica {
     }
 
     pub fn found(&mut self, cx: &mut Context, servers: &[ServerId], genesis: Bytes) {
-        if self.header != Header::default() {
+        if self.header != Header::default() || self.is_passed_over(cx) {
             return;
         }
         let voters = servers.iter().copied().map(ReplicaId::founder).collect();
@@ -137,6 +141,7 @@ impl Replica {
             Body::Answer(report) => self.handle_report(cx, report, to == self.id()),
             // Its log may be of another history, so it can follow nobody.
             _ if self.is_provisional() => {}
+            _ if self.is_passed_over(cx) => {}
             Body::Fence(fence) => self.handle_fence(cx, from, to, fence),
             _ if to != self.id() => {}
             Body::Raft(raft) => {
@@ -145,6 +150,8 @@ impl Replica {
                 }
             }
             Body::Promise(_) => self.handle_promise(cx, from),
+            Body::SnapshotPart(_) | Body::PartReceipt(_) => {}
+            Body::SignOfLife(term) => self.handle_sign_of_life(cx, from, term),
             Body::Refusal => self.handle_refusal(cx),
             Body::Dismissal(position) => self.handle_dismissal(cx, position),
         }
@@ -152,6 +159,9 @@ impl Replica {
     }
 
     pub fn handle_timeout(&mut self, cx: &mut Context) {
+        if self.is_provisional() && self.leader_state.is_some() {
+            self.suspend_if_growth_was_missed(cx);
+        }
         if self.leader_state.is_some() {
             self.keep_leading(cx);
         } else if self.leader(cx).is_none() && !self.is_dormant(cx) {
@@ -172,13 +182,38 @@ impl Replica {
             role,
             leader: self.leader(cx).map(ReplicaId::server),
             voters: self.voters().iter().map(|voter| voter.server()).collect(),
+            working: self.working_voters(cx),
             term: self.raft.term,
             committed: self.committed(),
             last: self.log().last().index,
             is_settled: self.is_settled(cx),
             obstacle: self.obstacle(cx),
             risk: self.risk(cx),
+            last_recovery: self.last_recovery(cx).max(self.lineage_number()),
         })
+    }
+
+    /// Gives up its vote, its lead and any bid, if it has just learned that it was passed over.
+    pub fn stop_if_passed_over(&mut self, cx: &mut Context) {
+        if self.is_passed_over(cx) && !self.log().is_blank() {
+            self.retire(cx, self.raft.term);
+            self.advance(cx);
+        }
+    }
+
+    /// Whether a recovery was forced on another copy, of which this one has had nothing. Whatever it
+    /// helped to commit would be thrown away when that copy is heard of.
+    fn is_passed_over(&self, cx: &Context) -> bool {
+        self.lineage_number() < self.last_recovery(cx)
+    }
+
+    /// The number of the last forced recovery that this copy has been through.
+    fn lineage_number(&self) -> u32 {
+        (self.header.lineage >> 32) as u32
+    }
+
+    fn last_recovery(&self, cx: &Context) -> u32 {
+        cx.last_recoveries.get(&self.region).copied().unwrap_or(0)
     }
 
     fn handle_raft(&mut self, cx: &mut Context, mut message: eraftpb::Message) {
@@ -187,6 +222,10 @@ impl Replica {
             self.raft.leader_id = raft::INVALID_ID;
         }
         let (from, kind, term) = (ReplicaId(message.from), message.msg_type, message.term);
+        if !matches!(kind, MessageType::MsgRequestPreVote | MessageType::MsgRequestPreVoteResponse)
+        {
+            self.raft_heard_at = cx.now;
+        }
         if is_response(kind) && self.is_being_dropped(from) {
             return;
         }
@@ -197,6 +236,9 @@ impl Replica {
         if kind == MessageType::MsgHeartbeat {
             // The library would panic on being told to commit what it doesn't hold.
             message.commit = message.commit.min(self.log().last().index);
+            if term == self.raft.term {
+                self.give_sign_of_life_if_congested(cx, from);
+            }
         }
         if kind == MessageType::MsgTimeoutNow {
             if self.is_leaving_lone_voter() {
@@ -235,6 +277,7 @@ impl Replica {
             cx.events.push_back(Event::Removed { region });
         }
         self.compaction = Compaction::default();
+        self.forget_witnesses();
         self.header = header;
         self.begin_life(cx, Log::default(), header);
         self.save(cx, Base::Nothing, Vec::new());

@@ -167,10 +167,12 @@ impl Rejoining {
             placement: &[],
             servers: &[],
             unprompted: Vec::new(),
+            witnesses: Vec::new(),
             unlisted: None,
             domains: &Domains::default(),
             has_waited: true,
             is_unused: false,
+            is_passed_over: false,
         };
         require(survey.obstacle().is_none())?;
         let (mut surveyed, mut promised) = (Lives::default(), Lives::default());

@@ -169,10 +169,12 @@ impl Moving {
             placement: &[],
             servers: &servers,
             unprompted: Vec::new(),
+            witnesses: Vec::new(),
             unlisted: None,
             domains: &Domains::default(),
             has_waited: true,
             is_unused: false,
+            is_passed_over: false,
         };
         survey.obstacle().is_none()
     }

@@ -79,6 +79,33 @@ fn a_follower_that_wakes_and_acknowledges_old_entries_is_sent_one_snapshot() {
 }
 
 #[test]
+fn links_that_are_congested_either_way_set_off_no_election() {
+    for links in [[(0, 1), (0, 2)], [(1, 0), (2, 0)]] {
+        let mut cluster = running(&[0, 1, 2]);
+        let term = cluster.status(0, 0).unwrap().term;
+        for (from, to) in links {
+            cluster.network.congested_until_ms.insert((from, to), cluster.now_ms + 2_500);
+            let congested = links.iter().filter(|link| link.0 == from);
+            cluster.replicas(from).set_congested(congested.map(|link| ServerId(link.1 as u32)));
+        }
+        cluster.run(2_400);
+        assert_eq!(cluster.status(0, 0).unwrap().role, Role::Leader);
+        cluster.converge(2_000);
+        assert_eq!(cluster.status(0, 0).unwrap().term, term);
+    }
+}
+
+#[test]
+fn but_a_leader_whose_links_stay_so_is_replaced_in_time() {
+    let mut cluster = running(&[0, 1, 2]);
+    cluster.network.congested_until_ms.extend([1, 2].map(|to| ((0, to), cluster.now_ms + 60_000)));
+    cluster.replicas(0).set_congested(ids(&[1, 2]));
+    cluster.run(6_000);
+    assert!(cluster.longest_pause_ms < 4_500, "{}", cluster.longest_pause_ms);
+    assert_eq!(cluster.status(1, 0).unwrap().role, Role::Leader);
+}
+
+#[test]
 fn the_next_server_takes_over_from_a_dead_leader_within_a_second() {
     let mut cluster = running(&[0, 1, 2]);
     cluster.kill(0);
@@ -296,6 +323,45 @@ fn a_later_order_overrules_an_earlier_one_that_its_survivor_never_heard_of() {
         let kept = [0, 1, 2].map(|server| cluster.replicas(server).kept_copies().count());
         assert_eq!(kept, [1, 0, 1], "seed {seed}");
     }
+}
+
+/// Recovery was forced on server 0 by order 5, and that server is now off like the others.
+fn forced_and_off() -> Cluster {
+    let mut cluster = running(&[0, 1, 2]);
+    (cluster.checks_disks, cluster.load) = (false, 0.0);
+    cluster.run(500);
+    (1..3).for_each(|server| cluster.kill(server));
+    cluster.run(2_000);
+    cluster.force(0, 5).unwrap();
+    cluster.run(1_000);
+    assert_eq!(cluster.force(0, 5), Err(ForceError::Overtaken));
+    cluster.kill(0);
+    cluster
+}
+
+#[test]
+fn copies_that_an_earlier_recovery_passed_over_are_never_called_safe() {
+    let mut cluster = forced_and_off();
+    for server in 1..3 {
+        cluster.start(server);
+        cluster.replicas(server).set_last_recovery(REGION, 5);
+    }
+    cluster.run(2_000);
+    assert_eq!(cluster.risks(), [Risk::PassedOver]);
+    assert_eq!(cluster.force(2, 4), Err(ForceError::Overtaken));
+    cluster.start(0);
+    cluster.converge(5_000);
+}
+
+#[test]
+fn copies_that_hear_that_they_were_passed_over_stop_and_stay_stopped_until_forced() {
+    let mut cluster = running(&[0, 1, 2]);
+    (0..3).for_each(|server| cluster.replicas(server).set_last_recovery(REGION, 5));
+    cluster.assert_stopped();
+    assert_eq!(cluster.obstacle(0), Some(Obstacle::PassedOver));
+    cluster.checks_disks = false;
+    cluster.force(0, 6).unwrap();
+    cluster.converge(3_000);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Each thing that `docs/security.md` forbids a client, tried and refused.
 
 use std::{
+    hash::BuildHasher,
     io::Write,
     thread,
     time::{Duration, SystemTime},
@@ -8,7 +9,7 @@ use std::{
 
 use meridian_access::{Caps, Claims, Grant, Role, TokenKey};
 use meridian_protocol::wire::{self, close::Reason, request::Kind};
-use meridian_world::{Change, Edit, ObjectId, Patch, Pose, Refusal, Version};
+use meridian_world::{Change, Edit, Hashing, ObjectId, Patch, Pose, Refusal, Version};
 
 use crate::kit::*;
 
@@ -121,6 +122,16 @@ fn a_renewed_token_keeps_the_same_connection_open_past_the_old_one() {
     // Each session is looked at ten times a second.
     thread::sleep(Duration::from_millis(500));
     assert_eq!(renewed.write(create(BOBS_CUP, 1)), Ok(Version(1)));
+}
+
+#[test]
+fn a_player_whose_renewal_may_be_unread_is_asked_to_connect_again() {
+    let (cluster, _ada) = town(Caps { messages_per_s: 10.try_into().ok(), ..Caps::default() });
+    let mut bob = cluster.join(wire::Hello { token: token(player_grant(BOB), 5), ..hello(0) });
+    bob.submit(vec![go(BOBS_CUP, 1); 400]);
+    assert!(bob.expect(|notice| notice.pushed_back));
+    bob.say(Kind::Renew(wire::Renew { token: player(BOB).token }));
+    bob.check_closed(Reason::Unavailable, "connect again");
 }
 
 #[test]
@@ -256,7 +267,7 @@ fn a_transfer_can_be_neither_forged_nor_stolen_nor_used_twice() {
     for (hello, reason, words) in [
         (wire::Hello { transfer: transfer.clone(), ..player(BOB) }, Reason::Unavailable, "a Watch"),
         (wire::Hello { transfer, ..player(ADA) }, Reason::Unavailable, "a Watch"),
-        (wire::Hello { transfer: forged, ..hers.clone() }, Reason::Unavailable, "a Watch"),
+        (wire::Hello { transfer: forged, ..hers.clone() }, Reason::Malformed, "transfer"),
         (wire::Hello { transfer: vec![0xff], ..hers.clone() }, Reason::Malformed, "transfer"),
         (
             wire::Hello { token: player(BOB).token, avatar: BOB, ..hers.clone() },
@@ -409,4 +420,13 @@ fn pings_and_empty_fragments_count_against_the_rate_and_a_stranger_may_send_few(
         ada.check_closed(Reason::OverLimit, "100 messages or changes a second");
         stranger.check_closed(Reason::OverLimit, "send a Hello first");
     }
+}
+
+#[test]
+fn no_client_can_work_out_which_numbers_collide_in_a_servers_tables() {
+    let _cluster = town(Caps::default());
+    assert_ne!(
+        Hashing::default().hash_one(ADA),
+        foldhash::fast::FixedState::default().hash_one(ADA)
+    );
 }

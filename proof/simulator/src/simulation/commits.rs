@@ -6,9 +6,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_checker::StateLog;
-use meridian_region::{Admission, Answer, Effects, Region, Transition, Unheard};
+use meridian_region::{Admission, Answer, Effects, Emitter, Region, Transition, Unheard};
 use meridian_replication::Event;
-use meridian_world::{HashMap, Moment, Object, ObjectId, RegionId, ServerId, Version};
+use meridian_world::{
+    Emitted, HashMap, Hashing, Moment, Object, ObjectId, RegionId, ServerId, Version,
+};
+
+/// Real servers list their tables in different orders, and must still agree.
+const FOLLOWERS_SECRET: u64 = 0x5EED;
 
 pub(super) struct Commits {
     /// By server and region. The first applies entries as an owner does, and the second as a follower.
@@ -50,7 +55,8 @@ impl Commits {
     pub fn take(&mut self, now: Moment, server: usize, event: Event) {
         match event {
             Event::Restored { region, state } => {
-                self.shadows.insert((server, region), [(); 2].map(|()| Region::restore(&state)));
+                let restore = |secret| Hashing::with_stand_in(secret, || Region::restore(&state));
+                self.shadows.insert((server, region), [0, FOLLOWERS_SECRET].map(restore));
                 #[cfg(feature = "planted-bugs")]
                 if let (Some(bug), Some(both)) = (self.bug, self.shadows.get_mut(&(server, region)))
                 {
@@ -60,7 +66,7 @@ impl Commits {
             Event::Committed { region, entry } => {
                 let shadow = self.shadows.get_mut(&(server, region));
                 let [owner, follower] = shadow.expect("a region is restored before its entries");
-                follower.apply(&entry, &mut Unheard);
+                Hashing::with_stand_in(FOLLOWERS_SECRET, || follower.apply(&entry, &mut Unheard));
                 owner.apply(&entry, &mut Listener { now, region, stock: &mut self.stock });
             }
             _ => {}
@@ -69,6 +75,14 @@ impl Commits {
 }
 
 impl Stock {
+    fn note(&mut self, now: Moment, (id, version): (ObjectId, Version), object: Option<Object>) {
+        if self.versions.get(&(id, version)) != Some(&object) {
+            self.log.commit(now, id, version, object.as_ref());
+            self.versions.insert((id, version), object);
+            self.changed_at = now;
+        }
+    }
+
     pub fn object(&self, id: ObjectId) -> Option<&Object> {
         self.versions[&(id, self.newest.get(&id)?.0)].as_ref()
     }
@@ -95,11 +109,8 @@ impl Effects for Listener<'_> {
         let object = after.map(|(pose, data)| Object { id, version, pose, data: data.clone() });
         if version == Version(0) {
             return;
-        } else if stock.versions.get(&(id, version)) != Some(&object) {
-            stock.log.commit(self.now, id, version, object.as_ref());
-            stock.versions.insert((id, version), object);
-            stock.changed_at = self.now;
         }
+        stock.note(self.now, (id, version), object);
         // A group changes its region with no new version, when its root moves.
         let newest = stock.newest.entry(id).or_insert((version, region));
         if version >= newest.0 {
@@ -111,6 +122,13 @@ impl Effects for Listener<'_> {
             if departure.is_none() && is_loose {
                 stock.arrived.entry(id).or_insert(self.now);
             }
+        }
+    }
+
+    /// A subscriber may be sent this state, though the entry goes on to another.
+    fn emitted(&mut self, emitter: Emitter<'_>, _: &Emitted) {
+        if let Some(object) = emitter.unpublished {
+            self.stock.note(self.now, (object.id, object.version), Some(object.clone()));
         }
     }
 

@@ -102,3 +102,24 @@ fn a_new_move_of_an_object_in_a_stopped_region_is_refused() {
     roles.push(maker);
     assert_eq!(outage.play(roles), (count, 0));
 }
+
+/// The crate's whole group goes with the attachment, and no handoff can be called back.
+#[test]
+#[should_panic(expected = "known issue H9")]
+fn a_bus_drives_on_although_its_crate_was_sent_to_a_region_that_was_just_stopping() {
+    let outage = Outage::new();
+    let [ship, bus, cargo] =
+        [0, 1, 2].map(|n| outage.scenario.ids_of(outage.running[0]).nth(n).unwrap());
+    let mut writer = through(outage.survivors[0]);
+    for (id, region) in
+        [(ship, outage.stopped), (bus, outage.running[0]), (cargo, outage.running[0])]
+    {
+        writer.create(after_opening(0), id, spot(region, 0), 100);
+    }
+    writer.submit(after_opening(1000), cargo, Edit::Update(Patch::attach(bus)));
+    writer.submit(after_opening(STOPS_MS - 100), ship, resize());
+    writer.submit(after_opening(STOPS_MS), cargo, Edit::Update(Patch::attach(ship)));
+    writer.move_to(after_opening(LATER_MS), bus, spot(outage.running[0], 5000));
+    let (refused, _) = outage.play(vec![writer]);
+    assert_eq!(refused, 0, "known issue H9: the bus has gone with the crate");
+}
