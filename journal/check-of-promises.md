@@ -43,6 +43,19 @@ The findings are named as in [guarantees.md](../docs/guarantees.md). Besides tho
 | 232d229 | `calm` | 301 | 1.2 | 6 `early_event` |
 | 232d229 | `disks` | 301 | 1.7 | 124 `early_event` |
 | 232d229 | `planned` | 301 | 1.4 | 9 `lingered`, 3 `early_event` |
+| d486b28 | `etcd` | 301 | 2.6 | 10,741 `lost`, 315,315 `two_owners`, 8,860 `replayed`, 10,036 `order`, 547,849 `wrong_state`, 9,621 `flicker`, 3,228 `diverged`, 14 `repeated`, 14,858 `wrong_answer`, 672 `stale_read`, 24 `closed`, 6 `expired`, 18 `lingered`, 138 `orphan`, 99 `torn`, 139 `misplaced`, 12,566 `hidden`, 2,831 `wrong_event`, 5 `early_event`, 8,766 `late`, 16,755 `leaked`, 364,783 `stale`, 1,095,796 `refused`, 3,624 `missed_event`, 427 `late_event`, 1 `unrecovered`. This is L1 |
+| f144136 | `growth` | 22101 | 1.3 | 18 `early_event` |
+| cf6bba0 | `two-down` | 25134 | 1.7 | 3 `early_event`, 33 `late`, 30 `leaked`, 5 `stale`, 424 `refused` |
+| cf6bba0 | `calm-120ms` | 28174 | 1.2 | 14 `early_event` |
+| cf6bba0 | `blackouts` | 31615 | 1.3 | 82 `early_event` |
+| cf6bba0 | `reconnects` | 29497 | 1.0 | 1 `early_event`, 19 `leaked`, 24 `stale` |
+| cf6bba0 | `racks` | 10600 | 1.9 | 6 `early_event`, 16 `leaked`, 10 `stale` |
+| cf6bba0 | `woken` | 16680 | 1.4 | 18 `early_event`, 180 `late`, 189 `leaked`, 741 `stale`, 139 `missed_event`, 33 `late_event` |
+| cf6bba0 | `recoveries` | 14651 | 2.4 | 63 `early_event` |
+| e6cf206 | `orderly` | 22465 | 1.3 | 41 `early_event` |
+| e6cf206 | `etcd` | 8075 | 1.4 | 11 `early_event` |
+| e6cf206 | `directory` | 20450 | 3.1 | 119 `lost`, 1,413 `two_owners`, 4 `order`, 18,086 `wrong_state`, 360 `flicker`, 5,241 `wrong_answer`, 44 `closed`, 22 `lingered`, 244 `orphan`, 3 `misplaced`, 599 `hidden`, 164 `wrong_event`, 15 `early_event`, 923 `late`, 2,558 `leaked`, 1,893 `stale`, 326 `missed_event`, 1 `unrecovered`, 1 `crashed`. **Invalid:** another world on the same machine took the port of the killed server, which could not start again, and clients wrote to both worlds. Later runs have a loopback address of their own |
+| b1226ae | `tempest` | 21615 | 2.4 | 52 `early_event`, 2 `leaked`, 1 `stale` |
 
 ## The probes
 
@@ -61,6 +74,9 @@ These are small scripted clusters, with TLS, tokens and the default caps, for th
 
 | commit | held | failed |
 | --- | --- | --- |
-| d486b28 | rights, operating, SDKs, bystanders, sundries, upgrade (kill), keys | doors: a Watch with false parents, and one with a borrowed floor, were accepted. doors: the same, with a floor from far away. forced recoveries (seed 1, 3 servers): `recover --if-safe` undid acknowledged changes (L6). borrowed floor: accepted, though nothing hidden was sent |
+| d486b28 | rights, operating, SDKs, bystanders, sundries, upgrade (kill), keys | doors: a Watch with false parents, and one with a borrowed floor, were accepted. doors: the same, with a floor from far away. forced recoveries (seed 1, 3 servers): `recover --if-safe` undid acknowledged changes (L6). borrowed floor: accepted, though nothing hidden was sent. overload: the load never grew high enough for push-back, so the probe was made harsher |
 | 80d45f4 | operating, upgrade (term), upgrade (kill), upgrade (recovered) |  |
 | 232d229 | rights |  |
+| cf6bba0 | forced recoveries (seed 2, 3 servers) | forced recoveries (seed 3, 5 servers): **invalid**, since another program took a port |
+| e6cf206 | forced recoveries (seed 4, 5 servers) |  |
+| b1226ae | doors, rights, borrowed floor, sundries | overload: **invalid**, since two probes were given the same ports |
