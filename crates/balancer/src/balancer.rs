@@ -3,11 +3,11 @@
 #[cfg(test)]
 mod tests;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use meridian_mesh::{Health, Load, Presence};
 use meridian_placement::Map;
-use meridian_world::{Moment, Place, RegionId, ServerId};
+use meridian_world::{Moment, Place, RegionId, ServerId, timing};
 
 use crate::{
     Busy, Routes, TeamCounters, Weight,
@@ -197,12 +197,17 @@ impl Balancer {
         self.availability.health()
     }
 
-    /// Whether a client might be better off elsewhere. After a blackout, no server is fitter than
-    /// the others.
-    pub fn may_have_a_fitter_peer(&self) -> bool {
+    /// How long to hold a Greeting back, in case the client has dialled a fitter server too. After
+    /// a blackout, no server is fitter than the others.
+    pub fn greeting_delay(&self) -> Duration {
         let health = self.health();
-        health < Health::Healthy
-            && (self.is_cut_off() || self.peers().any(|it| self.heard[&it].health > health))
+        let may_have_a_fitter_peer = health < Health::Healthy
+            && (self.is_cut_off() || self.peers().any(|it| self.heard[&it].health > health));
+        match may_have_a_fitter_peer {
+            false => Duration::ZERO,
+            true if self.is_unfit() => timing::GREETING_HELD_BACK,
+            true => timing::GREETING_HELD_BRIEFLY,
+        }
     }
 
     /// Whether most of the cluster is out of reach, so that clients here would go stale.

@@ -95,10 +95,7 @@ impl<O: Outlet> Connection<O> {
         shared: &mut Shared,
     ) -> Result<(), Farewell> {
         match self.stage {
-            Stage::Ungreeted { since }
-                if !cx.balancer.may_have_a_fitter_peer()
-                    || cx.now - since >= timing::GREETING_HELD_BACK =>
-            {
+            Stage::Ungreeted { since } if cx.now - since >= cx.balancer.greeting_delay() => {
                 greeter::greet(&mut self.line.notice, cx, shared);
                 self.line.speak(cx.now);
                 self.stage = Stage::Greeted { at: cx.now };

@@ -12,7 +12,8 @@ use meridian_client::{
 use meridian_protocol::frame::Event as Sight;
 use meridian_workloads::Terms;
 use meridian_world::{
-    Change, ControlChange, HashMap, Moment, Object, ObjectId, Outcome, Refusal, RegionId, Version,
+    Change, ControlChange, Edit, HashMap, Moment, Object, ObjectId, Outcome, Refusal, RegionId,
+    Version,
 };
 
 use super::{
@@ -70,6 +71,8 @@ struct Client<'a> {
     budget: Option<u32>,
     /// Its avatar, until its login is answered.
     open_login: Option<ObjectId>,
+    /// Its last login, until that is answered. A session may log in more than once.
+    last_login: Option<(u64, ObjectId)>,
     /// An earlier login of its avatar was unanswered when it started, and so may take it over.
     has_rival: bool,
     has_logged_out: bool,
@@ -136,6 +139,9 @@ impl<'a> Clients<'a> {
         if let Some(Ok(sequence)) = client.session.as_mut().map(|it| it.submit(change.clone())) {
             self.log.submit(index as u64, sequence, now, change);
             self.terms.note_change((index, sequence), change);
+            if matches!(change.edit, Edit::Login(..)) {
+                client.last_login = Some((sequence, change.id));
+            }
             let claimed =
                 matches!(change.edit.control(), Some(ControlChange::Claim(_))).then_some(change.id);
             let is_player = client.role.is_some_and(|role| role.grant.is_some());
@@ -193,7 +199,8 @@ impl Simulation<'_> {
         let urls = role.and_then(|role| role.entrance).map_or(urls, |server| vec![url(server)]);
         let avatar = role.and_then(|role| role.avatar);
         let login = avatar.map(|(id, _)| id);
-        let has_rival = self.clients.all.iter().any(|it| login.is_some() && it.open_login == login);
+        let is_rival = |it: &Client| it.open_login.or(it.last_login.map(|(_, id)| id)) == login;
+        let has_rival = login.is_some() && self.clients.all.iter().any(is_rival);
         let client = &mut self.clients.all[index];
         (client.open_login, client.has_rival) = (login, has_rival);
         let follows_view = !role.is_some_and(|role| role.ignores_transfers);
@@ -419,6 +426,7 @@ impl Simulation<'_> {
         let client = &mut self.clients.all[index];
         client.needs.retain(|(waiting, _)| *waiting != sequence);
         client.open_login.take_if(|_| sequence == 1);
+        client.last_login.take_if(|(last, _)| *last == sequence);
         match outcome {
             Ok(version) => {
                 let is_player = client.role.is_some_and(|role| role.grant.is_some());

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use meridian_checker::{Excuse, Promise, Scope};
-use meridian_world::{Edit, Moment, RegionId};
+use meridian_world::{Edit, Moment, ObjectId, RegionId};
 use rayon::prelude::*;
 
 use super::{Blow, SIDE_MM, Simulation, after_opening, assert_kept, judge, spot};
 use crate::{
-    Scenario,
+    Harm, Scenario, Verdict,
     scenario::{faults::Fault, workload::Role},
 };
 
@@ -160,4 +160,32 @@ fn an_object_whose_home_has_stopped_is_found_when_a_writers_first_move_takes_it_
     scenario.roles.push(maker);
     let verdict = Simulation::new(&scenario).run();
     assert_eq!(verdict.coverage.get("changes refused by a stopped region"), None);
+}
+
+/// A machine with three servers hangs for 7 s. Players begin to log in so long after it stopped,
+/// and some dial just those three.
+fn logins_after_a_pause(ms: u64) -> Verdict {
+    let mut scenario = Scenario { machines: vec![0, 0, 0, 1, 2, 3], ..Scenario::strip(1, 6, 0) };
+    scenario.strike(Blow::Pause, &[0, 1, 2], after_opening(FAULT_AT_MS), Duration::from_secs(7));
+    scenario.quiet = scenario.healed + Duration::from_secs(3);
+    scenario.populate(after_opening(0), &[RegionId(0)]);
+    for n in 0..24 {
+        let at = after_opening(FAULT_AT_MS + ms + 20 * n);
+        scenario.roles.push(Role::viewer(at, ObjectId(1000 + n), spot(RegionId(0), 0)));
+    }
+    scenario.run()
+}
+
+#[test]
+fn a_login_is_in_time_although_every_server_that_it_dials_is_resting() {
+    let verdict = logins_after_a_pause(8000);
+    assert!(verdict.is_clean(), "{verdict}");
+}
+
+#[test]
+#[should_panic(expected = "known issue D9")]
+fn and_so_is_one_that_dials_only_servers_that_have_long_been_silent() {
+    let verdict = logins_after_a_pause(5200);
+    assert!(verdict.harms().iter().all(|it| *it == Harm::MissedDeadline), "{verdict}");
+    assert!(verdict.is_clean(), "known issue D9: {:?}", verdict.failures());
 }
