@@ -157,11 +157,13 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [D6](bug-d6-the-concert.md) | The concert misses deadlines at full speed. | open |
 | [D7](bug-d7-smaller-untruths.md) | Smaller untruths. | fixed |
 | [D8](bug-d8-unexplained.md) | Things that were seen and never explained. | partly fixed |
+| [D9](bug-d9-login-dials-only-unfit-servers.md) | A login took a second if none of the three servers that it dialled was fit. | partly fixed |
 | **Holes in the tests** | | |
 | [T1](bug-t1-failing-seeds-were-swapped.md) | Failing seeds were swapped, and not fixed. | partly fixed |
 | [T2](bug-t2-checker-overlooks-a-lost-object.md) | The checker passed the loss of an object that it could not trace. | fixed |
 | [T3](bug-t3-excuses-too-wide.md) | The checker's excuses were too wide. | partly fixed |
 | [T4](bug-t4-faults-missed-old-maps.md) | Replication's random faults never had an old map or a failure domain. | fixed |
+| [T5](bug-t5-tests-that-can-fail-by-chance.md) | Some tests can fail by chance. | partly fixed |
 | **What can't be fixed** | | |
 | | [A narrow link makes a viewer late, and a cluster with no CPU makes no progress](bug-narrow-link-or-no-cpu.md). | impossible |
 | | [After a power cut, a region waits for all three of its servers](bug-power-cut-waits-for-all.md). | impossible |
