@@ -1,11 +1,14 @@
 //! A real server's disk fails: the kernel refuses a write, or an fsync reports that one was lost.
 
-use std::{fs, process::Command};
+use std::{
+    fs,
+    process::{Command, Stdio},
+};
 
 use meridian_world::{ObjectId, Version};
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 
-use crate::stage::{Stage, Traffic, assert_says, eventually, output_of};
+use crate::stage::{MERIDIAN, Stage, Traffic, assert_says, eventually, output_of};
 
 const TRIGGER: &str = "fail-now";
 const STALL: &str = "stall-now";
@@ -153,4 +156,30 @@ fn the_only_copy_after_a_forced_recovery_is_not_set_aside_when_it_is_damaged() {
     });
     assert_says(&ending.unwrap_err().to_string(), "may hold the only copy");
     assert!(fs::read(&file).unwrap() == bytes);
+}
+
+/// See journal/bug-power-cut-during-forced-recovery.md.
+#[test]
+#[should_panic(expected = "known issue H19")]
+fn a_recovery_that_was_never_saved_needs_no_operator_once_every_disk_is_back() {
+    let mut stage = Failure::Fsync.stage(3);
+    (1..3).for_each(|server| stage.cluster.kill(server));
+    let offers_a_copy = |said: String| said.contains("has its log") && !said.contains("no running");
+    eventually("a copy to recover from", || stage.run("recover").is_err_and(offers_a_copy));
+    // The server takes the order up, and ends before its first fsync.
+    fs::write(stage.folder.path().join(TRIGGER), "").unwrap();
+    let mut recover = Command::new(MERIDIAN);
+    recover.env("MERIDIAN_DIRECTORY", stage.cluster.directory().address());
+    let mut recover =
+        recover.args(["recover", "--accept-loss"]).stdout(Stdio::null()).spawn().unwrap();
+    eventually("its end", || stage.cluster.check().is_err());
+    _ = (recover.kill(), recover.wait());
+
+    (0..3).for_each(|server| stage.cluster.restart(server).unwrap());
+    let needs_operator =
+        |said: String| said.contains("an earlier forced recovery chose another copy");
+    eventually("the regions to run", || {
+        assert!(!stage.run("recover").is_err_and(needs_operator), "known issue H19");
+        stage.cluster.is_ready()
+    });
 }
