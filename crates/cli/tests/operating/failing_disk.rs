@@ -158,7 +158,7 @@ fn the_only_copy_after_a_forced_recovery_is_not_set_aside_when_it_is_damaged() {
     assert!(fs::read(&file).unwrap() == bytes);
 }
 
-/// See journal/bug-power-cut-during-forced-recovery.md.
+/// See journal/bug-h19-power-cut-during-forced-recovery.md.
 #[test]
 #[should_panic(expected = "known issue H19")]
 fn a_recovery_that_was_never_saved_needs_no_operator_once_every_disk_is_back() {
