@@ -154,3 +154,21 @@ fn a_moment_under_a_hidden_parent_is_a_cause_though_that_enters_in_the_same_fram
         story.check(broken);
     }
 }
+
+#[test]
+fn an_orphan_is_due_when_the_life_of_its_parent_ends_that_it_hung_from() {
+    for (lag_ms, broken) in [(50, &[][..]), (400, &[Stale])] {
+        let mut story = street();
+        story.write(3000, POST, Edit::Delete);
+        story.write(3005, POST, create(125_000));
+        // It is sent before the first deletion, and made in the post's second life.
+        story.write(3010, LAMP, attach(POST)).at_ms = 2995;
+        story.write(3500, POST, move_to(115_000));
+        story.happen(4000, LAMP, &Edit::Update(Patch::detach()));
+        story.write(4000, POST, Edit::Delete);
+        let lag = |now_ms| if (4000..4500).contains(&now_ms) { lag_ms } else { 50 };
+        let story =
+            story.serve_as_of(|_, now_ms| (now_ms - lag(now_ms)).max(now_ms.min(3950) - 50));
+        story.check(broken);
+    }
+}

@@ -85,8 +85,32 @@ fn date(truth: &Truth, track: &Track, version: u64) -> Option<(ObjectId, usize)>
         let own = parent.commit(it, truth.clock_error);
         own.start < commit.end && commit.start < own.end
     };
-    let deletion = parent.losses.keys().find(is_near).map(|&it| (parent.id, it as usize));
-    deletion.or_else(|| move_above(truth, parent, &commit))
+    let near = Vec::from_iter(parent.losses.keys().filter(is_near).copied());
+    // The parent may have been deleted and created again, just as the object was being attached.
+    let is_cause =
+        |&&it: &&u64| near.len() == 1 || may_have_orphaned(truth, track, version, (parent, it));
+    let deletion = near.iter().find(is_cause).or(near.first());
+    deletion.map(|&it| (parent.id, it as usize)).or_else(|| move_above(truth, parent, &commit))
+}
+
+/// Whether one `deletion` of its parent would have left the object as it is at `version`.
+fn may_have_orphaned(
+    truth: &Truth,
+    track: &Track,
+    version: u64,
+    (parent, deletion): (&Track, u64),
+) -> bool {
+    let commit = track.commit(version, truth.clock_error);
+    let states = track.possible(version).iter().map(Some);
+    states.chain(track.may_be_absent(version).then_some(None)).any(|after| {
+        track.steps[&version].iter().flatten().any(|step| {
+            truth.at_some_instant(&commit, |instant| {
+                instant.limit(track.id, version - 1..version);
+                instant.limit(parent.id, deletion - 1..deletion);
+                Version { track, step, after }.follows(instant)
+            })
+        })
+    })
 }
 
 /// The change that may have left a rider of `parent` behind at this `commit`: the first that moved
