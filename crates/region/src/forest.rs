@@ -188,21 +188,31 @@ impl Forest {
     }
 
     /// Whether a player that puts `top` on another `layer` may take all its descendants there.
+    pub fn may_follow(&self, top: ObjectId, layer: Layer, player: Option<&Player>) -> bool {
+        self.downward(top).skip(1).all(|it| self.may_take_along(it.id, top, layer, player))
+    }
+
+    /// The same for the one descendant `id`.
     ///
     /// An object with a holder may be hidden or revealed only by a service. Any other may be the
     /// player's own. Or a player hung it there, and so consented for what is that player's own. Or
     /// an avatar takes it to the very layer that a service gave it, if the service also put it on that avatar.
-    pub fn may_follow(&self, top: ObjectId, layer: Layer, player: Option<&Player>) -> bool {
-        let is_worn = |id| {
+    pub fn may_take_along(
+        &self,
+        id: ObjectId,
+        top: ObjectId,
+        layer: Layer,
+        player: Option<&Player>,
+    ) -> bool {
+        let is_worn = || {
             let mut chain = self.upward(id).take_while(|it| it.id == id || !it.record.is_avatar());
             self[top].is_avatar() && chain.all(|it| !it.record.is_hung_by_player())
         };
-        self.downward(top).skip(1).all(|Member { id, record, .. }| {
-            record.tenure().is_none()
-                && (player.is_some_and(|it| it.owns(id))
-                    || record.is_hung_by_player()
-                    || (record.layer() == layer && is_worn(id)))
-        })
+        let record = &self[id];
+        record.tenure().is_none()
+            && (player.is_some_and(|it| it.owns(id))
+                || record.is_hung_by_player()
+                || (record.layer() == layer && is_worn()))
     }
 
     /// The layer that an attached object has once it is taken off its parent.

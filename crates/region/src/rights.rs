@@ -9,6 +9,9 @@
 //! - **Hiding and revealing** need the right to change [each object's layer](Forest::may_follow).
 //! - **Deleting** [spares](may_delete) whatever the player could not delete directly.
 //! - **Sending a group to another region**, to find a parent, needs [the right to drive it](may_send).
+//!
+//! Any player may board what it sees. So where only such a [guest](Forest::downward_with_guests) stands
+//! in the way of a change, the change is made and the guest is left behind.
 
 use std::borrow::Cow;
 
@@ -16,7 +19,7 @@ use meridian_world::{ControlChange, Edit, Land, Layer, Layers, ObjectId, Refusal
 
 use crate::{
     Player,
-    forest::Forest,
+    forest::{Forest, Member},
     format::Rules,
     plan::State,
     record::Record,
@@ -78,12 +81,13 @@ impl Rights<'_> {
     }
 
     /// Checks all that follows from leaving the object in this `state`, and returns what that costs.
-    /// Riders that can't pay their share are added to those that the state leaves behind.
+    /// Guests that stand in the way are added to those that the state leaves behind.
     pub fn check_effects(&self, state: &mut State, rules: Rules) -> Result<Charges, Refusal> {
         let record = &self.forest[self.attempt.id()];
         let new_parent = state.parent.filter(|&it| Some(it) != record.parent());
         if let Some(parent) = new_parent {
-            self.check_carrier(parent)?;
+            state.left_behind.extend(self.check_riders(parent, rules)?);
+            self.check_load(parent)?;
         }
         // A detachment that names no layer gets one by the rules, and is never refused for it.
         let edit = self.attempt.edit();
@@ -91,9 +95,8 @@ impl Rights<'_> {
             state.parent.is_some() || edit.layer().is_some() || matches!(edit, Edit::Login(..));
         if let Some(data) = state.data.as_ref().filter(|_| chooses_layer && record.body.is_some()) {
             let above = state.parent.map(|it| self.forest.group_layer(it));
-            self.check_layer(
-                above.filter(|&it| it != Layer::CAMERA).unwrap_or(data.extras().layer),
-            )?;
+            let layer = above.filter(|&it| it != Layer::CAMERA).unwrap_or(data.extras().layer);
+            state.left_behind.extend(self.check_layer(layer, rules)?);
         }
         let toll = Toll { attempt: self.attempt, forest: self.forest, land: self.land, rules };
         toll.charge(state)
@@ -119,38 +122,58 @@ impl Rights<'_> {
         }
     }
 
-    /// Checks that a live object, and all that hangs from it, may be seen on `layer` from now on.
-    fn check_layer(&self, layer: Layer) -> Result<(), Refusal> {
-        let (id, forest) = (self.attempt.id(), self.forest);
-        let is_allowed = layer == forest.group_layer(id)
-            || match layer {
-                Layer::CAMERA => forest[id].children().is_empty(),
-                // A holder may move an object, but neither hide it nor reveal it.
-                _ => {
-                    self.attempt.edit().control().is_none()
-                        && forest.may_follow(id, layer, Some(self.player))
-                }
-            };
-        if is_allowed { Ok(()) } else { Err(Refusal::Forbidden) }
+    /// The guests that must be left behind, if the descendants that are `in_the_way` are all theirs.
+    fn guests_for(
+        &self,
+        rules: Rules,
+        in_the_way: impl Fn(Member) -> bool,
+    ) -> Result<Vec<ObjectId>, Refusal> {
+        let members =
+            self.forest.downward_with_guests(self.attempt.id(), self.attempt.driver(rules));
+        let obstacles = members.skip(1).filter(|(it, _)| in_the_way(*it));
+        obstacles.map(|(_, guest)| guest.ok_or(Refusal::Forbidden)).collect()
     }
 
-    /// Checks that the object, with all that hangs from it, may join the group of a new `parent`.
-    fn check_carrier(&self, parent: ObjectId) -> Result<(), Refusal> {
+    /// Checks that a live object, and all that hangs from it, may be seen on `layer` from now on.
+    /// Returns the guests that can't follow.
+    fn check_layer(&self, layer: Layer, rules: Rules) -> Result<Vec<ObjectId>, Refusal> {
         let (id, forest) = (self.attempt.id(), self.forest);
-        let is_rider = forest[id].is_avatar() || matches!(self.attempt.edit(), Edit::Login(..));
-        let riders = || forest.downward(id).skip(1).filter(|it| it.record.is_avatar());
+        match layer {
+            _ if layer == forest.group_layer(id) => Ok(Vec::new()),
+            Layer::CAMERA => self.guests_for(rules, |_| true),
+            // A holder may move an object, but neither hide it nor reveal it.
+            _ if self.attempt.edit().control().is_some() => Err(Refusal::Forbidden),
+            _ => self.guests_for(rules, |it| {
+                !forest.may_take_along(it.id, id, layer, Some(self.player))
+            }),
+        }
+    }
+
+    fn is_rider(&self) -> bool {
+        self.forest[self.attempt.id()].is_avatar() || matches!(self.attempt.edit(), Edit::Login(..))
+    }
+
+    /// Checks that the avatars at or under the object may join the group of a new `parent`.
+    /// Returns the guests that may not.
+    fn check_riders(&self, parent: ObjectId, rules: Rules) -> Result<Vec<ObjectId>, Refusal> {
         let is_another = |id| Some(id) != self.player.avatar;
-        // The other player would have no way to be rid of it. A player may pick riders up itself.
-        let rides_an_avatar = (is_rider || riders().next().is_some())
-            && forest
-                .upward(parent)
-                .any(|it| it.record.is_avatar() && (is_rider || is_another(it.id)));
-        // A rider is sent what it rides on, and these have not been allowed to see that.
-        let shows_riders_a_secret =
-            forest.seen_layer(parent) != Layer::PUBLIC && riders().any(|it| is_another(it.id));
-        if rides_an_avatar || shows_riders_a_secret {
+        let carriers = || self.forest.upward(parent).filter(|it| it.record.is_avatar());
+        // The other player would have no way to be rid of them. A player may pick riders up itself.
+        if self.is_rider() && carriers().next().is_some() {
             return Err(Refusal::Forbidden);
-        } else if is_rider {
+        }
+        let is_carried_by_another = carriers().any(|it| is_another(it.id));
+        // A rider is sent what it rides on, and the others have not been allowed to see that.
+        let is_secret = self.forest.seen_layer(parent) != Layer::PUBLIC;
+        self.guests_for(rules, |it| {
+            it.record.is_avatar() && (is_carried_by_another || (is_secret && is_another(it.id)))
+        })
+    }
+
+    /// Checks the cap on what is carried, for the object under a new `parent`.
+    fn check_load(&self, parent: ObjectId) -> Result<(), Refusal> {
+        let (id, forest) = (self.attempt.id(), self.forest);
+        if self.is_rider() {
             return Ok(());
         }
         // An avatar's load is its own, wherever it rides. Any other counts towards the highest of the

@@ -98,9 +98,12 @@ fn what_a_player_holds_keeps_it_from_changing_layers_by_any_way() {
     // Nor can a friend do it for her.
     by(stage, BOB, |it| it.edit(BOB + 1, create_in(B))).unwrap();
     by(stage, ADA, |it| it.update(ADA, attach(BOB + 1))).unwrap();
-    assert_eq!(by(stage, BOB, |it| it.update(BOB + 1, put_on(ROOM))), FORBIDDEN);
+    by(stage, BOB, |it| it.update(BOB + 1, put_on(ROOM))).unwrap();
+    assert_eq!([ADA, GEM].map(|id| state(stage, id)), [(0, Layer::PUBLIC), (ADA, Layer::PUBLIC)]);
     as_holder(stage, GEM, ControlChange::Use, Patch::detach()).unwrap();
-    assert_eq!(by(stage, BOB, |it| it.update(BOB + 1, put_on(ROOM))), Ok(()));
+    by(stage, ADA, |it| it.update(ADA, attach(BOB + 1))).unwrap();
+    by(stage, BOB, |it| it.update(BOB + 1, put_on(Layer::PUBLIC))).unwrap();
+    assert_eq!(state(stage, ADA).0, BOB + 1);
 }
 
 #[test]
@@ -163,8 +166,15 @@ fn a_rider_is_not_taken_into_a_private_group_by_somebody_else() {
     by(stage, ADA, |it| it.edit(ADA + 1, create_in(B)).and(it.edit(ADA + 2, create_in(B))))
         .unwrap();
     stage.update(CART, put_on(ROOM)).and(stage.update(ADA + 2, attach(CART))).unwrap();
-    by(stage, BOB, |it| it.update(BOB, attach(ADA + 1))).unwrap();
+    stage.update(BOB, attach(ADA + 1)).unwrap();
     assert_eq!(by(stage, ADA, |it| it.update(ADA + 1, attach(ADA + 2))), FORBIDDEN);
+    // One that has boarded by itself can't hold the vehicle back.
+    by(stage, BOB, |it| it.update(BOB, attach(ADA + 1))).unwrap();
+    by(stage, ADA, |it| it.update(ADA + 1, attach(ADA + 2))).unwrap();
+    assert_eq!(
+        [ADA + 1, BOB].map(|id| state(stage, id)),
+        [(ADA + 2, Layer::PUBLIC), (0, Layer::PUBLIC)]
+    );
 }
 
 #[test]
@@ -782,5 +792,21 @@ fn a_rider_that_would_make_the_group_too_large_is_left_behind_by_a_player_but_no
         assert_eq!([GEM, BOB].map(|id| state(stage, id).0), [ADA, 0]);
         assert_eq!(stage.find(BOB).unwrap().1.version, version.next());
         assert_eq!(stage.at(BOB).unwrap().0, if is_far { HOME } else { B });
+    }
+}
+
+#[test]
+fn a_rider_on_what_a_player_carries_does_not_keep_it_out_of_a_private_place() {
+    for edit in [put_on(ROOM), attach(CART)] {
+        let stage = &mut town();
+        stage.update(CART, put_on(ROOM)).and(stage.update(GEM, attach(BOB))).unwrap();
+        by(stage, ADA, |it| it.edit(ADA + 1, create_in(B))).unwrap();
+        stow_away(stage, ADA + 1, 400);
+        by(stage, ADA, |it| it.update(ADA + 1, attach(ADA))).unwrap();
+        assert_eq!(by(stage, ADA, |it| it.update(ADA, edit)), Ok(()));
+        assert_eq!(
+            [BOB, GEM].map(|id| state(stage, id)),
+            [(0, Layer::PUBLIC), (BOB, Layer::PUBLIC)]
+        );
     }
 }

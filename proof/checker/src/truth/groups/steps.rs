@@ -113,8 +113,8 @@ fn may_have_orphaned(
     })
 }
 
-/// The change that may have left a rider of `parent` behind at this `commit`: the first that moved
-/// that parent, or else one of its ancestors, under some other object.
+/// The change that may have left a rider of `parent` behind at this `commit`: the first that gave
+/// that parent, or else one of its ancestors, another parent, offset or layer.
 fn move_above<'a>(
     truth: &'a Truth,
     mut parent: &'a Track,
@@ -122,9 +122,11 @@ fn move_above<'a>(
 ) -> Option<(ObjectId, usize)> {
     for _level in 0..MAX_DEPTH {
         let versions = parent.versions_in(commit, truth.clock_error);
-        let hanging = |version| parent.possible(version).first().map(|it| (it.parent, it.place));
-        let moves =
-            |&it: &u64| hanging(it).is_some_and(|it| it.0 != 0) && hanging(it) != hanging(it - 1);
+        let hanging = |version| {
+            let state = parent.possible(version).first()?;
+            Some((state.parent, state.layer, (state.parent != 0).then_some(state.place)))
+        };
+        let moves = |&it: &u64| hanging(it).is_some() && hanging(it) != hanging(it - 1);
         if let Some(version) = versions.clone().skip(1).find(moves) {
             return Some((parent.id, version as usize));
         }
@@ -292,31 +294,65 @@ fn losses_above(before: &mut Instant, id: ObjectId) -> Vec<Loss> {
     all
 }
 
-/// Whether `id` is an avatar that has boarded by itself, and the next version of one of its ancestors
-/// hangs where the avatar, or what that carries, would make the group too large.
+/// Whether `id` is an avatar that has boarded by itself, and stands in the way of the next version of
+/// one of its ancestors.
 fn is_left_behind(before: &mut Instant, id: ObjectId) -> bool {
     if !before.is_avatar(id) || before.ties(id).hung_by.is_none() {
         return false;
     }
-    let carried = before.below(id);
     before.upward(id).split_off(1).into_iter().any(|moved| {
         let next = before.ask(moved, |version, _| version + 1);
         let states = before.truth.track(moved).map_or(&[][..], |it| it.possible(next));
-        states.iter().filter(|it| it.parent != 0).any(|state| {
-            let mut above = before.upward(ObjectId(state.parent));
-            let depth = above.len();
-            above.pop();
-            let above_mm: u64 = above.into_iter().map(|it| before.offset_mm(it)).sum();
-            state.unreported.place
-                || carried.iter().chain([&id]).any(|&last| {
-                    let mut below = before.upward(last);
-                    below.truncate(below.iter().position(|&it| it == moved).unwrap_or(0));
-                    let below_mm: u64 = below.iter().map(|&it| before.offset_mm(it)).sum();
-                    depth + below.len() > MAX_DEPTH
-                        || above_mm + length_mm(state.place) + below_mm > MAX_RADIUS_MM
-                })
+        states.iter().any(|after| {
+            let passage = Passage { rider: id, moved, after };
+            passage.is_too_large(before) || passage.is_forbidden(before)
         })
     })
+}
+
+/// A rider's way, if it were taken along as its ancestor `moved` gets the state `after`.
+struct Passage<'a> {
+    rider: ObjectId,
+    moved: ObjectId,
+    after: &'a State,
+}
+
+impl Passage<'_> {
+    fn is_too_large(&self, before: &mut Instant) -> bool {
+        if self.after.parent == 0 {
+            return false;
+        }
+        let mut above = before.upward(ObjectId(self.after.parent));
+        let depth = above.len();
+        above.pop();
+        let above_mm: u64 = above.into_iter().map(|it| before.offset_mm(it)).sum();
+        self.after.unreported.place
+            || before.below(self.rider).into_iter().chain([self.rider]).any(|last| {
+                let mut below = before.upward(last);
+                below.truncate(below.iter().position(|&it| it == self.moved).unwrap_or(0));
+                let below_mm: u64 = below.iter().map(|&it| before.offset_mm(it)).sum();
+                depth + below.len() > MAX_DEPTH
+                    || above_mm + length_mm(self.after.place) + below_mm > MAX_RADIUS_MM
+            })
+    }
+
+    /// It would join a private group or another avatar's load, or take to another layer something
+    /// that has a holder, or that a service has hung on it.
+    fn is_forbidden(&self, before: &mut Instant) -> bool {
+        let parent = Some(ObjectId(self.after.parent)).filter(|it| it.0 != 0);
+        if let Some(parent) = parent.filter(|&it| before.parent(self.moved) != Some(it))
+            && (before.seen_layer(parent) != Some(PUBLIC)
+                || before.upward(parent).into_iter().any(|it| before.is_avatar(it)))
+        {
+            return true;
+        }
+        let above = parent.and_then(|it| before.group_layer(it)).filter(|&it| it != CAMERA);
+        Some(above.unwrap_or(self.after.layer)) != before.group_layer(self.moved)
+            && before.below(self.rider).into_iter().chain([self.rider]).any(|it| {
+                let ties = before.ties(it);
+                ties.tenure.holder.is_some() || ties.hung_by.is_none()
+            })
+    }
 }
 
 /// Whether `id` is deleted too, when its parent is lost in this way.
