@@ -1,6 +1,6 @@
 # D2. Roots that attach to each other passed on the way
 
-State: partly fixed.
+State: fixed.
 
 **How it showed.** When roots in different regions were attached to each other in a ring, the answers often took over 250 ms on an idle cluster.
 
@@ -12,3 +12,18 @@ For that, a region's answer now says which region gave it. The gateway had taken
 **Failed attempt.** At first the child with the lower id waited, and it stopped waiting if its parent seemed to be in its own region. With the wrong region, two groups then passed each other for ever. Ids are also the wrong order, since a parent need not be a root.
 
 **Test.** `roots_that_are_attached_to_each_other_in_a_ring_are_answered_in_time`, in `proof/simulator/src/simulation/stories/attachments.rs`.
+
+## The changes that seemed to take seconds
+
+**How it showed.** In `meridian bench churn --scale 0.3 --servers 4 --seconds 12 --seed 52`, with no fault, a change to object 21703 was said to be committed after 3.0 s. Runs with seeds 34 and 29 had like cases.
+
+**Cause.** It was the checker's mistake. The record of a run shows that every change to that object was answered within 110 ms. The object was attached to 21700 just as that was deleted and created again, and it came off at the parent's *next* deletion.
+No writer asks for the version that an orphan takes, so the checker dates it by its parent's deletion. Where two deletions were possible by their times, it took the earlier, and so held the servers to a deadline that had not begun.
+
+**Fix.** Of several such deletions, the checker takes the first that would have left the orphan with the pose that it really had (`may_have_orphaned`, in `proof/checker/src/truth/groups/steps.rs`). The deadline from that deletion is as strict as before.
+
+**Test.** `an_orphan_is_due_when_the_life_of_its_parent_ends_that_it_hung_from`, in `proof/checker/tests/promises/groups.rs`. It also shows that an orphan which really is late is still reported.
+
+**On real processes.** We recorded one run of each command, and judged it with both checkers. With seed 52 only the old one named object 21703. In `churn --scale 0.15 --servers 8 --faults kill-domain --links 40 --seed 34`, only the old one
+reported 46 stale states of an orphan, and in `--servers 6 --faults blackout --links 80 --seed 29`, five misses. Both runs also had misses by the new checker. The machine was very busy, and the worst were put down to stalls and a slow disk, or were under 20 ms.
+Objects 10841 and 10826, which were late in the first reports of seed 34, were not among the worst, and we haven't traced those two reports themselves.
