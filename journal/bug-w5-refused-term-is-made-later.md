@@ -12,6 +12,6 @@ A term that is over leaves one too. Otherwise a player could fill its receipts u
 **Test.** `a_change_that_was_refused_for_a_term_to_come_is_not_made_in_that_term`, in `region/tests/control_model.rs`. The test that a refused stranger leaves nothing behind now waits for the retry limit first.
 
 **The first version let strangers weigh objects down.** Each such refusal cost one message and left a receipt of its own. A second reader had the equal of ten accounts fill the 198 parts of a bus, whose border crossings then took 1.9 s.
-Now one session's refusals on an object share one receipt, and a connection's first `USE` of each foreign id costs ten messages more. The tests are in `region/src/receipts/tests.rs` and `node/src/front/hostile_tests.rs`.
+Now one session's refusals on an object share one receipt, however far apart their numbers are, and a connection's first `USE` of each foreign id costs ten messages more. The tests are in `region/src/receipts/tests.rs` and `node/src/front/hostile_tests.rs`.
 
 **Cost.** A player can make a home keep a record of about 500 bytes for any id until the retry limit. Under the default caps that comes to about 6,500 records or receipts for each account. Before, it could do so only for its own ids, and on objects that can be claimed.

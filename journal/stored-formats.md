@@ -50,4 +50,4 @@ Eleven fixes changed what an entry does, and most of them needed a new field. A 
 The first table's objection to this design was that nothing makes a later change remember the old entries. Now a test does. d486b28 recorded 641,378 entries, each with its region's state before and after, from its simulator and from the
 tests of `region`. Today's code gave the same state for every one. We then made each condition choose the new rule in turn, and kept the smallest entries that noticed. Those, and one for each kind of outcome, are the 400 in `region/src/format3/recorded.bin`.
 
-A record takes 288 bytes of memory, where it took 240, and each log entry about 3 bytes more.
+A record takes 304 bytes of memory, where it took 240, and each log entry about 3 bytes more.

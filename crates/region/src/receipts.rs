@@ -75,7 +75,7 @@ pub(crate) struct Receipt {
     /// It also stands for this many changes before it, which made the versions before its own.
     /// So an avatar's backlog of a thousand moves leaves one receipt. A refusal for want of control
     /// stands for all numbers back to the first such refusal in a row.
-    streak: u32,
+    streak: u64,
     /// Or else it stands, in the same way, for the moves that were merged with it.
     replaced: Option<Box<Replaced>>,
     #[serde(with = "since_4")]
@@ -115,11 +115,11 @@ impl Receipt {
     fn split_after(self, last: Version) -> [Option<Self>; 2] {
         match self.version.0.saturating_sub(last.0) {
             0 => [Some(self), None],
-            later if later > self.streak.into() => [None, Some(self)],
+            later if later > self.streak => [None, Some(self)],
             later => {
-                let (sequence, streak) = (self.sequence - later, self.streak - later as u32);
+                let (sequence, streak) = (self.sequence - later, self.streak - later);
                 let first = Self { sequence, version: last, streak, ..self.clone() };
-                [Some(first), Some(Self { streak: later as u32 - 1, ..self })]
+                [Some(first), Some(Self { streak: later - 1, ..self })]
             }
         }
     }
@@ -137,14 +137,14 @@ impl Receipt {
                 }
                 (all.len() - unpacked.sequences.binary_search(&sequence).ok()?) as u64
             }
-            (_, back) => (back <= self.streak.into()).then_some(back)?,
+            (_, back) => (back <= self.streak).then_some(back)?,
         };
         Some(self.outcome().map(|version| Version(version.0.saturating_sub(back))))
     }
 
     /// The streak with which `next` can stand for this one too, if it can.
-    fn streak_with(&self, next: &Self) -> Option<u32> {
-        let gap = u32::try_from(next.sequence.checked_sub(self.sequence)?).ok()?;
+    fn streak_with(&self, next: &Self) -> Option<u64> {
+        let gap = next.sequence.checked_sub(self.sequence)?;
         let is_continued = match self.outcome() {
             Ok(version) => gap == 1 && next.outcome() == Ok(version.next()),
             // Any player may be refused so on any object, and must not weigh it down by that.
@@ -274,7 +274,7 @@ impl Receipts {
     /// those before it keep their versions. Its writer must be told the term.
     pub fn raise_but_for(&mut self, term: Version, raise: impl Fn(Version) -> Version) {
         let stands_for_term = |it: &Receipt| {
-            it.outcome().is_ok_and(|last| last >= term && last.0 - term.0 <= it.streak.into())
+            it.outcome().is_ok_and(|last| last >= term && last.0 - term.0 <= it.streak)
         };
         if term == Version(0) || !self.kept.iter().any(stands_for_term) {
             return self.raise(raise);
@@ -340,7 +340,7 @@ impl Receipts {
 impl From<format1::Receipts> for Receipts {
     fn from(old: format1::Receipts) -> Self {
         let kept = Table::from_iter(old.kept.into_iter().map(|it| Receipt {
-            streak: it.streak.try_into().unwrap_or(u32::MAX),
+            streak: it.streak,
             ..Receipt::new(it.writer, it.sequence, it.outcome, it.stamp)
         }));
         Self { kept, forgotten: old.forgotten.unwrap_or_default(), ..Self::default() }
