@@ -12,6 +12,7 @@ mod handoff;
 mod journey;
 mod overload;
 mod retry_limit;
+mod revocations;
 mod stopped_regions;
 mod transfers;
 mod views;
