@@ -191,7 +191,8 @@ fn a_deleted_parent_leaves_though_the_region_in_which_its_child_came_off_has_sto
             builder.submit(start, id, Edit::Create(pose(Offset::default().into(), 20_000), data));
         }
         builder.submit(after_opening(2000), part, removal);
-        builder.move_to(after_opening(2040), cart, spot(LOOKOUT, 0));
+        builder.move_to(after_opening(2040), cart, spot(GALLERY, 0));
+        builder.move_to(after_opening(2120), cart, spot(LOOKOUT, 0));
         builder.submit(after_opening(9000), cart, Edit::Delete);
         let watch =
             |at, id| Role { entrance: Some(lookout), ..Role::viewer(at, id, spot(LOOKOUT, 0)) };
