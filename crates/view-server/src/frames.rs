@@ -33,7 +33,8 @@ struct Job {
     scratch: Scratch,
     frame: Vec<u8>,
     frames: Vec<Letter>,
-    missing: Vec<ObjectId>,
+    /// For each view that lacks any.
+    missing: Vec<Vec<ObjectId>>,
 }
 
 /// What some views' turns came to.
@@ -91,7 +92,8 @@ impl Job {
             view.write_frames((mirror, horizon), memory, |header, frame| {
                 self.frames.push((session, FromView::Frame(header, Bytes::copy_from_slice(frame))));
             });
-            self.missing.extend(self.scratch.drain_missing().filter(|_| *is_fed));
+            let missing = Vec::from_iter(self.scratch.drain_missing().filter(|_| *is_fed));
+            self.missing.extend(Some(missing).filter(|it| !it.is_empty()));
         }
     }
 }

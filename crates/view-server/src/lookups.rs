@@ -6,6 +6,9 @@ use meridian_world::{HashMap, ObjectId};
 
 /// With this many under way, further ones wait. Each is asked for again until it has its answer.
 const MAX_UNDER_WAY: usize = 8192;
+/// A view that lacks more objects than this leaves a quarter of that room to the others. Otherwise one
+/// player's Watches, or one stopped region, could keep deleted objects in everybody's sets.
+const FEW: usize = 64;
 /// An orphan that turns out to be alive and in reach, or that can't be read, is left alone this long.
 const REST_STEPS: Step = 10;
 
@@ -35,6 +38,17 @@ impl Lookups {
         }
     }
 
+    /// Asks for the objects that one view lacks.
+    pub fn ask_for_view(&mut self, missing: &[ObjectId], asked: Step) {
+        let most = if missing.len() > FEW { MAX_UNDER_WAY / 4 * 3 } else { MAX_UNDER_WAY };
+        for &id in missing {
+            if self.under_way.len() >= most {
+                return;
+            }
+            self.ask(id, Lookup { asked, orphan: None });
+        }
+    }
+
     pub fn poll(&mut self) -> Option<ObjectId> {
         self.unsent.pop()
     }
@@ -57,5 +71,18 @@ impl Lookups {
         if !self.resting.is_empty() {
             self.resting.retain(|_, until| now < *until);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn views_that_lack_very_many_objects_leave_room_for_one_that_lacks_few() {
+        let mut lookups = Lookups::default();
+        lookups.ask_for_view(&Vec::from_iter((2..60_000).map(ObjectId)), 0);
+        lookups.ask_for_view(&[ObjectId(1)], 0);
+        assert_eq!(lookups.poll(), Some(ObjectId(1)));
     }
 }

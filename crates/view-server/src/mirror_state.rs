@@ -110,14 +110,14 @@ impl MirrorState {
         view.viewer().has_arrived() || self.coverage.revision_covering(view.place()) <= delivered
     }
 
-    /// Asks for the mirror's orphans, and for objects that viewers hold and the mirror lacks.
-    pub fn look_up(&mut self, missing: impl Iterator<Item = ObjectId>) {
+    /// Asks for the mirror's orphans, and for the objects that each viewer holds and the mirror lacks.
+    pub fn look_up(&mut self, missing: impl Iterator<Item = Vec<ObjectId>>) {
         let asked = self.view.steps();
         self.lookups.end_rests(asked);
         for orphan in self.mirror.orphans() {
             self.lookups.ask(orphan.id, Lookup { asked, orphan: Some(orphan) });
         }
-        missing.for_each(|id| self.lookups.ask(id, Lookup { asked, orphan: None }));
+        missing.for_each(|ids| self.lookups.ask_for_view(&ids, asked));
     }
 
     /// `found` is `None` if the object's region has stopped.

@@ -317,6 +317,22 @@ fn a_subscriber_has_the_state_that_an_event_came_from_though_the_object_leaves_a
 }
 
 #[test]
+#[should_panic(expected = "known issue W9")]
+fn and_so_it_has_just_after_its_view_has_moved() {
+    let (mut stage, mut client) = scene();
+    subscribe(&mut stage, [0, 200]);
+    stage.step([&mut client]);
+    stage.edit(BELL, |bell| bell.data = b"cracked"[..].into());
+    ring(&mut stage, 10);
+    stage.remove(BELL);
+    let held = stage.export(&client);
+    stage.open(&mut client, &held);
+    let story = story_of_a_step(&mut stage, &mut client);
+    assert!(story.contains(&(BELL, Some(0))));
+    assert!(story.contains(&(BELL, Some(2))), "known issue W9");
+}
+
+#[test]
 fn and_the_state_of_a_child_comes_with_that_of_its_parent() {
     const CLAPPER: u64 = 3;
     for moves_on in [false, true] {

@@ -126,3 +126,37 @@ fn a_client_that_was_away_drops_a_deleted_parent_whose_child_the_mirror_saw_leav
     (0..10).for_each(|_| _ = size_after_a_step(&mut stage, &mut client));
     assert_eq!(client.ids(), [BYSTANDER]);
 }
+
+#[test]
+#[should_panic(expected = "known issue W3")]
+fn a_deleted_parent_leaves_though_nothing_is_known_of_its_child() {
+    let (mut stage, _) = ride(Layer::PUBLIC);
+    stage.put(BYSTANDER, east(1));
+    let mut client = watch(&mut stage, BYSTANDER);
+    stage.remove(VAN);
+    (0..300).for_each(|_| _ = size_after_a_step(&mut stage, &mut client));
+    assert!(!client.ids().contains(&VAN), "known issue W3");
+}
+
+/// Whether an object on this layer, which is deleted during a reconnection, is left after the first frame.
+fn outlasts_a_reconnection(layer: Layer) -> bool {
+    let mut stage = Stage::new();
+    stage.edit(AVATAR, |it| it.data.edit_extras(|it| it.settings.layers = vec![ROOM].into()));
+    stage.edit(VAN, |it| it.data.edit_extras(|it| it.layer = layer));
+    let (mut client, floor) = (watch(&mut stage, AVATAR), stage.source.stamp);
+    stage.tick_clock();
+    stage.remove(VAN);
+    reconnect(&mut stage, &mut client, floor);
+    size_after_a_step(&mut stage, &mut client) > 1
+}
+
+#[test]
+fn what_is_deleted_during_a_reconnection_is_dropped_at_once() {
+    assert!(!outlasts_a_reconnection(Layer::PUBLIC));
+}
+
+#[test]
+#[should_panic(expected = "known issue D4")]
+fn so_is_what_was_on_a_private_layer() {
+    assert!(!outlasts_a_reconnection(ROOM), "known issue D4");
+}

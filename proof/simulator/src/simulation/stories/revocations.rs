@@ -23,12 +23,14 @@ fn a_revoked_layer_is_neither_seen_nor_used_beyond_a_split() {
     let [avatar, cup, secret] = [0, 1, 2].map(|nth| scenario.ids_of(here).nth(nth).unwrap());
     let beside = spot(there, SIDE_MM / 2 + 5000);
 
-    let mut player = Role::viewer(after_opening(0), avatar, spot(there, SIDE_MM / 2 - 5000));
+    let mut player = Role::viewer(after_opening(0), avatar, beside);
+    player.create(after_opening(0), cup, beside, 1000);
+    // A step over the border leaves its view where it is.
+    player.move_to(after_opening(1000), avatar, spot(there, SIDE_MM / 2 - 1000));
     let (objects, layers) = (Some((cup, cup)), vec![ROOM].into());
     let grant = Grant::new("eve", meridian_access::Role::Player);
     player.grant = Some(Grant { avatar: Some(avatar), objects, layers, ..grant });
     player.entrance = Some(door);
-    player.create(after_opening(0), cup, beside, 1000);
     let hide = ExtrasPatch { layer: Some(ROOM), ..ExtrasPatch::default() };
     player.submit(after_opening(SPLIT_MS + 8000), cup, Edit::Update(hide.into()));
 

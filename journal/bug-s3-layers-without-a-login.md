@@ -1,0 +1,15 @@
+# S3. A token without a layer went on seeing that layer
+
+State: fixed.
+
+**How it showed.** A player logged in with a token that had a layer. Later she connected with one that lacked it, and never logged in. Her view saw by the layers that were saved on the avatar.
+
+**Fix.** A feed now says which session is logged in as each avatar. A player's view writes frames, and says what it sees, only if the player's own token has all the layers that the avatar sees or is on, or if the avatar is that session's own (`relay/src/clearance.rs`).
+The same keeps a token without `camera` from watching through a camera. A session with no avatar of its own can't put an object on a layer that its token lacks.
+
+**A failed attempt.** At first a session proved once, by a touch, that the avatar was its own. A second reader showed that the proof outlasted a takeover, so a thief saw the layers of the owner who had thrown it out.
+The thief could also put off every touch by always having a read under way, and so was never closed. Now reads and doomed logins put a touch off for one tick at most.
+
+**Tests.** `node/src/front/layer_tests.rs`.
+
+**Cost.** Nine more bytes in a feed with each avatar's data, and one with any other object's.
