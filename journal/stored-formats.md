@@ -38,3 +38,16 @@ They agreed on over 1.7 million entries, from `simulate SEED --count 300` with t
 are now a test. That test also guards the types that the two formats still share.
 
 The test on real processes now also opens a world that b2a2ed5 wrote.
+
+## Format 4
+
+Eleven fixes changed what an entry does, and most of them needed a new field. A third frozen copy would have been some 4,000 lines, to keep about twenty conditions apart. So format 3 is replayed by today's code:
+
+- A field that format 3 lacks is marked `since_4`, and has its default when older bytes are read.
+- Each rule that has changed asks whether the entry is of format 3. The old roll call, which has no counterpart, is in `region/src/format3.rs`.
+- An entry of format 3 leaves every new field at its default. Otherwise two replicas would differ, if one had replayed the entry and the other had started from a later snapshot of format 3.
+
+The first table's objection to this design was that nothing makes a later change remember the old entries. Now a test does. d486b28 recorded 641,378 entries, each with its region's state before and after, from its simulator and from the
+tests of `region`. Today's code gave the same state for every one. We then made each condition choose the new rule in turn, and kept the smallest entries that noticed. Those, and one for each kind of outcome, are the 400 in `region/src/format3/recorded.bin`.
+
+A record takes 288 bytes of memory, where it took 240, and each log entry about 3 bytes more.

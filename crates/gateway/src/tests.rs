@@ -180,8 +180,14 @@ fn a_change_that_has_waited_in_the_gateway_says_for_how_long() {
     let mut stage = Stage::new(None);
     let [creation] = stage.flush();
     let [speed_mm_per_s, teleport_burst] = [1, 2].map(|n| n.try_into().unwrap());
-    let pace =
-        Pace { at: Stamp(0), waited_us: 0, speed_mm_per_s, teleport_gap_s: 5, teleport_burst };
+    let pace = Pace {
+        at: Stamp(0),
+        waited_us: 0,
+        held_up_ms: 0,
+        speed_mm_per_s,
+        teleport_gap_s: 5,
+        teleport_burst,
+    };
     let player = Some(Box::new(Player { pace: Some(pace), ..Player::default() }));
     let (id, edit) = (ObjectId(2), Edit::Update(Patch::attach(PARENT)));
     let change = Submission { player, ..Submission::new(Change { id, edit, expected: None }, 2) };
@@ -245,7 +251,7 @@ fn a_backlog_of_large_changes_goes_a_window_at_a_time_and_holds_no_other_writer_
 #[test]
 fn one_writers_many_searches_do_not_hold_up_anothers_and_die_down() {
     let home = LAND.home_of(PARENT);
-    let (mut stage, other) = (Stage::new(Some(home)), ConnectionId::new(1, 1));
+    let (mut stage, other) = (Stage::new(Some(home)), ConnectionId::new(2, 0));
     stage.gateway.open(other, WriterId(4));
     let mut ids = (2..).map(ObjectId).filter(|&id| LAND.home_of(id) == home);
     for (number, connection) in (2..).zip([stage.connection; 2000].into_iter().chain([other])) {

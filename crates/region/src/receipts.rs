@@ -73,7 +73,8 @@ pub(crate) struct Receipt {
     refusal: Option<Refusal>,
     stamp: Stamp,
     /// It also stands for this many changes before it, which made the versions before its own.
-    /// So an avatar's backlog of a thousand moves leaves one receipt.
+    /// So an avatar's backlog of a thousand moves leaves one receipt. A refusal for want of control
+    /// stands for all numbers back to the first such refusal in a row.
     streak: u32,
     /// Or else it stands, in the same way, for the moves that were merged with it.
     replaced: Option<Box<Replaced>>,
@@ -141,12 +142,19 @@ impl Receipt {
         Some(self.outcome().map(|version| Version(version.0.saturating_sub(back))))
     }
 
-    fn is_followed_by(&self, next: &Self) -> bool {
-        self.replaced.is_none()
-            && next.replaced.is_none()
-            && self.streak < u32::MAX
-            && self.sequence.checked_add(1) == Some(next.sequence)
-            && self.outcome().is_ok_and(|version| Ok(version.next()) == next.outcome())
+    /// The streak with which `next` can stand for this one too, if it can.
+    fn streak_with(&self, next: &Self) -> Option<u32> {
+        let gap = u32::try_from(next.sequence.checked_sub(self.sequence)?).ok()?;
+        let is_continued = match self.outcome() {
+            Ok(version) => gap == 1 && next.outcome() == Ok(version.next()),
+            // Any player may be refused so on any object, and must not weigh it down by that.
+            refusal @ Err(Refusal::NotInControl) => {
+                next.outcome() == refusal && next.player != Author::UNNAMED
+            }
+            Err(_) => false,
+        };
+        let is_plain = self.replaced.is_none() && next.replaced.is_none();
+        self.streak.checked_add(gap).filter(|_| is_continued && is_plain)
     }
 }
 
@@ -223,9 +231,11 @@ impl Receipts {
         if let Some(last_read) = oldest_retry.checked_sub(1) {
             self.kept.remove(writer, 0..=last_read);
         }
-        let last = self.kept.newest_of(writer).filter(|last| last.is_followed_by(&receipt));
-        if let Some(&mut Receipt { sequence, streak, .. }) = last {
-            receipt.streak = streak + 1;
+        let last = self.kept.newest_of(writer);
+        if let Some((sequence, streak)) =
+            last.and_then(|it| Some((it.sequence, it.streak_with(&receipt)?)))
+        {
+            receipt.streak = streak;
             self.kept.remove(writer, sequence..=sequence);
         }
         let player = receipt.player();

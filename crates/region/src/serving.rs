@@ -33,7 +33,8 @@ pub(crate) fn serve(commit: &mut Commit<impl Effects>, batch: Batch) {
 pub(crate) fn serve_packed(commit: &mut Commit<impl Effects>, batch: &mut BatchReader) {
     let mut serving = Serving::new(commit, batch.heading, batch.most_left());
     let mut requests = Vec::new();
-    while batch.read(&mut requests).expect("an entry holds commands") {
+    let rules = serving.commit.rules;
+    while rules.read(|| batch.read(&mut requests)).expect("an entry holds commands") {
         serving.answer_all(&requests);
     }
     serving.finish();
@@ -152,16 +153,15 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
             return Answer::Changed(outcome, self.commit.residence(id));
         }
         let record = &self.commit.forest[id];
-        if record.concerns_group(edit) {
+        let (first, is_alone) = (Unpublished::of(id, record), !record.concerns_group(edit));
+        let Some(outcome) = is_alone.then(|| self.commit.make_alone(attempt)).flatten() else {
             self.publish();
             let answer = attaching::serve(self.commit, attempt);
             if let Answer::Seek(parent) = answer {
                 self.seeker = Some(Seeker { writer: attempt.writer, child: id, parent });
             }
             return answer;
-        }
-        let first = Unpublished::of(id, record);
-        let outcome = self.commit.judge_and_make(attempt);
+        };
         match (outcome, edit) {
             (Err(_), _) => {}
             (Ok(_), Edit::Emit(emission)) => self.emit(id, emission),
@@ -197,17 +197,9 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
         // The term may be yet to begin, and a late copy must be refused even then. One that is over
         // leaves a receipt too, or the number of its receipts would tell a player the object's version.
         let recalled = self.commit.recall(attempt);
-        let outcome = recalled.unwrap_or_else(|| self.commit.make(attempt, Err(why)));
-        let Commit { forest, land, horizon, .. } = &*self.commit;
-        Some(match outcome {
-            // A record may be spared from the horizon, and an unused id never is.
-            Err(Refusal::Unavailable | Refusal::NotInControl)
-                if attempt.born < horizon.stamp() && rights::is_hidden(attempt, forest, land) =>
-            {
-                Err(Refusal::Forgotten)
-            }
+        Some(match recalled.unwrap_or_else(|| self.commit.make(attempt, Err(why))) {
             Err(Refusal::Unavailable | Refusal::NotInControl) => Err(why),
-            _ => outcome,
+            outcome => outcome,
         })
     }
 

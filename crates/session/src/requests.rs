@@ -1,5 +1,7 @@
 //! One connection's changes, reads and scans, from the client to the gateway and back.
 
+use std::collections::BTreeSet;
+
 use meridian_access::Identity;
 use meridian_gateway::{ConnectionId, Pending, Subject};
 use meridian_protocol::{
@@ -22,6 +24,8 @@ use crate::{
 };
 
 const MAX_READS_WAITING: usize = 256;
+/// More than a player can keep moving.
+const MAX_CONTROLLED: usize = 256;
 
 /// Whose change it is.
 pub(crate) struct Sender<'a> {
@@ -39,6 +43,8 @@ pub(crate) struct Requests {
     changes_taken: u64,
     answers_given: u64,
     padding: Padding,
+    /// Ids, other than the player's own, for which it has named a term on this connection.
+    controlled: BTreeSet<ObjectId>,
     reads_waiting: usize,
     /// How many changes had been taken at the last review.
     reviewed_changes: u64,
@@ -53,6 +59,7 @@ impl Requests {
             changes_taken: 0,
             answers_given: 0,
             padding: Padding::default(),
+            controlled: BTreeSet::new(),
             reads_waiting: 0,
             reviewed_changes: 0,
         }
@@ -92,10 +99,23 @@ impl Requests {
             }
         }
         shared.accounts.charge_changes(cx.now, who, changes.iter().map(|(_, change)| change))?;
+        let new_ids = changes.iter().filter(|(_, it)| self.is_first_use(who, it)).count();
+        shared.accounts.charge_new_ids(cx.now, who, new_ids)?;
         shared.spare_intake = shared.spare_intake.saturating_sub(changes.len());
         let envelope =
             Envelope { answers_read: submit.answers_read, timestamp, is_resent: submit.resent };
         Ok((envelope, changes))
+    }
+
+    /// Notes a change that names a term for somebody else's id. Returns whether it is the connection's
+    /// first, unless it is a claim or a release, which cost more as it is.
+    fn is_first_use(&mut self, who: &Identity, change: &Change) -> bool {
+        let control = change.edit.control().filter(|_| !who.grant().may_read(change.id));
+        let Some(control) = control else { return false };
+        if self.controlled.len() >= MAX_CONTROLLED {
+            self.controlled.clear();
+        }
+        self.controlled.insert(change.id) && matches!(control, ControlChange::Use(_))
     }
 
     /// Tells the gateway what a Submit says, ahead of its changes to these `objects`.
@@ -151,7 +171,14 @@ impl Requests {
         }
         let pace = caps.speed_mm_per_s.map(|speed_mm_per_s| {
             let (teleport_gap_s, teleport_burst) = (caps.teleport_gap_s, caps.teleport_burst);
-            Pace { at: cx.wall_clock, waited_us: 0, speed_mm_per_s, teleport_gap_s, teleport_burst }
+            Pace {
+                at: cx.wall_clock,
+                waited_us: 0,
+                held_up_ms: cx.held_up.as_millis() as u32,
+                speed_mm_per_s,
+                teleport_gap_s,
+                teleport_burst,
+            }
         });
         let player = who.is_player().then(|| {
             let (avatar, objects) = (who.grant().avatar, who.grant().objects);
