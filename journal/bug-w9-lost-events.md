@@ -8,6 +8,7 @@ State: partly fixed.
 | A subscriber never heard its own camera. | It was left out on purpose, against the protocol, and the checker did the same. | Both now keep to the protocol. |
 | A rider missed its vehicle's event if an offset changed around the emission. | The view could no longer tell how far apart the two had been. | The mirror notes which riders are in range as each event comes. |
 | The same, if the rider took a coarser threshold (the hostile seed 2061995 at d486b28). | Range was judged by the new threshold. | Riders are judged by the threshold that they had. So is any viewer that has moved with the object. |
+| A rider missed what its vehicle emitted between two jumps, if the second took its view to another server. | The new mirror had the event only as a repeat, and couldn't tell how long the rider had sat still. | A rider that is at the version which its client brought has sat still since the last frame. |
 | An event was lost while a view moved. | The new view passed over all that was below the floor. But the floor rises when a view ends, which may be long after it last listened. | The old view says how far it had listened. |
 | A subscriber got an event, and never the state that it came from. | The object left in the same frame, so it got no update. And a region publishes only the last of a run of changes. | The feed sends an unpublished state with its event. The mirror keeps the states with the event, and sends them in a frame just ahead of the leave (`view/src/last_states.rs`). |
 
@@ -19,3 +20,4 @@ It now uses the event's own version. It also demanded an attached object's event
 **Cost.** An event that follows a change in the same batch takes the object's whole state with it to each mirror. Each event in a group costs a walk through that group.
 
 **What is left.** If a subscriber's view moves just as an object changes, emits and leaves, the new view drops the object and sends the event without that last state. `and_so_it_has_just_after_its_view_has_moved` shows it, and is expected to fail.
+A rider also still misses an event between two jumps if it shifts in its seat as well, and its view moves to a mirror that has the event only as a repeat.

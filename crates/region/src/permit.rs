@@ -32,11 +32,11 @@ impl<'a> Permit<'a> {
     ) -> Result<Self, Refusal> {
         let record = &forest[attempt.id()];
         plan::admits(record, attempt)?;
-        let rights = attempt.player().map(|player| Rights { player, attempt, forest, land });
+        let rights = attempt.player().map(|player| Rights { player, attempt, forest, land, rules });
         rights.iter().try_for_each(Rights::check_names)?;
         let mut plan = Plan::of(attempt, record, forest, land, rules)?;
         let charges = match (rights, &mut plan) {
-            (Some(rights), Plan::Put(state)) => rights.check_effects(state, rules)?,
+            (Some(rights), Plan::Put(state)) => rights.check_effects(state)?,
             _ => Charges::new(),
         };
         Ok(Self { attempt, plan, charges })

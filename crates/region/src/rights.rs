@@ -38,14 +38,19 @@ pub(crate) fn may_send(player: &Player, id: ObjectId, forest: &Forest) -> bool {
 }
 
 /// Whether it is a claim of an object that the player's view didn't see, or that is hidden from it now.
-pub(crate) fn is_unseen_claim(attempt: Attempt, forest: &Forest, land: &Land) -> bool {
+pub(crate) fn is_unseen_claim(
+    attempt: Attempt,
+    forest: &Forest,
+    land: &Land,
+    rules: Rules,
+) -> bool {
     let (Some(ControlChange::Claim(_)), Some(player)) =
         (attempt.edit().control(), attempt.player())
     else {
         return false;
     };
     matches!(attempt.submission.veto, Some(Refusal::NotInControl | Refusal::Unavailable))
-        || !Rights { player, attempt, forest, land }.sees(forest.seen_layer(attempt.id()))
+        || !Rights { player, attempt, forest, land, rules }.sees(forest.seen_layer(attempt.id()))
 }
 
 /// One change of one player, and the groups that it may reach.
@@ -54,6 +59,7 @@ pub(crate) struct Rights<'a> {
     pub attempt: Attempt<'a>,
     pub forest: &'a Forest,
     pub land: &'a Land,
+    pub rules: Rules,
 }
 
 impl Rights<'_> {
@@ -79,7 +85,7 @@ impl Rights<'_> {
 
     /// Checks all that follows from leaving the object in this `state`, and returns what that costs.
     /// Riders that can't pay their share are added to those that the state leaves behind.
-    pub fn check_effects(&self, state: &mut State, rules: Rules) -> Result<Charges, Refusal> {
+    pub fn check_effects(&self, state: &mut State) -> Result<Charges, Refusal> {
         let record = &self.forest[self.attempt.id()];
         let new_parent = state.parent.filter(|&it| Some(it) != record.parent());
         if let Some(parent) = new_parent {
@@ -95,7 +101,8 @@ impl Rights<'_> {
                 above.filter(|&it| it != Layer::CAMERA).unwrap_or(data.extras().layer),
             )?;
         }
-        let toll = Toll { attempt: self.attempt, forest: self.forest, land: self.land, rules };
+        let toll =
+            Toll { attempt: self.attempt, forest: self.forest, land: self.land, rules: self.rules };
         toll.charge(state)
     }
 
@@ -103,7 +110,8 @@ impl Rights<'_> {
         layer == Layer::PUBLIC || self.layers().contains(layer)
     }
 
-    /// The private layers that the player may see. Its avatar's record has the last word on that.
+    /// The private layers that the player may see. Its avatar's record has the last word on that, unless
+    /// another session has logged in as the avatar, perhaps with a better token.
     fn layers(&self) -> Cow<'_, Layers> {
         let avatar = self.player.avatar.and_then(|avatar| self.forest.get(avatar));
         match (self.attempt.edit(), avatar) {
@@ -112,10 +120,17 @@ impl Rights<'_> {
                 Cow::Owned(revocations.spare(&data.extras().settings.layers))
             }
             (_, None) => Cow::Borrowed(&self.player.layers),
-            (_, Some(avatar)) => avatar
-                .body
-                .as_ref()
-                .map_or_else(Cow::default, |it| Cow::Borrowed(&it.data.extras().settings.layers)),
+            (_, Some(avatar)) => {
+                let Some(body) = &avatar.body else { return Cow::default() };
+                let saved = &body.data.extras().settings.layers;
+                let is_own = body.login.is_some_and(|it| it.writer == self.attempt.writer);
+                match is_own || !self.rules.are_current() {
+                    true => Cow::Borrowed(saved),
+                    false => Cow::Owned(
+                        saved.iter().filter(|&it| self.player.layers.contains(it)).collect(),
+                    ),
+                }
+            }
         }
     }
 

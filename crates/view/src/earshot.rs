@@ -11,7 +11,8 @@
 use std::cell::OnceCell;
 
 use meridian_index::{Eye, Index, Mask};
-use meridian_world::{Area, Bounds, Emitted, ObjectId, Place, Threshold, Viewpoint};
+use meridian_protocol::frame::Carry;
+use meridian_world::{Area, Bounds, Emitted, ObjectId, Place, Stamp, Threshold, Viewpoint};
 
 use crate::{
     Key, Source, Step,
@@ -36,6 +37,8 @@ pub(crate) struct Earshot<'a> {
     pub trail: [Option<Place>; 2],
     /// The finest that it has had, at those looks and this one.
     pub finest_threshold: Threshold,
+    /// Its set has no state with a higher stamp, apart from those that this frame brings.
+    pub last_listened: Stamp,
     /// A planted bug.
     pub ignores_layers: bool,
     pub eye: &'a Eye,
@@ -108,9 +111,16 @@ impl Earshot<'_> {
     fn has_ridden_with(&self, key: Key, logged: &Logged) -> bool {
         // Only stamps can tell, since a repeated event comes after changes that followed it.
         let emitted = logged.event.order.stamp;
+        // A mirror that the group has only just come to doesn't know how long it has hung so. The client does.
+        let is_as_brought =
+            |key| self.moves.rebinds.iter().any(|it| (it.1, it.2) == (key, Carry::Nothing));
         let root_if_rigid = |key| {
             let (root, mut chain) = (self.index.upward(key).last(), self.index.upward(key));
-            let is_still = |it| Some(it) == root || self.objects.hung_since(it) < emitted;
+            let is_still = |it| {
+                Some(it) == root
+                    || self.objects.hung_since(it) < emitted
+                    || self.last_listened < emitted && is_as_brought(it)
+            };
             root.filter(|_| chain.all(is_still))
         };
         let own = self.objects.find(self.avatar, None).and_then(root_if_rigid);

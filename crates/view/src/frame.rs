@@ -293,6 +293,7 @@ impl View {
         let Scratch { moves, audible, .. } = scratch;
         let earlier = std::mem::replace(thresholds, [thresholds[1], Some(from.threshold)]);
         let earshot = Earshot {
+            last_listened: hearing.listened,
             finest_threshold: earlier.into_iter().flatten().fold(from.threshold, Ord::min),
             objects: &self.objects,
             index: &self.index,

@@ -6,7 +6,7 @@ use meridian_world::{
     Access, Data, Edit, ExtrasPatch, Layer, ObjectId, Patch, Refusal, RegionId, ServerId,
 };
 
-use super::script::{SERVICE, grant_of, on_layer};
+use super::script::{SERVICE, create_on, grant_of, on_layer};
 use crate::town::{Town, pose};
 
 const EVE: ObjectId = ObjectId(500);
@@ -140,4 +140,16 @@ fn a_session_that_is_taken_over_sees_nothing_by_the_new_login_and_ends_however_b
     assert!(sees(&town, owner, SECRET));
     let mut closes = town.farewells.iter().filter_map(|pipe| pipe.last_notice()?.close);
     assert!(closes.any(|close| close.reason() == Reason::Superseded));
+}
+
+#[test]
+fn a_token_without_a_layer_hangs_nothing_new_on_an_object_that_is_hidden_there() {
+    let [chest, coin] = [1, 2].map(|it| ObjectId(EVE.0 + it));
+    let mut town = town_with_an_avatar(with_the_room(), Data::default());
+    town.submit(SERVICE, chest, hide());
+    town.run(10);
+    let spy = town.invite(grant_of(EVE));
+    town.submit(spy, coin, create_on(chest));
+    town.run(50);
+    assert_eq!(town.answers(spy), [Err(Refusal::Forbidden)]);
 }

@@ -137,6 +137,25 @@ fn and_though_it_takes_a_threshold_by_which_it_would_not_have_seen_the_speaker()
     assert_eq!(heard_in_spite_of(2900, squint_and_lean_in), 1);
 }
 
+#[test]
+fn a_rider_whose_view_has_followed_the_van_hears_what_was_said_on_the_way() {
+    let (mut old, _) = ride(Layer::PUBLIC);
+    let mut client = old.connect(AVATAR, 0, Set::default());
+    step(&mut old, &mut client.viewer, &mut client.set);
+    old.put(VAN, east(-400));
+    let whisper = whisper_of(&old, FRIEND);
+    old.put(VAN, east(100));
+
+    let mut new = Stage::new().fed_by(Source { region: Some(RegionId(0)), stamp: Stamp(9) });
+    for id in [VAN, AVATAR, FRIEND] {
+        new.view.insert(old.live[&id].1.clone(), new.source);
+    }
+    new.view.hear(ObjectId(FRIEND), whisper, true);
+    let held = old.export(&client);
+    new.open(&mut client, &held);
+    assert_eq!(step(&mut new, &mut client.viewer, &mut client.set).1, 1);
+}
+
 /// What is carried off the land counts as being at its edge, so a turn can bring two riders nearer.
 #[test]
 fn a_whisper_is_not_for_a_rider_whom_only_the_edge_of_the_land_has_brought_near() {
