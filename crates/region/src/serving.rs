@@ -185,7 +185,7 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
         let Commit { forest, land, rules, .. } = &*self.commit;
         let control = forest.get(attempt.id()).map(Record::control).unwrap_or_default();
         if change.is_allowed_by(&control) {
-            if !rights::is_unseen_claim(attempt, forest, land, self.commit.rules) {
+            if !rights::is_unseen_claim(attempt, forest, land, *rules) {
                 return None;
             }
         } else if !rules.are_current() {

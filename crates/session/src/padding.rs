@@ -51,6 +51,11 @@ impl Padding {
         probe.refused.map(|(why, _)| (probe.sequence, why))
     }
 
+    /// How many refusals are being held back.
+    pub fn withheld(&self) -> usize {
+        self.0.iter().filter(|it| it.refused.is_some() && it.given_after.is_none()).count()
+    }
+
     /// What to tell the gateway of a client that has read so many answers.
     pub fn answers_read(&mut self, read: u64) -> u64 {
         self.0.retain(|it| it.given_after.is_none_or(|given| given >= read));

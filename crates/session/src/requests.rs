@@ -228,6 +228,11 @@ impl Requests {
         }
     }
 
+    /// How many refusals have come, and are not yet due.
+    pub fn withheld_refusals(&self) -> usize {
+        self.padding.withheld()
+    }
+
     /// Counts a read or a scan until its answer is given.
     pub fn begin_read(&mut self, notice: &Notice) -> Result<(), Farewell> {
         self.reads_waiting += 1;

@@ -56,13 +56,17 @@ impl<'a> SentParents<'a> {
         Self { view, looked, former: OnceCell::new() }
     }
 
-    /// What the parent of an object that has a handle adds to the client's digest.
-    pub fn link(&self, key: Key) -> u64 {
-        let View { objects, groups, digest_key, .. } = self.view;
-        let object = &objects.entry(key).object;
+    /// The parent of an object that has a handle.
+    pub fn parent(&self, key: Key) -> Option<ObjectId> {
+        let View { objects, groups, .. } = self.view;
         let former = (objects.reparented(key) > self.looked)
             .then(|| self.former.get_or_init(|| groups.parents_at(self.looked)).get(&key));
-        digest_key.link(object.id, former.flatten().copied().unwrap_or(object.data.parent()))
+        former.flatten().copied().unwrap_or(objects.entry(key).object.data.parent())
+    }
+
+    /// What that adds to the client's digest.
+    pub fn link(&self, key: Key) -> u64 {
+        self.view.digest_key.link(self.view.objects.entry(key).object.id, self.parent(key))
     }
 }
 

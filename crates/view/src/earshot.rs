@@ -35,8 +35,6 @@ pub(crate) struct Earshot<'a> {
     pub from: &'a Viewpoint,
     /// Where it was at its last two looks, as far as that is known.
     pub trail: [Option<Place>; 2],
-    /// The finest that it has had, at those looks and this one.
-    pub finest_threshold: Threshold,
     /// Its set has no state with a higher stamp, apart from those that this frame brings.
     pub last_listened: Stamp,
     /// A planted bug.
@@ -136,7 +134,7 @@ impl Earshot<'_> {
         let here = self.from.place;
         let ways = self.trail.into_iter().flatten().map(|it| here.distance_squared(it));
         let travelled_mm = ways.max().unwrap_or(0).isqrt();
-        let reach_mm = travelled_mm + range_mm(event, self.finest_threshold);
+        let reach_mm = travelled_mm + range_mm(event, self.from.threshold);
         travelled_mm > 0 && here.distance_squared(event.pose.place) <= reach_mm.saturating_pow(2)
     }
 

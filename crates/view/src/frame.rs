@@ -162,7 +162,7 @@ impl View {
         Scratch { moves, keys, frames, audible, .. }: &mut Scratch,
         out: &mut Vec<u8>,
     ) {
-        let prelude = self.prelude(viewer, moves, audible.iter(&self.events));
+        let prelude = self.prelude(viewer, (moves, sent), audible.iter(&self.events));
         if prelude.is_empty() {
             return;
         }
@@ -288,13 +288,10 @@ impl View {
     }
 
     fn choose_events(&self, viewer: &mut Viewer, from: &Viewpoint, scratch: &mut Scratch) {
-        let Viewer { avatar, hearing, eye, admission, ration, features, trail, thresholds, .. } =
-            viewer;
+        let Viewer { avatar, hearing, eye, admission, ration, features, trail, .. } = viewer;
         let Scratch { moves, audible, .. } = scratch;
-        let earlier = std::mem::replace(thresholds, [thresholds[1], Some(from.threshold)]);
         let earshot = Earshot {
             last_listened: hearing.listened,
-            finest_threshold: earlier.into_iter().flatten().fold(from.threshold, Ord::min),
             objects: &self.objects,
             index: &self.index,
             groups: &self.groups,

@@ -67,7 +67,7 @@ impl View {
     pub(crate) fn prelude<'a>(
         &self,
         viewer: &Viewer,
-        moves: &Moves,
+        (moves, sent): (&Moves, &SentParents),
         events: impl Iterator<Item = &'a Logged>,
     ) -> Prelude<'a> {
         let mut prelude = Prelude::default();
@@ -78,10 +78,18 @@ impl View {
             return prelude;
         }
         let [leaving, held] = moves.leaving_and_held_before(&viewer.eye);
+        // A parent that is in the set only for one child's sake must leave in the frame in which that comes off.
+        let is_leaving =
+            |id| self.objects.last_key(id).is_some_and(|it| leaving.contains(it as usize));
+        let may_strand_a_parent = |it: &LastState| {
+            let parents = [sent.parent(it.key), it.object.data.parent()];
+            parents[0] != parents[1] && parents.into_iter().flatten().any(is_leaving)
+        };
         for LastStates { line, place } in events {
             if leaving.contains(line[0].key as usize)
                 && line.iter().all(|it| held.contains(it.key as usize))
                 && area.contains(*place)
+                && !line.iter().any(may_strand_a_parent)
             {
                 prelude.add(line, viewer.looked);
             }

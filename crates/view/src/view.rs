@@ -265,7 +265,6 @@ impl View {
             hurried_until: self.now + self.config.steps_in(HURRY_MS),
             stood: None,
             trail: held.trail,
-            thresholds: [None; 2],
             riding_until: 0,
             aimed: 0,
             looked: 0,

@@ -1,7 +1,7 @@
 //! What is kept for one viewer.
 
 use meridian_index::{Eye, Mask, Slot};
-use meridian_world::{ObjectId, Place, Stamp, Threshold};
+use meridian_world::{ObjectId, Place, Stamp};
 
 use crate::{
     Features, Key, Step, admission::Admission, hearing::Hearing, ration::Ration, stagger::Turn,
@@ -37,8 +37,6 @@ pub struct Viewer {
     pub(crate) riding_until: Step,
     /// Where it was at its last two looks, in this view or an earlier one.
     pub(crate) trail: [Option<Place>; 2],
-    /// Its thresholds then, as far as this view knows.
-    pub(crate) thresholds: [Option<Threshold>; 2],
     /// The last steps that aimed its eye, and in which it looked. They are 0 before the first.
     pub(crate) aimed: Step,
     pub(crate) looked: Step,

@@ -394,3 +394,28 @@ fn naming_a_term_for_one_id_after_another_soon_uses_up_a_players_rate() {
         assert_eq!(town.fronts[line.server].wants_input(line.end), !is_pushed_back);
     }
 }
+
+/// After how many steps a session is closed that has no avatar, and names a term of the gem's.
+fn steps_until_closed(gem_at: Option<[u64; 2]>) -> Option<usize> {
+    let (mut town, here) = (Town::quiet(), pose(10, 10, 1800).place);
+    if let Some([x_m, y_m]) = gem_at {
+        town.submit(SERVICE, GEM, Edit::Create(pose(x_m, y_m, 500), on_layer(Layer(7))));
+    }
+    let line = greet(&mut town, 0, here);
+    say(&mut town, line, Kind::Watch(wire::Watch::default()));
+    town.run(20);
+    submit(&mut town, line, 1, move_to(here));
+    let control = Some(ControlChange::Use(Tenure { avatar: EVE, term: Version(1) }));
+    let edit = Edit::Update(ExtrasPatch { control, ..ExtrasPatch::default() }.into());
+    let changes = vec![wire::Change::new(2, &Change { id: GEM, edit, expected: None })];
+    say(&mut town, line, Kind::Submit(wire::Submit { changes, ..Default::default() }));
+    (0..100).find(|_| last_close(&mut town) == Some(Reason::AvatarGone))
+}
+
+#[test]
+fn nor_does_the_end_of_a_session_show_when_its_last_refusal_came() {
+    let usual = steps_until_closed(None).expect("it must be closed");
+    for place in [[10, 10], [190, 10], [10, 190], [190, 190]] {
+        assert_eq!(steps_until_closed(Some(place)), Some(usual), "at {place:?}");
+    }
+}

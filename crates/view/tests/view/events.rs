@@ -86,7 +86,7 @@ fn the_allowance_for_a_viewer_that_has_moved_is_exact_too() {
 }
 
 #[test]
-fn a_viewer_that_has_come_with_an_object_was_in_range_by_the_threshold_that_it_had_then() {
+fn a_step_does_not_bring_a_viewer_into_the_range_that_its_former_threshold_had() {
     let (mut stage, mut client) = scene();
     ring(&mut stage, 10);
     stage.put(BELL, east(2));
@@ -94,7 +94,7 @@ fn a_viewer_that_has_come_with_an_object_was_in_range_by_the_threshold_that_it_h
         it.pose.place = east(1);
         it.data.edit_extras(|it| it.settings.threshold = Some("1.0".parse().unwrap()));
     });
-    assert!(story_of_a_step(&mut stage, &mut client).contains(&(BELL, Some(0))));
+    assert!(!story_of_a_step(&mut stage, &mut client).contains(&(BELL, Some(0))));
 }
 
 #[test]
@@ -353,4 +353,23 @@ fn and_the_state_of_a_child_comes_with_that_of_its_parent() {
             .extend(moves_on.then_some((BELL, Some(3))).into_iter().chain([(CLAPPER, Some(0))]));
         assert_eq!(story_of_a_step(&mut stage, &mut client), expected);
     }
+}
+
+#[test]
+fn a_parent_from_outside_the_area_is_never_left_in_a_subscribers_set_without_its_child() {
+    const CLAPPER: u64 = 3;
+    let (mut stage, mut client) = scene();
+    subscribe(&mut stage, [15, 200]);
+    stage.edit(CLAPPER, |it| {
+        (it.pose.place, it.data) =
+            (Offset::new(9000, 0, 0).into(), it.data.clone().with_parent(Some(ObjectId(BELL))));
+    });
+    story_of_a_step(&mut stage, &mut client);
+    stage.edit(CLAPPER, |it| {
+        (it.pose.place, it.data) = (east(19), it.data.clone().with_parent(None))
+    });
+    stage.view.hear(ObjectId(CLAPPER), event(&stage, CLAPPER, 10, 1), false);
+    stage.remove(CLAPPER);
+    assert!(story_of_a_step(&mut stage, &mut client).contains(&(BELL, None)));
+    assert_eq!(stage.scratch.frames().len(), 1);
 }
