@@ -102,11 +102,14 @@ fn folders_that_were_only_left_unmounted_all_take_their_names_back() {
 
 #[test]
 fn a_dead_predecessors_late_report_turns_nobody_out() {
-    for delay in 0..3 {
+    // An earlier release wrote some of its reports without a guard.
+    for (delay, is_guarded) in [(0, true), (1, true), (0, false), (1, false), (2, false)] {
         in_any_order(|cluster| {
             cluster.set_directory_down(true);
             cluster.run(10);
-            let late = std::mem::take(&mut cluster.store.0.lock().held_up);
+            let mut late = std::mem::take(&mut cluster.store.0.lock().held_up);
+            assert_eq!(late.len(), 3);
+            late.iter_mut().for_each(|commit| commit.guards.retain(|_| is_guarded));
             (0..3).for_each(|server| cluster.start(server));
             cluster.set_directory_down(false);
             cluster.run(delay);
