@@ -28,6 +28,8 @@ The first version of this fix froze some viewers for up to 3 s, just after a rep
 since the new address came a second after the new folder. A hung process takes a dial and never answers, and no second dial was made until that one timed out.
 Now the folder and the address change in one edit, and a new address or folder ends any dial that is under way.
 
+Folders of earlier releases all have the id 0. At first each drew a random one when it was upgraded. A backup from before the upgrade then passed for a replaced folder, got no links, and so never learned that it was old.
+
 ## Tests
 
 `directory/src/member/tests` plays real members, on real folders, in virtual time. `names.rs` has the stories, and `faults.rs` random faults: old and empty directories, old folders, pauses and repeated orders.

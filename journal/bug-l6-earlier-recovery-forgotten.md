@@ -14,7 +14,7 @@ Only the copies that had been through a recovery knew of it. And a mirror chose 
 
 ## Fix
 
-The ledger lists every forced recovery for good (`placement/src/recoveries.rs`). The list is in every map and every greeting, and a greeting is sent again when the list grows.
+The ledger lists every forced recovery for good (`placement/src/history.rs`). The list is in every map and every greeting, and a greeting is sent again when the list grows.
 A server saves what it hears, and gives it to a directory that lacks it.
 
 - A copy whose lineage is below its region's last recovery is *passed over*. It gives up its vote and its lead, follows nobody of its own lineage, and never restarts the region unasked. `recover` says that it can lose changes.
@@ -22,6 +22,13 @@ A server saves what it hears, and gives it to a directory that lacks it.
   Merging the two was rejected: both sides have acknowledged changes, and each region's census has taken in its own side's lineages.
 - A server that puts the ledger back notes that nobody has been heard since. While any of those servers is silent, `--if-safe` refuses, since that server may know of a recovery.
 - A mirror ignores an owner whose lineage is below one that it has heard of, and leaves its owner when it hears of a higher one.
+
+An attack on this fix found two more ways to lose data.
+
+- The server on which recovery had been forced was lost with the directory, and replaced by an empty one. The regions restarted by themselves, so there was no second recovery to contradict the first.
+  When the old machine booted, its longer list stopped every region. The history now counts how often the world has gone on without each server's folder: when a replacement first holds copies,
+  or when every region runs while a server is unheard. A recovery that comes to light after that is void, and whoever knows of it halts.
+- A recovery that an earlier release carried out was in no list. Owners now report their lineages, and the history takes those in.
 
 ## Tests
 
@@ -33,5 +40,5 @@ two tests of greetings in `server/src/peers/tests.rs`, and the last two tests of
 - The directory's records are in format 2, and the links in format 13.
 - After a power cut that takes a server *and* the directory's disk, recovery needs `--accept-loss`, though nothing is lost unless one was forced before.
 - If the directory is put back from a backup, and every server that knew of a recovery is unreachable, nobody can allow for it. `--if-safe` says so.
-- A recovery that an earlier release carried out is not in the list. Its lineage still overrules older copies when they meet, as before.
-  If its order is still in the ledger, `--if-safe` refuses a copy from before it.
+  The same goes for a region that was started empty on a server that is off: if its old servers return meanwhile, what they acknowledge is set aside when that server is back.
+- A recovery that an earlier release carried out is known only once the region has run under this one, or while its order is still in the ledger.

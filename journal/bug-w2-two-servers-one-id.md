@@ -9,8 +9,10 @@ The coordinator trusted whatever ledger it found to know the next free id.
 
 Now a server compares its ledger with the directory's before it reports, and the one that has seen more servers join wins, whatever their revisions. A new name is admitted only while most of the servers that keep copies report, or every region has an owner.
 Servers that a forced recovery went ahead without are left out of the count, and newcomers don't count towards the majority that declares servers lost.
-If two folders get one id all the same, as when a whole one-server world is put back, the one that the ledger doesn't name exits. [L4](bug-l4-woken-server-evicts-replacement.md) has that part.
 
-The tests are `an_old_ledger_gives_no_newcomer_the_id_of_a_server_that_is_off`, and the random faults in `directory/src/member/tests`.
+Two folders can get one id all the same, if a one-server world is put back with its directory. At first only the newcomer exited then. An attack showed that this lost data: the restored server had shared its old log with that newcomer,
+so it no longer doubted it, and it overwrote the true copies when they returned. So the history now has the first folder of every id. If two histories differ there, all servers on the side with fewer ids halt, and keep their copies.
+
+The tests are `an_old_ledger_gives_no_newcomer_the_id_of_a_server_that_is_off`, `one_that_has_grown_again_halts_with_its_newcomer_when_the_true_servers_return`, and the random faults in `directory/src/member/tests`.
 
 The cost is that a new name waits while most servers are silent and some region is stopped. The status says so. A server under a dead one's name doesn't wait.

@@ -171,6 +171,7 @@ impl Monitor {
                     .filter(|it| !replica.working.contains(it))
                     .collect(),
                 load,
+                last_recovery: replica.last_recovery,
                 epoch: condition.map(|it| it.epoch),
                 is_reconciling: condition.is_some_and(|it| it.is_reconciling),
                 duplicates: condition.map_or(0, |it| it.duplicates),

@@ -191,16 +191,16 @@ impl Running {
             self.wait_for_silent_voters_to_be_dropped();
         }
         // That may be what has stopped it.
-        self.keep_heard_recoveries()
+        self.keep_heard_history()
     }
 
-    fn keep_heard_recoveries(&self) -> Result<(), Error> {
-        self.server.take_heard_recoveries().map_or(Ok(()), |heard| self.membership.hear(heard))
+    fn keep_heard_history(&self) -> Result<(), Error> {
+        self.server.take_heard_history().map_or(Ok(()), |heard| self.membership.hear(heard))
     }
 
     /// Carries the directory's word to the server, and the server's health to those who ask.
     fn pulse(&mut self) -> Result<Option<Health>, Error> {
-        self.keep_heard_recoveries()?;
+        self.keep_heard_history()?;
         if let Some((_, map)) = self.membership.next_map(PULSE)? {
             self.server.set_map(map.clone());
             self.map = map;

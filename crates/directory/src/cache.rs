@@ -4,7 +4,6 @@
 
 use std::path::Path;
 
-use meridian_placement::DataFolder;
 use meridian_world::ServerId;
 use serde::{Deserialize, Serialize};
 
@@ -20,9 +19,8 @@ pub(crate) struct Cache {
 }
 
 impl Cache {
-    /// What the folder `data` remembers, if it is that of the server `name`. A folder from before
-    /// folders had ids gets `new_folder`.
-    pub fn load(data: &Path, name: &str, new_folder: u64) -> Result<Option<Self>, Error> {
+    /// What the folder `data` remembers, if it is that of the server `name`.
+    pub fn load(data: &Path, name: &str) -> Result<Option<Self>, Error> {
         let path = data.join(FILE);
         let take_over = |(Self { id, ledger }, format)| {
             Ok(Self { id, ledger: ledger.take_over(&path.to_string_lossy(), format)? })
@@ -34,18 +32,13 @@ impl Cache {
             }
             loaded => loaded?,
         };
-        let Some(mut cache) = loaded else { return Ok(None) };
-        let Self { id, ledger } = &mut cache;
+        let Some(cache) = loaded else { return Ok(None) };
+        let Self { id, ledger } = &cache;
         if ledger.id_of(name) != Some(*id) {
             let name = ledger.listings.get(id).map(|listing| listing.profile.name.clone());
             return Err(Error::OtherServer { id: *id, name: name.unwrap_or_default() });
         }
-        if ledger.folder_of(*id).is_none() {
-            // It gives way to any folder that a ledger names.
-            ledger.tenures.insert(*id, Tenure::first(DataFolder { id: new_folder, since: 0 }));
-            cache.save(data)?;
-        }
-        Ok(Some(cache))
+        Ok(Some(cache).filter(|it| it.ledger.tenures.contains_key(&it.id)))
     }
 
     pub fn save(&self, data: &Path) -> Result<(), Error> {

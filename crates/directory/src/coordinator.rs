@@ -33,6 +33,7 @@ pub(crate) struct Coordinator {
     restarts: Restarts,
     /// The servers that were alive at the last review.
     alive: BTreeSet<String>,
+    all_regions_run: bool,
     balance: Balance,
 }
 
@@ -73,6 +74,11 @@ impl Coordinator {
         self.restarts.clone()
     }
 
+    /// Whether the last review found an owner for every region.
+    pub fn has_seen_all_regions_run(&self) -> bool {
+        self.all_regions_run
+    }
+
     /// Whether the last review found server `id` alive, or forgotten.
     pub fn has_just_heard(&self, ledger: &Ledger, id: ServerId) -> bool {
         ledger.listings.get(&id).is_none_or(|listing| self.alive.contains(&listing.profile.name))
@@ -99,6 +105,7 @@ impl Coordinator {
         self.take_pulses(now, ledger, reports);
         let survey = self.survey(now, ledger, reports);
         self.alive = survey.alive.keys().map(|&name| name.to_owned()).collect();
+        self.all_regions_run = survey.all_regions_run();
         self.restarts.review(elapsed.unwrap_or_default(), ledger, &survey.alive);
         self.balance.measure(ledger, survey.alive.values().flat_map(|report| &report.health.owned));
 
@@ -185,14 +192,19 @@ impl Coordinator {
                 continue;
             };
             ledger.listings.entry(id).and_modify(|it| it.profile.clone_from(&report.profile));
-            ledger.tenures.entry(id).and_modify(|it| it.handle_health(&report.health));
+            if ledger.tenures.get_mut(&id).is_some_and(|it| it.handle_health(&report.health)) {
+                ledger.history.leave_behind(id);
+            }
+            for owned in &report.health.owned {
+                ledger.history.add_lineage(owned.region, owned.last_recovery);
+            }
             ledger.given_up.remove(&id);
         }
         // Those that have an id go first, so that no newcomer is given it.
         unlisted.sort_by_key(|report| report.belongs_to.is_none());
         // Where every region runs, the servers that are silent can't have had a cluster of their own.
         let is_current = ledger.is_vouched_for(|name| survey.alive.contains_key(name))
-            || survey.voters.iter().all(Option::is_some);
+            || survey.all_regions_run();
         for report in unlisted.into_iter().filter(|it| is_current || it.belongs_to.is_some()) {
             ledger.admit(report, Phase::Joining);
         }
@@ -252,6 +264,10 @@ fn is_overdue(report: &Report) -> bool {
 }
 
 impl Survey<'_> {
+    fn all_regions_run(&self) -> bool {
+        self.voters.iter().all(Option::is_some)
+    }
+
     /// Whether every region's copies are where the plan wants them, on servers that run.
     fn is_settled(&self, ledger: &Ledger) -> bool {
         let is_at_work = |id: &ServerId| {

@@ -78,10 +78,7 @@ impl Candidate {
         for (name, revision) in coordinator.litter(now, &ledger) {
             self.directory.write_report(name, None, revision)?;
         }
-        let (mut unheard, read_at) = self.directory.read_unheard()?;
-        if unheard.extract_if(.., |&id| coordinator.has_just_heard(&ledger, id)).count() > 0 {
-            self.directory.write_unheard(&unheard, Some(read_at))?;
-        }
+        review_unheard(&self.directory, coordinator, fence)?;
         if now - self.tidied_at >= TIDY_EVERY {
             self.tidied_at = now;
             self.directory.store.tidy()?;
@@ -127,6 +124,32 @@ impl Candidate {
         let guards = vec![(key.clone(), guard)];
         self.directory.store.commit(Commit { guards, key, value, is_durable: false })
     }
+}
+
+/// Strikes servers off the list of those that may know of a recovery which the ledger lacks.
+///
+/// That is settled once a server has reported. It is also settled once every region runs without
+/// the server, since such a recovery could then only undo what they have acknowledged.
+fn review_unheard(
+    directory: &Directory,
+    coordinator: &Coordinator,
+    fence: Revision,
+) -> Result<(), Error> {
+    let (mut unheard, listed_at) = directory.read_unheard()?;
+    if unheard.is_empty() {
+        return Ok(());
+    }
+    let Some((mut ledger, read_at)) = directory.read_ledger()? else { return Ok(()) };
+    let count = unheard.len();
+    unheard.retain(|&id| !coordinator.has_just_heard(&ledger, id));
+    if coordinator.has_seen_all_regions_run() && !unheard.is_empty() {
+        unheard.iter().for_each(|&id| ledger.history.leave_behind(id));
+        ledger.revision += 1;
+        if directory.write_ledger(&ledger, read_at, Some(fence))? {
+            unheard.clear();
+        }
+    }
+    if unheard.len() < count { directory.write_unheard(&unheard, Some(listed_at)) } else { Ok(()) }
 }
 
 #[cfg(test)]

@@ -62,10 +62,10 @@ pub enum Error {
     )]
     SecondOutdatedFolder { other: String },
     #[error(
-        "this server has been through a forced recovery that other servers knew nothing of when a \
-         later one was forced on them. The later one stands, so this server takes no part, and keeps \
-         all its copies. Move its data folder aside, since it may hold changes that no other does, \
-         and start it with an empty one"
+        "this server has been through a forced recovery, or has taken in new servers, while others \
+         that knew nothing of it had a history of their own. Theirs stands, so this server takes no \
+         part, and keeps all its copies. Move its data folder aside, since it may hold changes that \
+         no other does, and start it with an empty one"
     )]
     Overruled,
     #[error("no server has the name or id `{0}`; `meridian status` lists them")]

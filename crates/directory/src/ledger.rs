@@ -6,8 +6,7 @@ use std::{
 };
 
 use meridian_placement::{
-    COPIES, Comparison, DataFolder, ForcedRecovery, Map, Member, Recoveries, Servers, Site,
-    Standing,
+    COPIES, Comparison, DataFolder, ForcedRecovery, History, Map, Member, Servers, Site, Standing,
 };
 use meridian_world::{RegionId, ServerId, World};
 use serde::{Deserialize, Serialize};
@@ -15,7 +14,9 @@ use serde::{Deserialize, Serialize};
 use crate::{Error, KeptCopy, Permit, Profile, Recovery, Report, document::Format, tenure::Tenure};
 
 /// More than any cluster has had, so that a damaged `next_id` can't use up the memory.
-const MAX_FORGOTTEN_IN_FORMAT_1: usize = 10_000;
+const MAX_IDS_IN_FORMAT_1: u32 = 20_000;
+/// Folders had no ids then, so each counts as the first under its name, as do its backups.
+const FOLDER_OF_FORMAT_1: DataFolder = DataFolder { id: 0, since: 0 };
 
 /// A world, its servers, and where its regions belong.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,10 +32,10 @@ pub struct Ledger {
     pub listings: BTreeMap<ServerId, Listing>,
     /// What an operator has ordered with `meridian recover`, and no server has taken up yet.
     pub recoveries: Vec<Recovery>,
-    /// Every recovery that was ever forced.
+    /// Every recovery that was ever forced, and the like.
     #[serde(default)]
-    pub forced: Recoveries,
-    /// Whether one was forced since the old copies were last dropped.
+    pub history: History,
+    /// Whether a recovery was forced since the old copies were last dropped.
     #[serde(default)]
     pub(crate) has_recovered: bool,
     /// The regions of the last order in format 1, which may or may not have been carried out.
@@ -43,7 +44,7 @@ pub struct Ledger {
     /// The servers that a forced recovery went ahead without, and that haven't reported since.
     #[serde(default)]
     pub(crate) given_up: BTreeSet<ServerId>,
-    /// The data folder that has each server's name and id. Ledgers of format 1 didn't say.
+    /// The data folder that has each server's name and id.
     #[serde(default)]
     pub(crate) tenures: BTreeMap<ServerId, Tenure>,
     /// The servers that were drained and then forgotten.
@@ -57,6 +58,7 @@ pub struct Ledger {
     /// The servers, and their domains, that the plan was made for.
     planned_for: BTreeMap<ServerId, String>,
     founders: BTreeMap<ServerId, u64>,
+    /// Above the id of any server that this ledger has listed. The history may have heard of more.
     next_id: ServerId,
 }
 
@@ -106,7 +108,7 @@ impl Ledger {
             world,
             listings: BTreeMap::new(),
             recoveries: Vec::new(),
-            forced: Recoveries::default(),
+            history: History::default(),
             has_recovered: false,
             ordered_in_format_1: BTreeSet::new(),
             given_up: BTreeSet::new(),
@@ -134,8 +136,18 @@ impl Ledger {
             self.has_recovered = !orders.is_empty();
             self.ordered_in_format_1 = orders.iter().map(|order| order.stopped.region).collect();
             self.given_up = orders.into_iter().flat_map(|order| order.stopped.missing).collect();
-            let ids = (0..self.next_id.0).rev().take(MAX_FORGOTTEN_IN_FORMAT_1).map(ServerId);
-            self.forgotten = ids.filter(|id| !self.listings.contains_key(id)).collect();
+            if self.next_id.0 > MAX_IDS_IN_FORMAT_1 {
+                let problem = "it has given out too many server ids".to_owned();
+                return Err(Error::Damaged { what: what.to_owned(), problem });
+            }
+            for _ in 0..self.next_id.0 {
+                let id = self.history.add_server(FOLDER_OF_FORMAT_1.id);
+                if self.listings.contains_key(&id) {
+                    self.tenures.insert(id, Tenure::first(FOLDER_OF_FORMAT_1));
+                } else {
+                    self.forgotten.insert(id);
+                }
+            }
         }
         Ok(self)
     }
@@ -185,7 +197,7 @@ impl Ledger {
             placement,
             founders,
             folders: self.tenures.iter().map(|(&id, tenure)| (id, tenure.folder)).collect(),
-            recoveries: self.forced.clone(),
+            history: self.history.clone(),
         }
     }
 
@@ -200,16 +212,14 @@ impl Ledger {
         if self.world != theirs.world {
             return Err(Error::OtherConfig(self.title()));
         }
-        let (newer, older) = match self.forced.compare(&theirs.forced) {
+        let mut both = match self.history.compare(&theirs.history) {
             Comparison::Overruled => return Err(Error::Overruled),
-            Comparison::Overruling => (self, theirs),
-            _ if self.is_ahead_of(theirs) => (self, theirs),
-            _ => (theirs, self),
+            Comparison::Overruling => self.clone(),
+            _ if self.is_ahead_of(theirs) => self.merged_with(theirs),
+            _ => theirs.merged_with(self),
         };
-        let mut both = newer.clone();
         // An order counts only in the directory that it was given to.
         both.recoveries.retain(|order| theirs.recoveries.contains(order));
-        both.learn_from(older);
         if both != *theirs && (both != *self || both.revision <= theirs.revision) {
             both.revision = self.revision.max(theirs.revision) + 1;
         }
@@ -222,20 +232,14 @@ impl Ledger {
         (self.next_id, self.revision) > (other.next_id, other.revision)
     }
 
-    /// Takes in the recoveries, the ids and the changes of folder that only `other` has.
-    fn learn_from(&mut self, other: &Self) {
-        if other.forced.compare(&self.forced) == Comparison::Longer {
-            (self.forced, self.has_recovered) = (other.forced.clone(), true);
+    /// This ledger, with the history and the changes of folder that only `older` has.
+    fn merged_with(&self, older: &Self) -> Self {
+        let mut both = Self { history: self.history.merged_with(&older.history), ..self.clone() };
+        for (id, tenure) in &mut both.tenures {
+            let is_later = |it: &&Tenure| it.folder.since > tenure.folder.since;
+            *tenure = *older.tenures.get(id).filter(is_later).unwrap_or(tenure);
         }
-        self.next_id = self.next_id.max(other.next_id);
-        for (&id, tenure) in &other.tenures {
-            let name = |ledger: &Self| Some(ledger.listings.get(&id)?.profile.name.clone());
-            let is_later =
-                self.tenures.get(&id).is_none_or(|it| it.folder.since < tenure.folder.since);
-            if is_later && name(self).is_some() && name(self) == name(other) {
-                self.tenures.insert(id, *tenure);
-            }
-        }
+        both
     }
 
     /// The id of the data folder that server `id` runs on, if that is known.
@@ -272,7 +276,12 @@ impl Ledger {
     }
 
     /// Lists `orders` as carried out.
-    pub(crate) fn record_recovery(&mut self, orders: &[Recovery], id: u64) -> Permit {
+    pub(crate) fn record_recovery(
+        &mut self,
+        orders: &[Recovery],
+        server: ServerId,
+        id: u64,
+    ) -> Permit {
         let at_ms = orders.iter().map(|order| order.given_at_ms).fold(0, u64::max);
         let regions = Vec::from_iter(orders.iter().map(|order| order.stopped.region));
         self.recoveries.retain(|order| !regions.contains(&order.stopped.region));
@@ -282,8 +291,13 @@ impl Ledger {
         let earlier = orders.iter().map(|order| order.stopped.last_recovery);
         let number =
             earlier.fold(self.revision.try_into().unwrap_or(u32::MAX), u32::max).saturating_add(1);
-        let number =
-            self.forced.push(ForcedRecovery { id, number, at_ms, regions: regions.clone() });
+        let number = self.history.add_recovery(ForcedRecovery {
+            id,
+            number,
+            at_ms,
+            server,
+            regions: regions.clone(),
+        });
         Permit { number, regions }
     }
 
@@ -334,7 +348,8 @@ impl Ledger {
     /// Lists a server under the id that it had before, or under one that none ever had. One that
     /// was drained comes back draining, since its operator may stop it for good at any moment.
     pub(crate) fn admit(&mut self, report: &Report, phase: Phase) -> ServerId {
-        let id = report.belongs_to.map_or(self.next_id, |(_, id)| id);
+        let id =
+            report.belongs_to.map_or_else(|| self.history.add_server(report.folder), |it| it.1);
         self.next_id = self.next_id.max(ServerId(id.0.saturating_add(1)));
         if !self.listings.contains_key(&id) {
             let phase = if self.forgotten.remove(&id) { Phase::Draining } else { phase };

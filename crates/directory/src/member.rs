@@ -15,7 +15,7 @@ use std::{
     time::Duration,
 };
 
-use meridian_placement::{Comparison, Map, Recoveries};
+use meridian_placement::{Comparison, History, Map};
 use meridian_world::{Moment, ServerId};
 use parking_lot::{Condvar, Mutex};
 
@@ -85,7 +85,7 @@ impl Member {
         new_folder: u64,
     ) -> Result<Self, Error> {
         let name = profile.name.clone();
-        let cache = Cache::load(data, &name, new_folder)?;
+        let cache = Cache::load(data, &name)?;
         let folder = cache.as_ref().map_or(new_folder, |cache| cache.tenure().folder.id);
         let state = Mutex::new(State {
             report: Report { folder, ..Report::new(profile, incarnation) },
@@ -177,7 +177,7 @@ impl Member {
             if orders.is_empty() {
                 return Ok(None);
             }
-            let permit = ledger.record_recovery(&orders, id);
+            let permit = ledger.record_recovery(&orders, ledger.find(&self.name)?, id);
             ledger.revision += 1;
             if self.directory.write_ledger(&ledger, read_at, None)? {
                 self.adopt(&ledger)?;
@@ -191,15 +191,15 @@ impl Member {
         })
     }
 
-    /// Keeps the forced recoveries that another server has told of, and passes them on.
-    pub fn hear(&self, recoveries: Recoveries) -> Result<(), Error> {
+    /// Keeps the history that another server has told of, and passes it on.
+    pub fn hear(&self, history: History) -> Result<(), Error> {
         let _editing = self.editing.lock();
         let Some(mut cache) = self.state.lock().cache.clone() else { return Ok(()) };
-        match recoveries.compare(&cache.ledger.forced) {
+        match history.compare(&cache.ledger.history) {
             Comparison::NothingNew | Comparison::Overruled => Ok(()),
             Comparison::Overruling => Err(self.halt()),
             Comparison::Longer => {
-                cache.ledger.forced = recoveries;
+                cache.ledger.history = history.merged_with(&cache.ledger.history);
                 self.keep(cache);
                 self.state.lock().has_hearsay = true;
                 Ok(())
@@ -451,7 +451,8 @@ impl State {
             order.incarnation == self.report.incarnation
                 && now < order.lapses_at()
                 && self.report.health.stopped.contains(&order.stopped)
-                && order.stopped.last_recovery >= ledger.forced.last_of(order.stopped.region)
+                && order.stopped.last_recovery
+                    >= ledger.history.last_recovery_of(order.stopped.region)
         };
         ledger.recoveries.iter().filter(is_due).cloned().collect()
     }

@@ -9,7 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use meridian_placement::{Map, Recoveries};
+use meridian_placement::{History, Map};
 use meridian_world::{Moment, ServerId};
 use parking_lot::{Condvar, Mutex};
 
@@ -77,9 +77,9 @@ impl Membership {
         self.shared.member.claim_recoveries(self.shared.now(), rand::random())
     }
 
-    /// Keeps the forced recoveries that another server has told of. An error means it must stop.
-    pub fn hear(&self, recoveries: Recoveries) -> Result<(), Error> {
-        self.shared.member.hear(recoveries)
+    /// Keeps the history that another server has told of. An error means it must stop.
+    pub fn hear(&self, history: History) -> Result<(), Error> {
+        self.shared.member.hear(history)
     }
 
     /// Those of the kept copies in the last health that an operator has ordered deleted.

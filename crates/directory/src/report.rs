@@ -107,6 +107,9 @@ pub struct Owned {
     /// Those of them that don't answer the owner, or have lost their votes in a restart.
     #[serde(default, skip_serializing_if = "Servers::is_empty")]
     pub absent: Servers,
+    /// The number of the last forced recovery that its log has been through, or 0.
+    #[serde(default)]
+    pub last_recovery: u32,
     /// Rises with each forced recovery that the region hears of. `None` just after a change of owner.
     #[serde(default)]
     pub epoch: Option<u64>,

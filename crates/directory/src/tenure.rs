@@ -31,10 +31,15 @@ impl Tenure {
         Self { folder, is_outdated, ..self }
     }
 
-    pub fn handle_health(&mut self, health: &Health) {
-        if health.copies > 0 {
+    /// Returns whether this is the first sign that regions have gone on without the earlier folders.
+    pub fn handle_health(&mut self, health: &Health) -> bool {
+        self.is_outdated &= !health.is_ready;
+        // A folder that has had the name before brings copies of its own.
+        let is_first_sign =
+            health.copies > 0 && !self.is_outdated && self.outdated_before < self.folder.since;
+        if is_first_sign {
             self.outdated_before = self.folder.since;
         }
-        self.is_outdated &= !health.is_ready;
+        is_first_sign
     }
 }

@@ -14,7 +14,7 @@ use std::{
 use bytes::Bytes;
 use meridian_feed::{Bundle, Publisher, ToPublisher, Tree};
 use meridian_mesh::{Health, Load, Mesh, Outlier, Presence};
-use meridian_placement::{Map, Recoveries};
+use meridian_placement::{History, Map};
 use meridian_region::{Entry, Region};
 use meridian_replication::{Event, ForceError, KeptCopy, Replicas, Saved, Stored, Write};
 use meridian_trace::{Commit, Recent};
@@ -215,14 +215,14 @@ impl Host {
     /// The directory has a new map.
     pub fn handle_map(&mut self, now: Moment, map: Arc<Map>) {
         self.now = self.timeouts.advance(now);
-        self.handle_recoveries(&map.recoveries);
+        self.handle_history(&map.history);
         self.map = map;
         self.follow_map();
     }
 
-    /// The map, or another server, tells of these forced recoveries.
-    pub fn handle_recoveries(&mut self, recoveries: &Recoveries) {
-        for (region, number) in recoveries.numbers() {
+    /// The map, or another server, tells of this history, and so of its forced recoveries.
+    pub fn handle_history(&mut self, history: &History) {
+        for (region, number) in history.recoveries() {
             self.replicas.set_last_recovery(region, number);
         }
     }

@@ -7,10 +7,10 @@
 
 mod blocks;
 mod copies;
+mod history;
 mod map;
 mod planner;
-mod recoveries;
 
+pub use history::{Comparison, ForcedRecovery, History};
 pub use map::{DataFolder, Map, Member, Servers, Standing};
 pub use planner::{COPIES, Site, plan};
-pub use recoveries::{Comparison, ForcedRecovery, Recoveries};

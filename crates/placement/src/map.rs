@@ -6,7 +6,7 @@ use meridian_world::{RegionId, ServerId, World};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Recoveries, Site, plan};
+use crate::{History, Site, plan};
 
 /// The servers of one region's replicas. The first should be its owner.
 pub type Servers = SmallVec<[ServerId; 3]>;
@@ -33,9 +33,9 @@ pub struct Map {
     /// The data folder that each server runs on, as far as is known.
     #[serde(default)]
     pub folders: BTreeMap<ServerId, DataFolder>,
-    /// Every recovery that was ever forced.
+    /// Every recovery that was ever forced, and the like.
     #[serde(default)]
-    pub recoveries: Recoveries,
+    pub history: History,
 }
 
 /// Tells a server's data folder from those that had its name before, or have it afterwards.
@@ -82,8 +82,8 @@ impl Map {
             .map(|(&id, member)| Site { id, domain: &member.domain, is_available: true })
             .collect();
         let placement = plan(world.land, &sites, &vec![1; world.land.region_count()], &[]);
-        let (folders, recoveries) = Default::default();
-        Self { revision: 1, cluster, world, members, placement, founders, folders, recoveries }
+        let (folders, history) = Default::default();
+        Self { revision: 1, cluster, world, members, placement, founders, folders, history }
     }
 
     /// Where `region`'s replicas belong.

@@ -18,7 +18,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use meridian_placement::{Comparison, DataFolder, Map, Recoveries};
+use meridian_placement::{Comparison, DataFolder, History, Map};
 use meridian_socket::{Authority, Buffer, ClientTls, Ended, ServerTls};
 use meridian_world::{HashMap, Moment, ServerId, Workers, limits};
 use mio::{Registry, Token, event::Event, net::TcpStream};
@@ -69,8 +69,8 @@ pub struct Peers {
     next_sweep: Moment,
     map_revision: u64,
     is_replaced: bool,
-    /// Forced recoveries that a peer has told of, and that this server had not heard of.
-    news: Option<Recoveries>,
+    /// A history that a peer has told of, and that has something which this server had not heard of.
+    news: Option<History>,
 }
 
 #[derive(Default)]
@@ -111,7 +111,7 @@ impl Peers {
             from: me,
             lane: Lane::Hosts,
             folders: BTreeMap::new(),
-            recoveries: Recoveries::default(),
+            history: History::default(),
         };
         let tls = Authority::derive(secret, "peers")?.mutual()?;
         Ok(Self::with(inlet, (tls, greeting), routes, map, registry)?)
@@ -183,16 +183,17 @@ impl Peers {
                 }
             }
         }
-        if matches!(
-            map.recoveries.compare(&self.greeting.recoveries),
-            Comparison::Longer | Comparison::Overruling
-        ) {
-            self.spread_recoveries(map.recoveries.clone());
+        match map.history.compare(&self.greeting.history) {
+            Comparison::Longer => {
+                self.spread_history(map.history.merged_with(&self.greeting.history))
+            }
+            Comparison::Overruling => self.spread_history(map.history.clone()),
+            Comparison::NothingNew | Comparison::Overruled => {}
         }
     }
 
-    /// A peer's list of forced recoveries, if it is longer than this server's or overrules it.
-    pub fn poll_recoveries(&mut self) -> Option<Recoveries> {
+    /// A peer's history, if it is longer than this server's or overrules it.
+    pub fn poll_history(&mut self) -> Option<History> {
         self.news.take()
     }
 
@@ -430,7 +431,7 @@ impl Peers {
         packet: &[u8],
         expected: Option<ServerId>,
     ) -> Result<(ServerId, Lane), Mismatch> {
-        let Greeting { from, lane, folders, recoveries, .. } =
+        let Greeting { from, lane, folders, history, .. } =
             self.greeting.check(packet, expected)?;
         let me = &self.greeting.from;
         if let (Some(own), Some(listed)) = (self.greeting.folders.get(me), folders.get(me)) {
@@ -445,17 +446,18 @@ impl Peers {
         {
             return Err(Mismatch::Replaced);
         }
-        match recoveries.compare(&self.greeting.recoveries) {
+        match history.compare(&self.greeting.history) {
             Comparison::NothingNew => {}
             Comparison::Longer => {
-                self.news = Some(recoveries.clone());
-                self.spread_recoveries(recoveries);
+                let history = history.merged_with(&self.greeting.history);
+                self.news = Some(history.clone());
+                self.spread_history(history);
             }
             Comparison::Overruling => {
-                self.news = Some(recoveries);
-                return Err(Mismatch::Recoveries);
+                self.news = Some(history);
+                return Err(Mismatch::History);
             }
-            Comparison::Overruled => return Err(Mismatch::Recoveries),
+            Comparison::Overruled => return Err(Mismatch::History),
         }
         self.links[key].folder = folder;
         if let Some(folder) = folder.filter(|it| known.is_none_or(|known| known.since < it.since)) {
@@ -484,8 +486,8 @@ impl Peers {
     }
 
     /// A server that was paused keeps its links, and may have no way to the directory when it wakes.
-    fn spread_recoveries(&mut self, recoveries: Recoveries) {
-        self.greeting.recoveries = recoveries;
+    fn spread_history(&mut self, history: History) {
+        self.greeting.history = history;
         if self.greeting.lane == Lane::Hosts {
             let greeting = self.greeting.encode();
             self.links.iter_mut().for_each(|(_, link)| link.greet_again(&greeting));

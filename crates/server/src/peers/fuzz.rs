@@ -1,5 +1,5 @@
 use meridian_fuzz::{Grammar, fuzz_decoder};
-use meridian_placement::{DataFolder, Recoveries};
+use meridian_placement::{DataFolder, History};
 use meridian_world::{ServerId, World};
 
 use super::{
@@ -17,7 +17,7 @@ fn links_and_greetings() {
         from: ServerId(0),
         lane: Lane::Hosts,
         folders: [(ServerId(1), DataFolder { id: 9, since: 1 })].into(),
-        recoveries: Recoveries::default(),
+        history: History::default(),
     };
     let mut batch = Batch::default();
     batch.push(Greeting { from: ServerId(1), ..ours.clone() }.encode().into());

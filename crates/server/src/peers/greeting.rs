@@ -1,8 +1,8 @@
-//! The first packet each way on a link. It is sent again when the list of forced recoveries grows.
+//! The first packet each way on a link. It is sent again when the history grows.
 
 use std::collections::BTreeMap;
 
-use meridian_placement::{DataFolder, Recoveries};
+use meridian_placement::{DataFolder, History};
 use meridian_world::{ServerId, World};
 use serde::{Deserialize, Serialize};
 
@@ -20,8 +20,8 @@ pub struct Greeting {
     pub lane: Lane,
     /// The data folder that each server runs on, by its map. That includes its own.
     pub folders: BTreeMap<ServerId, DataFolder>,
-    /// All the forced recoveries that it has heard of.
-    pub recoveries: Recoveries,
+    /// All that it has heard of the world's history.
+    pub history: History,
 }
 
 /// Why a server that holds the cluster's secret is turned away all the same.
@@ -39,8 +39,8 @@ pub enum Mismatch {
     Server(ServerId),
     #[error("it runs on a data folder that has been replaced by another; stop it")]
     Replaced,
-    #[error("it has been through other forced recoveries than this server; see `meridian status`")]
-    Recoveries,
+    #[error("its history contradicts this server's; see `meridian status`")]
+    History,
 }
 
 impl Greeting {

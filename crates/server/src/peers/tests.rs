@@ -34,7 +34,7 @@ fn cluster(host: &str) -> ([TcpListener; 2], Map) {
             placement: Vec::new(),
             founders: BTreeMap::new(),
             folders: BTreeMap::new(),
-            recoveries: Recoveries::default(),
+            history: History::default(),
         },
     )
 }
@@ -203,9 +203,9 @@ fn a_stranger_or_a_server_of_another_cluster_is_neither_heard_nor_told_anything(
 
 #[test]
 fn a_greeting_that_differs_is_refused_with_the_difference() {
-    let (folders, recoveries) = Default::default();
+    let (folders, history) = Default::default();
     let (from, lane) = (ServerId(0), Lane::Hosts);
-    let ours = Greeting { cluster: 7, world: world(), from, lane, folders, recoveries };
+    let ours = Greeting { cluster: 7, world: world(), from, lane, folders, history };
     let theirs = Greeting { from: ServerId(1), ..ours.clone() };
     let other_world = World { avatar_grace_ms: 1234, ..world() };
     for (packet, dialled, outcome) in [
@@ -262,7 +262,7 @@ fn its_replacement_is_linked_even_by_a_server_that_has_not_heard_of_it() {
 
 fn with_recovery(map: &Map, at_ms: u64) -> Map {
     let mut map = map.clone();
-    map.recoveries.push(ForcedRecovery { id: at_ms, number: 2, at_ms, regions: Vec::new() });
+    map.history.add_recovery(ForcedRecovery { id: at_ms, at_ms, ..ForcedRecovery::default() });
     map
 }
 
@@ -274,10 +274,7 @@ fn a_forced_recovery_is_told_on_links_that_are_open_already() {
     let later = with_recovery(&map, 1);
     a.peers.handle_map(&later);
     exchange(&mut a, &mut b, b"after");
-    assert_eq!(
-        [a.peers.poll_recoveries(), b.peers.poll_recoveries()],
-        [None, Some(later.recoveries)]
-    );
+    assert_eq!([a.peers.poll_history(), b.peers.poll_history()], [None, Some(later.history)]);
     assert!(b.received.iter().all(|packet| packet == "before" || packet == "after"));
 }
 
@@ -294,8 +291,8 @@ fn servers_that_went_through_different_recoveries_are_not_linked_and_the_earlier
     });
     assert!(a.received.is_empty() && b.received.is_empty());
     assert_eq!(
-        [a.peers.poll_recoveries(), b.peers.poll_recoveries()],
-        [Some(maps[1].recoveries.clone()), None]
+        [a.peers.poll_history(), b.peers.poll_history()],
+        [Some(maps[1].history.clone()), None]
     );
 }
 

@@ -5,13 +5,16 @@ use std::{collections::BTreeMap, fs, path::PathBuf, sync::Arc, time::Duration};
 use meridian_placement::Map;
 use meridian_world::{Moment, RegionId, ServerId};
 use rand::{RngExt, SeedableRng, rngs::SmallRng, seq::SliceRandom};
+use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use super::store::Memory;
 use crate::{
-    Directory, Error, Health, Ledger, Order, Permit, Recovery, Report, Risk, Status, Stopped,
+    Directory, Error, Health, Ledger, Order, Owned, Permit, Recovery, Report, Risk, Status,
+    Stopped,
     coordinator::tests::{profile, town},
     directory::LEDGER,
+    document,
     election::Candidate,
     member::Member,
     reporter::Reporter,
@@ -139,6 +142,34 @@ impl Cluster {
         self.directory.ledger().unwrap()
     }
 
+    pub fn own_all_regions(&mut self, machine: usize) {
+        let owned = |region| Owned { region, ..Owned::default() };
+        self.process(machine).health.owned = town().land.regions().map(owned).collect();
+    }
+
+    /// Stops every process, leaves all ledgers as the release before folders had ids would have, and starts them again.
+    /// Each folder keeps a backup of its ledger, in `membership.old`.
+    pub fn upgrade_from_format_1(&mut self) {
+        let in_format_1 = |text: &str, ledger_at: &str| {
+            let mut body: Value = document::decode("", text).unwrap();
+            let ledger = body.pointer_mut(ledger_at).unwrap().as_object_mut().unwrap();
+            ledger.retain(|key, _| !["history", "tenures", "forgotten"].contains(&key.as_str()));
+            json!({"format": 1, "body": body}).to_string()
+        };
+        let mut entries = self.back_directory_up();
+        entries.entry(LEDGER.to_owned()).and_modify(|it| it.value = in_format_1(&it.value, ""));
+        self.restore_directory(entries);
+        let machines = Vec::from_iter(std::mem::take(&mut self.processes).into_keys());
+        for &machine in &machines {
+            let text =
+                in_format_1(&fs::read_to_string(self.cache_file(machine)).unwrap(), "/ledger");
+            fs::write(self.cache_file(machine).with_extension("old"), &text).unwrap();
+            fs::write(self.cache_file(machine), text).unwrap();
+        }
+        machines.into_iter().for_each(|machine| self.start(machine));
+        self.run(5);
+    }
+
     /// Lets time pass. In each step the processes take their turns in another order.
     pub fn run(&mut self, seconds: u64) {
         for _ in 0..2 * seconds {
@@ -177,7 +208,7 @@ impl Cluster {
             last_entry: 5,
             missing: missing.iter().copied().map(ServerId).collect(),
             risk: Risk::MajorityAbsent,
-            last_recovery: map.recoveries.last_of(REGION),
+            last_recovery: map.history.last_recovery_of(REGION),
         };
         process.health.stopped = vec![stopped.clone()];
         let server = self.status().ok()?.servers.into_iter().find(|server| server.id == id)?;

@@ -73,9 +73,9 @@ fn check_the_end(seed: u64, cluster: &mut Cluster) {
     for process in cluster.processes.values() {
         let Some((id, map)) = &process.map else { continue };
         assert!(names.insert(process.server) && ids.insert(*id), "seed {seed}: two run as {id}");
-        assert_eq!(map.recoveries, ledger.forced, "seed {seed}");
+        assert_eq!(map.history, ledger.history, "seed {seed}");
     }
-    let numbers = ledger.forced.numbers().filter(|(region, _)| *region == REGION);
+    let numbers = ledger.history.recoveries().filter(|(region, _)| *region == REGION);
     assert!(numbers.is_sorted_by(|a, b| a.1 < b.1), "seed {seed}");
     cluster.run(20);
     assert_eq!(cluster.ledger().tenures, ledger.tenures, "seed {seed}: names keep changing hands");

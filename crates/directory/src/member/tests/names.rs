@@ -238,8 +238,7 @@ fn newcomers_do_not_make_up_the_majority_that_would_admit_them() {
     assert_eq!(cluster.ledger().listings.len(), 3);
 
     // A world that runs is proof enough, as when its largest domain has died.
-    let owned = |region| crate::Owned { region, ..Default::default() };
-    cluster.process(2).health.owned = cluster.ledger().world.land.regions().map(owned).collect();
+    cluster.own_all_regions(2);
     cluster.run(5);
     assert_eq!(cluster.ledger().listings.len(), 6);
 }
@@ -259,4 +258,36 @@ fn a_world_that_was_put_back_to_one_server_gives_way_however_often_it_was_edited
     }
     (0..2).for_each(|server| cluster.start(server));
     assert_eq!(cluster.ledger().map().placement, grown.map().placement);
+}
+
+#[test]
+fn one_that_has_grown_again_halts_with_its_newcomer_when_the_true_servers_return() {
+    for is_of_format_1 in [false, true] {
+        let mut cluster = Cluster::found(1, 1);
+        is_of_format_1.then(|| cluster.upgrade_from_format_1());
+        let backups = (cluster.back_directory_up(), fs::read(cluster.cache_file(0)).unwrap());
+        [1, 2].into_iter().for_each(|server| cluster.start(server));
+        cluster.run(10);
+        is_of_format_1.then(|| cluster.upgrade_from_format_1());
+        cluster.processes.clear();
+        cluster.restore_directory(backups.0);
+        fs::write(cluster.cache_file(0), backups.1).unwrap();
+        for servers in [[0, 3], [1, 2]] {
+            servers.into_iter().for_each(|server| cluster.start(server));
+            cluster.run(10);
+        }
+        assert_eq!([0, 1, 2, 3].map(|it| cluster.id_on(it)), [None, Some(1), Some(2), None]);
+    }
+}
+
+#[test]
+fn a_backup_from_before_folders_had_ids_is_the_same_folder() {
+    let mut cluster = Cluster::found(1, 3);
+    cluster.upgrade_from_format_1();
+    fs::copy(cluster.cache_file(0).with_extension("old"), cluster.cache_file(0)).unwrap();
+    let folders = cluster.ledger().map().folders;
+    cluster.set_directory_down(true);
+    cluster.start(0);
+    cluster.run(1);
+    assert_eq!(cluster.process(0).map.as_ref().unwrap().1.folders, folders);
 }

@@ -1,7 +1,5 @@
 //! Orders to recover, and the list of those that were carried out.
 
-use meridian_placement::Recoveries;
-
 use super::cluster::{Cluster, REGION, in_any_order};
 use crate::{Error, Owned};
 
@@ -18,7 +16,7 @@ fn an_order_is_carried_out_once_however_often_it_comes() {
         cluster.restore_directory(backup);
         cluster.run(60);
         assert_eq!(cluster.permits.len(), 1);
-        assert_eq!(cluster.ledger().forced.last_of(REGION), cluster.permits[0].1.number);
+        assert_eq!(cluster.ledger().history.last_recovery_of(REGION), cluster.permits[0].1.number);
     });
 }
 
@@ -35,7 +33,7 @@ fn check_that_it_never_is(seconds: u64, meanwhile: fn(&mut Cluster)) {
         cluster.run(10);
         assert!(cluster.permits.is_empty());
         // So the region's copies are as good as before.
-        assert_eq!(cluster.ledger().forced, Recoveries::default());
+        assert_eq!(cluster.ledger().history.last_recovery_of(REGION), 0);
     });
 }
 
@@ -77,7 +75,10 @@ fn a_recovery_stays_in_the_map_after_its_old_copies_are_dropped() {
         cluster.start(1);
         cluster.run(1);
         let number = cluster.permits[0].1.number;
-        assert_eq!(cluster.process(1).map.as_ref().unwrap().1.recoveries.last_of(REGION), number);
+        assert_eq!(
+            cluster.process(1).map.as_ref().unwrap().1.history.last_recovery_of(REGION),
+            number
+        );
     });
 }
 
@@ -87,7 +88,7 @@ fn a_recovery_that_is_heard_of_from_another_server_is_kept_and_told_to_the_direc
         let backup = cluster.back_directory_up();
         cluster.kill(&[1, 2]);
         cluster.force_recovery(0, &[1, 2]);
-        let forced = cluster.ledger().forced;
+        let forced = cluster.ledger().history;
         cluster.set_directory_down(true);
         cluster.start(1);
         cluster.process(1).member.hear(forced.clone()).unwrap();
@@ -95,7 +96,7 @@ fn a_recovery_that_is_heard_of_from_another_server_is_kept_and_told_to_the_direc
         cluster.restore_directory(backup);
         cluster.set_directory_down(false);
         cluster.start(1);
-        assert_eq!(cluster.ledger().forced, forced);
+        assert_eq!(cluster.ledger().history, forced);
     });
 }
 
@@ -117,14 +118,14 @@ fn of_two_recoveries_that_knew_nothing_of_each_other_the_later_stands() {
     for is_directory_lost_again in [false, true] {
         in_any_order(|cluster| {
             force_twice(cluster);
-            let later = cluster.ledger().forced;
+            let later = cluster.ledger().history;
             if is_directory_lost_again {
                 cluster.restore_directory(Default::default());
             }
             cluster.start(0);
             cluster.run(5);
             assert_eq!([0, 1, 2].map(|machine| cluster.id_on(machine)), [None, Some(1), Some(2)]);
-            assert_eq!(cluster.ledger().forced, later);
+            assert_eq!(cluster.ledger().history, later);
             assert!(cluster.status().unwrap().problems[0].starts_with("s0 has halted"));
         });
     }
@@ -134,7 +135,7 @@ fn of_two_recoveries_that_knew_nothing_of_each_other_the_later_stands() {
 fn with_the_directory_down_the_earlier_side_halts_on_another_servers_word() {
     let cluster = &mut Cluster::found(1, 3);
     force_twice(cluster);
-    let later = cluster.ledger().forced;
+    let later = cluster.ledger().history;
     cluster.set_directory_down(true);
     cluster.start(0);
     assert!(matches!(cluster.process(0).member.hear(later), Err(Error::Overruled)));
@@ -166,10 +167,61 @@ fn new_servers_are_admitted_after_a_recovery_on_a_minority() {
 fn an_order_that_format_1_left_behind_is_never_carried_out_but_casts_doubt_on_older_copies() {
     let mut cluster = Cluster::found(1, 3);
     let order = cluster.offer(1, &[0]).unwrap();
-    let ledger = serde_json::to_string(&cluster.directory.give(&order).unwrap()).unwrap();
-    let mut entries = cluster.back_directory_up();
-    entries.get_mut("ledger").unwrap().value = format!(r#"{{"format":1,"body":{ledger}}}"#);
-    cluster.restore_directory(entries);
+    cluster.directory.give(&order).unwrap();
+    cluster.upgrade_from_format_1();
+    cluster.offer(1, &[0]);
     let doubts = cluster.status().unwrap().doubts;
     assert!(cluster.permits.is_empty() && doubts[0].starts_with("s1 has copies from before"));
+}
+
+#[test]
+fn a_recovery_that_only_a_regions_own_log_knows_of_gets_into_the_history() {
+    let mut cluster = Cluster::found(1, 3);
+    cluster.upgrade_from_format_1();
+    cluster.process(0).health.owned =
+        vec![Owned { region: REGION, last_recovery: 9, ..Owned::default() }];
+    cluster.run(5);
+    assert_eq!(cluster.process(2).map.as_ref().unwrap().1.history.last_recovery_of(REGION), 9);
+}
+
+/// Recovery is forced on server 0, which is then lost with the directory. The others `go_on` with no order.
+fn check_that_it_is_void(go_on: fn(&mut Cluster)) {
+    in_any_order(|cluster| {
+        cluster.kill(&[1, 2]);
+        cluster.force_recovery(0, &[1, 2]);
+        cluster.kill(&[0]);
+        cluster.restore_directory(Default::default());
+        [1, 2].into_iter().for_each(|server| cluster.start(server));
+        go_on(cluster);
+        cluster.run(10);
+        cluster.kill(&[10]);
+        cluster.start(0);
+        cluster.run(10);
+        assert!(cluster.process(0).member.is_halted());
+        assert_eq!(cluster.ledger().history.last_recovery_of(REGION), 0);
+    });
+}
+
+#[test]
+fn a_recovery_that_only_a_replaced_folder_knows_of_is_void() {
+    check_that_it_is_void(|cluster| cluster.start_as(10, 0));
+}
+
+#[test]
+fn so_is_one_that_every_region_has_gone_on_without() {
+    check_that_it_is_void(|cluster| cluster.own_all_regions(1));
+}
+
+#[test]
+fn but_not_one_that_the_others_have_merely_waited_for() {
+    in_any_order(|cluster| {
+        cluster.kill(&[1, 2]);
+        cluster.force_recovery(0, &[1, 2]);
+        cluster.kill(&[0]);
+        cluster.restore_directory(Default::default());
+        [1, 2].into_iter().for_each(|server| cluster.start(server));
+        cluster.run(60);
+        cluster.start(0);
+        assert_eq!(cluster.ledger().history.last_recovery_of(REGION), cluster.permits[0].1.number);
+    });
 }
