@@ -1,6 +1,6 @@
 # D2. Roots that attach to each other passed on the way
 
-State: fixed.
+State: partly fixed.
 
 **How it showed.** When roots in different regions were attached to each other in a ring, the answers often took over 250 ms on an idle cluster.
 
@@ -12,6 +12,19 @@ For that, a region's answer now says which region gave it. The gateway had taken
 **Failed attempt.** At first the child with the lower id waited, and it stopped waiting if its parent seemed to be in its own region. With the wrong region, two groups then passed each other for ever. Ids are also the wrong order, since a parent need not be a root.
 
 **Test.** `roots_that_are_attached_to_each_other_in_a_ring_are_answered_in_time`, in `proof/simulator/src/simulation/stories/attachments.rs`.
+
+## A parent that keeps moving
+
+**How it shows.** In 16 hostile seeds, a deadline was missed with no fault near. We traced the slowest attachment before each miss. Twelve had gone to the parent's region and found the parent gone, most of them twice or more, and took up to 270 ms.
+Nearly all were of objects that already hung from something. The other four misses had no slow attachment of that kind, and are not explained.
+
+**Cause.** A root follows its parent from region to region. An attached object takes its whole group along, which [must not be led into a stopped region](bug-h9-bus-frozen-by-stopped-region.md), so it goes back and its gateway looks again. That takes about 40 ms for each try.
+The wait that breaks rings made it worse, since it followed every miss.
+
+**What was fixed.** A change now waits only if its parent is found in the very region where it was just missed, as in a ring. Of the 16 seeds, 3 still failed, though any change alters what a seed does. In 120 new hostile seeds, attachments that took 160 to 500 ms fell from 356 to 343 of 22,700, and those include the waits of faults.
+
+**What is open.** An attached object can chase a parent for as long as that changes regions every few dozen milliseconds. Detach the object first, and it follows as a root does.
+`an_attached_object_catches_a_new_parent_that_keeps_changing_regions_in_time`, beside the test of rings, is expected to fail.
 
 ## The changes that seemed to take seconds
 

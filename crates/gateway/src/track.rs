@@ -41,8 +41,10 @@ pub struct Pending {
     pub replaced: Option<Box<Replaced>>,
     /// Once it has been in a batch, it stays as it is.
     pub(crate) was_sent: bool,
-    /// How often its object's group has been sent off to the parent that it names.
-    pub(crate) visits: u8,
+    /// The region to which its object's group was last sent for the parent that it names, and how
+    /// often in a row.
+    visited: RegionId,
+    visits: u8,
     /// How often it has found that parent since, and not yet gone there.
     looks: u8,
 }
@@ -58,6 +60,7 @@ impl Pending {
             is_in_doubt,
             replaced: None,
             was_sent: false,
+            visited: RegionId(0),
             visits: 0,
             looks: 0,
         }
@@ -70,6 +73,11 @@ impl Pending {
         {
             pace.waited_us = wall_clock.0.saturating_sub(pace.at.0);
         }
+    }
+
+    pub(crate) fn note_visit(&mut self, region: RegionId) {
+        let is_again = std::mem::replace(&mut self.visited, region) == region;
+        self.visits = if is_again { self.visits.saturating_add(1) } else { 1 };
     }
 
     /// The lowest number that it stands for.
@@ -261,10 +269,15 @@ impl Track {
     /// Groups that are each sent to the next one's region can pass on the way, and do so again for as
     /// long as they keep in step. But in every such ring some group is sent to a region with a higher
     /// number, and some to one with a lower. So after a visit in vain the first kind waits, and longer each time.
+    ///
+    /// A parent that is in another region by now was not away on a visit. It is travelling, and
+    /// waiting would only let it get away again.
     pub fn gives_way(&mut self, region: RegionId) -> bool {
         let Some(first) = self.queue.first_mut() else { return false };
         let goes_up = matches!(first.parent(), Some((_, Lead::SoughtFor(own))) if *own < region);
-        let waits = goes_up && first.looks < LOOKS_PER_VISIT.saturating_mul(first.visits);
+        let waits = goes_up
+            && first.visited == region
+            && first.looks < LOOKS_PER_VISIT.saturating_mul(first.visits);
         first.looks = if waits { first.looks + 1 } else { 0 };
         waits
     }

@@ -91,3 +91,23 @@ fn roots_that_are_attached_to_each_other_in_a_ring_are_answered_in_time() {
         });
     }
 }
+
+/// A root would follow its parent from region to region. An attached object takes its whole group
+/// along, so it goes back after each miss, and the parent has gone on by the next try.
+#[test]
+#[should_panic(expected = "known issue D2")]
+fn an_attached_object_catches_a_new_parent_that_keeps_changing_regions_in_time() {
+    let (mut service, [bus, cargo, drone]) = (Role::default(), [1, 2, 3].map(ObjectId));
+    [bus, cargo, drone]
+        .into_iter()
+        .for_each(|id| service.create(after_opening(0), id, spot(STAGE, 0), 100_000));
+    service.submit(after_opening(500), cargo, hang_from(bus));
+    for (ms, region) in (1500..3000).step_by(20).zip([0, 4, 1, 3].into_iter().cycle()) {
+        service.move_to(after_opening(ms), drone, spot(RegionId(region), 0));
+    }
+    service.submit(after_opening(BEGINS_MS), cargo, hang_from(drone));
+    service.cues.sort_by_key(|(at, _)| *at);
+    let verdict = calm(service, 0).run();
+    assert!(verdict.harms().iter().all(|it| *it == crate::Harm::MissedDeadline), "{verdict}");
+    assert!(verdict.is_clean(), "known issue D2: {:?}", verdict.failures());
+}
