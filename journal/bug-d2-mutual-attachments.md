@@ -23,7 +23,7 @@ The wait that breaks rings made it worse, since it followed every miss.
 
 **What was fixed.** A change now waits only if its parent is found in the very region where it was just missed, as in a ring. Of the 16 seeds, 3 still failed, though any change alters what a seed does. In 120 new hostile seeds, attachments that took 160 to 500 ms fell from 356 to 343 of 22,700, and those include the waits of faults.
 
-**What is open.** An attached object can chase a parent for as long as that changes regions every few dozen milliseconds. Detach the object first, and it follows as a root does.
+**What is open.** An attached object can chase a parent for as long as that changes regions every few dozen milliseconds. In 40 runs with a parent that did so every 20 ms for a second, it took 0.5 to 1.1 s. A root took 120 to 420 ms.
 `an_attached_object_catches_a_new_parent_that_keeps_changing_regions_in_time`, beside the test of rings, is expected to fail.
 
 ## The changes that seemed to take seconds

@@ -92,8 +92,7 @@ fn roots_that_are_attached_to_each_other_in_a_ring_are_answered_in_time() {
     }
 }
 
-/// A root would follow its parent from region to region. An attached object takes its whole group
-/// along, so it goes back after each miss, and the parent has gone on by the next try.
+/// The cargo takes its bus along, so it goes back after each miss, and the drone goes on meanwhile.
 #[test]
 #[should_panic(expected = "known issue D2")]
 fn an_attached_object_catches_a_new_parent_that_keeps_changing_regions_in_time() {
@@ -107,7 +106,8 @@ fn an_attached_object_catches_a_new_parent_that_keeps_changing_regions_in_time()
     }
     service.submit(after_opening(BEGINS_MS), cargo, hang_from(drone));
     service.cues.sort_by_key(|(at, _)| *at);
-    let verdict = calm(service, 0).run();
+    let verdict = Scenario { most_latency_us: 2000, most_fsync_us: 8000, ..calm(service, 0) }.run();
     assert!(verdict.harms().iter().all(|it| *it == crate::Harm::MissedDeadline), "{verdict}");
-    assert!(verdict.is_clean(), "known issue D2: {:?}", verdict.failures());
+    let slowest_ms = verdict.report.unwrap().ack_ms.max;
+    assert!(slowest_ms < 250.0, "known issue D2: an answer took {slowest_ms} ms");
 }
