@@ -25,7 +25,8 @@ use meridian_world::{
 use crate::{
     ForFront, ForHost, Instruction, Message, News, Peers, ToFront, ToHost, ceding::Ceding,
     courier::Window, expiry::Reach, follower::Unapplied, lateness::Lateness, ownership::Ownership,
-    pace::Paces, scans::Scans, succession::Successions, wall_clocks::WallClocks,
+    pace::Paces, scans::Scans, stand_ins::StandIns, succession::Successions,
+    wall_clocks::WallClocks,
 };
 
 /// What a host is told when it starts.
@@ -89,6 +90,7 @@ pub struct Host {
     stopping_since: Option<Moment>,
     reach: Reach,
     ceding: Ceding,
+    stand_ins: StandIns,
     paces: Paces,
     scans: Scans,
     to_front: VecDeque<ToFront>,
@@ -172,6 +174,7 @@ impl Host {
             stopping_since: None,
             reach: Reach::default(),
             ceding: Ceding::new(settings.me),
+            stand_ins: StandIns::default(),
             paces: Paces::default(),
             scans: Scans::new(settings.incarnation),
             to_front: VecDeque::new(),
@@ -492,6 +495,7 @@ impl Host {
         let unready = peers.iter().filter(|(.., said)| is_unready(said));
         self.replicas.set_unready(unready.map(|(id, ..)| *id));
         self.choose_leaders(host_busy, &peers);
+        self.review_stand_ins(health, &peers);
         let slow = || peers.iter().filter(|(.., it)| it.health == Health::Slow).map(|(id, ..)| *id);
         self.replicas.set_slow(slow().chain(is_slow.then_some(self.settings.me)));
         // A slow leader hands its regions over, but may be too slow even for that.

@@ -16,6 +16,7 @@ mod message;
 mod ownership;
 mod pace;
 mod scans;
+mod stand_ins;
 mod stopwatch;
 mod succession;
 mod wall_clocks;

@@ -9,8 +9,8 @@ use meridian_world::{Moment, RegionId, ServerId};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 
 use crate::{
-    Config, Counters, Event, Message, kept::KeptCopies, parts::Uploads, roster::Roster,
-    writes::Writes,
+    Config, Counters, Event, Message, kept::KeptCopies, parts::Uploads, replica::SlowTogether,
+    roster::Roster, writes::Writes,
 };
 
 pub(crate) struct Context {
@@ -24,6 +24,7 @@ pub(crate) struct Context {
     pub unready: Vec<ServerId>,
     /// Servers that are far slower than the rest, perhaps including this one.
     pub slow: Vec<ServerId>,
+    pub slow_together: SlowTogether,
     /// Leaders that are to be preferred to the first in their regions' placements.
     pub first_choices: Vec<(RegionId, ServerId)>,
     /// Servers that are heard, but that no answer reaches.
@@ -53,6 +54,7 @@ impl Context {
             roster: Roster::default(),
             unready: Vec::new(),
             slow: Vec::new(),
+            slow_together: SlowTogether::default(),
             first_choices: Vec::new(),
             deaf: Vec::new(),
             congested: Vec::new(),

@@ -77,9 +77,9 @@ pub enum ProposeError {
     /// Try again shortly, unless deposed meanwhile.
     #[error("leadership is being handed over")]
     Transferring,
-    /// Try again after the next commit.
-    #[error("a voter is being added")]
-    AddingVoter,
+    /// Try again shortly.
+    #[error("the voters are being changed")]
+    ChangingVoters,
 }
 
 /// All of one server's Raft groups. The same seed and calls give the same output.
@@ -204,6 +204,17 @@ impl Replicas {
     /// it leads to those that aren't.
     pub fn set_slow(&mut self, servers: impl IntoIterator<Item = ServerId>) {
         self.context.slow = servers.into_iter().collect();
+    }
+
+    /// Names the slow servers, heard or not, if there are two or more. For a few seconds they are sent
+    /// only what it takes to move the regions that they hold up to new placements.
+    pub fn set_slow_together(&mut self, servers: impl IntoIterator<Item = ServerId>) {
+        self.context.slow_together.set(self.context.now, servers.into_iter().collect());
+    }
+
+    /// Names the servers that keep up with their work. Any slow one among them is sent everything again.
+    pub fn handle_keeping_up(&mut self, servers: impl IntoIterator<Item = ServerId>) {
+        servers.into_iter().for_each(|server| self.context.slow_together.end_relief(server));
     }
 
     /// Names the servers that are heard, but can't be answered. A leader there can commit nothing,

@@ -33,6 +33,16 @@ impl Host {
             let others = self.map.servers_of(region).iter().filter(|it| !slow.contains(it));
             choices.extend(others.map(|&server| (region, server)));
         }
+        if self.outlier.is_slow() {
+            // Another that is starved may be about to find itself slow, and would have to pass them on.
+            let is_fed =
+                |id: &&ServerId| healthy().any(|(it, _, said)| it == *id && !said.is_starved);
+            for &region in self.owned.keys() {
+                choices.extend(
+                    self.map.servers_of(region).iter().filter(is_fed).map(|&it| (region, it)),
+                );
+            }
+        }
         self.replicas.set_first_choices(choices);
     }
 }

@@ -1,5 +1,6 @@
 //! What the replicas are told of the cluster, and what the host does when its map may be an old one.
 
+use meridian_mesh::{Health, Load, Presence};
 use meridian_placement::Standing;
 use meridian_replication::{Role, Status};
 use meridian_world::{ServerId, timing};
@@ -52,9 +53,31 @@ impl Host {
         let off_duty = members.iter().filter(|(_, it)| it.standing != Standing::Serving);
         self.replicas.set_off_duty(off_duty.map(|(id, _)| *id));
         for region in map.world.land.regions() {
-            self.replicas.set_placement(region, map.servers_of(region));
+            self.replicas.set_placement(region, &self.stand_ins.placement(map, region));
         }
         self.unconsulted = self.replicas.unconsulted_servers();
+    }
+
+    /// Moves copies off slow servers, or back, by this server's `own` health and that of its `peers`.
+    pub(super) fn review_stand_ins(
+        &mut self,
+        own: Health,
+        peers: &[(ServerId, ServerId, Presence)],
+    ) {
+        let me = self.settings.me;
+        // A slow server that is called back because the rest are overloaded has not recovered.
+        let doubted = |health: Health, is_starved| {
+            if is_starved { health.min(Health::OnProbation) } else { health }
+        };
+        let heard = peers.iter().map(|(id, _, said)| (*id, doubted(said.health, said.is_starved)));
+        let heard = heard.chain([(me, doubted(own, self.lateness.is_starved()))]);
+        if self.stand_ins.review(me, &Vec::from_iter(heard)) {
+            self.replicas.set_slow_together(self.stand_ins.slow_together());
+            self.follow_map();
+        }
+        let keeps_up = |said: &Presence| said.health > Health::Stalled && said.load < Load::BEHIND;
+        let keeping_up = peers.iter().filter(|(.., said)| keeps_up(said));
+        self.replicas.handle_keeping_up(keeping_up.map(|(id, ..)| *id));
     }
 
     /// Only a new map adds to them, since a restart begins by asking every server.

@@ -65,7 +65,7 @@ impl Peer {
     }
 
     fn is_gone(&self, cx: &Context) -> bool {
-        cx.now - self.heard_at >= cx.config.patience()
+        cx.now - self.heard_at >= cx.slow_together.patience(self.id.server(), cx.config.patience())
     }
 }
 
@@ -93,15 +93,15 @@ impl LeaderState {
 
 impl Replica {
     pub fn propose(&mut self, cx: &mut Context, entry: Bytes) -> Result<(), ProposeError> {
-        let is_adding_voter = self.is_adding_voter();
+        let is_changing_voters = self.is_adding_voter() || self.is_replacing_slow_voter(cx);
         let leader_state =
             self.leader_state.as_mut().filter(|leader_state| leader_state.is_serving);
         let leader_state = leader_state.ok_or(ProposeError::NotLeader)?;
         if self.raft.lead_transferee.is_some() {
             return Err(ProposeError::Transferring);
         }
-        if is_adding_voter {
-            return Err(ProposeError::AddingVoter);
+        if is_changing_voters {
+            return Err(ProposeError::ChangingVoters);
         }
         if leader_state.uncommitted_bytes >= cx.config.max_uncommitted_bytes || cx.is_disk_behind()
         {

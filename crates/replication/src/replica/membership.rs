@@ -104,6 +104,8 @@ impl Replica {
         } else {
             cx.counters.voters_removed += 1;
         }
+        let servers = || Vec::from_iter(voters.iter().map(|voter| voter.server().0));
+        tracing::debug!(region = %self.region, to = ?servers(), "changing the voters");
         self.append(Payload::Voters(voters));
         true
     }
@@ -148,8 +150,8 @@ impl Replica {
 
     pub(super) fn is_present(&self, cx: &Context, id: ReplicaId) -> bool {
         let mut peers = self.leader_state.iter().flat_map(|leader_state| &leader_state.peers);
-        id == self.id()
-            || peers.any(|peer| peer.id == id && cx.now - peer.heard_at < cx.config.lease())
+        let lease = cx.slow_together.patience(id.server(), cx.config.lease());
+        id == self.id() || peers.any(|peer| peer.id == id && cx.now - peer.heard_at < lease)
     }
 
     fn voters_saved_by(&self, id: ReplicaId) -> u64 {

@@ -11,6 +11,7 @@ mod membership;
 mod next_voters;
 mod progress;
 mod recovery;
+mod slow_voters;
 mod transfer;
 
 use std::{
@@ -26,7 +27,6 @@ use raft::{
 };
 use smallvec::SmallVec;
 
-pub(crate) use self::progress::AfterSave;
 use self::{
     election::ElectionTimer,
     leader::LeaderState,
@@ -34,6 +34,7 @@ use self::{
     progress::{Compaction, Unsaved},
     recovery::Search,
 };
+pub(crate) use self::{progress::AfterSave, slow_voters::SlowTogether};
 use crate::{
     Bug, Event, Message, Role, Status,
     context::Context,

@@ -224,6 +224,8 @@ impl Replica {
                 MessageType::MsgAppendResponse
                 | MessageType::MsgRequestVote
                 | MessageType::MsgRequestVoteResponse => self.send_when_saved(cx, to, |_| body),
+                // To the library they are lost, and it sends them again when the peer next answers.
+                MessageType::MsgAppend | MessageType::MsgSnapshot if self.spares(cx, to) => {}
                 MessageType::MsgAppend => self.send_log(cx, to, body),
                 MessageType::MsgSnapshot => {
                     if self.may_send_snapshot(to)

@@ -86,12 +86,14 @@ impl Replica {
     /// then, it would depose this leader and lose, and the region would wait for an election.
     fn press_transfer(&mut self, cx: &mut Context, successor: ReplicaId, at: Moment) -> Transfer {
         let is_told = self.matched(successor) == self.log().last().index;
-        let patience = if is_told { cx.config.lease() } else { cx.config.heartbeat / 2 };
+        // A slow leader's turns are long, and its region is as good as paused while it leads.
+        let is_slow = cx.slow.contains(&cx.config.me);
+        let patience = if is_told || is_slow { cx.config.lease() } else { cx.config.heartbeat / 2 };
         if cx.now - at > patience {
             tracing::warn!(region = %self.region, to = %successor.server(), "the lead wasn't taken");
             cx.counters.transfers_abandoned += 1;
             self.raft.abort_leader_transfer();
-            return Transfer::Resting { until: cx.now + BACKOFF };
+            return Transfer::Resting { until: if is_slow { cx.now } else { cx.now + BACKOFF } };
         }
         if is_told {
             self.raft.send_timeout_now(successor.0);
@@ -117,10 +119,17 @@ impl Replica {
             Some(first) if can_stay => usize::from(!cx.unready.contains(first)),
             _ => usize::MAX,
         };
-        let is_trusted = |peer: &&Peer| peer.goal.is_none() && peer.beats_kept_up >= BEATS_TO_TRUST;
+        // A slow leader reads its answers too late to tell who keeps up.
+        let keeps_up = |peer: &Peer| {
+            peer.beats_kept_up >= BEATS_TO_TRUST
+                || (cx.slow.contains(&cx.config.me)
+                    && self.is_present(cx, peer.id)
+                    && self.matched(peer.id) >= self.committed())
+        };
+        let is_trusted = |peer: &&Peer| peer.goal.is_none() && keeps_up(peer);
         // Two slow servers must not pass a region to and fro.
-        let is_better =
-            |server: &&ServerId| !(cx.slow.contains(&cx.config.me) && cx.slow.contains(server));
+        let is_slow = |server: &ServerId| cx.slow.contains(server) || cx.slow_together.has(*server);
+        let is_better = |server: &&ServerId| !(is_slow(&cx.config.me) && is_slow(server));
         self.choices_of_leader(cx).take(choices).filter(is_better).find_map(|server| {
             peers.iter().filter(is_trusted).map(|peer| peer.id).find(|id| id.server() == *server)
         })

@@ -279,3 +279,20 @@ fn a_voter_does_not_go_on_alone_by_an_entry_that_its_partner_never_had() {
     assert!(cluster.run_until(2_000, |cluster| cluster.totals()["recoveries_completed"] == 1));
     assert_eq!(cluster.status(0, 0).unwrap().voters.len(), 2);
 }
+
+#[test]
+fn while_two_servers_are_slow_one_that_no_commit_needs_is_spared_but_not_for_long() {
+    for says_it_keeps_up in [false, true] {
+        let mut cluster = Cluster::on_domains("abcd", 4, &[0, 1, 2], USUAL);
+        let lag = |cluster: &Cluster| {
+            cluster.status(0, 0).unwrap().last - cluster.status(2, 0).unwrap().last
+        };
+        cluster.replicas(0).set_slow_together(ids(&[2, 3]));
+        cluster.longest_pause_ms = 0;
+        cluster.run(2_000);
+        assert!(lag(&cluster) > 90);
+        cluster.replicas(0).handle_keeping_up(ids(&[2][..usize::from(says_it_keeps_up)]));
+        assert!(cluster.run_until(if says_it_keeps_up { 500 } else { 8_500 }, |it| lag(it) < 2));
+        assert!(cluster.longest_pause_ms < 60, "{}", cluster.longest_pause_ms);
+    }
+}

@@ -1,0 +1,140 @@
+//! Where a region's copies go for a while, if most of its servers are slow.
+//!
+//! Every commit of such a region waits for a slow server, even after that has given away all its
+//! other work. So slow servers make way for healthy ones, until those are a majority. Each host works
+//! this out from heartbeats, and each leader acts on its own host's word, as it would on the map's.
+
+use std::collections::BTreeSet;
+
+use meridian_mesh::Health;
+use meridian_placement::{Map, Servers, Standing};
+use meridian_world::{RegionId, ServerId};
+
+/// How each server last said that it was. A slow one is often out of touch, and is still slow then.
+#[derive(Default)]
+pub(crate) struct StandIns {
+    slow: BTreeSet<ServerId>,
+    /// Those that have been slow since none was. A copy that comes back is work for its server, so
+    /// it doesn't come back to a slow one just because another has recovered.
+    lately_slow: BTreeSet<ServerId>,
+    healthy: BTreeSet<ServerId>,
+}
+
+impl StandIns {
+    /// Takes the health of this server and of those in reach. Returns whether a placement may have changed.
+    pub fn review(&mut self, me: ServerId, heard: &[(ServerId, Health)]) -> bool {
+        let before = (self.slow.clone(), self.healthy.clone());
+        // A slow server loses touch with the others through no fault of theirs.
+        if !heard.contains(&(me, Health::Slow)) {
+            self.healthy.retain(|server| heard.iter().any(|(it, _)| it == server));
+        }
+        for &(server, health) in heard {
+            if health == Health::Slow {
+                self.healthy.remove(&server);
+                self.slow.insert(server);
+            } else if health == Health::Healthy {
+                self.slow.remove(&server);
+                self.healthy.insert(server);
+            }
+        }
+        let were_several = self.lately_slow.len() > 1;
+        self.lately_slow.retain(|_| !self.slow.is_empty());
+        self.lately_slow.extend(&self.slow);
+        (were_several || self.lately_slow.len() > 1)
+            && (&before.0, &before.1) != (&self.slow, &self.healthy)
+    }
+
+    /// The slow servers, if there are enough of them to be some region's majority.
+    pub fn slow_together(&self) -> impl Iterator<Item = ServerId> {
+        self.slow.iter().copied().filter(|_| self.slow.len() > 1)
+    }
+
+    /// The map's placement, unless most of that is slow. Then the slow servers that stay come last.
+    pub fn placement(&self, map: &Map, region: RegionId) -> Servers {
+        let mut servers = Servers::from(map.servers_of(region));
+        let slow_count =
+            |servers: &Servers| servers.iter().filter(|it| self.lately_slow.contains(it)).count();
+        while slow_count(&servers) > 1
+            && let Some((at, stand_in)) = self.next_swap(map, region, &servers)
+        {
+            servers.remove(at);
+            servers.push(stand_in);
+            servers.sort_by_key(|server| self.slow.contains(server));
+        }
+        servers
+    }
+
+    /// The last slow server that a healthy one can replace with no two copies in one domain.
+    fn next_swap(
+        &self,
+        map: &Map,
+        region: RegionId,
+        servers: &Servers,
+    ) -> Option<(usize, ServerId)> {
+        // Each region's search begins at another member, which spreads the work.
+        let members = map.members.iter().cycle().skip(region.index() % map.members.len());
+        let candidates = members
+            .take(map.members.len())
+            .filter(|(id, it)| self.healthy.contains(id) && it.standing == Standing::Serving);
+        (0..servers.len()).rev().filter(|at| self.slow.contains(&servers[*at])).find_map(|at| {
+            let staying = || servers.iter().filter(|it| **it != servers[at]);
+            let is_taken = |domain| {
+                staying().any(|it| map.members.get(it).map(|it| &it.domain) == Some(domain))
+            };
+            let (&stand_in, _) =
+                candidates.clone().find(|(_, member)| !is_taken(&member.domain))?;
+            Some((at, stand_in))
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meridian_placement::Member;
+    use meridian_world::World;
+
+    use super::*;
+
+    /// Where a region of servers 0, 1 and 2 goes, after each of `stages` in turn. Each letter is a
+    /// server's domain, in capitals if it is slow.
+    fn check(stages: &str, expected: [u32; 3]) {
+        let servers = stages.split(' ').next().unwrap();
+        let member = |letter: char| Member {
+            peer_address: String::new(),
+            client_url: String::new(),
+            domain: letter.to_ascii_lowercase().into(),
+            standing: Standing::Serving,
+        };
+        let ids = || (0..).map(ServerId);
+        let world = "name = ''\nregions = [1, 1]\nregion_side_m = 100\nthreshold = 0.02";
+        let members = ids().zip(servers.chars().map(member)).collect();
+        let map = Map::found(1, World::from_toml(world).unwrap(), members, Default::default());
+        let map = Map { placement: vec![ids().take(3).collect()], ..map };
+        let health =
+            |letter: char| if letter.is_uppercase() { Health::Slow } else { Health::Healthy };
+        let mut stand_ins = StandIns::default();
+        for stage in stages.split(' ') {
+            stand_ins.review(ServerId(2), &Vec::from_iter(ids().zip(stage.chars().map(health))));
+        }
+        assert_eq!(stand_ins.placement(&map, RegionId(0))[..], expected.map(ServerId), "{stages}");
+    }
+
+    #[test]
+    fn slow_servers_make_way_only_while_they_are_a_majority_and_never_share_a_domain() {
+        check("Abcd", [0, 1, 2]);
+        check("AbcDe", [0, 1, 2]);
+        check("ABc", [0, 1, 2]);
+        check("ABcd", [2, 3, 0]);
+        check("ABcc", [0, 1, 2]);
+        check("ABca", [2, 3, 1]);
+        check("ABCdef", [3, 4, 0]);
+    }
+
+    #[test]
+    fn a_copy_comes_back_only_to_a_server_that_has_recovered() {
+        check("ABcd aBcd", [0, 2, 3]);
+        check("ABcd Abcd", [1, 2, 3]);
+        check("ABcd aBcd abcd", [0, 1, 2]);
+        check("ABcd abcd Abcd", [0, 1, 2]);
+    }
+}

@@ -1,0 +1,80 @@
+//! What a leader does while several servers are slow at once.
+//!
+//! A region with two slow voters is given a new placement by its host. To get there it needs two
+//! commits, each with a slow voter's help. A server that gets more entries than it can save takes
+//! longer over every turn, so for a few seconds the slow servers are sent nothing else.
+
+use std::time::Duration;
+
+use meridian_world::{Moment, ServerId};
+
+use super::Replica;
+use crate::{
+    context::Context,
+    voters::{ReplicaId, is_majority},
+};
+
+/// For at most so long, a slow server's copies fall behind on purpose.
+const RELIEF: Duration = Duration::from_secs(10);
+/// A slow server may be silent for so many times as long as another.
+const EXTRA_PATIENCE: u32 = 6;
+
+/// The servers that are slow, if there are two or more.
+#[derive(Default)]
+pub(crate) struct SlowTogether {
+    servers: Vec<ServerId>,
+    relief_until: Moment,
+    /// Those that have yet to say that they keep up again.
+    behind: Vec<ServerId>,
+}
+
+impl SlowTogether {
+    pub fn set(&mut self, now: Moment, servers: Vec<ServerId>) {
+        if servers.iter().any(|server| !self.has(*server)) {
+            self.relief_until = now + RELIEF;
+            self.behind.clone_from(&servers);
+        }
+        self.servers = servers;
+    }
+
+    pub fn end_relief(&mut self, server: ServerId) {
+        self.behind.retain(|it| *it != server);
+    }
+
+    pub fn has(&self, server: ServerId) -> bool {
+        self.servers.contains(&server)
+    }
+
+    /// How long to wait for `server`, if for any other it would be `usual`.
+    pub fn patience(&self, server: ServerId, usual: Duration) -> Duration {
+        if self.has(server) { usual * EXTRA_PATIENCE } else { usual }
+    }
+
+    fn is_relieved(&self, now: Moment) -> bool {
+        now < self.relief_until && !self.servers.is_empty()
+    }
+}
+
+impl Replica {
+    /// Whether `peer` is to be sent no entries for now, since commits don't need it and others do.
+    pub(super) fn spares(&self, cx: &Context, peer: ReplicaId) -> bool {
+        cx.slow_together.is_relieved(cx.now)
+            && cx.slow_together.behind.contains(&peer.server())
+            && self.has_fast_majority(cx)
+    }
+
+    /// Whether proposals wait, so as not to come before the changes that replace a slow voter.
+    pub(super) fn is_replacing_slow_voter(&self, cx: &Context) -> bool {
+        let is_slow = |server: &ServerId| cx.slow_together.has(*server);
+        cx.slow_together.is_relieved(cx.now)
+            && self.voters().iter().filter(|voter| is_slow(&voter.server())).count() > 1
+            && self.placement.iter().filter(|server| is_slow(server)).count() <= 1
+    }
+
+    fn has_fast_majority(&self, cx: &Context) -> bool {
+        let is_fast =
+            |id: &&ReplicaId| !cx.slow_together.has(id.server()) && self.is_present(cx, **id);
+        let fast = self.voters().iter().filter(is_fast).map(|voter| voter.server());
+        is_majority(fast.clone().count(), self.voters().len()) && cx.roster.domains.are_spread(fast)
+    }
+}
