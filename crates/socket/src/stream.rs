@@ -41,6 +41,7 @@ pub struct Stream {
     is_readable: bool,
     /// The end of the stream is waiting behind whatever is unread.
     is_ending: bool,
+    is_finished: bool,
 }
 
 impl Stream {
@@ -54,6 +55,7 @@ impl Stream {
             records: RecordCounter::default(),
             is_readable: false,
             is_ending: false,
+            is_finished: false,
         };
         if let Some(tls) = &mut stream.tls {
             // The caller bounds the backlog, and knows what to do when it is full.
@@ -94,6 +96,11 @@ impl Stream {
         buffer.is_decrypted = self.tls.is_some();
         let Some(tls) = &mut self.tls else { return Ok(&mut buffer.received[..count]) };
         self.records.count(&buffer.received[..count]);
+        if self.is_finished {
+            // A bad record would call for an alert, and rustls asserts that none follows a goodbye.
+            buffer.decrypted.clear();
+            return Ok(&mut []);
+        }
         let decrypted = decrypt(tls, &buffer.received[..count], &mut buffer.decrypted);
         // Even after a failure, since an alert tells the other end why.
         self.wire.take_records(tls);
@@ -155,7 +162,9 @@ impl Stream {
     }
 
     /// Tells the other end that nothing more will come, unless there is still a backlog.
+    /// What is read from now on is not decrypted, and is only fit to be discarded.
     pub fn finish(&mut self) {
+        self.is_finished = true;
         if let Some(tls) = &mut self.tls {
             tls.send_close_notify();
             self.wire.take_records(tls);

@@ -144,3 +144,25 @@ fn a_reader_is_seen_to_make_progress_while_the_kernel_takes_nothing_new() {
     });
     assert!(is_noticed);
 }
+
+#[test]
+fn what_comes_after_a_goodbye_is_discarded_even_if_it_is_not_tls() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let tcp = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    let client = thread::spawn(move || {
+        let stream = rustls::StreamOwned::new(trusting(1).connect("127.0.0.1").unwrap(), tcp);
+        let (mut client, _) = tungstenite::client("wss://127.0.0.1", stream).unwrap();
+        client.send(Message::binary("unwelcome")).unwrap();
+        assert!(client.read().unwrap().is_close());
+        let tcp = &mut client.get_mut().sock;
+        tcp.read_to_end(&mut Vec::new()).unwrap();
+        tcp.write_all(b"this is no TLS record").unwrap();
+    });
+    let (tcp, _) = listener.accept().unwrap();
+    tcp.set_nonblocking(true).unwrap();
+    let tls = authority(1).server("127.0.0.1").unwrap();
+    let socket = Socket::accept(mio::net::TcpStream::from_std(tcp), Some(&tls), 100).unwrap();
+    let ended = drive(socket, |socket, _| socket.close());
+    assert!(matches!(ended, Ended::Closed), "{ended}");
+    client.join().unwrap();
+}
