@@ -41,7 +41,9 @@ impl View {
     fn known(&self, key: Key, entry: &Entry, since: Step, is_owed: bool) -> Known {
         let last = self.objects.observe_key(key, &self.index);
         let is_gone = self.objects.is_removed(key);
-        let lacks = if is_gone || entry.history.data_changed > since {
+        // One that was only carried out of the mirror's reach is still as the mirror last had it.
+        let is_as_it_was = last.pose.is_some() && last.version == entry.object.version;
+        let lacks = if is_gone && !is_as_it_was || entry.history.data_changed > since {
             Carry::StateAndData
         } else if is_owed | (entry.history.changed > since) {
             Carry::State

@@ -151,6 +151,10 @@ fn a_rider_whose_view_has_followed_the_van_hears_what_was_said_on_the_way() {
         new.view.insert(old.live[&id].1.clone(), new.source);
     }
     new.view.hear(ObjectId(FRIEND), whisper, true);
+    for id in [FRIEND, AVATAR] {
+        let last = old.view.observe(ObjectId(id)).unwrap();
+        old.view.remove(old.live[&id].0, last, old.source.stamp);
+    }
     let held = old.export(&client);
     new.open(&mut client, &held);
     assert_eq!(step(&mut new, &mut client.viewer, &mut client.set).1, 1);
