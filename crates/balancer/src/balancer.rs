@@ -205,7 +205,9 @@ impl Balancer {
             && (self.is_cut_off() || self.peers().any(|it| self.heard[&it].health > health));
         match may_have_a_fitter_peer {
             false => Duration::ZERO,
-            true if self.is_unfit() => timing::GREETING_HELD_BACK,
+            true if self.is_cut_off() || self.availability.is_stalled() => {
+                timing::GREETING_HELD_BACK
+            }
             true => timing::GREETING_HELD_BRIEFLY,
         }
     }

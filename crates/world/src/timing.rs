@@ -100,10 +100,10 @@ pub const WRITER_MOVE: Duration = ms(700);
 pub const REGION_LINGER: Duration = ms(2000);
 /// A view or a connection that has just arrived is not sent on for the sake of load.
 pub const SETTLING_IN: Duration = ms(1000);
-/// A server that is unfit to serve keeps its Greeting back this long. A client dials several
+/// A server that is cut off or stalled keeps its Greeting back this long. A client dials several
 /// servers at once, so it gets a fitter one if it can reach any, and this one if it can't.
 pub const GREETING_HELD_BACK: Duration = ms(1000);
-/// One that is only resting or draining can serve, and may be the best that the client has dialled.
+/// One that is only slow, resting or draining can serve, and may be the best that the client has dialled.
 /// So it gives the others a start that leaves a login in time.
 pub const GREETING_HELD_BRIEFLY: Duration = times(2, STEP);
 
