@@ -14,3 +14,4 @@ A view that ends because its avatar has teleported again is reopened without a p
 **Cost.** The links' format rose to 13. Fronts wake more often. An earlier trial of the same change took about a tenth more CPU in `churn`.
 
 **What is left.** One writer's attachments of one object across regions are made in turn, since they must keep their order. So [a long enough queue of them is late](bug-queue-of-attachments.md).
+A writer whose round trip is over 100 ms has so little to spare that even one can be some 20 ms late. The seeds that show that are in [known-failures.txt](../proof/simulator/tests/known-failures.txt).
