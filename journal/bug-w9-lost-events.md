@@ -11,6 +11,7 @@ State: partly fixed.
 | A rider missed what its vehicle emitted between two jumps, if the second took its view to another server. | The new mirror had the event only as a repeat, and couldn't tell how long the rider had sat still. | A rider that is at the version which its client brought has sat still since the last frame. |
 | An event was lost while a view moved. | The new view passed over all that was below the floor. But the floor rises when a view ends, which may be long after it last listened. | The old view says how far it had listened. |
 | A subscriber got an event, and never the state that it came from. | The object left in the same frame, so it got no update. And a region publishes only the last of a run of changes. | The feed sends an unpublished state with its event. The mirror keeps the states with the event, and sends them in a frame just ahead of the leave (`view/src/last_states.rs`). |
+| The same, just after its view had moved. | The new view dropped the object, which had no handle yet. | It rebinds the object with that state, and lets it leave in a frame just behind. |
 
 **Two reports were the checker's errors.** In the hostile seed 2090315 at d486b28, a frame dropped an event for the budget and counted it. The checker placed that event by a track that skipped its version, and so took it for nearer than one that was sent.
 It now uses the event's own version. It also demanded an attached object's event from a viewer that had just lost the layer on which the event was emitted, although sending it would have been a leak.
@@ -19,9 +20,10 @@ It now uses the event's own version. It also demanded an attached object's event
 
 **Tests.** `view/tests/view/events.rs` and `riders.rs`, `node/src/front/event_tests.rs`, and the checker's `tests/promises/events.rs`.
 
-**Cost.** An event that follows a change in the same batch takes the object's whole state with it to each mirror. Each event in a group costs a walk through that group.
+**Cost.** An event that follows a change in the same batch takes the object's whole state with it to each mirror. Every mirror keeps its emitter's state with each event. Each event in a group costs a walk through that group.
 
-**What is left.** If a subscriber's view moves just as an object changes, emits and leaves, the new view drops the object and sends the event without that last state. `and_so_it_has_just_after_its_view_has_moved` shows it, and is expected to fail.
+**What is left.** If a subscriber's view moves just as a child changes, emits and leaves, the new view drops it and sends the event without that last state. `and_so_it_has_of_a_child_just_after_its_view_has_moved` shows it, and is expected to fail.
+So it does for any object, if the new mirror has the event only as a repeat and never had the state, or can't tell that the state is newer than the client's.
 The state is also left out if it has another parent than the subscriber holds, and either parent leaves in the same frame. It would leave that parent in the set for a moment with nothing hanging from it.
 A viewer that boards a vehicle and takes a coarser threshold just as that emits and jumps is judged by the new threshold, as the protocol says, and misses the event (`simulate 9231857 --hostile`).
 A rider also still misses an event between two jumps if it shifts in its seat as well, and its view moves to a mirror that has the event only as a repeat.

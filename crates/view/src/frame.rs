@@ -147,8 +147,13 @@ impl View {
         let (start, sent) = (out.len(), SentParents::new(self, viewer.looked));
         let digest = viewer.digest.wrapping_add(self.digest_of_moves(&scratch.moves, &sent));
         self.write_prelude(viewer, avatar, &sent, scratch, out);
+        let events = scratch.audible.iter(&self.events);
+        let kept = self.keep_for_last_states(viewer, &mut scratch.moves, events);
         (viewer.looked, viewer.digest) = (self.now, digest);
-        let written = self.write(viewer, (avatar, from), since, scratch, out);
+        let written = match kept.is_empty() {
+            true => self.write(viewer, (avatar, from), (since, &[]), scratch, out),
+            false => self.write_and_let_go(viewer, (avatar, from), (since, &kept), scratch, out),
+        };
         viewer.ration.spend(out.len() - start);
         Written { bytes: out.len() - start, ..written }
     }
@@ -340,12 +345,43 @@ impl View {
         }
     }
 
+    /// Writes a frame that rebinds the `kept` objects, and then one in which they leave, with their events.
+    #[cold]
+    fn write_and_let_go(
+        &self,
+        viewer: &mut Viewer,
+        viewpoint: (Key, Place),
+        (since, kept): ([Step; 2], &[Rebind]),
+        scratch: &mut Scratch,
+        out: &mut Vec<u8>,
+    ) -> Written {
+        let ids = HashSet::from_iter(kept.iter().map(|it| it.object.id));
+        let events = scratch.audible.split_off(&self.events, |id| ids.contains(&id));
+        let terms = ids.iter().map(|&id| self.digest_key.term(id)).fold(0, u64::wrapping_add);
+        viewer.digest = viewer.digest.wrapping_add(terms);
+        let written = self.write(viewer, viewpoint, (since, kept), scratch, out);
+        viewer.digest = viewer.digest.wrapping_sub(terms);
+
+        let (start, avatar) = (out.len(), &self.objects.entry(viewpoint.0).object);
+        let leaves = Vec::from_iter(kept.iter().map(|it| it.handle));
+        let writer = Writer::new(out, avatar.version, viewer.features).for_viewer(avatar.id);
+        writer.drops(&[]).leaves(&leaves).rebinds(iter::empty()).enters(iter::empty()).updates(0);
+        events.append_to(&self.events, out);
+        scratch.frames.push((start..out.len(), viewer.digest));
+        Written {
+            leaves: written.leaves + kept.len(),
+            events: written.events + events.len(),
+            ..written
+        }
+    }
+
     /// `since` has the steps at which the client's fresh and aged objects were last all current.
+    /// The `kept` objects are rebound too.
     fn write(
         &self,
         viewer: &mut Viewer,
         viewpoint: (Key, Place),
-        since: [Step; 2],
+        (since, kept): ([Step; 2], &[Rebind]),
         scratch: &mut Scratch,
         out: &mut Vec<u8>,
     ) -> Written {
@@ -355,7 +391,7 @@ impl View {
         let written = Written {
             bytes: 0,
             enters: moves.enters.len(),
-            updates: updates + moves.rebinds.len() + moves.restated.len(),
+            updates: updates + moves.rebinds.len() + kept.len() + moves.restated.len(),
             leaves: moves.drops.len() + moves.leaves.len(),
             events: audible.len(),
         };
@@ -381,11 +417,16 @@ impl View {
         };
         let rebinds =
             moves.rebinds.iter().zip(self.objects.entries(&moves.rebinds, |&(_, key, _)| key));
-        let rebinds = rebinds.map(|(&(position, handle, carry), entry)| Rebind {
+        let mut rebinds = rebinds.map(|(&(position, handle, carry), entry)| Rebind {
             position,
             handle,
             object: &entry.object,
             carry,
+        });
+        // A chain would have no exact length.
+        let rebinds = (0..rebinds.len() + kept.len()).map(|at| match kept.get(at) {
+            Some(&rebind) => rebind,
+            None => rebinds.next().expect("the range is as long as the two lists"),
         });
         let restated = moves.restated.iter().map(|&key| (key, &self.objects.entry(key).object));
         let mut writer = Writer::new(out, avatar.version, viewer.features)

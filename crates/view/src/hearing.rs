@@ -115,6 +115,11 @@ impl Hearing {
         Self { next: 0, waiting: Vec::new(), credit_bytes: (f32::MAX, 0), listened, earlier }
     }
 
+    /// How far the client's earlier views had come. They sent it no state with a higher stamp.
+    pub fn listened_before(&self) -> Stamp {
+        self.earlier.heard.listened
+    }
+
     /// Considers the events that have come since the last call. `distance_to` says how far each is,
     /// squared, if it is for this viewer. The events of an object that `must_wait` are put off.
     #[inline]

@@ -2,11 +2,12 @@
 //!
 //! A frame's updates see to that for an object that stays in the set. One that leaves gets no update,
 //! so its state is kept with the event, and is sent in a frame just ahead of the one that has both.
+//! One that a new view would drop is rebound with that state instead, and leaves in a frame just behind.
 
 use std::{iter, ops::Range};
 
-use meridian_protocol::frame::Writer;
-use meridian_world::{HashMap, HashSet, Layer, Object, ObjectId, Place, Version};
+use meridian_protocol::frame::{Carry, Rebind, Writer};
+use meridian_world::{HashMap, HashSet, Layer, Object, ObjectId, Place, Stamp, Version};
 
 use crate::{
     DigestKey, Key, Step, View, Viewer, admission::Moves, digest::SentParents, event_log::Logged,
@@ -19,6 +20,8 @@ pub(crate) struct LastStates {
     line: Vec<LastState>,
     /// Where they put the emitter in the world.
     place: Place,
+    /// A stamp at which the emitter was so.
+    as_of: Stamp,
 }
 
 /// An object, with the step in which it came to be so.
@@ -40,8 +43,13 @@ pub(crate) struct Prelude<'a> {
 }
 
 impl View {
-    /// The states to keep with an event of `id`. `unpublished` is one that its region may never tell of.
-    pub(crate) fn last_states(&self, id: ObjectId, unpublished: Option<Object>) -> LastStates {
+    /// The states to keep with an event of `id` at `stamp`. `unpublished` is one that its region may never tell of.
+    pub(crate) fn last_states(
+        &self,
+        id: ObjectId,
+        unpublished: Option<Object>,
+        stamp: Stamp,
+    ) -> LastStates {
         let is_seen =
             |&key: &Key| self.has_true_place(key) && self.index.layer(key) != Layer::CAMERA;
         let Some(key) = self.objects.find(id, None).filter(is_seen) else {
@@ -53,14 +61,50 @@ impl View {
         };
         if let Some(object) = unpublished.filter(is_newer) {
             let (place, changed) = (object.pose.place, self.now + 1);
-            return LastStates { line: vec![LastState { key, object, changed }], place };
+            return LastStates {
+                line: vec![LastState { key, object, changed }],
+                place,
+                as_of: stamp,
+            };
         }
         let state = |key| {
             let entry = self.objects.entry(key);
             LastState { key, object: entry.object.clone(), changed: entry.history.changed }
         };
         let place = self.objects.placed(key, &self.index).unwrap_or_default().place;
-        LastStates { line: self.index.upward(key).map(state).collect(), place }
+        let as_of = self.objects.entry(key).source.stamp;
+        LastStates { line: self.index.upward(key).map(state).collect(), place, as_of }
+    }
+
+    /// Takes out of a subscriber's drops those that have emitted from a state which it lacks.
+    pub(crate) fn keep_for_last_states<'a>(
+        &self,
+        viewer: &Viewer,
+        moves: &mut Moves,
+        events: impl Iterator<Item = &'a Logged>,
+    ) -> Vec<Rebind<'a>> {
+        let area = self.get(viewer.avatar).and_then(|it| it.data.extras().area);
+        let Some(area) = area.filter(|_| !moves.drops.is_empty()) else { return Vec::new() };
+        let mut newest = HashMap::default();
+        for Logged { id, event, states: LastStates { line, place, as_of }, .. } in events {
+            // A child's parent may be leaving too. And the client may have a later state than an old one.
+            if let [LastState { key, object, .. }] = &line[..]
+                && object.data.extras().layer == event.layer
+                && area.contains(*place)
+                && *as_of > viewer.hearing.listened_before()
+            {
+                newest.insert(*id, (*key, object));
+            }
+        }
+        let (mut kept, mut ids) = (Vec::new(), moves.dropped_ids.iter());
+        moves.drops.retain(|&position| {
+            let Some(&(handle, object)) = ids.next().and_then(|id| newest.get(id)) else {
+                return true;
+            };
+            kept.push(Rebind { position, handle, object, carry: Carry::StateAndData });
+            false
+        });
+        kept
     }
 
     /// What a subscriber lacks of the states that `events` came from, for the emitters that leave.
@@ -85,7 +129,7 @@ impl View {
             let parents = [sent.parent(it.key), it.object.data.parent()];
             parents[0] != parents[1] && parents.into_iter().flatten().any(is_leaving)
         };
-        for LastStates { line, place } in events {
+        for LastStates { line, place, .. } in events {
             if leaving.contains(line[0].key as usize)
                 && line.iter().all(|it| held.contains(it.key as usize))
                 && area.contains(*place)

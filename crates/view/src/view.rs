@@ -16,7 +16,6 @@ use crate::{
     event_log::{EventLog, Logged},
     groups::Groups,
     hearing::Hearing,
-    last_states::LastStates,
     objects::{LINGER, Objects},
     property_changes::PropertyChanges,
     ration::{Delays, Ration},
@@ -67,8 +66,6 @@ pub struct View {
     /// One for each length of tick, from 1 step up.
     staggers: Vec<Stagger>,
     has_an_avatar_jumped: bool,
-    /// The last step that served a subscriber, if any has.
-    subscribed_at: Option<Step>,
     /// The last step for which an object came back at the very version that it had left at.
     pub(crate) came_back_unchanged: Step,
     /// The last step taken.
@@ -99,7 +96,6 @@ impl View {
             arrived_parents: Vec::new(),
             staggers: (1..=config.tick()).map(Stagger::new).collect(),
             has_an_avatar_jumped: false,
-            subscribed_at: None,
             came_back_unchanged: 0,
             now: 0,
             delays: Delays::default(),
@@ -353,7 +349,6 @@ impl View {
             let is_blind = self.config.has(Bug::SubscribeByRule);
             viewer.eye.set_area(area.filter(|_| !is_blind));
             viewer.ration.set_unlimited(area.is_some());
-            self.subscribed_at = area.map(|_| self.now).or(self.subscribed_at);
             viewer
                 .eye
                 .set_filter(settings, (self.index.layer(key) != Layer::PUBLIC).then_some(key));
@@ -443,9 +438,7 @@ impl View {
             true => Vec::new(),
             false => self.riders_in_range((id, state.as_ref()), &event),
         };
-        let has_subscribers = self.subscribed_at.is_some_and(|then| self.now - then < LINGER);
-        let states =
-            if has_subscribers { self.last_states(id, state) } else { LastStates::default() };
+        let states = self.last_states(id, state, event.order.stamp);
         let came = self.now + 1;
         self.events.push(Logged { id, event, came, is_repeat, is_in_step, riders, states });
     }
@@ -571,6 +564,7 @@ impl Scene for View {
     type Key = Key;
 
     fn insert(&mut self, object: Object, source: Source) -> Key {
+        self.horizon = self.horizon.max(source.stamp);
         let key = if let Some(key) = self.objects.revive(object.id) {
             if object.version == self.objects.entry(key).object.version {
                 self.came_back_unchanged = self.now + 1;
@@ -599,6 +593,7 @@ impl Scene for View {
     }
 
     fn update(&mut self, key: Key, to: Version, pose: &Pose, data: Option<Data>, source: Source) {
+        self.horizon = self.horizon.max(source.stamp);
         let old = self.objects.entry(key).source;
         if old.region.is_none() && old != source {
             self.note_end_of_handoff(key);

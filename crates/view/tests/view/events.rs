@@ -317,19 +317,42 @@ fn a_subscriber_has_the_state_that_an_event_came_from_though_the_object_leaves_a
 }
 
 #[test]
-#[should_panic(expected = "known issue W9")]
 fn and_so_it_has_just_after_its_view_has_moved() {
+    for has_changed in [false, true] {
+        let (mut stage, mut client) = scene();
+        subscribe(&mut stage, [0, 200]);
+        stage.step([&mut client]);
+        stage.tick_clock();
+        has_changed.then(|| stage.edit(BELL, |bell| bell.data = b"cracked"[..].into()));
+        ring(&mut stage, 10);
+        stage.remove(BELL);
+        let held = stage.export(&client);
+        stage.open(&mut client, &held);
+        let expected = [(BELL, Some(2)), (BELL, None), (BELL, Some(0))];
+        assert_eq!(story_of_a_step(&mut stage, &mut client), expected[usize::from(!has_changed)..]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue W9")]
+fn and_so_it_has_of_a_child_just_after_its_view_has_moved() {
+    const CLAPPER: u64 = 3;
     let (mut stage, mut client) = scene();
     subscribe(&mut stage, [0, 200]);
-    stage.step([&mut client]);
-    stage.edit(BELL, |bell| bell.data = b"cracked"[..].into());
-    ring(&mut stage, 10);
-    stage.remove(BELL);
+    stage.edit(CLAPPER, |it| {
+        (it.pose.place, it.data) =
+            (Offset::default().into(), it.data.clone().with_parent(Some(ObjectId(BELL))));
+    });
+    story_of_a_step(&mut stage, &mut client);
+    stage.tick_clock();
+    stage.edit(CLAPPER, |it| it.pose.size_mm += 1);
+    stage.view.hear(ObjectId(CLAPPER), event(&stage, BELL, 10, 1), false);
+    stage.remove(CLAPPER);
     let held = stage.export(&client);
     stage.open(&mut client, &held);
     let story = story_of_a_step(&mut stage, &mut client);
-    assert!(story.contains(&(BELL, Some(0))));
-    assert!(story.contains(&(BELL, Some(2))), "known issue W9");
+    assert!(story.contains(&(CLAPPER, Some(0))));
+    assert!(story.contains(&(CLAPPER, Some(2))), "known issue W9");
 }
 
 #[test]
