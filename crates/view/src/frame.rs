@@ -415,25 +415,12 @@ impl View {
                 (key, object)
             })
         };
-        let rebinds =
-            moves.rebinds.iter().zip(self.objects.entries(&moves.rebinds, |&(_, key, _)| key));
-        let mut rebinds = rebinds.map(|(&(position, handle, carry), entry)| Rebind {
-            position,
-            handle,
-            object: &entry.object,
-            carry,
-        });
-        // A chain would have no exact length.
-        let rebinds = (0..rebinds.len() + kept.len()).map(|at| match kept.get(at) {
-            Some(&rebind) => rebind,
-            None => rebinds.next().expect("the range is as long as the two lists"),
-        });
         let restated = moves.restated.iter().map(|&key| (key, &self.objects.entry(key).object));
         let mut writer = Writer::new(out, avatar.version, viewer.features)
             .for_viewer(avatar.id)
             .drops(&moves.drops)
             .leaves(&moves.leaves)
-            .rebinds_and_restatements(rebinds, restated)
+            .rebinds_and_restatements(self.rebinds(moves, kept), restated)
             .enters(enters(first))
             .updates(updates);
         for (keys, since) in keys.iter().zip(since) {
@@ -459,6 +446,24 @@ impl View {
             frames.push((start..out.len(), digest.get()));
         }
         written
+    }
+
+    fn rebinds<'a>(
+        &'a self,
+        moves: &'a Moves,
+        kept: &'a [Rebind],
+    ) -> impl ExactSizeIterator<Item = Rebind<'a>> {
+        let entries = self.objects.entries(&moves.rebinds, |&(_, key, _)| key);
+        let mirrored =
+            moves.rebinds.iter().zip(entries).map(|(&(position, handle, carry), entry)| Rebind {
+                position,
+                handle,
+                object: &entry.object,
+                carry,
+            });
+        // A chain doesn't know its exact length.
+        let mut all = mirrored.chain(kept.iter().copied());
+        (0..moves.rebinds.len() + kept.len()).map(move |_| all.next().expect("there are so many"))
     }
 
     /// An event can't come before its object. So those of the `later` enters go in a run's last frame.
