@@ -8,6 +8,7 @@ State: fixed.
 
 **Fix.** A player that sees any private layer, or rides on one, gets frames and answers about its sight only while the mirror is current for its avatar (`Mirror::is_current`, and `may_show` in `view-server/src/mirror_state.rs`).
 That means that the region which has the avatar, or is about to get it, has an owner whose feed has spoken in the last three heartbeats. This holds for a session that stays connected as well as for a new one.
+A server that wakes from a pause of over six heartbeats trusts no feed for three more. At first it did, and in one hostile seed a deposed owner woke and let a player read an object on a layer that it had lost.
 The checker no longer lets a fault excuse the use of a revoked layer.
 
 **Tests.** `node/src/front/layer_tests.rs`, and the simulator's `stories/revocations.rs`.

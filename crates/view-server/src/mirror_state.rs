@@ -26,6 +26,8 @@ pub(crate) struct MirrorState {
     last_step: (Moment, Stamp),
     /// The mirror may hold objects from before an outage that ended at about this stamp.
     outage_ended: Stamp,
+    /// When the first step after the last pause began.
+    woke: Option<Moment>,
     /// A publisher that is well speaks at least this often.
     pub feed_silence: Duration,
 }
@@ -45,6 +47,7 @@ impl MirrorState {
             deliveries: Vec::new(),
             last_step: (now, Stamp(0)),
             outage_ended: Stamp(0),
+            woke: None,
             feed_silence: timing::LINK_SILENCE,
         }
     }
@@ -65,10 +68,25 @@ impl MirrorState {
             self.outage_ended = self.least_floor(now);
             self.mirror.request_again();
         }
+        if self.is_waking(now) {
+            self.woke = Some(now);
+        }
         if !is_healthy {
             self.outage_ended = self.outage_ended.max(clock);
         }
         self.last_step = (now, clock);
+    }
+
+    fn is_waking(&self, now: Moment) -> bool {
+        now - self.last_step.0 > 2 * self.feed_silence
+    }
+
+    /// Whether the mirror would have heard of a change to `avatar`. What it hears just after a pause is no
+    /// proof: that may have waited all along, or come from an owner here that has yet to learn of its successor.
+    fn is_current(&self, now: Moment, avatar: ObjectId) -> bool {
+        let has_just_woken = self.woke.is_some_and(|then| now - then <= self.feed_silence);
+        !(self.is_waking(now) || has_just_woken)
+            && self.mirror.is_current(avatar, now, self.feed_silence)
     }
 
     /// The floor for a client that brings none, so that it is shown nothing from before an outage.
@@ -96,7 +114,7 @@ impl MirrorState {
         self.view.layers_of(avatar, viewer).is_some_and(|(sees, is_on)| {
             let is_public = sees.is_empty() && !is_on.is_private();
             clearance.covers(sees.iter().chain([is_on]), || self.mirror.session_of(avatar))
-                && (is_public || self.mirror.is_current(avatar, now, self.feed_silence))
+                && (is_public || self.is_current(now, avatar))
         })
     }
 

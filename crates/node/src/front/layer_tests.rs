@@ -3,7 +3,7 @@
 use meridian_access::Grant;
 use meridian_protocol::wire::close::Reason;
 use meridian_world::{
-    Access, Data, Edit, ExtrasPatch, Layer, ObjectId, Patch, Refusal, RegionId, ServerId,
+    Access, Data, Edit, ExtrasPatch, Layer, ObjectId, Patch, Refusal, RegionId, ServerId, timing,
 };
 
 use super::script::{SERVICE, create_on, grant_of, on_layer};
@@ -122,6 +122,24 @@ fn a_layer_is_neither_seen_nor_used_while_nothing_is_heard_from_the_avatars_regi
     assert_eq!(town.answers(again), [Err(Refusal::Unavailable)]);
     town.run(150);
     assert!(sees(&town, again, secret));
+}
+
+/// What a server hears as it wakes may have waited through the pause, or come from its own deposed region.
+#[test]
+fn nor_is_it_seen_just_after_the_views_server_was_paused() {
+    let mut town = town_with_an_avatar(with_the_room(), Data::default());
+    let guest = town.invite(with_the_room());
+    town.submit(guest, EVE, Edit::Login(pose(90, 90, 1800), Data::default()));
+    town.run(30);
+    town.now = town.now + 7 * timing::HEARTBEAT;
+    let secret = ObjectId(SECRET.0 + 1);
+    town.submit(SERVICE, secret, Edit::Create(pose(90, 90, 500), on_layer(ROOM)));
+    let woke = town.now;
+    while !sees(&town, guest, secret) && town.now - woke < 10 * timing::HEARTBEAT {
+        town.step();
+    }
+    assert!(sees(&town, guest, secret));
+    assert!(town.now - woke > timing::LINK_SILENCE);
 }
 
 #[test]
