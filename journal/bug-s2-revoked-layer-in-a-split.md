@@ -15,3 +15,4 @@ The checker no longer lets a fault excuse the use of a revoked layer.
 
 **Cost.** Such a player's whole set stands still while its avatar's region has no owner, even for the second or two of a failover. Before, it went on seeing the neighbouring regions. Its changes that need its view are refused as `UNAVAILABLE` after 2 s.
 An owner that is cut off may take up to 1.2 s to step down, and its successor can commit a revocation after 0.6 s. So a split can still add about 0.6 s to the time that a revocation takes.
+While an overloaded cluster stretches its timeouts, it stretches these too.
