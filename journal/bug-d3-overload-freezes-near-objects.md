@@ -22,9 +22,9 @@ And a slow leader read its followers' answers too late to trust any of them with
 | 5% | 16, all for the whole 20 s | 14, of which 4 for the whole 20 s |
 | 10% | 14 | 0 |
 | 20% | 2 | 1 |
-| 30% | 0 | 1 |
+| 30% | 0, with one at just 5 s | 1 |
 
-On real processes, `bench churn --scale 0.15 --servers 5 --seconds 80 --faults two-slow --seed 15` had near objects up to 48 s behind, and pauses of 14 s throughout the minute. Now there is one pause, at the start.
+On real processes, `bench churn --scale 0.15 --servers 5 --seconds 80 --faults two-slow --seed 15` had near objects up to 48 s behind, trouble for the whole minute, and pauses of up to 14 s. Now there is one pause, at the start.
 On a busy machine it lasted 9.4 s in one run and 4.5 s in another, and 4.7 s with seed 16. The first of those runs also missed deadlines 10 s after the end, which we didn't trace.
 
 **What is left.** The handover and the move take about eight of a slow server's turns, and at a twentieth of its CPU a turn takes a second or more. Such a server may not even get to say that it is slow.

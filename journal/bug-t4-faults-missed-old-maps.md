@@ -18,7 +18,7 @@ Each run insists that every lineage has one history, that no entry is committed 
 and that healing ends with every copy in place and no operator. An old folder that knows of no other server is forgiven what it commits alone, but no other server may ever take that.
 It leaves out the one case that L1's entry says can't be helped.
 
-**On the old rules**, 117 of the first 1,003 seeds failed: in 18 an old disk's log spread (L1), in 81 an entry was committed in one domain (L2), in 11 on one disk (L7), and 7 didn't end whole.
+**On the old rules**, as the test was first written, 117 of the first 1,003 seeds failed: in 18 an old disk's log spread (L1), in 81 an entry was committed in one domain (L2), in 11 on one disk (L7), and 7 didn't end whole.
 
 **On drafts of the new rules** they found these mistakes. The last was in the old rules as well.
 
