@@ -33,4 +33,6 @@ It leaves out the one case that L1's entry says can't be helped.
 | A wiped voter never found a leader that the placement didn't name, and that leader waited for it. | stuck |
 | A report that had been on its way for seconds let an old disk restart alone, or made a recovery look safe. | fork, or loss |
 
+**On the rules as they are now**, `SEEDS=400000..500000 cargo test -p meridian-replication changing_cluster -- --nocapture` passes. Those runs had 27,029 old folders of a one-server world, 34,226 forced recoveries and 712,245 voters added.
+
 **The cost.** The test takes about 25 seconds of one core.
