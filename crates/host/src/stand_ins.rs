@@ -54,7 +54,9 @@ impl StandIns {
         let mut servers = Servers::from(map.servers_of(region));
         let slow_count =
             |servers: &Servers| servers.iter().filter(|it| self.lately_slow.contains(it)).count();
-        while slow_count(&servers) > 1
+        // With only two copies, every commit would still need the slow one that stays.
+        while servers.len() > 2
+            && slow_count(&servers) > 1
             && let Some((at, stand_in)) = self.next_swap(map, region, &servers)
         {
             servers.remove(at);
