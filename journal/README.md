@@ -122,42 +122,57 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | **Wrong answers** | | |
 | [W1](bug-w1-flipped-ledger-spreads.md) | One flipped bit in a ledger changes the world's threshold on every server. | fixed |
 | [W2](bug-w2-two-servers-one-id.md) | An old or stale directory gives two servers one id. | fixed |
+| [W3](bug-w3-deleted-parent-stays.md) | A deleted parent stayed in sets, and entered newcomers' sets. | partly fixed |
 | [W4](bug-w4-stale-route-refuses-healthy-object.md) | An object in a running region was refused as `UNAVAILABLE`. | fixed |
 | [W5](bug-w5-refused-term-is-made-later.md) | A change that was refused as `NOT_IN_CONTROL` was made afterwards. | fixed |
 | [W6](bug-w6-forgotten-too-early.md) | `FORGOTTEN` answered changes that were well inside the retry limit. | fixed |
 | [W7](bug-w7-deletion-forgotten-early.md) | A child that was deleted with its parent was forgotten within 30 s. | fixed |
 | [W8](bug-w8-claim-told-wrong-term.md) | A claim that was resent after a recovery was told a version that was not its term. | fixed |
+| [W9](bug-w9-lost-events.md) | Events were lost with no fault, and no count said so. | partly fixed |
 | [W10](bug-w10-avatars-expire-at-the-wrong-time.md) | Avatars expired too early, too late or never. | fixed |
 | [W11](bug-w11-one-wrong-clock.md) | One wrong clock ended good sessions, or lifted the caps. | fixed |
 | [W12](bug-w12-renewed-token-expires.md) | A token that was renewed in time still ends the session. | fixed |
 | **Security** | | |
+| [S1](bug-s1-forged-parents.md) | One player froze other players' views with false parents in a Watch. | fixed |
+| [S2](bug-s2-revoked-layer-in-a-split.md) | A revoked layer stayed open for as long as a split lasted. | fixed |
 | [S2](bug-s2-rider-lands-on-revoked-layer.md) | A rider landed on a layer that the same change revoked. | fixed |
+| [S3](bug-s3-layers-without-a-login.md) | A token without a layer went on seeing that layer. | fixed |
 | [S4](bug-s4-any-web-page.md) | Any web page can read and change the world of `meridian up` or `demo`. | fixed |
 | [S5](bug-s5-strangers-use-up-connections.md) | Strangers with no secret can kill a server, or shut the directory. | fixed |
 | [S6](bug-s6-stowaway.md) | A stowaway had a driver's legal changes refused. | fixed |
+| [S7](bug-s7-unpadded-refusals.md) | The order of two refusals showed that a hidden id was in use. | fixed |
 | **Crashes and hangs** | | |
 | [H1](bug-h1-large-entry-sets-off-elections.md) | One large entry sets off elections without end. | fixed |
 | [H2](bug-h2-snapshot-is-one-packet.md) | A snapshot is one packet, and one write. | fixed |
 | [H3](bug-h3-large-scan-never-arrives.md) | A large scan or frame never arrives, and is asked for again for ever. | fixed |
 | [H4](bug-h4-sdks-wait-on-dead-server.md) | The SDKs sit on a dead server for up to 60 s. | fixed |
+| [H5](bug-h5-pinned-parent-freezes-viewer.md) | A distant stopped region froze a healthy viewer's whole set. | fixed |
+| [H6](bug-h6-stuck-views-block-logins.md) | Views that couldn't begin locked players out of healthy regions. | fixed |
+| [H7](bug-h7-neglected-regions.md) | Nobody served the views of a region that had its majority. | fixed |
 | [H8](bug-h8-damaged-log-never-starts.md) | One damaged log file keeps a server from ever starting. | fixed |
 | [H9](bug-h9-bus-frozen-by-stopped-region.md) | Objects in running regions stood still while another region was stopped. | partly fixed |
 | [H10](bug-h10-neither-refused-nor-answered.md) | Requests that needed a stopped region were neither refused nor answered. | fixed |
+| [H11](bug-h11-viewer-waits-for-ever.md) | A viewer waited for ever, and was told nothing. | fixed |
 | [H12](bug-h12-failing-disk-counts-as-copy.md) | A server with a hung or failing disk still counts as a copy. | fixed |
 | [H13](bug-h13-restart-while-one-is-dead.md) | With one server dead, a restart of another stops their regions. | fixed |
 | [H14](bug-h14-restart-without-directory.md) | After an orderly stop, no player is served while the directory is down. | fixed |
 | [H15](bug-h15-drain-undone.md) | A pause undoes a finished drain. | fixed |
 | [H16](bug-h16-late-report-kills-server.md) | A restarted server exits when a paused etcd wakes. | fixed |
+| [H17](bug-h17-large-watches.md) | A player who saw over 40,300 objects lost its session at any failover. | fixed |
 | [H18](bug-h18-typescript-endless-loops.md) | Two TypeScript calls loop for ever. | fixed |
+| [H19](bug-h19-power-cut-during-forced-recovery.md) | A power cut during a forced recovery leaves the region waiting for the operator. | open |
+| [H20](bug-h20-garbage-after-goodbye.md) | A stranger can crash a server that was built with debug assertions. | fixed |
 | **Deadlines, and other promises** | | |
 | [D1](bug-d1-attachments-wait-a-step-at-each-hop.md) | Attachments missed the 250 ms on an idle cluster. | partly fixed |
 | [D2](bug-d2-mutual-attachments.md) | Roots that attach to each other passed on the way. | partly fixed |
-| [D3](bug-d3-overload-freezes-near-objects.md) | Overload freezes near objects for over 5 s. | open |
+| [D3](bug-d3-overload-freezes-near-objects.md) | Overload freezes near objects for over 5 s. | partly fixed |
+| [D4](bug-d4-reconnection-keeps-deleted-objects.md) | A reconnection kept a deleted object for 360 ms, and two for 480. | partly fixed |
 | [D5](bug-d5-edge-of-sight.md) | A pair at the edge of sight stays wrong if its writers are at different distances. | open |
 | [D6](bug-d6-the-concert.md) | The concert misses deadlines at full speed. | open |
 | [D7](bug-d7-smaller-untruths.md) | Smaller untruths. | fixed |
 | [D8](bug-d8-unexplained.md) | Things that were seen and never explained. | partly fixed |
 | [D9](bug-d9-login-dials-only-unfit-servers.md) | A login took a second if none of the three servers that it dialled was fit. | partly fixed |
+| [D10](bug-d10-misses-as-moves-coincide.md) | A viewer can be 10 or 20 ms late when several moves coincide. | open |
 | **Holes in the tests** | | |
 | [T1](bug-t1-failing-seeds-were-swapped.md) | Failing seeds were swapped, and not fixed. | partly fixed |
 | [T2](bug-t2-checker-overlooks-a-lost-object.md) | The checker passed the loss of an object that it could not trace. | fixed |

@@ -38,4 +38,6 @@ We suspected that the gateway's repeated batches made the work. They don't, at l
 In one that we traced (`simulate 5034 --overload`), every thread's step takes from a third of a second to over one, and no queue is long. We think that the pause is the sum of the steps on a change's way, which are many when it crosses a border.
 Shortening it would need much less work in each step, and no fix has been built.
 
+One server at 3% of its CPU can also take a little over 5 s to give its work away (`simulate 3687 --overload`).
+
 **Tests.** In `proof/simulator/src/simulation/stories/overload.rs`, `a_region_moves_a_copy_away_while_two_of_its_servers_have_a_tenth_of_their_cpu` passes. The two tests after it are expected to fail, one for each cause.
