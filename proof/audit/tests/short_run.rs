@@ -17,18 +17,24 @@ fn meridian() -> PathBuf {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_cluster_gives_no_wrong_answer_while_its_servers_fail() {
+    use Mishap::{Blackout, Isolate, Pause, Rollback, Wipe};
+    check_faults(None, vec![Pause, Rollback, Isolate, Wipe, Blackout]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nor_when_it_has_grown_from_one_server_and_old_things_come_back() {
+    check_faults(Some(1), vec![Mishap::Relic, Mishap::Woken, Mishap::LostDirectory]).await;
+}
+
+async fn check_faults(founders: Option<u8>, faults: Vec<Mishap>) {
     let plan = Plan {
         meridian: meridian(),
         servers: 4,
+        founders,
+        domains: None,
         world: "regions = [3, 2]\nregion_side_m = 256\nthreshold = 0.02".into(),
         tls: false,
-        faults: vec![
-            Mishap::Pause,
-            Mishap::Rollback,
-            Mishap::Isolate,
-            Mishap::Wipe,
-            Mishap::Blackout,
-        ],
+        faults,
         fault_s: 2,
         calm_s: 1,
     };

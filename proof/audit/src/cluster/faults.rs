@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::ValueEnum;
-use rand::seq::SliceRandom;
+use rand::{RngExt, seq::SliceRandom};
 use rustix::process::Signal;
 use tokio::task::block_in_place;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
-use super::{ADMIN_PORTS, Cluster, disk, name};
+use super::{ADMIN_PORTS, Cluster, disk, name, relics::DIRECTORY};
 use crate::record::{Fault, now_us};
 
 /// A kind of fault.
@@ -50,8 +50,26 @@ pub enum Mishap {
     Amnesia,
     /// All are killed at once, and the directory too
     Blackout,
+    /// The first comes back with its folder from the world's founding, while the directory is down
+    Relic,
+    /// The same, and the directory is put back to that time too
+    RelicMachine,
+    /// A blackout, after which the directory is empty
+    LostDirectory,
+    /// One hangs and is replaced under its name. It wakes while another is down
+    Woken,
+    /// One is being drained when its whole failure domain is killed, and it loses its disk
+    DomainInDrain,
     /// An operator's token drains one, and takes that back. It is no fault, and excuses nothing
     Drain,
+}
+
+impl Mishap {
+    /// Whether it strikes more than one machine.
+    fn is_wide(self) -> bool {
+        use Mishap::*;
+        matches!(self, TwoDown | Amnesia | Blackout | LostDirectory | Woken | DomainInDrain)
+    }
 }
 
 impl Cluster {
@@ -60,6 +78,9 @@ impl Cluster {
         let calm = Duration::from_secs(self.plan.calm_s);
         let planned = &self.plan.faults;
         let mishaps = if planned.is_empty() { Mishap::value_variants() } else { planned }.to_vec();
+        if let Err(error) = self.suffer_growth().await {
+            return self.casualties.push(format!("while growing: {error:#}"));
+        }
         sleep(Duration::from_secs(3) + calm).await;
         for mishap in mishaps {
             if let Err(error) = self.suffer(mishap).await {
@@ -69,9 +90,29 @@ impl Cluster {
         }
     }
 
+    /// Clients know every server's address from the start, so those that are yet to join count as down.
+    async fn suffer_growth(&mut self) -> Result<()> {
+        if self.members < self.servers.len() {
+            sleep(Duration::from_secs(3)).await;
+            self.grow().await?;
+            let (what, victims) = ("Growth".to_owned(), Vec::new());
+            self.faults.push(Fault {
+                start_us: self.founded_us,
+                end_us: now_us(),
+                what,
+                victims,
+                is_drain: false,
+            });
+        }
+        Ok(())
+    }
+
     async fn suffer(&mut self, mishap: Mishap) -> Result<()> {
         let mut servers: Vec<_> = (0..self.servers.len()).collect();
         servers.shuffle(&mut self.rng);
+        if matches!(mishap, Mishap::Relic | Mishap::RelicMachine) {
+            servers.sort_by_key(|&server| server != 0);
+        }
         let (victim, others) = (servers[0], &servers[1..]);
         if mishap == Mishap::Rollback {
             block_in_place(|| disk::copy(&self.data(victim), &self.folder.path().join("copy")))?;
@@ -81,10 +122,9 @@ impl Cluster {
         let what = format!("{mishap:?} (s{victim:02} first, s{:02} second)", others[0]);
         eprintln!("{what}");
         let outcome = self.inflict(mishap, victim, others).await;
-        let is_lasting = [Mishap::Flap, Mishap::TwoDown, Mishap::Amnesia, Mishap::Blackout];
-        let end_us = if is_lasting.contains(&mishap) { now_us() } else { start_us };
+        let end_us = if mishap == Mishap::Flap || mishap.is_wide() { now_us() } else { start_us };
         let victims = match mishap {
-            Mishap::TwoDown | Mishap::Amnesia | Mishap::Blackout => &[],
+            _ if mishap.is_wide() => &[],
             Mishap::Sever => &servers[..2],
             _ => &servers[..1],
         };
@@ -134,10 +174,25 @@ impl Cluster {
             Mishap::TwoDown => self.stop(&[victim, others[0]], Signal::KILL).await?,
             Mishap::Amnesia => self.leave_only_the_ignorant(victim, others).await?,
             Mishap::Drain => self.drain_and_undo(victim, others[0]).await?,
-            Mishap::Blackout => {
-                self.directory = None;
+            Mishap::Blackout | Mishap::LostDirectory => {
+                self.stop_directory().await?;
                 self.stop(&[&[victim], others].concat(), Signal::KILL).await?;
+                if mishap == Mishap::LostDirectory {
+                    fs::remove_dir_all(self.folder.path().join(DIRECTORY))?;
+                }
             }
+            Mishap::Relic | Mishap::RelicMachine => {
+                self.stop_directory().await?;
+                self.stop(&[victim], Signal::KILL).await?;
+                self.put_relic_back(&name(victim))?;
+                if mishap == Mishap::RelicMachine {
+                    self.put_relic_back(DIRECTORY)?;
+                    self.start_directory()?;
+                }
+                self.start_server(victim)?;
+            }
+            Mishap::Woken => self.wake_the_replaced(victim, others[0]).await?,
+            Mishap::DomainInDrain => return self.lose_domain_in_a_drain(victim).await,
         }
         sleep(Duration::from_secs(self.plan.fault_s)).await;
         self.heal()
@@ -181,6 +236,19 @@ impl Cluster {
         let order = format!("{order} {}", self.token("operator").await?);
         self.call(&order).await?;
         self.call(&format!("{order} --undo")).await.map(drop)
+    }
+
+    async fn lose_domain_in_a_drain(&mut self, victim: usize) -> Result<()> {
+        let drain = format!("drain {}", name(victim));
+        // The drain goes on after its command has been ended.
+        _ = timeout(Duration::from_millis(self.rng.random_range(300..1500)), self.call(&drain))
+            .await;
+        let is_neighbour = |server: &usize| self.domain(*server) == self.domain(victim);
+        self.stop(&Vec::from_iter((0..self.servers.len()).filter(is_neighbour)), Signal::KILL)
+            .await?;
+        self.spoil_disk(Mishap::Wipe, victim)?;
+        sleep(Duration::from_secs(self.plan.fault_s)).await;
+        self.call(&format!("{drain} --undo")).await.map(drop)
     }
 
     fn heal(&mut self) -> Result<()> {

@@ -3,6 +3,7 @@
 mod disk;
 mod faults;
 mod network;
+mod relics;
 
 use std::fs::{self, File};
 use std::path::PathBuf;
@@ -21,7 +22,7 @@ use tokio::time::{Instant, sleep, timeout};
 pub use self::faults::Mishap;
 use self::network::Network;
 use crate::client::Access;
-use crate::record::{Fault, Record};
+use crate::record::{Fault, Record, now_us};
 use crate::workload::{self, Load};
 
 /// Below the ports that systems give to outgoing connections, which start at 16,384 on some.
@@ -37,9 +38,15 @@ pub struct Plan {
     /// The `meridian` program
     #[arg(long, env = "MERIDIAN_BIN")]
     pub meridian: PathBuf,
-    /// How many servers, each in its own failure domain
+    /// How many servers
     #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u8).range(3..100))]
     pub servers: u8,
+    /// How many of them found the world. The rest join under load [default: all]
+    #[arg(long, value_parser = clap::value_parser!(u8).range(1..))]
+    pub founders: Option<u8>,
+    /// Into how many failure domains they are dealt [default: one for each]
+    #[arg(long, value_parser = clap::value_parser!(u8).range(3..))]
+    pub domains: Option<u8>,
     /// The world's config, but for its name
     #[arg(long, default_value = "regions = [4, 3]\nregion_side_m = 256\nthreshold = 0.02")]
     pub world: String,
@@ -74,6 +81,9 @@ struct Cluster {
     host: String,
     directory: Option<Child>,
     servers: Vec<Option<Child>>,
+    /// How many of them have been started so far.
+    members: usize,
+    founded_us: u64,
     routes: Vec<Vec<String>>,
     network: Network,
     faults: Vec<Fault>,
@@ -85,12 +95,15 @@ struct Cluster {
 impl Cluster {
     async fn start(plan: Plan, seed: u64) -> Result<Self> {
         let count = usize::from(plan.servers);
+        let founders = plan.founders.map_or(count, usize::from).min(count);
         let [a, b, c] = [(); 3].map(|()| rand::random_range(1..255));
         let mut cluster = Self {
             plan: Plan { meridian: std::path::absolute(&plan.meridian)?, ..plan },
             host: format!("127.{a}.{b}.{c}"),
             directory: None,
             servers: (0..count).map(|_| None).collect(),
+            members: founders,
+            founded_us: now_us(),
             routes: vec![Vec::new(); count],
             network: Network::default(),
             faults: Vec::new(),
@@ -106,13 +119,14 @@ impl Cluster {
                 let proxy = cluster.network.add_link(&cluster.host, (from, to), target).await?;
                 cluster.routes[from].push(format!("--route={to}={proxy}"));
             }
-            cluster.start_server(from)?;
         }
+        (0..founders).try_for_each(|server| cluster.start_server(server))?;
         let config = format!("name = \"audit\"\n{}\n", cluster.plan.world);
         fs::write(cluster.folder.path().join("world.toml"), config)?;
         cluster.await_directory().await;
-        cluster.call(&format!("create --config world.toml --servers {count}")).await?;
+        cluster.call(&format!("create --config world.toml --servers {founders}")).await?;
         cluster.await_ready().await?;
+        cluster.keep_relics()?;
         Ok(cluster)
     }
 
@@ -171,11 +185,21 @@ impl Cluster {
     }
 
     fn start_server(&mut self, server: usize) -> Result<()> {
-        let (name, host) = (name(server), &self.host);
+        self.servers[server] = Some(self.spawn_server(server, &name(server), server)?);
+        Ok(())
+    }
+
+    fn domain(&self, server: usize) -> usize {
+        server % usize::from(self.plan.domains.unwrap_or(self.plan.servers))
+    }
+
+    /// Starts a process as `server`, on the folder `data` and on the ports of this `machine`.
+    fn spawn_server(&self, server: usize, data: &str, machine: usize) -> Result<Child> {
+        let (name, domain, host) = (name(server), self.domain(server), &self.host);
         let [peers, clients, admin] =
-            [PEER_PORTS, CLIENT_PORTS, ADMIN_PORTS].map(|first| self.address(first + server));
+            [PEER_PORTS, CLIENT_PORTS, ADMIN_PORTS].map(|first| self.address(first + machine));
         let mut command = self.command(&format!(
-            "serve --name {name} --domain {name} --data {name} --host {host} --peers {peers} \
+            "serve --name {name} --domain d{domain} --data {data} --host {host} --peers {peers} \
              --clients {clients} --admin {admin} --secret-file secret --operator-key token.key \
              --threads 2 --exit-with-stdin"
         ));
@@ -183,14 +207,11 @@ impl Cluster {
         if self.plan.tls {
             command.args(["--tls", "--token-key", "token.key"]);
         }
-        self.servers[server] = Some(self.spawn(&name, &mut command)?);
-        Ok(())
+        self.spawn(data, &mut command)
     }
 
     fn signal(&self, server: usize, signal: Signal) -> Result<()> {
-        let id = self.servers[server].as_ref().and_then(Child::id);
-        let pid = id.and_then(|id| Pid::from_raw(id as i32)).context("the server isn't running")?;
-        Ok(kill_process(pid, signal)?)
+        send_signal(self.servers[server].as_ref().context("the server isn't running")?, signal)
     }
 
     /// Signals them all at once, and then waits for them to end.
@@ -230,12 +251,12 @@ impl Cluster {
     async fn await_ready(&mut self) -> Result<()> {
         let give_up = Instant::now() + RECOVERY_LIMIT;
         self.note_crashes();
-        for server in 0..self.servers.len() {
+        for server in 0..self.members {
             if self.servers[server].is_none() {
                 self.start_server(server)?;
             }
         }
-        for server in 0..self.servers.len() {
+        for server in 0..self.members {
             while !matches!(
                 timeout(Duration::from_secs(2), self.is_ready(server)).await,
                 Ok(Ok(true))
@@ -264,6 +285,11 @@ impl Cluster {
         admin.read_to_string(&mut response).await?;
         Ok(response)
     }
+}
+
+fn send_signal(process: &Child, signal: Signal) -> Result<()> {
+    let pid = process.id().and_then(|id| Pid::from_raw(id as i32));
+    Ok(kill_process(pid.context("the server isn't running")?, signal)?)
 }
 
 /// The founders of a world get their ids in the order of their names, which `--route` relies on.
