@@ -12,6 +12,8 @@ Servers that a forced recovery went ahead without are left out of the count, and
 
 Two folders can get one id all the same, if a one-server world is put back with its directory. At first only the newcomer exited then. An attack showed that this lost data: the restored server had shared its old log with that newcomer,
 so it no longer doubted it, and it overwrote the true copies when they returned. So the history now has the first folder of every id. If two histories differ there, all servers on the side with fewer ids halt, and keep their copies.
+That in turn let a stale majority, on which no region ran, admit a newcomer and then halt the true servers. So after the directory has lost its ledger, a new name waits for every server or every region.
+And a side that admitted servers only while it was stopped always loses.
 
 The tests are `an_old_ledger_gives_no_newcomer_the_id_of_a_server_that_is_off`, `one_that_has_grown_again_halts_with_its_newcomer_when_the_true_servers_return`, and the random faults in `directory/src/member/tests`.
 

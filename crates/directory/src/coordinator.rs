@@ -34,6 +34,10 @@ pub(crate) struct Coordinator {
     /// The servers that were alive at the last review.
     alive: BTreeSet<String>,
     all_regions_run: bool,
+    /// The middle one of those servers' clocks.
+    wall_clock_ms: u64,
+    /// The servers that haven't reported since the directory lost its ledger.
+    unheard: BTreeSet<ServerId>,
     balance: Balance,
 }
 
@@ -74,6 +78,14 @@ impl Coordinator {
         self.restarts.clone()
     }
 
+    pub fn set_unheard(&mut self, unheard: BTreeSet<ServerId>) {
+        self.unheard = unheard;
+    }
+
+    pub fn wall_clock_ms(&self) -> u64 {
+        self.wall_clock_ms
+    }
+
     /// Whether the last review found an owner for every region.
     pub fn has_seen_all_regions_run(&self) -> bool {
         self.all_regions_run
@@ -99,18 +111,26 @@ impl Coordinator {
         ledger: &Ledger,
         reports: &[(Report, Revision)],
     ) -> Option<Ledger> {
-        let is_sign_of_life = |report: &Report| report.halted.is_none() && ledger.believes(report);
+        // A server whose history has just been overruled has yet to find that out.
+        let is_sign_of_life = |report: &Report| {
+            report.halted.is_none()
+                && ledger.believes(report)
+                && ledger.history.includes(report.history)
+        };
         let reports = &Vec::from_iter(reports.iter().filter(|(report, _)| is_sign_of_life(report)));
         let elapsed = self.reviewed_at.map(|last| now - last).filter(|it| *it < ALIVE_WITHIN);
         self.take_pulses(now, ledger, reports);
         let survey = self.survey(now, ledger, reports);
         self.alive = survey.alive.keys().map(|&name| name.to_owned()).collect();
         self.all_regions_run = survey.all_regions_run();
+        let mut clocks = Vec::from_iter(survey.alive.values().map(|report| report.wall_clock_ms));
+        clocks.sort_unstable();
+        self.wall_clock_ms = clocks.get(clocks.len() / 2).copied().unwrap_or(0);
         self.restarts.review(elapsed.unwrap_or_default(), ledger, &survey.alive);
         self.balance.measure(ledger, survey.alive.values().flat_map(|report| &report.health.owned));
 
         let mut next = ledger.clone();
-        Self::admit(&mut next, &survey);
+        self.admit(&mut next, &survey);
         self.advance_phases(now, &mut next, &survey);
         if next.is_plan_outdated() {
             next.replan(&self.balance.loads());
@@ -184,7 +204,7 @@ impl Coordinator {
     }
 
     /// Takes in what listed servers say of themselves, and lists the others.
-    fn admit(ledger: &mut Ledger, survey: &Survey) {
+    fn admit(&self, ledger: &mut Ledger, survey: &Survey) {
         let mut unlisted = Vec::new();
         for (name, report) in &survey.alive {
             let Some(id) = ledger.id_of(name) else {
@@ -193,7 +213,7 @@ impl Coordinator {
             };
             ledger.listings.entry(id).and_modify(|it| it.profile.clone_from(&report.profile));
             if ledger.tenures.get_mut(&id).is_some_and(|it| it.handle_health(&report.health)) {
-                ledger.history.leave_behind(id);
+                ledger.history.leave_behind(id, self.wall_clock_ms);
             }
             for owned in &report.health.owned {
                 ledger.history.add_lineage(owned.region, owned.last_recovery);
@@ -203,10 +223,11 @@ impl Coordinator {
         // Those that have an id go first, so that no newcomer is given it.
         unlisted.sort_by_key(|report| report.belongs_to.is_none());
         // Where every region runs, the servers that are silent can't have had a cluster of their own.
-        let is_current = ledger.is_vouched_for(|name| survey.alive.contains_key(name))
-            || survey.all_regions_run();
+        let is_current = self.all_regions_run
+            || (ledger.is_vouched_for(|name| survey.alive.contains_key(name))
+                && self.unheard.is_subset(&ledger.given_up));
         for report in unlisted.into_iter().filter(|it| is_current || it.belongs_to.is_some()) {
-            ledger.admit(report, Phase::Joining);
+            ledger.admit(report, Phase::Joining, self.all_regions_run);
         }
     }
 

@@ -4,9 +4,9 @@
 //! got. A rival that sees the key stand still takes it, after which the old guards all fail. So a
 //! wrong guess about a silence costs a change of coordinator, and nothing else.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
-use meridian_world::Moment;
+use meridian_world::{Moment, ServerId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -70,6 +70,9 @@ impl Candidate {
             return Ok(());
         };
         let Some((ledger, read_at)) = self.directory.read_ledger()? else { return Ok(()) };
+        // Read after the ledger, since it is written before one is put back.
+        let unheard = self.directory.read_unheard()?;
+        coordinator.set_unheard(unheard.0.clone());
         if let Some(next) = coordinator.review(now, &ledger, &self.directory.read_reports()?)
             && self.directory.write_ledger(&next, read_at, Some(fence))?
         {
@@ -78,7 +81,7 @@ impl Candidate {
         for (name, revision) in coordinator.litter(now, &ledger) {
             self.directory.write_report(name, None, revision)?;
         }
-        review_unheard(&self.directory, coordinator, fence)?;
+        review_unheard(&self.directory, coordinator, unheard, fence)?;
         if now - self.tidied_at >= TIDY_EVERY {
             self.tidied_at = now;
             self.directory.store.tidy()?;
@@ -133,9 +136,9 @@ impl Candidate {
 fn review_unheard(
     directory: &Directory,
     coordinator: &Coordinator,
+    (mut unheard, listed_at): (BTreeSet<ServerId>, Revision),
     fence: Revision,
 ) -> Result<(), Error> {
-    let (mut unheard, listed_at) = directory.read_unheard()?;
     if unheard.is_empty() {
         return Ok(());
     }
@@ -143,7 +146,7 @@ fn review_unheard(
     let count = unheard.len();
     unheard.retain(|&id| !coordinator.has_just_heard(&ledger, id));
     if coordinator.has_seen_all_regions_run() && !unheard.is_empty() {
-        unheard.iter().for_each(|&id| ledger.history.leave_behind(id));
+        unheard.iter().for_each(|&id| ledger.history.leave_behind(id, coordinator.wall_clock_ms()));
         ledger.revision += 1;
         if directory.write_ledger(&ledger, read_at, Some(fence))? {
             unheard.clear();

@@ -6,7 +6,8 @@ use std::{
 };
 
 use meridian_placement::{
-    COPIES, Comparison, DataFolder, ForcedRecovery, History, Map, Member, Servers, Site, Standing,
+    Admission, COPIES, Comparison, DataFolder, ForcedRecovery, History, Map, Member, Servers, Site,
+    Standing,
 };
 use meridian_world::{RegionId, ServerId, World};
 use serde::{Deserialize, Serialize};
@@ -121,7 +122,7 @@ impl Ledger {
             next_id: ServerId(0),
         };
         let listing =
-            |founder: &Report| (ledger.admit(founder, Phase::Serving), founder.incarnation);
+            |founder: &Report| (ledger.admit(founder, Phase::Serving, false), founder.incarnation);
         let founders = founders.iter().map(listing).collect();
         ledger.replan(&vec![1; ledger.world.land.region_count()]);
         Self { revision: 1, founders, ..ledger }
@@ -141,7 +142,10 @@ impl Ledger {
                 return Err(Error::Damaged { what: what.to_owned(), problem });
             }
             for _ in 0..self.next_id.0 {
-                let id = self.history.add_server(FOLDER_OF_FORMAT_1.id);
+                let id = self.history.add_server(Admission {
+                    folder: FOLDER_OF_FORMAT_1.id,
+                    was_world_running: true,
+                });
                 if self.listings.contains_key(&id) {
                     self.tenures.insert(id, Tenure::first(FOLDER_OF_FORMAT_1));
                 } else {
@@ -347,9 +351,14 @@ impl Ledger {
 
     /// Lists a server under the id that it had before, or under one that none ever had. One that
     /// was drained comes back draining, since its operator may stop it for good at any moment.
-    pub(crate) fn admit(&mut self, report: &Report, phase: Phase) -> ServerId {
-        let id =
-            report.belongs_to.map_or_else(|| self.history.add_server(report.folder), |it| it.1);
+    pub(crate) fn admit(
+        &mut self,
+        report: &Report,
+        phase: Phase,
+        was_world_running: bool,
+    ) -> ServerId {
+        let admission = Admission { folder: report.folder, was_world_running };
+        let id = report.belongs_to.map_or_else(|| self.history.add_server(admission), |it| it.1);
         self.next_id = self.next_id.max(ServerId(id.0.saturating_add(1)));
         if !self.listings.contains_key(&id) {
             let phase = if self.forgotten.remove(&id) { Phase::Draining } else { phase };

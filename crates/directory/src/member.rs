@@ -134,6 +134,13 @@ impl Member {
             // The operator is done with the last recovery, and the lists are long.
             health.affected.clear();
         }
+        for owned in health.owned.iter_mut().filter(|owned| owned.last_recovery > 0) {
+            let listed =
+                state.cache.as_ref().map(|it| it.ledger.history.last_recovery_of(owned.region));
+            if listed >= Some(owned.last_recovery) {
+                owned.last_recovery = 0;
+            }
+        }
         (state.report.health, state.examined_at) = (health, Some(now));
     }
 
@@ -208,7 +215,8 @@ impl Member {
     }
 
     /// Writes the next report if this process has the name, and otherwise tries to get it.
-    pub fn report(&self, now: Moment, reporter: &mut Reporter) {
+    pub fn report(&self, now: Moment, wall_clock_ms: u64, reporter: &mut Reporter) {
+        self.state.lock().report.wall_clock_ms = wall_clock_ms;
         let Some(report) = self.state.lock().current_report(now) else { return };
         let outcome = self.try_to_report(now, &report, reporter);
         let problem = outcome.err().and_then(|error| self.refuse_if_fatal(error));
@@ -416,6 +424,11 @@ impl State {
         let is_hung = self.examined_at.is_some_and(|then| now - then >= HUNG_AFTER);
         (!is_hung || self.report.halted.is_some()).then(|| Report {
             belongs_to: self.cache.as_ref().map(|cache| (cache.ledger.cluster, cache.id)),
+            history: self
+                .cache
+                .as_ref()
+                .map(|cache| cache.ledger.history.end())
+                .unwrap_or_default(),
             uptime_ms: (now - Moment(0)).as_millis() as u64,
             ..self.report.clone()
         })

@@ -6,7 +6,7 @@ use std::{
     path::Path,
     sync::Arc,
     thread,
-    time::{Duration, Instant},
+    time::{Duration, Instant, UNIX_EPOCH},
 };
 
 use meridian_placement::{History, Map};
@@ -127,7 +127,8 @@ impl Shared {
     fn report(&self) {
         let (mut reporter, mut pause) = (Reporter::new(self.directory.clone()), Duration::ZERO);
         while self.rest(pause) {
-            self.member.report(self.now(), &mut reporter);
+            let since_1970 = UNIX_EPOCH.elapsed().unwrap_or_default();
+            self.member.report(self.now(), since_1970.as_millis() as u64, &mut reporter);
             pause = if self.member.is_steady() { REPORT_EVERY } else { ROUND };
         }
     }

@@ -1,6 +1,6 @@
 //! What a server says about itself.
 
-use meridian_placement::Servers;
+use meridian_placement::{HistoryEnd, Servers};
 use meridian_world::{RegionId, ServerId};
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +37,12 @@ pub struct Report {
     pub pid: u32,
     /// How long the process has run.
     pub uptime_ms: u64,
+    /// Its machine's time, since 1970.
+    #[serde(default)]
+    pub wall_clock_ms: u64,
+    /// Where the history that it goes by ends.
+    #[serde(default)]
+    pub history: HistoryEnd,
     /// For how long it has reported without a break.
     #[serde(default)]
     pub steady_ms: u64,
@@ -58,6 +64,8 @@ impl Report {
             incarnation,
             pid: std::process::id(),
             uptime_ms: 0,
+            wall_clock_ms: 0,
+            history: HistoryEnd::default(),
             steady_ms: 0,
             halted: None,
             is_leaving: false,
@@ -107,7 +115,8 @@ pub struct Owned {
     /// Those of them that don't answer the owner, or have lost their votes in a restart.
     #[serde(default, skip_serializing_if = "Servers::is_empty")]
     pub absent: Servers,
-    /// The number of the last forced recovery that its log has been through, or 0.
+    /// The number of the last forced recovery that its log has been through, or 0. In a report it
+    /// is also 0 if the server's history has that recovery.
     #[serde(default)]
     pub last_recovery: u32,
     /// Rises with each forced recovery that the region hears of. `None` just after a change of owner.

@@ -157,12 +157,13 @@ impl Status {
         };
         status.problems = status.find_problems();
         if status.regions.iter().any(|region| region.owner.is_none())
-            && !ledger.is_vouched_for(|name| {
-                status.servers.iter().any(|it| it.profile.name == name && it.health.is_some())
-            })
+            && status.servers.iter().any(|server| server.health.is_none())
         {
-            let waits =
-                |name| format!("{name} waits to be admitted, since most servers are silent");
+            let waits = |name| {
+                format!(
+                    "{name} waits to be admitted, since regions are stopped and servers are silent"
+                )
+            };
             status.problems.extend(live.into_keys().map(waits));
         }
         status

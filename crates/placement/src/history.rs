@@ -17,7 +17,7 @@ pub struct ForcedRecovery {
     pub id: u64,
     /// Higher than that of any recovery before it. The regions' lineages begin with it.
     pub number: u32,
-    /// By the operator's clock, since 1970. It only decides between recoveries that contradict each other.
+    /// By the operator's clock, since 1970. It only decides between histories that contradict each other.
     pub at_ms: u64,
     /// The server that it was forced on.
     pub server: ServerId,
@@ -32,10 +32,26 @@ pub struct History {
     recoveries: Vec<(ForcedRecovery, u32)>,
     /// The numbers of recoveries that are known only from the regions' own logs. Earlier releases listed none.
     unlisted: BTreeMap<RegionId, u32>,
-    /// For each server id that was ever given out, the first data folder to have it.
-    first_folders: Vec<u64>,
-    /// How often the world has gone on without hearing what each server's folder knew.
-    left_behind: BTreeMap<ServerId, u32>,
+    /// For each server id that was ever given out, how it was.
+    admissions: Vec<Admission>,
+    /// How often the world has gone on without hearing what each server's folder knew, and when it last did.
+    left_behind: BTreeMap<ServerId, (u32, u64)>,
+}
+
+/// How a server id was given out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Admission {
+    /// The id of the first data folder to have it.
+    pub folder: u64,
+    /// Whether every region was running.
+    pub was_world_running: bool,
+}
+
+/// The last entries of a history's lists, which show whether another history has all of them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HistoryEnd {
+    recovery: Option<u64>,
+    admission: Option<(usize, u64)>,
 }
 
 /// How one history stands to another.
@@ -70,16 +86,32 @@ impl History {
         }
     }
 
-    /// Gives out the next server id, to a data folder with this random number.
-    pub fn add_server(&mut self, folder: u64) -> ServerId {
-        self.first_folders.push(folder);
-        ServerId(self.first_folders.len() as u32 - 1)
+    /// Gives out the next server id.
+    pub fn add_server(&mut self, admission: Admission) -> ServerId {
+        self.admissions.push(admission);
+        ServerId(self.admissions.len() as u32 - 1)
     }
 
-    /// Notes that regions have gone on without `server`'s folder. If that knows of a recovery which
-    /// this history lacks, the recovery is void from now on.
-    pub fn leave_behind(&mut self, server: ServerId) {
-        self.left_behind.insert(server, self.times_left_behind(server).saturating_add(1));
+    /// Notes that regions have gone on without `server`'s folder. If that knows of a recovery from
+    /// before `at_ms` which this history lacks, the recovery is void from now on.
+    pub fn leave_behind(&mut self, server: ServerId, at_ms: u64) {
+        self.left_behind.insert(server, (self.times_left_behind(server).saturating_add(1), at_ms));
+    }
+
+    /// Where it ends.
+    pub fn end(&self) -> HistoryEnd {
+        HistoryEnd {
+            recovery: self.recoveries.last().map(|(recovery, _)| recovery.id),
+            admission: self.admissions.iter().map(|it| it.folder).enumerate().next_back(),
+        }
+    }
+
+    /// Whether this history has every recovery and admission of the one that ends so.
+    pub fn includes(&self, end: HistoryEnd) -> bool {
+        end.recovery.is_none_or(|id| self.recoveries.iter().any(|(it, _)| it.id == id))
+            && end.admission.is_none_or(|(at, folder)| {
+                self.admissions.get(at).is_some_and(|it| it.folder == folder)
+            })
     }
 
     /// Each region of each recovery, with the recovery's number.
@@ -109,7 +141,7 @@ impl History {
         Self {
             recoveries: longer(&self.recoveries, &other.recoveries),
             unlisted: highest(&self.unlisted, &other.unlisted),
-            first_folders: longer(&self.first_folders, &other.first_folders),
+            admissions: longer(&self.admissions, &other.admissions),
             left_behind: highest(&self.left_behind, &other.left_behind),
         }
     }
@@ -122,24 +154,32 @@ impl History {
             Some(last(self) > last(other))
         } else if self.voids(other) || other.voids(self) {
             Some(self.voids(other))
-        } else if diverge(&self.first_folders, &other.first_folders) {
+        } else if diverge(&self.admissions, &other.admissions) {
             // A world was put back to when it was small, and has grown again. It has had less time to.
-            let length = |it: &Self| (it.recoveries.len(), it.first_folders.len());
-            Some(length(self) > length(other))
+            // And servers that took others in while they were stopped have had no life of their own.
+            let shared =
+                self.admissions.iter().zip(&other.admissions).take_while(|(a, b)| a == b).count();
+            let has_run = |it: &Self| it.admissions[shared..].iter().any(|it| it.was_world_running);
+            let weight = |it: &Self| (it.recoveries.len(), has_run(it), it.admissions.len());
+            Some(weight(self) > weight(other))
         } else {
             None
         }
     }
 
-    /// Whether `other` has a recovery that this history has gone on without.
+    /// Whether `other` has a recovery that this history has gone on without. One that was ordered
+    /// after that is the operator's last word, and stands.
     fn voids(&self, other: &Self) -> bool {
         let mut unknown = other.recoveries.iter().skip(self.recoveries.len());
-        unknown
-            .any(|(recovery, left_behind)| self.times_left_behind(recovery.server) > *left_behind)
+        unknown.any(|(recovery, times_known)| {
+            let left_behind = self.left_behind.get(&recovery.server);
+            left_behind
+                .is_some_and(|(times, at_ms)| times > times_known && *at_ms >= recovery.at_ms)
+        })
     }
 
     fn times_left_behind(&self, server: ServerId) -> u32 {
-        self.left_behind.get(&server).copied().unwrap_or(0)
+        self.left_behind.get(&server).map_or(0, |&(times, _)| times)
     }
 }
 
@@ -151,7 +191,10 @@ fn longer<T: Clone>(one: &[T], other: &[T]) -> Vec<T> {
     if one.len() > other.len() { one } else { other }.to_vec()
 }
 
-fn highest<K: Ord + Copy>(one: &BTreeMap<K, u32>, other: &BTreeMap<K, u32>) -> BTreeMap<K, u32> {
+fn highest<K: Ord + Copy, V: Ord + Copy>(
+    one: &BTreeMap<K, V>,
+    other: &BTreeMap<K, V>,
+) -> BTreeMap<K, V> {
     let mut both = one.clone();
     for (&key, &value) in other {
         both.entry(key).and_modify(|it| *it = value.max(*it)).or_insert(value);

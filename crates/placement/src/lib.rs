@@ -11,6 +11,6 @@ mod history;
 mod map;
 mod planner;
 
-pub use history::{Comparison, ForcedRecovery, History};
+pub use history::{Admission, Comparison, ForcedRecovery, History, HistoryEnd};
 pub use map::{DataFolder, Map, Member, Servers, Standing};
 pub use planner::{COPIES, Site, plan};

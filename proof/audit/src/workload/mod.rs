@@ -117,8 +117,13 @@ pub async fn play(
 
     attend(&mut clerk, disturbance).await;
     stage.is_stopping.store(true, Ordering::Relaxed);
-    attend(&mut clerk, stage.barrier.wait()).await;
-    attend(&mut clerk, stage.barrier.wait()).await;
+    for _ in 0..2 {
+        // Otherwise a client that a broken cluster has thrown off its script would hang the run.
+        let limit = std::time::Duration::from_micros(4 * PATIENCE_US);
+        let gathered = tokio::time::timeout(limit, attend(&mut clerk, stage.barrier.wait())).await;
+        gathered
+            .context("some clients never came to an end, so the cluster or the audit is broken")?;
+    }
     let settled_us = now_us();
     for region in 0..world.regions() {
         clerk.ask(|request| Kind::Scan(Scan { request, region }));

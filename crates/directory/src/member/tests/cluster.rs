@@ -243,7 +243,7 @@ impl Process {
         let mut permit = None;
         for thread in threads {
             match thread {
-                Thread::Report => self.member.report(uptime, &mut self.reporter),
+                Thread::Report => self.member.report(uptime, now.0 / 1000, &mut self.reporter),
                 Thread::Watch if store.wait(LEDGER, self.ledger_seen).unwrap_or(false) => {
                     match self.member.level() {
                         Ok(found) => self.ledger_seen = found.map_or(Revision::ABSENT, |it| it.1),

@@ -291,3 +291,25 @@ fn a_backup_from_before_folders_had_ids_is_the_same_folder() {
     cluster.run(1);
     assert_eq!(cluster.process(0).map.as_ref().unwrap().1.folders, folders);
 }
+
+/// Servers 0 and 1 have taken in server 5 while 2, 3 and 4 were off. After a power cut those three
+/// start first, with a newcomer, and with a directory that is empty or as old as they are.
+#[test]
+fn a_stale_majority_that_runs_no_region_halts_none_of_the_true_servers() {
+    for is_restored in [false, true] {
+        let mut cluster = Cluster::found(1, 5);
+        let backup = is_restored.then(|| cluster.back_directory_up());
+        cluster.kill(&[2, 3, 4]);
+        cluster.own_all_regions(0);
+        cluster.start(5);
+        cluster.run(10);
+        cluster.processes.clear();
+        cluster.restore_directory(backup.unwrap_or_default());
+        for servers in [&[2, 3, 4, 6][..], &[0, 1, 5]] {
+            servers.iter().for_each(|&server| cluster.start(server));
+            cluster.run(10);
+        }
+        assert_eq!([0, 1, 5].map(|it| cluster.id_on(it)), [0, 1, 5].map(Some));
+        assert_eq!(cluster.id_on(6), (!is_restored).then_some(6));
+    }
+}

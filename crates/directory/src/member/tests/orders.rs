@@ -1,7 +1,9 @@
 //! Orders to recover, and the list of those that were carried out.
 
+use meridian_world::Moment;
+
 use super::cluster::{Cluster, REGION, in_any_order};
-use crate::{Error, Owned};
+use crate::{Error, Owned, coordinator::Coordinator};
 
 #[test]
 fn an_order_is_carried_out_once_however_often_it_comes() {
@@ -224,4 +226,42 @@ fn but_not_one_that_the_others_have_merely_waited_for() {
         cluster.start(0);
         assert_eq!(cluster.ledger().history.last_recovery_of(REGION), cluster.permits[0].1.number);
     });
+}
+
+#[test]
+fn nor_one_that_was_ordered_after_they_had_gone_on() {
+    in_any_order(|cluster| {
+        cluster.kill(&[0]);
+        cluster.own_all_regions(1);
+        cluster.restore_directory(Default::default());
+        cluster.run(10);
+        cluster.kill(&[1, 2]);
+        cluster.restore_directory(Default::default());
+        cluster.start(0);
+        cluster.run(5);
+        cluster.force_recovery(0, &[1, 2]);
+        cluster.start(1);
+        cluster.run(5);
+        assert_eq!([0, 1].map(|machine| cluster.id_on(machine)), [Some(0), Some(1)]);
+        assert_eq!(cluster.ledger().history.last_recovery_of(REGION), cluster.permits[0].1.number);
+    });
+}
+
+#[test]
+fn the_last_reports_of_a_side_that_was_overruled_leave_no_mark_on_the_history() {
+    let cluster = &mut Cluster::found(1, 3);
+    force_twice(cluster);
+    let standing = cluster.ledger();
+    cluster.kill(&[1, 2]);
+    cluster.restore_directory(Default::default());
+    cluster.start(0);
+    cluster.run(5);
+    let (mut reports, mut coordinator) =
+        (cluster.directory.read_reports().unwrap(), Coordinator::default());
+    reports[0].0.health.owned =
+        vec![Owned { region: REGION, last_recovery: 99, ..Owned::default() }];
+    for round in 0..5 {
+        reports[0].1.0 += 1;
+        assert_eq!(coordinator.review(Moment(round), &standing, &reports), None);
+    }
 }
