@@ -29,6 +29,7 @@ An attack on this fix found two more ways to lose data.
   When the old machine booted, its longer list stopped every region. The history now counts how often the world has gone on without each server's folder: when a replacement first holds copies,
   or when every region runs while a server is unheard. A recovery that comes to light after that is void, and whoever knows of it halts.
   At first that also voided a recovery that was ordered *later*, which lost data in its turn. So the time is kept too, by the median of the servers' clocks.
+  And a folder on which recovery is forced keeps its name against any replacement that it didn't know of.
 - A recovery that an earlier release carried out was in no list. Owners now report their lineages, and the history takes those in.
   At first an overruled side's last reports got its lineages into the history that stood, which stopped the good copies. A report now says where its server's history ends, and counts only if the ledger has all of that.
 

@@ -291,6 +291,7 @@ impl Ledger {
         self.recoveries.retain(|order| !regions.contains(&order.stopped.region));
         self.given_up.extend(orders.iter().flat_map(|order| &order.stopped.missing));
         self.has_recovered = true;
+        self.tenures.entry(server).and_modify(Tenure::confirm);
         // Ledgers of format 1 have no list, so a copy may have been through more than this one knows.
         let earlier = orders.iter().map(|order| order.stopped.last_recovery);
         let number =

@@ -28,7 +28,15 @@ impl Tenure {
     pub fn pass_to(self, folder: DataFolder, former: Option<Self>) -> Self {
         let is_outdated =
             former.is_some_and(|it| it.is_outdated || it.folder.since < self.outdated_before);
-        Self { folder, is_outdated, ..self }
+        let since = folder.since.max(self.folder.since.saturating_add(1));
+        Self { folder: DataFolder { since, ..folder }, is_outdated, ..self }
+    }
+
+    /// A recovery is forced on this folder, which then has the only copies that count. So it must
+    /// keep its name against any replacement that a lost ledger has made, and this one knows nothing of.
+    pub fn confirm(&mut self) {
+        let since = self.folder.since.saturating_add(1 << 32);
+        *self = Self::first(DataFolder { since, ..self.folder });
     }
 
     /// Returns whether this is the first sign that regions have gone on without the earlier folders.

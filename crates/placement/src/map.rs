@@ -43,7 +43,8 @@ pub struct Map {
 pub struct DataFolder {
     /// Drawn at random when the folder was empty.
     pub id: u64,
-    /// The revision at which it was given the name, which is higher for each successor.
+    /// Higher for each successor, and at least the revision at which it was given the name.
+    /// It leaps when a recovery is forced on this folder.
     pub since: u64,
 }
 

@@ -176,7 +176,7 @@ impl Peers {
         self.map_revision = map.revision;
         for (&id, &folder) in &map.folders {
             let known = self.peers.get(&id).and_then(|peer| peer.folder);
-            if known.is_none_or(|known| known.since <= map.revision) {
+            if known.is_none_or(|known| known.since <= map.revision.max(folder.since)) {
                 self.set_folder(id, folder);
                 if known.is_some_and(|known| known.id != folder.id) {
                     self.dial_afresh(id);

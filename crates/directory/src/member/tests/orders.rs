@@ -265,3 +265,29 @@ fn the_last_reports_of_a_side_that_was_overruled_leave_no_mark_on_the_history() 
         assert_eq!(coordinator.review(Moment(round), &standing, &reports), None);
     }
 }
+
+#[test]
+fn a_folder_keeps_its_name_if_recovery_was_forced_on_it_after_it_was_replaced() {
+    in_any_order(|cluster| {
+        cluster.kill(&[0]);
+        cluster.start_as(10, 0);
+        cluster.run(10);
+        cluster.processes.clear();
+        cluster.restore_directory(Default::default());
+        cluster.start(0);
+        cluster.run(5);
+        cluster.force_recovery(0, &[1, 2]);
+        cluster.start(1);
+        cluster.start_as(10, 0);
+        cluster.run(10);
+        assert_eq!([0, 1].map(|machine| cluster.id_on(machine)), [Some(0), Some(1)]);
+        assert!(matches!(cluster.exits[&10], Error::NameTaken { .. }));
+
+        cluster.kill(&[0]);
+        cluster.start_as(20, 0);
+        cluster.run(10);
+        cluster.start(0);
+        cluster.run(10);
+        assert_eq!(cluster.id_on(20), Some(0));
+    });
+}
