@@ -85,7 +85,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Simulation](simulation.md) | Many small runs of the real logic, in virtual time. | argued; the choice is measured |
 | [Checking attached objects](exact-checking.md) | The history reports each state that depends on other objects, and the checker verifies it. | the first design was measured against the second |
 | [Hostile players in the simulator](hostile-simulation.md) | Players improvise from the true world, the retry limit is shortened, and secrecy is tested in turns. | argued; the choice is measured |
-| [Known failures](known-failures.md) | A test runs every seed that fails, and bugs are planted by patches. | argued |
+| [Known failures](known-failures.md) | Bugs are planted by patches. Its way of replacing seeds [has been undone](bug-t1-failing-seeds-were-swapped.md). | argued |
 | [Simulated overload](simulated-overload.md) | Work has a price from a real profile, and each client stands for hundreds. | argued; the prices are measured |
 | [Aiming faults](aimed-faults.md) | Scripted scenarios, rehearsed once without the fault. | argued; the choice is measured |
 | [Bots](bots.md) | One conductor, workers of one kind each, and a proxy for partitions. | argued |
@@ -95,8 +95,8 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Mutants](mutants.md) | Types that carry the proof of a write, and tests where mutants survived. | measured, on a sample |
 | [The independent check](independent-check.md) | The truth comes from the writers' side. | argued |
 
-Three pages are lists rather than decisions: [past runs](past-runs.md), [the bugs found](bugs-found.md), with what found each, and
-[the changes to fault tests](test-changes.md), with a second reader's verdicts.
+Five pages are lists rather than decisions: [past runs](past-runs.md), [the bugs found](bugs-found.md), with what found each,
+[the changes to fault tests](test-changes.md), with a second reader's verdicts, [the check of every promise](check-of-promises.md), and [the attempts to break the fixes](breaking-the-fixes.md) below.
 
 ## The bugs of the last review
 

@@ -676,3 +676,27 @@ Of the 1,200 seeds from 2000022010000 with `--links internet`, 33 missed a deadl
 
 **Read by a second person:** judged by reading alone, the five replacements in 39fde8c are as strict, since each has the same flags and symptoms (though perhaps another cause) and no test of the first seeds skips more, but the added line for `2000022001323` is weaker, since it accepts a new, untraced `late` that came with this change.
 No other test was loosened in 39fde8c or in f54b6d7 (the fix for ancestors in a crowd), and each adds one.
+
+## The corrections after d486b28
+
+Two people who wrote none of these changes read every change to an existing test or checker. The first read those for lost data, and the second the rest.
+
+| change | verdict |
+| --- | --- |
+| [The test of known failures](bug-t1-failing-seeds-were-swapped.md) | Stricter. It runs every seed, and fails when a listed one passes or fails in another way. At the reader's request it gained 641 seeds of an earlier list, and no line may excuse `refused`. A line can still excuse an event that never came, since the checker counts that as `late`. One does. |
+| `12 --overload` has a line in that list | **Weaker, and not read by a second person.** The seed passed at d486b28. [The entry](bug-t1-failing-seeds-were-swapped.md) has the figures. Other seeds of the list now miss in other ways than they did. |
+| [Objects that can't be traced](bug-t2-checker-overlooks-a-lost-object.md), and [the narrower excuses](bug-t3-excuses-too-wide.md) | Stricter. The new check of `UNAVAILABLE` was later given 1 s of slack for every arrival, which is more than its reason needs. |
+| `cli/tests/bench.rs` | Stricter, by the exit status, two more promises, and false refusals. |
+| A refused stranger leaves nothing behind (`control_model.rs`) | Weaker, as [W5's fix](bug-w5-refused-term-is-made-later.md) requires: a receipt may stay until the retry limit. It had guarded against a real attack, which now has tests of its own. |
+| Two tests of rights | They expect a guest to be [left behind](bug-s6-stowaway.md) and not a refusal, and still assert that nothing is hidden or revealed. |
+| The checker accepts a rider that is left behind | New, and wider than the rule. It doesn't ask whether another player made the change. |
+| The checker's hearing, and its dating of orphans | Right by the protocol, and stricter for a subscriber's own camera. One event is newly not owed, that of a layer which the viewer has lost. |
+| The simulator believes `SUPERSEDED` after any unanswered login of an earlier session, and not only its first | Right, since any can take the avatar over. `7043088 --hostile` showed it. |
+| The new story of a deleted parent, in `drafts.rs`, was scripted again after it failed | The first script was wrong: its cart never left the stopped region, and so was never deleted. The reader ran both, and the new one fails without [W3's fix](bug-w3-deleted-parent-stays.md). |
+| `feed/tests/handover.rs` | As strict. Its region now really has the lineage that its owner claims. |
+| The gateway's tests of a stopped region | As strict. They allow a doubtful parent's search, and still allow nothing of the child. |
+| The tests of a client's patience, a forged transfer and a replayed Watch | They follow the new behaviour, and assert as much or more. |
+| Replication's cluster, ledger and faults | As strict, with the same seeds, waits and limits. The two model checks have no domains and no lone voter's restart, so they don't cover the new rules. |
+| Replication's new stories and wider faults | Two waits before a restart rose to 4 s, since a silent voter is now dropped after 3 s. The wider faults may end with one more order to recover, which is [H19](bug-h19-power-cut-during-forced-recovery.md). |
+| The new test of a hung fsync | It was loosened once. After the disk wakes it waits for `/health`, and no longer for a settled cluster. It still checks that nothing is lost. |
+| The tests of upgrades, recovery, the directory, the regions and the audit's short run | As strict or stricter. |
