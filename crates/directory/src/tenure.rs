@@ -36,7 +36,8 @@ impl Tenure {
     /// keep its name against any replacement that a lost ledger has made, and this one knows nothing of.
     pub fn confirm(&mut self) {
         let since = self.folder.since.saturating_add(1 << 32);
-        *self = Self::first(DataFolder { since, ..self.folder });
+        // If it was out of date it still is, in the regions that the recovery leaves alone.
+        (self.folder.since, self.outdated_before) = (since, since);
     }
 
     /// Returns whether this is the first sign that regions have gone on without the earlier folders.

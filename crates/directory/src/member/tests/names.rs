@@ -76,6 +76,8 @@ fn only_one_replaced_folder_at_a_time_takes_its_name_back() {
         cluster.run(5);
         assert!(matches!(cluster.exits[&2], Error::SecondOutdatedFolder { .. }));
         assert!(cluster.status().unwrap().doubts[0].contains("s1 runs on a data folder"));
+        cluster.force_recovery(1, &[2]);
+        assert!(cluster.status().unwrap().doubts[0].contains("s1 runs on a data folder"));
 
         cluster.process(1).health.is_ready = true;
         cluster.run(5);
