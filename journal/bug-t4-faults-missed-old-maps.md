@@ -18,7 +18,7 @@ Each run insists that every lineage has one history, that no entry is committed 
 and that healing ends with every copy in place and no operator. An old folder that knows of no other server is forgiven what it commits alone, but no other server may ever take that.
 It leaves out the one case that L1's entry says can't be helped.
 
-**On the old rules**, 117 of the first 1,003 seeds failed: in 18 an old disk's log spread (L1), in 81 an entry was committed in one domain (L2), in 11 on one disk (L7), and 7 didn't end whole.
+**On the old rules**, as the test was first written, 117 of the first 1,003 seeds failed: in 18 an old disk's log spread (L1), in 81 an entry was committed in one domain (L2), in 11 on one disk (L7), and 7 didn't end whole.
 
 **On drafts of the new rules** they found these mistakes. The last was in the old rules as well.
 
@@ -32,5 +32,7 @@ It leaves out the one case that L1's entry says can't be helped.
 | A recovered copy restarted on a map from when the world had one copy, and waited for no second. | a commit on one disk |
 | A wiped voter never found a leader that the placement didn't name, and that leader waited for it. | stuck |
 | A report that had been on its way for seconds let an old disk restart alone, or made a recovery look safe. | fork, or loss |
+
+**On the rules as they are now**, `SEEDS=400000..500000 cargo test -p meridian-replication changing_cluster -- --nocapture` passes. Those runs had 27,029 old folders of a one-server world, 34,226 forced recoveries and 712,245 voters added.
 
 **The cost.** The test takes about 25 seconds of one core.
