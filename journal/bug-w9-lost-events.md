@@ -25,6 +25,7 @@ It now uses the event's own version. It also demanded an attached object's event
 **What is left.** If a subscriber's view moves just as a child changes, emits and leaves, the new view drops it and sends the event without that last state. `and_so_it_has_of_a_child_just_after_its_view_has_moved` shows it, and is expected to fail.
 So it does for any object, if the new mirror has the event only as a repeat and never had the state, or can't tell that the state is newer than the client's.
 In one of the independent check's storms, that rebind cut such events from 231 to 76, of which 70 came during faults. Withholding the rest would lose events with no fault, since a subscriber's view may move when its area does.
-The state is also left out if it has another parent than the subscriber holds, and either parent leaves in the same frame. It would leave that parent in the set for a moment with nothing hanging from it.
+The state is also left out if it has come off a parent that leaves in the same frame and is by then outside the area, which needs no fault. It might leave that parent in the set for a moment with nothing hanging from it.
+`and_yet_the_subscriber_has_the_state_in_which_that_child_came_off` shows that, and is expected to fail.
 A viewer that boards a vehicle and takes a coarser threshold just as that emits and jumps is judged by the new threshold, as the protocol says, and misses the event (`simulate 9231857 --hostile`).
 A rider also still misses an event between two jumps if it shifts in its seat as well, and its view moves to a mirror that has the event only as a repeat.

@@ -123,11 +123,14 @@ impl View {
         }
         let [leaving, held] = moves.leaving_and_held_before(&viewer.eye);
         // A parent that is in the set only for one child's sake must leave in the frame in which that comes off.
-        let is_leaving =
-            |id| self.objects.last_key(id).is_some_and(|it| leaving.contains(it as usize));
+        let is_outside = |key| {
+            let seen = self.groups.last_seen(key, &self.objects, &self.index);
+            seen.is_none_or(|(pose, _)| !area.contains(pose.place))
+        };
         let may_strand_a_parent = |it: &LastState| {
-            let parents = [sent.parent(it.key), it.object.data.parent()];
-            parents[0] != parents[1] && parents.into_iter().flatten().any(is_leaving)
+            let old = sent.parent(it.key).filter(|&old| Some(old) != it.object.data.parent());
+            let old = old.and_then(|id| self.objects.last_key(id));
+            old.is_some_and(|key| leaving.contains(key as usize) && is_outside(key))
         };
         for LastStates { line, place, .. } in events {
             if leaving.contains(line[0].key as usize)

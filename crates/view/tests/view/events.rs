@@ -379,7 +379,29 @@ fn and_the_state_of_a_child_comes_with_that_of_its_parent() {
 }
 
 #[test]
-fn a_parent_from_outside_the_area_is_never_left_in_a_subscribers_set_without_its_child() {
+fn a_subscriber_has_the_state_of_what_is_hung_or_taken_off_and_emits_just_before_its_parent_goes() {
+    const CLAPPER: u64 = 3;
+    for hangs_at_first in [false, true] {
+        let (mut stage, mut client) = scene();
+        subscribe(&mut stage, [0, 200]);
+        let hang = |stage: &mut Stage, hangs: bool| {
+            stage.edit(CLAPPER, |it| {
+                it.pose.place = if hangs { Offset::default().into() } else { east(19) };
+                it.data = it.data.clone().with_parent(hangs.then_some(ObjectId(BELL)));
+            });
+        };
+        hang(&mut stage, hangs_at_first);
+        story_of_a_step(&mut stage, &mut client);
+        hang(&mut stage, !hangs_at_first);
+        stage.view.hear(ObjectId(CLAPPER), event(&stage, BELL, 10, 1), false);
+        [CLAPPER, BELL].into_iter().for_each(|id| stage.remove(id));
+        let story = story_of_a_step(&mut stage, &mut client);
+        assert_eq!((story[0], story[3]), ((CLAPPER, Some(2)), (CLAPPER, Some(0))));
+    }
+}
+
+/// A child comes off a parent that is outside the area, emits and goes. Returns the story, and the number of frames.
+fn story_of_a_child_that_comes_off() -> (Vec<(u64, Option<u64>)>, usize) {
     const CLAPPER: u64 = 3;
     let (mut stage, mut client) = scene();
     subscribe(&mut stage, [15, 200]);
@@ -393,6 +415,18 @@ fn a_parent_from_outside_the_area_is_never_left_in_a_subscribers_set_without_its
     });
     stage.view.hear(ObjectId(CLAPPER), event(&stage, CLAPPER, 10, 1), false);
     stage.remove(CLAPPER);
-    assert!(story_of_a_step(&mut stage, &mut client).contains(&(BELL, None)));
-    assert_eq!(stage.scratch.frames().len(), 1);
+    (story_of_a_step(&mut stage, &mut client), stage.scratch.frames().len())
+}
+
+#[test]
+fn a_parent_from_outside_the_area_is_never_left_in_a_subscribers_set_without_its_child() {
+    let (story, frames) = story_of_a_child_that_comes_off();
+    assert!(story.contains(&(BELL, None)));
+    assert_eq!(frames, 1);
+}
+
+#[test]
+#[should_panic(expected = "known issue W9")]
+fn and_yet_the_subscriber_has_the_state_in_which_that_child_came_off() {
+    assert_eq!(story_of_a_child_that_comes_off().0[0], (3, Some(2)), "known issue W9");
 }
