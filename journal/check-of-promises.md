@@ -81,6 +81,11 @@ The findings are named as in [guarantees.md](../docs/guarantees.md). Besides tho
 | b927e9a | `storm-dense` | 7076 | 1.3 | 151 `early_event`, 1 `leaked`, 1 `stale` |
 | b927e9a | `two-down` | 33185 | 1.7 | 3 `early_event` |
 | b927e9a | `two-slow` | 31901 | 2.8 | 12 `early_event`, 63 `paused` |
+| c70ac97 | `storm-dense` | 7076 | 1.3 | 96 `early_event` |
+| 7f8172c | `recoveries` | 1339 | 2.4 | 13 `early_event` |
+| 7f8172c | `tempest` | 7012 | 2.2 | 14 `early_event`, 6 `leaked`, 1 `stale` |
+| 7f8172c | `planned-80ms` | 27504 | 1.4 | 5 `stale`. All are of one version that no client saw, whose time the checker had to guess |
+| 7f8172c | `calm-120ms` | 1263 | 1.2 | 33 `late`, 47 `leaked`, 415 `stale`, 16 `late_event`. **Doubtful timing:** nearly all came in one second, and the clients were up to 118 ms late themselves |
 
 ## The probes
 
@@ -118,15 +123,16 @@ One of H9's failed at bb7ab28, which was before its fix. L9, D3, D5 and D6 have 
 
 | commit | bugs whose cases passed |
 | --- | --- |
-| f144136 | L1, L2, L7, L8, W6, W7, H13 |
-| cf6bba0 | L3, L4, L10, L11, W4, W5, W6, W8, W10, H8, D1, D2 |
+| f144136 | L7, L8, W6, W7, H13 |
+| cf6bba0 | L3, L10, L11, W4, W5, W6, W8, W10, H8, D1, D2 |
 | e6cf206 | L5, L6 |
 | b1226ae | W1, W2, S5, H12, H14, H15, H16, eleven older bugs |
 | 8cfa703 | L12, L13, L14, W12, S4, S5, H4, H18 |
 | bb7ab28 | W11, S2, S6, H10, D7, eleven older bugs |
-| 2346479 | W3, W9, S1, eleven older bugs |
+| 2346479 | W9, S1, eleven older bugs |
 | b927e9a | S3, S7, H1, H3, H5, H6, H7, H11, H17, D4 |
-| c70ac97 | H1 |
+| c70ac97 | H1, H2 |
+| 7f8172c | L1, L2, L4, W3, H9, T2 |
 
 ## What the check found
 
