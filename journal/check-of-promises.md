@@ -86,6 +86,17 @@ The findings are named as in [guarantees.md](../docs/guarantees.md). Besides tho
 | 7f8172c | `tempest` | 7012 | 2.2 | 14 `early_event`, 6 `leaked`, 1 `stale` |
 | 7f8172c | `planned-80ms` | 27504 | 1.4 | 5 `stale`. All are of one version that no client saw, whose time the checker had to guess |
 | 7f8172c | `calm-120ms` | 1263 | 1.2 | 33 `late`, 47 `leaked`, 415 `stale`, 16 `late_event`. **Doubtful timing:** nearly all came in one second, and the clients were up to 118 ms late themselves |
+| 7f8172c | `disks` | 27977 | 1.7 | 13 `early_event` |
+| 7f8172c | `etcd` | 20387 | 1.5 | none |
+| 7f8172c | `lost-old` | 6103 | 1.9 | 3 `early_event`, 1 `missed_event`. The missed event was a rider's, just as the vehicle changed layer. Its cause is not known |
+| cfdec59 | `partitions` | 15706 | 2.6 | none |
+| cfdec59 | `calm-120ms` | 1263 | 1.2 | 100 `late`, 66 `leaked`, 527 `stale`, 29 `late_event`. **Doubtful timing:** nearly all came in one second, and the clients were up to 123 ms late themselves |
+| cfdec59 | `directory` | 3536 | 1.5 | none |
+| cfdec59 | `calm-120ms` | 1263 | 1.2 | none |
+| cfdec59 | `growth` | 26275 | 1.3 | none |
+| cfdec59 | `racks` | 15889 | 1.9 | none |
+| cfdec59 | `woken` | 21281 | 1.4 | 4 `early_event` |
+| cfdec59 | `storm` | 27175 | 2.1 | 8 `early_event`, 1 `leaked`, 1 `stale` |
 
 ## The probes
 
@@ -106,7 +117,7 @@ These are small scripted clusters, with TLS, tokens and the default caps, for th
 
 | commit | held | failed |
 | --- | --- | --- |
-| d486b28 | rights, operating, SDKs, bystanders, sundries, upgrade (kill), keys, range of events, garbled sockets (seed 902) | doors: a Watch with false parents, and one with a borrowed floor, were accepted. doors: the same, with a floor from far away. forced recoveries (seed 1, 3 servers): `recover --if-safe` undid acknowledged changes (L6). borrowed floor: accepted, though nothing hidden was sent. overload: the load never grew high enough for push-back, so the probe was made harsher. overload: the writer was never told of push-back |
+| d486b28 | rights, operating, SDKs, bystanders, sundries, upgrade (kill), keys, range of events, garbled sockets (seed 902), a rider and a private group | doors: a Watch with false parents, and one with a borrowed floor, were accepted. doors: the same, with a floor from far away. forced recoveries (seed 1, 3 servers): `recover --if-safe` undid acknowledged changes (L6). borrowed floor: accepted, though nothing hidden was sent. overload: the load never grew high enough for push-back, so the probe was made harsher. overload: the writer was never told of push-back |
 | 80d45f4 | operating, upgrade (term), upgrade (kill), upgrade (recovered) |  |
 | 232d229 | rights |  |
 | cf6bba0 | forced recoveries (seed 2, 3 servers) | forced recoveries (seed 3, 5 servers): **invalid**, since another program took a port |
@@ -115,32 +126,37 @@ These are small scripted clusters, with TLS, tokens and the default caps, for th
 | bb7ab28 | extreme requests (seed 901), power cuts | garbled sockets (seed 902): the same panic |
 | 2346479 | forced recoveries (seed 5, 3 servers), range of events |  |
 | c70ac97 | pace |  |
+| 7f8172c | forced recoveries (seed 6, 5 servers), upgrade (kill), upgrade (recovered) |  |
+| cfdec59 | doors, range of events, operating, forced recoveries (seed 7, 3 servers), upgrade (term), SDKs, sundries | overload: eight writers were never told of push-back. rights: it expected a refusal where the fix for S6 now leaves the rider behind. It now accepts either, and checks that the rider stays where it was and is sent nothing hidden |
+| d16b4db | garbled sockets (seed 902), bystanders, a rider and a private group, rights |  |
 
 ## The bugs' own cases
 
 The cases that first showed each bug were run again on real processes, once the bug's fix had been merged. A bug that is listed twice had some cases run on each commit.
-One of H9's failed at bb7ab28, which was before its fix. L9, D3, D5 and D6 have no such case.
+One of H9's failed at bb7ab28, which was before its fix. L9, D3, D5, D6 and D8 have no such case.
 
 | commit | bugs whose cases passed |
 | --- | --- |
-| f144136 | L7, L8, W6, W7, H13 |
+| f144136 | L8, W6, W7 |
 | cf6bba0 | L3, L10, L11, W4, W5, W6, W8, W10, H8, D1, D2 |
-| e6cf206 | L5, L6 |
 | b1226ae | W1, W2, S5, H12, H14, H15, H16, eleven older bugs |
 | 8cfa703 | L12, L13, L14, W12, S4, S5, H4, H18 |
 | bb7ab28 | W11, S2, S6, H10, D7, eleven older bugs |
 | 2346479 | W9, S1, eleven older bugs |
 | b927e9a | S3, S7, H1, H3, H5, H6, H7, H11, H17, D4 |
 | c70ac97 | H1, H2 |
-| 7f8172c | L1, L2, L4, W3, H9, T2 |
+| 7f8172c | L1, L2, L4, L5, L6, W3, H9, T2 |
+| cfdec59 | L6, L7, H13 |
 
 ## What the check found
 
 - **A borrowed floor was accepted**, at d486b28. A player could claim to hold what only another had been sent. Nothing hidden came of it. It is refused from b1226ae on.
 - **A replaced server that woke froze 16 of 160 viewers for 3 s**, at cf6bba0. The same seed was clean at 2346479.
 - **A fix for W9 sent events to viewers that were out of range**, from b1226ae to bb7ab28. It took a viewer that moved and set a coarser threshold in the same moment. That part of the fix was undone.
-- **An overloaded server didn't tell a writer that it was pushed back**, at d486b28 and at b1226ae. The writer's changes waited, and all were made in the end. This is still so, as far as is known.
+- **An overloaded server didn't tell a writer that it was pushed back**, at d486b28, b1226ae and cfdec59. In the last, eight writers had 200,000 changes waiting for 20 s, most of them unread in their sockets. All were made in the end. This is not fixed.
 - **One `lost` was reported in a developer's own run** of `storm-dense`, seed 7076, on an unmerged branch. It concerned a version that no client had asked for, of a crate whose parent had been deleted.
   The checker could blame such a version on the wrong one of two deletions, and now rules out any that came after the crate's next acknowledgement. The record was not kept, so that cause is likely and not proved. The same seed has lost nothing in the runs above.
+
+Two `calm-120ms` runs each had a burst of misses while the clients themselves were late. The same seed was then run with no probe beside it, and had none.
 
 Nothing here checks a crowd, more than five servers, a real power cut, or real networks.
