@@ -10,3 +10,5 @@ State: fixed.
 A server that is cut off from the region's owner takes nothing on, so it mirrors no more than before.
 
 **Tests.** `a_region_that_runs_in_a_minority_of_the_cluster_is_served_there_and_one_that_has_stopped_is_not` and the next test, in `balancer/src/balancer/tests.rs`.
+
+**A doubt.** With real servers on a crowded machine, frames came back within 2 s in 76 runs of 77. In the other they paused for over 5 s. Its logs were not kept, and the cause is unknown.
