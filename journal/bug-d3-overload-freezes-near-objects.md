@@ -22,9 +22,9 @@ And a slow leader read its followers' answers too late to trust any of them with
 | 5% | 16, all for the whole 20 s | 14, of which 4 for the whole 20 s |
 | 10% | 14 | 0 |
 | 20% | 2 | 1 |
-| 30% | 0 | 1 |
+| 30% | 0, with one at just 5 s | 1 |
 
-On real processes, `bench churn --scale 0.15 --servers 5 --seconds 80 --faults two-slow --seed 15` had near objects up to 48 s behind, and pauses of 14 s throughout the minute. Now there is one pause, at the start.
+On real processes, `bench churn --scale 0.15 --servers 5 --seconds 80 --faults two-slow --seed 15` had near objects up to 48 s behind, trouble for the whole minute, and pauses of up to 14 s. Now there is one pause, at the start.
 On a busy machine it lasted 9.4 s in one run and 4.5 s in another, and 4.7 s with seed 16. The first of those runs also missed deadlines 10 s after the end, which we didn't trace.
 
 **What is left.** The handover and the move take about eight of a slow server's turns, and at a twentieth of its CPU a turn takes a second or more. Such a server may not even get to say that it is slow.
@@ -37,5 +37,7 @@ With only three failure domains, and no healthy server in either slow one, a cop
 We suspected that the gateway's repeated batches made the work. They don't, at least in the simulator: with repeats turned off, 14 seeds that fail paused for the same time, to within a second.
 In one that we traced (`simulate 5034 --overload`), every thread's step takes from a third of a second to over one, and no queue is long. We think that the pause is the sum of the steps on a change's way, which are many when it crosses a border.
 Shortening it would need much less work in each step, and no fix has been built.
+
+One server at 3% of its CPU can also take a little over 5 s to give its work away (`simulate 3687 --overload`).
 
 **Tests.** In `proof/simulator/src/simulation/stories/overload.rs`, `a_region_moves_a_copy_away_while_two_of_its_servers_have_a_tenth_of_their_cpu` passes. The two tests after it are expected to fail, one for each cause.
