@@ -96,7 +96,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [The independent check](independent-check.md) | The truth comes from the writers' side. | argued |
 
 Five pages are lists rather than decisions: [past runs](past-runs.md), [the bugs found](bugs-found.md), with what found each,
-[the changes to fault tests](test-changes.md), with a second reader's verdicts, [the check of every promise](check-of-promises.md), and [the attempts to break the fixes](breaking-the-fixes.md) below.
+[the changes to fault tests](test-changes.md), with a second reader's verdicts, [the check of every promise](check-of-promises.md), and [the attempts to break the fixes](breaking-the-fixes.md) below. [What those fixes cost in the city](cost-of-the-fixes.md) has been measured too.
 
 ## The bugs of the last review
 
@@ -119,6 +119,7 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [L12](bug-l12-export-drops-revocations.md) | An export reports success, and leaves out a player's revocations. | fixed |
 | [L13](bug-l13-sdks-save-something-else.md) | Two SDKs report success for changes that saved something else. | fixed |
 | [L14](bug-l14-deletion-ignores-term.md) | A deletion ignores the term of control that it names. | fixed |
+| [L15](bug-l15-the-wrong-history-stands.md) | After a restore from a backup, or with a wrong clock, the wrong history can stand. | open |
 | **Wrong answers** | | |
 | [W1](bug-w1-flipped-ledger-spreads.md) | One flipped bit in a ledger changes the world's threshold on every server. | fixed |
 | [W2](bug-w2-two-servers-one-id.md) | An old or stale directory gives two servers one id. | fixed |
@@ -132,6 +133,7 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [W10](bug-w10-avatars-expire-at-the-wrong-time.md) | Avatars expired too early, too late or never. | fixed |
 | [W11](bug-w11-one-wrong-clock.md) | One wrong clock ended good sessions, or lifted the caps. | fixed |
 | [W12](bug-w12-renewed-token-expires.md) | A token that was renewed in time still ends the session. | fixed |
+| [W13](bug-w13-flicker-in-a-forced-recovery.md) | An object that was shown during a forced recovery left a set, and came back. | open |
 | **Security** | | |
 | [S1](bug-s1-forged-parents.md) | One player froze other players' views with false parents in a Watch. | fixed |
 | [S2](bug-s2-revoked-layer-in-a-split.md) | A revoked layer stayed open for as long as a split lasted. | fixed |
@@ -173,6 +175,7 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [D8](bug-d8-unexplained.md) | Things that were seen and never explained. | partly fixed |
 | [D9](bug-d9-login-dials-only-unfit-servers.md) | A login took a second if none of the three servers that it dialled was fit. | partly fixed |
 | [D10](bug-d10-misses-as-moves-coincide.md) | A viewer can be 10 or 20 ms late when several moves coincide. | open |
+| [D11](bug-d11-writer-not-told-of-push-back.md) | A starved server leaves writers unread, and doesn't tell them. | open |
 | **Holes in the tests** | | |
 | [T1](bug-t1-failing-seeds-were-swapped.md) | Failing seeds were swapped, and not fixed. | partly fixed |
 | [T2](bug-t2-checker-overlooks-a-lost-object.md) | The checker passed the loss of an object that it could not trace. | fixed |

@@ -18,7 +18,7 @@ The bug's own entry has the repair. **Random faults found none of those that los
 | L6 | Forcing one region on an outdated folder made `--if-safe` call the others safe. That came with the repair of the three above. | fixed |
 | W5 | The new receipts let any stranger weigh an object down, so that a bus took 1.9 s at each border. Large gaps between sequence numbers got round the first repair. | fixed |
 | W9 | A correction sent an event to a viewer who was out of range. [The check of promises](check-of-promises.md) found that. | undone |
-| W9 | Another withheld a subscriber's last state too often: for 27 of 1,311 events. | 8 are left |
+| W9 | Another withheld a subscriber's last state too often: for 27 of 1,311 events. | 6 to 9 are left |
 | W11 | With one wrong clock and one dead server, the good server could adopt the wrong time. This was found by reading. | fixed |
 | S3 | A session with no layers was sent those of the login that took it over, and could create objects on them. | fixed |
 | S6 | A stowaway could still keep an owner from hiding his car, or from docking it on a private ship. | fixed |
@@ -26,10 +26,12 @@ The bug's own entry has the repair. **Random faults found none of those that los
 | H9 | One player's thousand searches starved all the others. | fixed |
 | H20 | Garbage after a TLS goodbye panicked a debug build. | fixed |
 
-The rules for contradicting histories needed three rounds of repairs, and two of those rounds brought a new hole. They are the part that we trust least.
+The rules for contradicting histories needed three rounds of repairs, and two of those rounds brought a new hole. They are the part that we trust least, and [some cases are left](bug-l15-the-wrong-history-stands.md).
 
 ## What held
 
+- **Random faults.** There were 67 runs on successive builds, with 375,000 acknowledged changes and overlapping crashes, drains, old disks, lost directories and recoveries. In 62 the world became whole with nothing lost. One stayed stopped for a documented reason, and four broke in their own set-up.
+- **Slow servers.** In 36 rounds, copies were moved off two slow servers, and then came a blackout, a crash or a drain. Nothing was lost.
 - **Domains.** In 28 rounds, servers were drained under load while one domain lost all its disks. None of 116,000 changes was lost.
 - **Damaged logs.** One file was damaged at random 330 times. A lone server either had everything, or refused in words and changed no byte. One server of three always came back by itself.
 - **Recoveries.** In 32 rounds, `recover --if-safe` was followed by a crash, a pause, a blackout or an emptied directory. None of 67,000 changes was lost. After a stop of 12.5 minutes and a safe recovery, none of about 490 deleted objects came back.

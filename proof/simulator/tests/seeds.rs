@@ -285,3 +285,12 @@ fn every_seed_with_overload_that_was_fixed_passes() {
 fn the_first_seeds_with_overload_keep_every_promise() {
     check_first(40, "0 --overload");
 }
+
+/// An object that was shown during a forced recovery leaves a set, and is then created again.
+#[test]
+#[should_panic(expected = "known issue W13")]
+fn nothing_flickers_during_a_forced_recovery() {
+    let failure = Failure::of("7500603 --hostile --links internet".parse().unwrap());
+    assert!(failure.iter().all(|it| it.symptoms == "flicker"), "it fails in a new way");
+    assert!(failure.is_none(), "known issue W13: it flickers");
+}

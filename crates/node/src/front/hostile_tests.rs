@@ -419,3 +419,34 @@ fn nor_does_the_end_of_a_session_show_when_its_last_refusal_came() {
         assert_eq!(steps_until_closed(Some(place)), Some(usual), "at {place:?}");
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue D11")]
+fn a_writer_is_told_when_it_is_not_read_because_each_steps_intake_is_used_up() {
+    let mut town = Town::quiet();
+    town.run(20);
+    let line = (0, town.fronts[0].handle_connect(town.now, Pipe::default()));
+    let ticket = notices(&mut town, line).remove(0).greeting.unwrap().ticket;
+    let token = token(Grant::new("loader", Role::Service));
+    let hello = wire::Hello { protocol: PROTOCOL, token, ticket, ..<_>::default() };
+    say(&mut town, line, Kind::Hello(hello));
+    let (timestamp, mut sent, mut steps_unread) =
+        (notices(&mut town, line).remove(0).timestamp, 0, 0);
+    let deletion = |n| Change { id: ObjectId(1000 + n), edit: Edit::Delete, expected: None };
+    for _step in 0..20 {
+        let answers_read =
+            notices(&mut town, line).iter().flat_map(|it| it.answers()).count() as u64;
+        while town.fronts[0].wants_input(line.1) && sent < answers_read + 31_000 {
+            let changes = (sent + 1..=sent + 1000).map(|n| wire::Change::new(n, &deletion(n)));
+            let (changes, timestamp) = (changes.collect(), timestamp.clone());
+            let submit = wire::Submit { changes, timestamp, answers_read, ..Default::default() };
+            say(&mut town, line, Kind::Submit(submit));
+            sent += 1000;
+        }
+        steps_unread += usize::from(!town.fronts[0].wants_input(line.1));
+        town.step();
+    }
+    assert!(steps_unread > 1, "it was never held up");
+    let is_told = notices(&mut town, line).iter().any(|it| it.pushed_back == Some(true));
+    assert!(is_told, "known issue D11: it was left unread in {steps_unread} steps, and not told");
+}
