@@ -16,6 +16,7 @@ The program was a release build at d486b28, and an optimised build with debug as
 | `two-down`, `split` | Two servers are dead, paused or split off, so that some regions stop. |
 | `directory`, `planned` | The directory is dead or emptied. Servers are drained and restarted, and the world is exported. |
 | `squeezed`, `starved`, `two-slow` | All servers, one or two are short of CPU. |
+| `corrupt` | There are none. The record is then spoiled in many ways, to show that the checker can fail. |
 | `storm` | Kills, pauses and cuts overlap, with no time to recover. |
 | `growth`, `tempest`, `etcd` | The world grows from one server. That server and the directory then go back to their first folders, one fault at a time or in a storm. The last has etcd, and pauses it. |
 | `racks` | Five servers are in three domains, and a domain dies during a drain. |
@@ -88,7 +89,7 @@ The findings are named as in [guarantees.md](../docs/guarantees.md). Besides tho
 | 7f8172c | `calm-120ms` | 1263 | 1.2 | 33 `late`, 47 `leaked`, 415 `stale`, 16 `late_event`. **Doubtful timing:** nearly all came in one second, and the clients were up to 118 ms late themselves |
 | 7f8172c | `disks` | 27977 | 1.7 | 13 `early_event` |
 | 7f8172c | `etcd` | 20387 | 1.5 | none |
-| 7f8172c | `lost-old` | 6103 | 1.9 | 3 `early_event`, 1 `missed_event`. The missed event was a rider's, just as the vehicle changed layer. Its cause is not known |
+| 7f8172c | `lost-old` | 6103 | 1.9 | 3 `early_event`, 1 `missed_event`. The missed event was a rider's, just as the vehicle changed layer |
 | cfdec59 | `partitions` | 15706 | 2.6 | none |
 | cfdec59 | `calm-120ms` | 1263 | 1.2 | 100 `late`, 66 `leaked`, 527 `stale`, 29 `late_event`. **Doubtful timing:** nearly all came in one second, and the clients were up to 123 ms late themselves |
 | cfdec59 | `directory` | 3536 | 1.5 | none |
@@ -97,6 +98,10 @@ The findings are named as in [guarantees.md](../docs/guarantees.md). Besides tho
 | cfdec59 | `racks` | 15889 | 1.9 | none |
 | cfdec59 | `woken` | 21281 | 1.4 | 4 `early_event` |
 | cfdec59 | `storm` | 27175 | 2.1 | 8 `early_event`, 1 `leaked`, 1 `stale` |
+| d16b4db | `recoveries` | 32823 | 2.4 | 12 `early_event` |
+| d16b4db | `corrupt` | 33583 | 0.5 | none; 38 of 38 corruptions caught |
+| d16b4db | `calm` | 18444 | 1.2 | 1 `missed_event`. It was a rider's, just as the vehicle changed layer |
+| d16b4db | `blackouts` | 21830 | 1.3 | 6 `early_event` |
 
 ## The probes
 
@@ -117,7 +122,7 @@ These are small scripted clusters, with TLS, tokens and the default caps, for th
 
 | commit | held | failed |
 | --- | --- | --- |
-| d486b28 | rights, operating, SDKs, bystanders, sundries, upgrade (kill), keys, range of events, garbled sockets (seed 902), a rider and a private group | doors: a Watch with false parents, and one with a borrowed floor, were accepted. doors: the same, with a floor from far away. forced recoveries (seed 1, 3 servers): `recover --if-safe` undid acknowledged changes (L6). borrowed floor: accepted, though nothing hidden was sent. overload: the load never grew high enough for push-back, so the probe was made harsher. overload: the writer was never told of push-back |
+| d486b28 | rights, operating, SDKs, bystanders, sundries, upgrade (kill), keys, range of events, garbled sockets (seed 902), a rider and a private group, a rider that loses a layer | doors: a Watch with false parents, and one with a borrowed floor, were accepted. doors: the same, with a floor from far away. forced recoveries (seed 1, 3 servers): `recover --if-safe` undid acknowledged changes (L6). borrowed floor: accepted, though nothing hidden was sent. overload: the load never grew high enough for push-back, so the probe was made harsher. overload: the writer was never told of push-back |
 | 80d45f4 | operating, upgrade (term), upgrade (kill), upgrade (recovered) |  |
 | 232d229 | rights |  |
 | cf6bba0 | forced recoveries (seed 2, 3 servers) | forced recoveries (seed 3, 5 servers): **invalid**, since another program took a port |
@@ -128,7 +133,7 @@ These are small scripted clusters, with TLS, tokens and the default caps, for th
 | c70ac97 | pace |  |
 | 7f8172c | forced recoveries (seed 6, 5 servers), upgrade (kill), upgrade (recovered) |  |
 | cfdec59 | doors, range of events, operating, forced recoveries (seed 7, 3 servers), upgrade (term), SDKs, sundries | overload: eight writers were never told of push-back. rights: it expected a refusal where the fix for S6 now leaves the rider behind. It now accepts either, and checks that the rider stays where it was and is sent nothing hidden |
-| d16b4db | garbled sockets (seed 902), bystanders, a rider and a private group, rights |  |
+| d16b4db | garbled sockets (seed 902), bystanders, a rider and a private group, rights, a rider that loses a layer |  |
 
 ## The bugs' own cases
 
@@ -156,7 +161,10 @@ One of H9's failed at bb7ab28, which was before its fix. L9, D3, D5, D6 and D8 h
 - **An overloaded server didn't tell a writer that it was pushed back**, at d486b28, b1226ae and cfdec59. In the last, eight writers had 200,000 changes waiting for 20 s, most of them unread in their sockets. All were made in the end. This is not fixed.
 - **One `lost` was reported in a developer's own run** of `storm-dense`, seed 7076, on an unmerged branch. It concerned a version that no client had asked for, of a crate whose parent had been deleted.
   The checker could blame such a version on the wrong one of two deletions, and now rules out any that came after the crate's next acknowledgement. The record was not kept, so that cause is likely and not proved. The same seed has lost nothing in the runs above.
+- **Two riders each missed an event**, at 7f8172c and d16b4db, just as their vehicle left a private layer. In both, the rider's avatar changed in that moment and six objects left its set, so it had probably lost that layer.
+  The protocol then forbids the event, which the checker overlooks for riders. In a probe, d486b28 and d16b4db both send the event if the rider keeps the layer, and not otherwise.
 
 Two `calm-120ms` runs each had a burst of misses while the clients themselves were late. The same seed was then run with no probe beside it, and had none.
 
-Nothing here checks a crowd, more than five servers, a real power cut, or real networks.
+Two runs at cf6bba0 didn't start, for a mistake in the script that launched them. There was no time for partitions, disks or kills with distant players, for `squeezed`, or for two servers that stay dead past the grace period.
+Nothing here checks a crowd, a large cluster, a real power cut, or real networks.
