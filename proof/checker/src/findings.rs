@@ -50,6 +50,7 @@ pub(crate) struct Findings {
     pub untraced_objects: u64,
     pub unjudged_leaves: u64,
     pub false_refusals: u64,
+    pub lost_events: u64,
 }
 
 #[derive(Default)]
@@ -122,6 +123,7 @@ impl Findings {
         self.untraced_objects += other.untraced_objects;
         self.unjudged_leaves += other.unjudged_leaves;
         self.false_refusals += other.false_refusals;
+        self.lost_events += other.lost_events;
         self
     }
 
@@ -182,6 +184,7 @@ impl Findings {
             untraced_objects: self.untraced_objects,
             unjudged_leaves: self.unjudged_leaves,
             false_refusals: self.false_refusals,
+            lost_events: self.lost_events,
             timelines: self.timelines,
             worst_misses: self.worst_misses.into_misses().collect(),
         }

@@ -154,6 +154,8 @@ pub struct Report {
     pub unjudged_leaves: u64,
     /// The violations of `refused` that are false answers, which no fault would excuse.
     pub false_refusals: u64,
+    /// The violations of `late` that are events which were owed, never came, and were not counted as dropped.
+    pub lost_events: u64,
     /// The lags again, over time.
     #[serde(skip)]
     pub timelines: Timelines,

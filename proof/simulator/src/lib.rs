@@ -104,6 +104,8 @@ pub fn giveaway(seed: u64, bug: Option<Bug>) -> Option<String> {
 pub enum Harm {
     /// A promise that holds only in normal operation was broken.
     MissedDeadline,
+    /// An event that was owed never came.
+    LostEvent,
     /// A panic, a cluster that never came to rest, or something else that the checker can't see.
     Complaint,
     /// A refusal stated something that was never so.
@@ -120,6 +122,7 @@ impl fmt::Display for Harm {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.pad(match self {
             Self::MissedDeadline => "only missed a deadline",
+            Self::LostEvent => "lost an event",
             Self::Complaint => "panicked, hung or read an old state",
             Self::FalseRefusal => "gave a false refusal",
             Self::ToldSecret => "told something hidden",
@@ -141,6 +144,7 @@ impl Verdict {
                 _ => Some(Harm::WrongAnswer),
             }));
             harms.extend((report.false_refusals > 0).then_some(Harm::FalseRefusal));
+            harms.extend((report.lost_events > 0).then_some(Harm::LostEvent));
         }
         harms.extend(self.giveaway.as_ref().map(|_| Harm::ToldSecret));
         harms.extend((!self.complaints.is_empty()).then_some(Harm::Complaint));
@@ -163,6 +167,8 @@ impl Verdict {
         let broken = broken.chain(has_long_pause.then_some("near_pause"));
         let is_false = self.report.as_ref().is_some_and(|it| it.false_refusals > 0);
         let broken = broken.chain(is_false.then_some("false_refusal"));
+        let has_lost_event = self.report.as_ref().is_some_and(|it| it.lost_events > 0);
+        let broken = broken.chain(has_lost_event.then_some("lost_event"));
         let broken = broken.chain(self.giveaway.as_ref().map(|_| "giveaway"));
         broken.chain(self.complaints.iter().map(String::as_str)).collect()
     }

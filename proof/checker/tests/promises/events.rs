@@ -36,8 +36,8 @@ fn each_event_comes_once_in_order_and_in_time() {
     assert_eq!(tolling(&[(5100, "one"), (5200, "two")]).check(&[]).event_lag_ms.samples, 2);
     tolling(&[(5100, "one"), (5100, "two"), (9000, "two")]).check(&[Order]);
     tolling(&[(5100, "two"), (5100, "one")]).check(&[Order]);
-    tolling(&[(5100, "one"), (5300, "two")]).check(&[Late]);
-    tolling(&[(5100, "two")]).check(&[Late]);
+    assert_eq!(tolling(&[(5100, "one"), (5300, "two")]).check(&[Late]).lost_events, 0);
+    assert_eq!(tolling(&[(5100, "two")]).check(&[Late]).lost_events, 1);
 }
 
 #[test]
@@ -87,7 +87,7 @@ fn din(count: u8, (sent, dropped): (u64, u32)) -> Story {
 #[test]
 fn events_are_dropped_only_over_the_budget_farthest_first_and_all_are_counted() {
     assert_eq!(din(25, (BELL, 25)).check(&[]).events_dropped, 25);
-    din(25, (BELL, 24)).check(&[Late]);
+    assert_eq!(din(25, (BELL, 24)).check(&[Late]).lost_events, 1);
     din(25, (HORN, 25)).check(&[Late]);
     din(20, (BELL, 20)).check(&[Late]);
 }
