@@ -1,11 +1,23 @@
-# W13. An object that was shown during a forced recovery left a set, and came back
+# W13. A recovery was forced on an old copy that was only cut off from the running servers
 
-State: open.
+State: fixed.
 
-**How it shows.** In `simulate 7500603 --hostile --links internet`, the checker reports one `flicker`. All three regions are recovered by force between 6.1 and 6.9 s, during a split. At 7.5 s, version 1 of an object is committed, and a viewer is sent it.
-No writer is told of that version. At 9.8 s the census ends, the object is not found, and it leaves the set. Its creation is then made again, at a version that has leapt.
+**How it showed.** In `simulate 7500603 --hostile --links internet`, an object was shown after a forced recovery, left the set, and came back. It was worse than a flicker: its creation had been acknowledged, 0.6 s after the order, and was lost.
 
-**Cause.** It has not been traced. We think that a copy from before the recovery committed that version, and that the recovery lost it, as one that accepts loss may. Then the leave has a cause, and the checker doesn't know of it.
-But the version came after the recovery was ordered, so the servers may be at fault. The same seed passes at d486b28, where it takes another course. No other seed has shown it.
+**Cause.** A drain had moved region 1 from server 4 to servers 1, 3 and 5, and server 4 was cut off before it could give up its copy. Then all lost power. Server 4 came back, heard nobody, and offered its copy.
+The other three were running too, but a process waits a second before it restarts a region, so they offered nothing. The operator forced recovery on server 4. Half a second later the three restarted the region by themselves and took changes.
+When the cut healed, the recovered copy overruled theirs.
 
-**Test.** `nothing_flickers_during_a_forced_recovery`, in `proof/simulator/tests/seeds.rs`, is expected to fail.
+Two things were wrong.
+
+- The guide says that the missing servers must be really off, and neither the simulator's operator nor `meridian recover` checked that, though the directory shows which servers run. A cut-off copy that a move has left behind offers itself for as long as the cut lasts.
+  So `recover --accept-loss` would choose it in any moment in which the region had no owner.
+- The simulator's operator didn't list its recoveries in the map's history, as the directory does. Real servers would have stopped as soon as they read that list, so only the simulated ones went on until the cut healed.
+
+**Fix.** A server that offers a copy now says which of the servers that it asked don't answer. If one of those reports to the directory, `recover` waits 5 s for the two to meet. Then it refuses, and names the server.
+The simulator's operator follows the same rule, and lists each recovery in the history. The checker is unchanged.
+
+**Tests.** `no_recovery_is_forced_on_a_copy_that_cannot_hear_the_running_servers`, in the simulator's `stories/recoveries.rs`, scripts the seed's case. With the old operator it lost an object that was created over 2 s after the order.
+`no_copy_is_chosen_while_its_server_is_cut_off_from_one_that_runs`, in `cli/tests/operating/recovery.rs`, holds the real command to the rule. The seed is among those that every change must pass.
+
+**Cost.** While a partition divides a stopped region's servers, and both sides reach the directory, the operator must stop one side before forcing recovery. A report of a stopped region has one more optional key, `unheard`.

@@ -25,6 +25,7 @@ pub(crate) fn stopped(replica: &Status) -> Option<Stopped> {
         region: replica.region,
         last_entry: replica.last,
         missing: missing.into(),
+        unheard: replica.unheard[..].into(),
         risk,
         last_recovery: replica.last_recovery,
     })

@@ -13,6 +13,8 @@ use self::plan::Plan;
 use crate::console::{self, Console};
 
 const PATIENCE: Duration = Duration::from_secs(60);
+/// A server that has just started is heard by the others within this time.
+const GREETING_TIME: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -33,11 +35,11 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let console = args.console.open()?;
-    let status = console.status()?;
     if args.drop_old_copies {
-        return drop_old_copies(&console, &status);
+        return drop_old_copies(&console, &console.status()?);
     }
     let is_meant = |region: &RegionId| args.regions.is_empty() || args.regions.contains(&region.0);
+    let status = status_without_objection(&console, is_meant)?;
     let stopped: Vec<_> = stopped_regions(&status).filter(is_meant).collect();
     if stopped.is_empty() {
         aftermath::print(&status);
@@ -52,6 +54,21 @@ pub fn run(args: Args) -> Result<()> {
         bail!("nothing was changed; to go ahead, repeat the command with {flag}");
     }
     carry_out(&console, &plan, status.epoch())
+}
+
+/// A status in which the servers that offer copies hear all that run and may have others.
+fn status_without_objection(
+    console: &Console,
+    is_meant: impl Fn(&RegionId) -> bool,
+) -> Result<Status> {
+    let deadline = Instant::now() + GREETING_TIME;
+    loop {
+        let status = console.status()?;
+        let objection =
+            stopped_regions(&status).filter(&is_meant).find_map(|it| plan::objection(&status, it));
+        let Some(objection) = objection else { return Ok(status) };
+        ensure!(Instant::now() < deadline, "nothing was changed: {objection}");
+    }
 }
 
 fn carry_out(console: &Console, plan: &Plan, old_epoch: u64) -> Result<()> {

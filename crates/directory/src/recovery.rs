@@ -19,6 +19,9 @@ pub struct Stopped {
     pub last_entry: u64,
     /// The servers that it waits for, which are silent or came back empty.
     pub missing: Servers,
+    /// The servers that may hold a copy, and that this server can't hear.
+    #[serde(default, skip_serializing_if = "Servers::is_empty")]
+    pub unheard: Servers,
     /// What a restart from this server's copy could lose.
     #[serde(default)]
     pub risk: Risk,

@@ -27,6 +27,8 @@ pub struct Status {
     pub is_settled: bool,
     /// Why the region can't go on from here, if it has no leader and can't elect one.
     pub obstacle: Option<Obstacle>,
+    /// With an obstacle: the servers that may hold a copy, and that don't answer this one.
+    pub unheard: Vec<ServerId>,
     /// What forcing recovery here could lose. `None` if it can't be forced here.
     pub risk: Option<Risk>,
     /// The number of the last forced recovery that `risk` allows for, or 0.

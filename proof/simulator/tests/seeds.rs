@@ -74,7 +74,8 @@ fn the_hostile_seeds_that_failed_once_keep_every_promise() {
         120396, 205695, 209888, 217352, 228501, 6065837, 6089555, 6089662, 7024858, 9011320,
         9141594, 9252202, 9351463, 9420208, 9451099, 13000299, 13000695, 13002483,
     ];
-    let distant = [21000038, 21000189].map(|seed| format!("{seed} --hostile --links internet"));
+    let distant =
+        [7500603, 21000038, 21000189].map(|seed| format!("{seed} --hostile --links internet"));
     let recipes = seeds.map(|seed| format!("{seed} --hostile")).into_iter().chain(distant);
     check_recipes(recipes.map(|it| it.parse().unwrap()).collect());
 }
@@ -284,13 +285,4 @@ fn every_seed_with_overload_that_was_fixed_passes() {
 #[test]
 fn the_first_seeds_with_overload_keep_every_promise() {
     check_first(40, "0 --overload");
-}
-
-/// An object that was shown during a forced recovery leaves a set, and is then created again.
-#[test]
-#[should_panic(expected = "known issue W13")]
-fn nothing_flickers_during_a_forced_recovery() {
-    let failure = Failure::of("7500603 --hostile --links internet".parse().unwrap());
-    assert!(failure.iter().all(|it| it.symptoms == "flicker"), "it fails in a new way");
-    assert!(failure.is_none(), "known issue W13: it flickers");
 }

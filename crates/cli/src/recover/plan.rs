@@ -83,6 +83,24 @@ impl Plan {
     }
 }
 
+/// Why the best copy of `region` must not be chosen yet: its server can't hear others that are running.
+///
+/// Those may have a better copy, and may restart the region from it at any moment. The recovery
+/// would then throw away what they acknowledge, even after it was ordered.
+pub fn objection(status: &Status, region: RegionId) -> Option<String> {
+    let (survivor, order) = best_copy(status, region)?;
+    let is_overlooked =
+        |it: &&ServerStatus| it.health.is_some() && order.stopped.unheard.contains(&it.id);
+    let running = status.servers.iter().filter(is_overlooked).map(|it| it.profile.name.as_str());
+    let (survivor, running) = (name(status, survivor), Vec::from_iter(running).join(", "));
+    (!running.is_empty()).then(|| {
+        format!(
+            "{survivor} offers a copy of region {region}, but can't hear servers that are running and \
+             may have a better one: {running}. Mend the network between them, or stop one side"
+        )
+    })
+}
+
 fn best_copy(status: &Status, region: RegionId) -> Option<(ServerId, Recovery)> {
     let given_at_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
     let copy_on = |server: &ServerStatus| {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures_util::future::{join_all, try_join_all};
 use meridian_client::{Client, Error};
+use meridian_launcher::Port;
 use meridian_world::{Land, ObjectId, Offset, Place, Pose, Refusal, RegionId, Version};
 
 use crate::{
@@ -181,6 +182,28 @@ fn a_recovery_that_would_undo_an_earlier_one_is_not_called_safe() {
     stage.cluster.restart(0).unwrap();
     stage.settle();
     answer(&stage, stage.connect().read(id)).unwrap();
+}
+
+#[test]
+fn no_copy_is_chosen_while_its_server_is_cut_off_from_one_that_runs() {
+    let mut stage = Stage::new(3);
+    stage.settle();
+    (0..3).for_each(|server| stage.cluster.kill(server));
+    let nowhere = Port::reserve().unwrap();
+    for (server, other) in [(0, 1), (1, 0)] {
+        stage.cluster.plan_mut(server).args.push(format!("--route={other}={}", nowhere.address()));
+        stage.cluster.restart(server).unwrap();
+    }
+    eventually("an offer from each side", || {
+        let servers = stage.cluster.status().unwrap().servers;
+        servers[..2].iter().all(|it| it.health.as_ref().is_some_and(|it| !it.stopped.is_empty()))
+    });
+    let refusal = stage.run("recover --accept-loss").unwrap_err();
+    assert_says(&refusal, "can't hear servers that are running");
+
+    stage.cluster.kill(1);
+    preview(&mut stage);
+    stage.run("recover --accept-loss").unwrap();
 }
 
 #[test]

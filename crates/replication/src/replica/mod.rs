@@ -189,6 +189,7 @@ impl Replica {
             last: self.log().last().index,
             is_settled: self.is_settled(cx),
             obstacle: self.obstacle(cx),
+            unheard: self.unheard(cx),
             risk: self.risk(cx),
             last_recovery: self.last_recovery(cx).max(self.lineage_number()),
         })

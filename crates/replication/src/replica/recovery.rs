@@ -10,7 +10,7 @@
 //! A fault at any step leaves only replicas that have no vote, and the survey starts again.
 
 use bytes::Bytes;
-use meridian_world::Moment;
+use meridian_world::{Moment, ServerId};
 use raft::eraftpb;
 use rand::RngExt;
 
@@ -245,6 +245,15 @@ impl Replica {
         let survey = self.survey(cx);
         (survey.has_waited && !survey.has_leader() && !survey.can_elect())
             .then(|| survey.obstacle())?
+    }
+
+    /// The servers that were asked about a stopped region, and haven't answered.
+    pub(super) fn unheard(&self, cx: &Context) -> Vec<ServerId> {
+        if self.obstacle(cx).is_none() {
+            return Vec::new();
+        }
+        let survey = self.survey(cx);
+        survey.to_ask().into_iter().filter(|server| survey.report_of(*server).is_none()).collect()
     }
 
     /// Whether the voters that answer could commit, if they are a majority.

@@ -133,7 +133,6 @@ impl Simulation<'_> {
         }
     }
 
-    /// The directory's news reaches each server in its own time.
     fn replan(&mut self) {
         let mut map = Map::clone(&self.map);
         let draining = self.mischief.active(self.scenario).find_map(|(_, fault)| match fault {
@@ -157,6 +156,11 @@ impl Simulation<'_> {
             member.standing =
                 if Some(*id) == draining { Standing::Draining } else { Standing::Serving };
         }
+        self.publish(map);
+    }
+
+    /// Makes `map` the next revision. The directory's news reaches each server in its own time.
+    pub(super) fn publish(&mut self, mut map: Map) {
         map.revision += 1;
         tracing::debug!(placement = ?map.placement, "the map changes");
         self.map = Arc::new(map);

@@ -1,7 +1,8 @@
 //! An operator who forces the recovery of every region that stops, and what must hold afterwards.
 
-use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 
+use meridian_placement::{ForcedRecovery, Map};
 use meridian_replication::{MemoryDisk, Role, Status};
 use meridian_world::{Moment, Object, ObjectId, RegionId, ServerId};
 
@@ -34,15 +35,26 @@ impl Simulation<'_> {
         let mut orders: Vec<_> = regions.filter_map(|it| Some((it, self.survivor(it)?))).collect();
         // Some are left for a later order, which then falls in the middle of this one's census.
         orders.retain(|_| self.dice.chance(70));
-        Arc::make_mut(&mut self.map).revision += u64::from(!orders.is_empty());
-        for (region, server) in orders {
-            let Some(process) = &mut self.servers[server].process else { continue };
-            if process.host.force_recovery(region, self.map.revision).is_ok() {
-                tracing::debug!(%region, server, "recovery is forced");
-                self.operator.chosen.insert(region, process.incarnation);
-                let first = self.operator.forced.take().map_or(self.agenda.now, |it| *it.start());
-                self.operator.forced = Some(first..=self.agenda.now);
-            }
+        orders.into_iter().for_each(|(region, server)| self.force_recovery(region, server));
+    }
+
+    /// The directory lists the recovery, so that the other copies take no more part once they hear of it.
+    fn force_recovery(&mut self, region: RegionId, server: usize) {
+        let Some(process) = &mut self.servers[server].process else { return };
+        let mut map = Map::clone(&self.map);
+        let number = map.history.add_recovery(ForcedRecovery {
+            id: map.revision,
+            number: map.revision as u32 + 1,
+            at_ms: self.agenda.now.0 / 1000,
+            server: ServerId(server as u32),
+            regions: vec![region],
+        });
+        if process.host.force_recovery(region, number.into()).is_ok() {
+            tracing::debug!(%region, server, "recovery is forced");
+            self.operator.chosen.insert(region, process.incarnation);
+            let first = self.operator.forced.take().map_or(self.agenda.now, |it| *it.start());
+            self.operator.forced = Some(first..=self.agenda.now);
+            self.publish(map);
         }
     }
 
@@ -71,7 +83,10 @@ impl Simulation<'_> {
         }
         let is_awake = |server| self.host_wakes_at(server).is_none();
         let offers = replicas.iter().filter(|(server, it)| it.risk.is_some() && is_awake(*server));
-        offers.max_by_key(|(_, it)| it.last).map(|(server, _)| *server)
+        let (server, best) = offers.max_by_key(|(_, it)| it.last)?;
+        // `meridian recover` refuses a copy whose server can't hear one that reports to the directory.
+        let runs = |it: usize| self.servers[it].process.is_some() && is_awake(it);
+        (!best.unheard.iter().any(|it| runs(it.0 as usize))).then_some(*server)
     }
 
     /// All that the regions hold. It complains of any id that its home doesn't lead to, and of any

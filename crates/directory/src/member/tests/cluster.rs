@@ -207,6 +207,7 @@ impl Cluster {
             region: REGION,
             last_entry: 5,
             missing: missing.iter().copied().map(ServerId).collect(),
+            unheard: Default::default(),
             risk: Risk::MajorityAbsent,
             last_recovery: map.history.last_recovery_of(REGION),
         };

@@ -11,6 +11,7 @@ mod forwarders;
 mod handoff;
 mod journey;
 mod overload;
+mod recoveries;
 mod retry_limit;
 mod revocations;
 mod stopped_regions;
