@@ -92,6 +92,7 @@ impl<E: Effects> Arrivals<'_, '_, E> {
                 }
             }
             if self.is_new(&group) {
+                group.0.iter().for_each(|(id, it)| self.commit.effects.restored(*id, it.version));
                 self.take_from_anywhere(group);
             } else {
                 self.meet_duplicates(group);

@@ -28,6 +28,8 @@ pub trait Effects {
     fn received(&mut self, source: RegionId, admission: Admission);
     /// This home has heard from every region since a forced recovery, and has settled its ids.
     fn census_ended(&mut self, _affected: &Affected) {}
+    /// A census has chosen this region's doubtful record of an id, which has leapt to `version`.
+    fn restored(&mut self, _id: ObjectId, _version: Version) {}
     /// A record came for an id that had one here already, which must never happen. One of the two
     /// goes on, and the other, which held `object`, has been set aside.
     fn set_aside(&mut self, _id: ObjectId, _object: Option<&Object>) {}

@@ -48,9 +48,12 @@ pub use crate::{
 
 /// Checks every change, every witness and the stored world, on all cores.
 pub fn check(history: &History) -> Result<Report, HistoryError> {
-    let terms = Terms::new(&history.run);
-    let (truth, of_writers) = Truth::establish(history, &terms)?;
-    check_witnesses(history, &truth, &terms, of_writers)
+    check_by(history, &Terms::new(&history.run))
+}
+
+fn check_by(history: &History, terms: &Terms) -> Result<Report, HistoryError> {
+    let (truth, of_writers) = Truth::establish(history, terms)?;
+    check_witnesses(history, &truth, terms, of_writers)
 }
 
 fn check_witnesses(
@@ -72,6 +75,8 @@ struct Terms<'a> {
     rule: Rule,
     normal: Normal<'a>,
     overloads: Overloads,
+    /// From the first forced recovery to the last, if there was any.
+    forced: Option<Span>,
 }
 
 impl<'a> Terms<'a> {
@@ -81,6 +86,7 @@ impl<'a> Terms<'a> {
             rule: Rule::new(&run.world),
             normal: Normal::new(run),
             overloads: Overloads::new(run),
+            forced: None,
         }
     }
 

@@ -241,6 +241,16 @@ impl StateLog {
         self.0.word("state").state(object).details(object).end_line();
     }
 
+    /// The census after a forced recovery has brought an earlier record of `id` back, at this `version`.
+    pub fn restored(&mut self, at: Moment, id: ObjectId, version: Version) {
+        self.0.word("restored").number(at.0).number(id.0).number(version.0).end_line();
+    }
+
+    /// That census has found no record of `id`.
+    pub fn lost(&mut self, at: Moment, id: ObjectId) {
+        self.0.word("lost").number(at.0).number(id.0).end_line();
+    }
+
     /// A region has committed this version of `id`, which is `object` unless it deletes. A history
     /// that has one commit must have them all.
     pub fn commit(&mut self, at: Moment, id: ObjectId, version: Version, object: Option<&Object>) {

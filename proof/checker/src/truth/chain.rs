@@ -8,8 +8,11 @@ use super::{
     events::Events,
     guess::{Guess, flaws},
     ledger::{Sessions, Submission, Verb},
-    reports::{Reports, Versions},
-    skips::{Skips, may_skip, unseen_lives, waive_expecting_nothing, without_placeholders},
+    reports::{Origin, Reports, Versions},
+    rollbacks::{blur_leapt_answers, lost_attempts},
+    skips::{
+        Skips, is_lost, may_skip, unseen_lives, waive_expecting_nothing, without_placeholders,
+    },
     stored::{Record, Stored},
     survival,
 };
@@ -43,32 +46,48 @@ pub(super) fn trace(
     findings: &mut Findings,
 ) -> Track {
     let &Evidence { stored, reports, terms, .. } = evidence;
-    let loss = survival::loss(id, changes, evidence);
-    let own = without_placeholders(reports.of(id), changes, terms.run);
+    let rollbacks = terms.forced.as_ref().zip(reports.rollbacks_of(id));
+    // What a recovery may lose has a check of its own.
+    let loss = survival::loss(id, changes, evidence).filter(|_| rollbacks.is_none());
+    let woven = rollbacks.map(|(_, it)| it.woven_into(reports.of(id)));
+    let commits = woven.as_ref().unwrap_or(reports.of(id));
+    let mut attempts = rollbacks.map_or(Vec::new(), |(forced, _)| {
+        blur_leapt_answers(changes, commits, forced);
+        lost_attempts(changes, forced)
+    });
+    let own = without_placeholders(commits, changes, &attempts, terms.run);
     let skips = match reports.is_complete {
-        true => Skips::find_among_commits(changes, &own, terms.run),
+        true => Skips::find_among_commits(changes, &attempts, &own, terms.run),
         false => Skips::find(changes, stored.get(id).map(|record| record.version), terms.run),
     };
-    let lives = unseen_lives(reports.of(id), &own, &skips, changes);
+    let lives = unseen_lives(commits, &own, &skips, changes);
     let lives = lives.map(|(version, at)| (skips.close(version), at)).collect();
-    waive_expecting_nothing(changes, terms.run);
+    waive_expecting_nothing(changes, &own, terms.run);
     skips.apply(changes);
+    skips.apply(&mut attempts);
     let record = stored.get(id).map(|it| Record { version: skips.close(it.version), ..it });
-    let reports = own.into_iter().map(|(version, it)| (skips.close(version), it)).collect();
+    let reports: Versions =
+        own.into_iter().map(|(version, it)| (skips.close(version), it)).collect();
     let mut track = Track::new(id, skips);
     track.unseen_lives = lives;
     track.has_open_login = changes.iter().any(|it| it.verb == Verb::Login && it.is_open());
-    track.events = Events::among(changes);
+    track.events = Events::among(changes.iter().chain(&attempts));
     if track.skips.is_in_doubt {
         findings.untraced_objects += 1;
         track.untraced_from = 1;
+    } else if let Some(version) = rollbacks.and_then(|(_, it)| it.forked_from) {
+        findings.untraced_objects += 1;
+        track.untraced_from = track.skips.close(version);
     }
     let is_legal = |change| flaws(id, change, terms).next().is_none();
-    let open =
-        bounded(changes).filter(|(change, _)| change.is_open() && is_legal(change)).collect();
+    let last_rollback = reports.iter().rfind(|(_, it)| it.origin != Origin::Usual);
+    let undone = attempts.iter().map(|it| (it, [0, last_rollback.map_or(0, |it| *it.0)]));
+    let open = bounded(changes).chain(undone);
+    let open = open.filter(|(change, _)| change.is_open() && is_legal(change)).collect();
     let mut chain = Chain {
         track,
         guesses: vec![Guess::default()],
+        past: rollbacks.map(|_| Vec::new()),
         allowances: Vec::new(),
         changes,
         open,
@@ -82,6 +101,9 @@ pub(super) fn trace(
     let most = 2 * changes.iter().filter(|change| change.verb != Verb::Emit).count() as u64;
     // And each attachment may end with its parent's deletion.
     let most = most + changes.iter().filter_map(|it| it.more().hanging.named()).count() as u64;
+    // A recovery takes a version, and all that it undid may happen again.
+    let rolled_back = chain.reports.values().filter(|it| it.origin != Origin::Usual).count() as u64;
+    let most = (most + 1) * (rolled_back + 1) - 1;
 
     let mut accepted: Vec<_> = changes.iter().filter_map(|c| Some((c.version()?, c))).collect();
     accepted.sort_by_key(|(version, _)| *version);
@@ -169,6 +191,8 @@ struct Chain<'a> {
     track: Track,
     /// All that the last version may be. Never empty.
     guesses: Vec<Guess>,
+    /// If a recovery may bring one back: the same for each earlier version, with its lower half.
+    past: Option<Vec<(u32, Guess)>>,
     /// The versions that get extra time because their writers are far away.
     allowances: Vec<(usize, Allowance)>,
     changes: &'a [Submission],
@@ -297,7 +321,9 @@ impl Chain<'_> {
                 self.broke(Promise::Replayed, at, what);
                 self.track.untraced_from = self.version() + 1;
             }
-            self.push(false);
+            // The history dates what a recovery did, as an answer dates a change.
+            let report = self.reports.get(&(self.version() + 1));
+            self.push(report.is_some_and(|it| it.origin != Origin::Usual));
         }
         self.track.last_known = self.track.last_known.max(version);
     }
@@ -325,6 +351,10 @@ impl Chain<'_> {
         }
         if !self.is_traced() {
             return false;
+        } else if let Some(report) = self.reports.get(&(version + 1))
+            && report.origin != Origin::Usual
+        {
+            return self.roll_back(report.origin, report.committed.unwrap_or_default());
         }
         let (mut next, guesses) = (Vec::new(), std::mem::take(&mut self.guesses));
         let commit = committed(&self.reports, version + 1);
@@ -345,9 +375,9 @@ impl Chain<'_> {
             for &(change, [before, after]) in &self.open {
                 // An id that has been forgotten is at version 0 again.
                 let is_unused = change.expected == Some(0)
-                    && may_be_forgotten
                     && !guess.is_present()
-                    && guess.scheduled + run.retry_limit() <= at;
+                    && (may_be_forgotten && guess.scheduled + run.retry_limit() <= at
+                        || is_lost(&self.reports, version));
                 if (before..after.saturating_sub(1)).contains(&version)
                     && guess.allows(change, if is_unused { 0 } else { version })
                 {
@@ -359,6 +389,33 @@ impl Chain<'_> {
         let is_found = keep_reported(&mut next, &self.reports, version + 1);
         self.guesses = if is_found { next } else { guesses };
         is_found
+    }
+
+    /// Moves the guesses on to what a forced recovery left of the id, `at` some time.
+    fn roll_back(&mut self, origin: Origin, at: Time) -> bool {
+        let version = self.version() + 1;
+        if origin == Origin::Loss {
+            self.guesses = vec![Guess::default().restored(at)];
+            return true;
+        }
+        // What one recovery undid, another may bring back.
+        let is_alone = self.reports.values().filter(|it| it.origin != Origin::Usual).count() == 1;
+        let (count, mut next) = (self.track.skips.open(version) as u32, Vec::new());
+        for (its, guess) in self.past.iter().flatten().filter(|it| !(is_alone && it.1.is_undone)) {
+            next.extend((*its == count).then(|| guess.restored(at)));
+            // An object whose parent was not restored with it is detached.
+            let orphans = if its + 1 == count { guess.orphaned() } else { Vec::new() };
+            next.extend(orphans.iter().filter(|it| it.is_present()).map(|it| it.restored(at)));
+        }
+        // A record that no change had reached is only a new beginning.
+        next.extend(next.is_empty().then(|| Guess::default().restored(at)));
+        if !keep_reported(&mut next, &self.reports, version) {
+            return false;
+        }
+        let sessions = next.iter().filter_map(|it| it.player);
+        self.track.restored_logins.extend(sessions.map(|it| (it, version)));
+        self.guesses = next;
+        true
     }
 
     /// When an avatar may first be removed for want of its client, if it may be by the `commit` of
@@ -413,6 +470,10 @@ impl Chain<'_> {
             self.guesses.retain(|guess| seen.insert(guess.clone()));
         }
         self.note_ways(version);
+        if let Some(past) = &mut self.past {
+            let count = self.track.skips.open(version) as u32;
+            past.extend(self.guesses.iter().map(|it| (count, it.clone())));
+        }
         if let ([only], true) = (&self.guesses[..], is_answered && self.is_traced())
             && let state = with_ties(&mut self.track, only, Guess::state)
             && !state.unreported.any()
@@ -452,6 +513,10 @@ impl Chain<'_> {
         if !guesses.iter().all(Guess::is_present) {
             let losses = guesses.iter().filter(|it| !it.is_present()).map(|it| &it.loss);
             track.losses.insert(version, distinct(losses));
+        }
+        if self.others.is_parent(track.id) {
+            let asked = guesses.iter().filter(|it| !it.is_unasked);
+            track.authors.extend(asked.filter_map(|it| Some((version, it.author?))));
         }
         if guesses.iter().any(|it| !it.revoked().is_empty()) {
             track.revoked.insert(version, distinct(guesses.iter().map(Guess::revoked)));

@@ -33,7 +33,7 @@ impl Emitted {
 pub(crate) struct Events(Box<[Emitted]>);
 
 impl Events {
-    pub(super) fn among(changes: &[Submission]) -> Self {
+    pub(super) fn among<'a>(changes: impl Iterator<Item = &'a Submission>) -> Self {
         let emitted = |change: &Submission| Emitted {
             payload: change.data.unwrap_or_default(),
             radius_mm: change.more().radius_mm,
@@ -49,7 +49,7 @@ impl Events {
         };
         let may_have_happened =
             |it: &&Submission| matches!(it.answer, Answer::Accepted(_)) || it.answer.is_open();
-        let emissions = changes.iter().filter(|it| it.verb == Verb::Emit).filter(may_have_happened);
+        let emissions = changes.filter(|it| it.verb == Verb::Emit).filter(may_have_happened);
         let mut events: Box<[_]> = emissions.map(emitted).collect();
         events.sort_unstable_by_key(|event| event.payload);
         Self(events)

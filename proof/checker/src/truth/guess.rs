@@ -10,7 +10,7 @@ use meridian_world::{MAX_DATA_BYTES, MAX_HEIGHT_MM, MAX_SIZE_MM, ObjectId, Pose,
 use super::{
     Parts, Presence, State, Ties,
     groups::{Cause, Loss, Step},
-    ledger::{Submission, Verb, Writer},
+    ledger::{Answer, Submission, Verb, Writer},
     properties::Properties,
     rights::{CAMERA, Rights, SettingsTable, Tenure},
 };
@@ -37,6 +37,8 @@ pub(super) struct Guess {
     is_players_avatar: bool,
     /// When the change that led here was scheduled.
     pub scheduled: Time,
+    /// The avatar of the player who made that change, unless a service or the servers did.
+    pub author: Option<ObjectId>,
     /// Whether the servers made this version by themselves, for which they have no deadline.
     pub is_unasked: bool,
     /// The extra time that this change gets.
@@ -45,6 +47,8 @@ pub(super) struct Guess {
     complete: Option<Time>,
     /// For each writer, the last of its unanswered changes that took effect.
     progress: Vec<(Writer, u32)>,
+    /// It rests on an attempt that a forced recovery must have undone.
+    pub is_undone: bool,
 }
 
 impl Guess {
@@ -164,7 +168,8 @@ impl Guess {
             Verb::Create | Verb::Delete => None,
         };
         (self.scheduled, self.allowance) = (change.scheduled, change.allowance);
-        self.is_unasked = false;
+        (self.author, self.is_unasked) = (change.player.as_ref().map(|it| it.avatar), false);
+        self.is_undone |= change.answer == Answer::Undone;
         self.complete = self.complete.max(Some(change.scheduled));
         self.progress.retain(|(writer, _)| *writer != change.writer);
         if change.is_open() {
@@ -187,6 +192,12 @@ impl Guess {
             ..self.clone()
         };
         Self { scheduled: earliest, allowance, ..gone }
+    }
+
+    /// A forced recovery makes it the newest version, `at` some time.
+    pub fn restored(&self, at: Time) -> Self {
+        let (allowance, step, loss) = Default::default();
+        Self { scheduled: at, is_unasked: true, allowance, step, loss, ..self.clone() }
     }
 
     pub fn ties(&self) -> Ties {

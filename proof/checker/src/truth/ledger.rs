@@ -46,12 +46,20 @@ pub(super) enum Answer {
     Refused(Refusal),
     /// It was answered twice, and differently.
     Contradictory,
+    /// It was accepted at a version that a forced recovery has raised.
+    Leapt,
+    /// This is no answer, but an attempt at the change that a forced recovery may have undone.
+    Undone,
 }
 
 impl Answer {
     /// Whether it leaves open if the change took effect.
     pub fn is_open(self) -> bool {
-        matches!(self, Self::None | Self::Contradictory | Self::Refused(Refusal::Forgotten))
+        match self {
+            Self::Accepted(_) => false,
+            Self::Refused(refusal) => refusal == Refusal::Forgotten,
+            Self::None | Self::Contradictory | Self::Leapt | Self::Undone => true,
+        }
     }
 }
 

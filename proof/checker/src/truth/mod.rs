@@ -16,6 +16,7 @@ mod recovered;
 mod refusals;
 mod reports;
 mod rights;
+mod rollbacks;
 mod skips;
 mod stored;
 mod survival;
@@ -59,7 +60,7 @@ pub(crate) struct Truth {
     pub tracks: Vec<Track>,
     pub land: Land,
     pub clock_error: Time,
-    /// A recovery was forced, so the tracks are those of the commits, and have no events.
+    /// The tracks are those of the first check after a forced recovery, and have no events.
     pub is_recovered: bool,
     by_id: HashMap<ObjectId, usize>,
     /// For each object that is ever named as a parent, those that name it, and how many do in all.
@@ -87,7 +88,12 @@ impl Truth {
     pub fn establish(history: &History, terms: &Terms) -> Result<(Self, Findings), HistoryError> {
         let mut findings = Findings::default();
         let stored = &Stored::read(history, &mut findings)?;
-        let reports = &Reports::read(history, &mut findings)?;
+        let mut of_reports = Findings::default();
+        let reports = &Reports::read(history, &mut of_reports)?;
+        // After a recovery a version may have two contents, as long as nobody is told of the second.
+        if terms.forced.is_none() {
+            findings = findings.merged(of_reports);
+        }
         let logs = history.logs_of("changes");
         let passes = logs.iter().map(|log| log.len_bytes()).sum::<u64>() / LOG_BYTES_PER_PASS + 1;
         let (mut truth, mut dependants, mut sessions) =

@@ -1,7 +1,8 @@
 //! What is still promised of a run in which an operator forced a recovery.
 //!
-//! Changes from before it may be lost, so no object has one chain of versions to trace. Witnesses are
-//! held to what the regions committed instead, but to no deadline, and their events are not judged.
+//! There are two checks. The first asks that the recovery lost no more than it may, and holds witnesses to
+//! what the regions committed. The second is that of any other run, with each [loss and
+//! restoration](super::rollbacks) as one more version of its id.
 
 mod tracks;
 
@@ -25,7 +26,8 @@ use crate::{
 
 /// Checks that no change submitted after the last recovery was lost, that each id has one owner at
 /// most, that no version was made twice, and that each witness's frames keep the promises that no
-/// fault excuses. The history must have every commit.
+/// fault excuses. If so, it goes on to all that [`check`](crate::check) judges. The history must have
+/// every commit, and all that each census lost or restored.
 ///
 /// `forced` runs from the first recovery to the last. `objects` is all that the regions hold at the end.
 pub fn check_recovered(
@@ -54,7 +56,12 @@ pub fn check_recovered(
     }
     truth.is_recovered = true;
     findings = findings.merged(place_groups(&mut truth, &stored, &terms));
-    crate::check_witnesses(history, &truth, &terms, findings)
+    let of_losses = crate::check_witnesses(history, &truth, &terms, findings)?;
+    if !of_losses.is_clean() {
+        return Ok(of_losses);
+    }
+    let in_full = crate::check_by(history, &Terms { forced: Some(forced), ..terms })?;
+    Ok(Report { timed_changes: of_losses.timed_changes, ..in_full })
 }
 
 fn check_answers(

@@ -255,10 +255,16 @@ impl Request<'_> {
         let logins = || self.changes.iter().filter(|login| login.verb == Verb::Login);
         let own = logins().find(|login| login.writer == change.writer);
         let own_version = own.and_then(Submission::version).unwrap_or(0);
-        logins().any(|other| {
-            other.writer != change.writer
-                && other.version().map_or(other.is_open(), |version| version > own_version)
-                && other.scheduled <= change.answered + self.truth.clock_error
-        })
+        let is_restored_over = |&(writer, version): &(_, u64)| {
+            writer != change.writer
+                && version > own_version
+                && self.track.era(version, self.truth.clock_error).start <= change.answered
+        };
+        self.track.restored_logins.iter().any(is_restored_over)
+            || logins().any(|other| {
+                other.writer != change.writer
+                    && other.version().map_or(other.is_open(), |version| version > own_version)
+                    && other.scheduled <= change.answered + self.truth.clock_error
+            })
     }
 }

@@ -8,7 +8,10 @@ use std::collections::BTreeMap;
 
 use meridian_world::{HashMap, ObjectId, Place, Rotation};
 
-use super::Settings;
+use super::{
+    Settings,
+    rollbacks::{Rollbacks, has_leapt},
+};
 use crate::{
     History, HistoryError, Promise,
     findings::Findings,
@@ -25,6 +28,18 @@ pub(super) struct Reported {
     pub body: Option<Body>,
     /// In the commit of an avatar, what it sees by.
     pub settings: Option<Box<Settings>>,
+    pub origin: Origin,
+}
+
+/// What made a version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Origin {
+    /// A change, an expiry, or anything else that happens while nothing is lost.
+    Usual,
+    /// A forced recovery brought an earlier version back.
+    Restoration,
+    /// A forced recovery lost the id. Only the checker counts that as a version.
+    Loss,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,6 +62,7 @@ pub(super) struct Reports {
     pub objects: HashMap<ObjectId, Versions>,
     /// Whether the history has every commit, so that no object has a version beyond its reports.
     pub is_complete: bool,
+    rollbacks: HashMap<ObjectId, Rollbacks>,
 }
 
 impl Reports {
@@ -57,6 +73,7 @@ impl Reports {
                 let committed = match word {
                     b"commit" => Some(line.time()?),
                     b"state" => None,
+                    b"restored" | b"lost" => return reports.take_rollback(word, line),
                     _ => return Err(UNKNOWN_WORD),
                 };
                 reports.is_complete |= committed.is_some();
@@ -65,9 +82,10 @@ impl Reports {
                 let settings = (line.word() == b"avatar").then(|| Settings::read(line, true));
                 let settings = settings.transpose()?.map(Box::new);
                 let versions = reports.objects.entry(id).or_default();
-                if versions.entry(version).or_insert(Reported { committed, body, settings }).body
-                    != body
-                {
+                let report = Reported { committed, body, settings, origin: Origin::Usual };
+                if versions.entry(version).or_insert(report).body != body {
+                    let forked_from = &mut reports.rollbacks.entry(id).or_default().forked_from;
+                    *forked_from = Some(forked_from.map_or(version, |it| it.min(version)));
                     let describe = || format!("version {version} of {id} has two contents");
                     findings.broke(Promise::TwoOwners, committed.unwrap_or(NEVER), describe);
                 }
@@ -75,6 +93,22 @@ impl Reports {
             })?;
         }
         Ok(reports)
+    }
+
+    fn take_rollback(&mut self, word: &[u8], line: &mut Line) -> Result<(), Problem> {
+        let (at, id) = (line.time()?, ObjectId(line.number()?));
+        let rollbacks = self.rollbacks.entry(id).or_default();
+        match word {
+            b"restored" => _ = rollbacks.restored.insert(line.number()?),
+            _ => rollbacks.lost_at.push(at),
+        }
+        Ok(())
+    }
+
+    /// What recoveries did to `id`, if its versions show anything of them.
+    pub fn rollbacks_of(&self, id: ObjectId) -> Option<&Rollbacks> {
+        static NONE: Rollbacks = Rollbacks::NONE;
+        self.rollbacks.get(&id).or(has_leapt(self.of(id)).then_some(&NONE))
     }
 
     pub fn of(&self, id: ObjectId) -> &Versions {

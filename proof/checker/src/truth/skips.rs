@@ -7,7 +7,7 @@
 
 use super::{
     ledger::{Answer, Submission, Verb},
-    reports::Versions,
+    reports::{Origin, Versions},
 };
 use crate::{
     Run,
@@ -65,6 +65,7 @@ impl Skips {
     /// one entry makes, so the changes must tell the rest.
     pub(super) fn find_among_commits(
         changes: &[Submission],
+        lost_attempts: &[Submission],
         commits: &Versions,
         run: &Run,
     ) -> Self {
@@ -73,15 +74,20 @@ impl Skips {
         for (&version, report) in commits {
             let (before, was_present) =
                 std::mem::replace(&mut last, (version, report.body.is_some()));
-            if was_present || version == before + 1 {
+            if report.origin == Origin::Restoration {
+                skips.gaps.push([before, version]);
+                continue;
+            } else if was_present || version == before + 1 {
                 continue;
             }
             let at = report.committed.unwrap_or_default();
-            if !may_skip(changes, before, at, run) {
+            if !is_lost(commits, before) && !may_skip(changes, before, at, run) {
                 continue;
             }
             let first = made().filter(|(it, _)| *it > before).min_by_key(|(it, _)| *it);
-            let open = || changes.iter().filter(|it| it.is_open() && it.scheduled <= at);
+            let may_be_lost = commits.range(version..).any(|(_, it)| it.origin != Origin::Usual);
+            let tried = || changes.iter().chain(lost_attempts.iter().filter(|_| may_be_lost));
+            let open = || tried().filter(|it| it.is_open() && it.scheduled <= at);
             // A grant makes no object, so it may have followed a login that was never answered.
             let may_follow = |it: &Submission| {
                 it.is_lone_access() && report.body.is_some() && open().any(is_creation)
@@ -109,6 +115,14 @@ impl Skips {
         version - self.gaps.iter().map(skipped).sum::<u64>()
     }
 
+    /// The reverse of [`Self::close`].
+    pub(super) fn open(&self, version: u64) -> u64 {
+        let cross = |it, &[before, after]: &[u64; 2]| {
+            if it > before { it + after - before - 1 } else { it }
+        };
+        self.gaps.iter().fold(version, cross)
+    }
+
     /// Closes the gaps in the versions that `changes` made or expected.
     pub(super) fn apply(&self, changes: &mut [Submission]) {
         let is_skipped = |it| self.gaps.iter().any(|&[before, after]| before < it && it < after);
@@ -134,11 +148,17 @@ pub(super) fn may_skip(changes: &[Submission], before: u64, at: Time, run: &Run)
     times.all(|it| at - it >= run.retry_limit())
 }
 
+/// Whether a forced recovery lost the id at `version`, which forgets it too.
+pub(super) fn is_lost(commits: &Versions, version: u64) -> bool {
+    commits.get(&version).is_some_and(|it| it.origin == Origin::Loss)
+}
+
 /// `commits` without the versions that no change made. The record of a forgotten id gets one, with no
 /// object, when it sets out for the region of its parent.
 pub(super) fn without_placeholders(
     commits: &Versions,
     changes: &[Submission],
+    lost_attempts: &[Submission],
     run: &Run,
 ) -> Versions {
     let (mut kept, mut last) = (Versions::new(), (0, false));
@@ -151,10 +171,13 @@ pub(super) fn without_placeholders(
         let is_access = || {
             due().any(|it| it.is_open() && it.is_lone_access())
                 && due().all(|it| it.more().hanging.named().is_none())
+                || version as u32 > 0 && lost_attempts.iter().any(Submission::is_lone_access)
         };
         let is_placeholder = !was_present
             && report.body.is_none()
-            && report.committed.is_some_and(|at| may_skip(changes, before, at, run))
+            && report.origin == Origin::Usual
+            && (is_lost(commits, before)
+                || report.committed.is_some_and(|at| may_skip(changes, before, at, run)))
             && !changes.iter().any(is_made)
             && !is_access();
         if !is_placeholder {
@@ -196,12 +219,15 @@ pub(super) fn unseen_lives<'a>(
 }
 
 /// An id that has been forgotten is at version 0 again, so a creation that expects that may be made.
-pub(super) fn waive_expecting_nothing(changes: &mut [Submission], run: &Run) {
+pub(super) fn waive_expecting_nothing(changes: &mut [Submission], commits: &Versions, run: &Run) {
     for at in 0..changes.len() {
         let change = &changes[at];
         if change.expected == Some(0)
             && is_creation(change)
-            && change.version().is_some_and(|it| may_skip(changes, it - 1, change.answered, run))
+            && change.version().is_some_and(|it| {
+                let last = commits.range(..it).next_back().map_or(0, |(&last, _)| last);
+                is_lost(commits, last) || may_skip(changes, it - 1, change.answered, run)
+            })
         {
             changes[at].expected = None;
         }

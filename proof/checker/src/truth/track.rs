@@ -187,8 +187,12 @@ pub(crate) struct Track {
     pub losses: BTreeMap<u64, Vec<Loss>>,
     /// For each version that may depend on other objects, how. `None` is a way that doesn't.
     pub steps: BTreeMap<u64, Vec<Option<Step>>>,
+    /// If it is ever a parent: each version that a player may have made, and that player's avatar.
+    pub authors: BTreeSet<(u64, ObjectId)>,
     /// Each accepted creation or login: its writer, its sequence number and its version.
     pub(super) births: Vec<(Writer, u32, u64)>,
+    /// Each login that a forced recovery may have brought back: its writer, and the version that did.
+    pub(super) restored_logins: Vec<(Writer, u64)>,
     /// Each absence during which unanswered changes may have made and deleted it in one entry, and when.
     pub(super) unseen_lives: Vec<(u64, Time)>,
     /// Whether any login was left unanswered.
@@ -229,7 +233,9 @@ impl Track {
             committed: Vec::new(),
             losses: BTreeMap::new(),
             steps: BTreeMap::new(),
+            authors: BTreeSet::new(),
             births: Vec::new(),
+            restored_logins: Vec::new(),
             unseen_lives: Vec::new(),
             has_open_login: false,
             round_trip: RoundTrip::default(),

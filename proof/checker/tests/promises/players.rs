@@ -161,7 +161,7 @@ fn an_event_needs_its_term_of_control() {
 }
 
 #[test]
-fn a_rider_may_be_left_behind_only_if_it_would_make_the_group_too_large() {
+fn a_rider_may_be_left_behind_only_by_another_player_whose_group_it_would_make_too_large() {
     let at = |parent, x_mm| {
         Edit::Update(Patch::attach_at(
             ObjectId(parent),
@@ -169,11 +169,18 @@ fn a_rider_may_be_left_behind_only_if_it_would_make_the_group_too_large() {
             Rotation::default(),
         ))
     };
-    for (x_mm, is_in_the_way) in [(490_001, true), (490_000, false)] {
+    let (driver, service) = (9, CART);
+    for (x_mm, session, broken) in [
+        (490_001, driver, &[][..]),
+        (490_000, driver, &[WrongState]),
+        (490_001, service, &[WrongState]),
+    ] {
         let mut story = market();
+        let (avatar, objects) = (ObjectId(driver), Some(ObjectId(CART)..=ObjectId(POST)));
+        story.players.insert(driver, Player { avatar, objects, ..story.players[&AVATAR].clone() });
         story.write(2100, AVATAR, at(CART, -10_000));
         story.happen(3000, AVATAR, &Edit::Update(Patch::detach()));
-        story.write(3000, CART, at(POST, x_mm));
-        story.serve().check(if is_in_the_way { &[] } else { &[WrongState] });
+        story.write(3000, CART, at(POST, x_mm)).session = session;
+        story.serve().check(broken);
     }
 }

@@ -1,7 +1,12 @@
 //! A run in which a recovery was forced at 4 s has a checker of its own, which must fail too.
 
-use meridian_checker::Promise::{self, *};
-use meridian_world::{ControlChange, Edit, ExtrasPatch, Layer, ObjectId, Refusal, Version};
+use meridian_checker::{
+    Fault, Player,
+    Promise::{self, *},
+};
+use meridian_world::{
+    ControlChange, Edit, Emission, ExtrasPatch, Layer, ObjectId, Refusal, Version,
+};
 
 use crate::story::*;
 
@@ -33,9 +38,14 @@ fn check_forced(story: &Story, first_ms: u64, broken: &[Promise]) {
     // Any other version that is stored was made by the last recovery, or after it.
     for (_, object) in &story.stored {
         if story.commits.iter().all(|it| (it.1, it.2) != (object.id, object.version)) {
-            story.commits.push((4100, object.id, object.version, Some(object.clone())));
+            let own = story.commits.iter().filter(|it| it.1 == object.id);
+            let at_ms = own.map(|it| it.0 + 10).fold(4100, u64::max);
+            story.commits.push((at_ms, object.id, object.version, Some(object.clone())));
+            let has_leapt = object.version.0 > LEAP;
+            story.rollbacks.extend(has_leapt.then_some((at_ms, object.id, Some(object.version))));
         }
     }
+    story.run.faults.push(Fault { at: ms(first_ms), what: "recovery".into() });
     let objects = story.stored.iter().map(|(_, it)| (it.id, it.clone())).collect();
     let report =
         meridian_checker::check_recovered(&story.history(), &(ms(first_ms)..=ms(4000)), &objects)
@@ -70,6 +80,7 @@ fn an_object_may_vanish_only_if_its_last_change_came_before_the_recovery() {
     for (id, broken) in [(LAMP, &[][..]), (CART, &[Lost, Flicker])] {
         let mut story = street();
         story.happen(7000, id, &Edit::Delete);
+        story.rollbacks.push((7000, ObjectId(id), None));
         check(&story.serve(), broken);
     }
 }
@@ -105,6 +116,7 @@ fn between_two_recoveries_only_what_the_second_restores_may_leave_for_no_cause()
         let (_, lamp) = story.stored.iter_mut().find(|(_, it)| it.id == ObjectId(LAMP)).unwrap();
         lamp.version = Version(version);
         let lamp = lamp.clone();
+        story.rollbacks.push((2900, lamp.id, None));
         story.frame(3000).events = vec![Event::Leave(lamp.id)];
         story.frame(4500).events = vec![Event::Enter(lamp)];
         check_forced(&story, 2000, broken);
@@ -147,6 +159,61 @@ fn the_end_of_control_takes_one_version_and_moves_nothing() {
         let mut story = story.serve();
         let (_, far) = story.stored.last_mut().unwrap();
         (far.version, far.pose) = (Version(version), at_x(x_mm));
+        far.data.edit_extras(|it| it.control.holder = None);
+        check(&story, broken);
+    }
+}
+
+#[test]
+fn a_refusal_is_true_after_a_recovery_only_if_the_census_makes_it_so() {
+    for (id, refusal, broken) in [
+        (LAMP, Refusal::UnknownId, &[][..]),
+        (LAMP, Refusal::DuplicateId, &[Refused]),
+        (FAR_CRATE, Refusal::UnknownId, &[Refused]),
+        (FAR_CRATE, Refusal::DuplicateId, &[]),
+    ] {
+        let mut story = street();
+        story.happen(4100, LAMP, &Edit::Delete);
+        story.rollbacks.push((4100, ObjectId(LAMP), None));
+        let edit = if refusal == Refusal::UnknownId { move_to(0) } else { create(0) };
+        story.submit(7000, id, edit, Some(Err(refusal)));
+        check(&story.serve(), broken);
+    }
+}
+
+#[test]
+fn a_recovery_gives_no_player_a_right() {
+    for (layer, broken) in [(0, &[][..]), (7, &[Exceeded])] {
+        let mut story = street();
+        let (avatar, objects) = (ObjectId(AVATAR), Some(ObjectId(CART)..=ObjectId(CART)));
+        let player = Player { avatar, objects, may_be_camera: false, layers: [].into() };
+        story.players.insert(AVATAR, player);
+        story.write(7000, CART, crate::groups::put_on(layer)).session = AVATAR;
+        check(&story.serve(), broken);
+    }
+}
+
+/// The lamp is restored as it was. It emits at `emitted_ms`, and its writer is answered at `answered_ms`.
+#[test]
+fn an_event_may_come_twice_only_if_it_was_under_way_during_the_recovery() {
+    for (emitted_ms, answered_ms, heard_ms, broken) in [
+        (3900, 4200, &[4000, 4300][..], &[][..]),
+        (3900, 4200, &[4000, 4300, 4400], &[Order]),
+        (5000, 5030, &[5100, 5200], &[Order]),
+        (12_000, 12_030, &[12_100], &[]),
+        (12_000, 12_030, &[], &[Late]),
+    ] {
+        let mut story = street().serve();
+        let (_, lamp) = story.stored.iter_mut().find(|(_, it)| it.id == ObjectId(LAMP)).unwrap();
+        lamp.version = Version(LEAP + 1);
+        let (lamp, payload) = (lamp.clone(), b"click");
+        let emit =
+            Edit::Emit(Emission { payload: payload[..].into(), ..Emission::default() }.into());
+        story.submit(emitted_ms, LAMP, emit, None).answer = Some((answered_ms, Ok(lamp.version)));
+        story.frame(4200).events.push(Event::Update(lamp.clone()));
+        heard_ms
+            .iter()
+            .for_each(|&at| story.frame(at).events.push(Event::Heard(lamp.id, payload.into())));
         check(&story, broken);
     }
 }

@@ -71,6 +71,8 @@ pub struct Story {
     pub budget: u32,
     /// Each version that a region committed, and when. The history has these only if there are any.
     pub commits: Vec<(u64, ObjectId, Version, Option<Object>)>,
+    /// When a census restored each id at a version, or else found it lost.
+    pub rollbacks: Vec<(u64, ObjectId, Option<Version>)>,
     /// The sessions that are players.
     pub players: BTreeMap<u64, Player>,
     /// Each is a session, a time, and how the session stands with its avatar's region from then.
@@ -94,6 +96,7 @@ impl Story {
             turned_away: Vec::new(),
             budget: 0,
             commits: Vec::new(),
+            rollbacks: Vec::new(),
             players: BTreeMap::new(),
             contacts: Vec::new(),
             round_trips_ms: BTreeMap::new(),
@@ -224,7 +227,9 @@ impl Story {
     /// Has the history say that each acknowledged change was committed 10 ms after it was scheduled.
     pub fn report_commits(&mut self) {
         for Entry { at_ms, change, answer, .. } in &self.entries {
-            if let Some((_, Ok(version))) = *answer {
+            if let Some((_, Ok(version))) = *answer
+                && !matches!(change.edit, Edit::Emit(_))
+            {
                 let object = self.versions[&change.id.0][version.0 as usize - 1].1.clone();
                 self.commits.push((at_ms + 10, change.id, version, object));
             }
@@ -263,6 +268,14 @@ impl Story {
                 *version,
                 object.as_ref(),
             );
+        }
+
+        for &(at_ms, id, restored) in &self.rollbacks {
+            let states = states.get_or_insert_with(|| recorder.states());
+            match restored {
+                Some(version) => states.restored(ms(at_ms), id, version),
+                None => states.lost(ms(at_ms), id),
+            }
         }
 
         let mut witness = recorder.witness(ObjectId(AVATAR), ms(1000));

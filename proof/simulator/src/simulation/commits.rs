@@ -6,10 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_checker::StateLog;
-use meridian_region::{Admission, Answer, Effects, Emitter, Region, Transition, Unheard};
+use meridian_region::{Admission, Affected, Answer, Effects, Emitter, Region, Transition, Unheard};
 use meridian_replication::Event;
 use meridian_world::{
-    Emitted, HashMap, Hashing, Moment, Object, ObjectId, RegionId, ServerId, Version,
+    Emitted, HashMap, Hashing, Land, Moment, Object, ObjectId, RegionId, ServerId, Version,
 };
 
 /// Real servers list their tables in different orders, and must still agree.
@@ -26,6 +26,7 @@ pub(super) struct Commits {
 /// Every version that has been committed so far.
 pub(super) struct Stock {
     log: StateLog,
+    land: Land,
     versions: HashMap<(ObjectId, Version), Option<Object>>,
     /// Each id's highest version, and the region that has it or is about to.
     newest: HashMap<ObjectId, (Version, RegionId)>,
@@ -33,14 +34,17 @@ pub(super) struct Stock {
     arrived: HashMap<ObjectId, Moment>,
     /// When the last of them was.
     pub changed_at: Moment,
+    /// Each home and epoch whose census has ended, and when.
+    censuses: BTreeMap<(RegionId, u64), Moment>,
+    restored: BTreeSet<(ObjectId, Version)>,
 }
 
 impl Commits {
-    pub fn new(log: StateLog) -> Self {
-        let (versions, newest, arrived, changed_at) = Default::default();
+    pub fn new(log: StateLog, land: Land) -> Self {
+        let (versions, newest, arrived, changed_at, censuses, restored) = Default::default();
         Self {
             shadows: BTreeMap::new(),
-            stock: Stock { log, versions, newest, arrived, changed_at },
+            stock: Stock { log, land, versions, newest, arrived, changed_at, censuses, restored },
             #[cfg(feature = "planted-bugs")]
             bug: None,
         }
@@ -67,7 +71,12 @@ impl Commits {
                 let shadow = self.shadows.get_mut(&(server, region));
                 let [owner, follower] = shadow.expect("a region is restored before its entries");
                 Hashing::with_stand_in(FOLLOWERS_SECRET, || follower.apply(&entry, &mut Unheard));
-                owner.apply(&entry, &mut Listener { now, region, stock: &mut self.stock });
+                let mut listener =
+                    Listener { now, region, stock: &mut self.stock, has_ended_census: false };
+                owner.apply(&entry, &mut listener);
+                if listener.has_ended_census {
+                    self.stock.note_census(now, owner);
+                }
             }
             _ => {}
         }
@@ -81,6 +90,27 @@ impl Stock {
             self.versions.insert((id, version), object);
             self.changed_at = now;
         }
+    }
+
+    /// Records the ids that are lost, as a census ends in their `home`.
+    fn note_census(&mut self, now: Moment, home: &Region) {
+        if *self.censuses.entry((home.id(), home.epoch())).or_insert(now) < now {
+            return;
+        }
+        // The same entry may have begun a new record, for a request that was waiting.
+        let is_known = |it: &Transition| self.versions.contains_key(&(it.id, it.version));
+        let owned = home.owned().filter(is_known).map(|it| it.id);
+        let kept = BTreeSet::from_iter(owned.chain(home.affected().restored.iter().copied()));
+        for id in BTreeSet::from_iter(self.newest.keys().copied()).difference(&kept) {
+            if self.land.home_of(*id) == home.id() && home.trail(*id).is_none() {
+                self.log.lost(now, *id);
+            }
+        }
+    }
+
+    /// When the last census ended, if there was any.
+    pub fn reconciled_at(&self) -> Option<Moment> {
+        self.censuses.values().copied().max()
     }
 
     pub fn object(&self, id: ObjectId) -> Option<&Object> {
@@ -101,6 +131,7 @@ struct Listener<'a> {
     now: Moment,
     region: RegionId,
     stock: &'a mut Stock,
+    has_ended_census: bool,
 }
 
 impl Effects for Listener<'_> {
@@ -129,6 +160,16 @@ impl Effects for Listener<'_> {
     fn emitted(&mut self, emitter: Emitter<'_>, _: &Emitted) {
         if let Some(object) = emitter.unpublished {
             self.stock.note(self.now, (object.id, object.version), Some(object.clone()));
+        }
+    }
+
+    fn census_ended(&mut self, _: &Affected) {
+        self.has_ended_census = true;
+    }
+
+    fn restored(&mut self, id: ObjectId, version: Version) {
+        if self.stock.restored.insert((id, version)) {
+            self.stock.log.restored(self.now, id, version);
         }
     }
 

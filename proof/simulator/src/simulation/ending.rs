@@ -137,7 +137,13 @@ impl Simulation<'_> {
         if let (Weather::Storm, Some(first)) = (self.scenario.weather, run.faults.first()) {
             run.excuses.push(Excuse {
                 from: first.at,
-                until: self.scenario.healed,
+                // A recovered region's objects wait for the census.
+                until: self
+                    .commits
+                    .stock
+                    .reconciled_at()
+                    .unwrap_or_default()
+                    .max(self.scenario.healed),
                 scope: Scope::Everything,
             });
         }

@@ -79,7 +79,7 @@ impl<'a> Simulation<'a> {
             network: Network::new(count),
             pipes: Pipes::default(),
             clients: Clients::new(&scenario.roles, &recorder),
-            commits: Commits::new(recorder.states()),
+            commits: Commits::new(recorder.states(), scenario.world.land),
             mischief: Mischief::default(),
             operator: Operator::default(),
             usage: Usage::default(),

@@ -294,25 +294,29 @@ fn losses_above(before: &mut Instant, id: ObjectId) -> Vec<Loss> {
     all
 }
 
-/// Whether `id` is an avatar that has boarded by itself, and stands in the way of the next version of
-/// one of its ancestors.
+/// Whether `id` is an avatar that has boarded by itself, and stands in the way of another player's
+/// change to one of its ancestors.
 fn is_left_behind(before: &mut Instant, id: ObjectId) -> bool {
-    if !before.is_avatar(id) || before.ties(id).hung_by.is_none() {
+    if !before.is_avatar(id) || before.ties(id).hung_by != Some(id) {
         return false;
     }
     before.upward(id).split_off(1).into_iter().any(|moved| {
         let next = before.ask(moved, |version, _| version + 1);
-        let states = before.truth.track(moved).map_or(&[][..], |it| it.possible(next));
-        states.iter().any(|after| {
-            let passage = Passage { rider: id, moved, after };
-            passage.is_too_large(before) || passage.is_forbidden(before)
+        let Some(track) = before.truth.track(moved) else { return false };
+        let authors = track.authors.range((next, ObjectId(0))..(next + 1, ObjectId(0)));
+        authors.filter(|it| it.1 != id).any(|&(_, driver)| {
+            track.possible(next).iter().any(|after| {
+                let passage = Passage { rider: id, driver, moved, after };
+                passage.is_too_large(before) || passage.is_forbidden(before)
+            })
         })
     })
 }
 
-/// A rider's way, if it were taken along as its ancestor `moved` gets the state `after`.
+/// A rider's way, if it were taken along as the player `driver` gives its ancestor `moved` the state `after`.
 struct Passage<'a> {
     rider: ObjectId,
+    driver: ObjectId,
     moved: ObjectId,
     after: &'a State,
 }
@@ -336,13 +340,16 @@ impl Passage<'_> {
             })
     }
 
-    /// It would join a private group or another avatar's load, or take to another layer something
+    /// It would join a private group or a third avatar's load, or take to another layer something
     /// that has a holder, or that a service has hung on it.
     fn is_forbidden(&self, before: &mut Instant) -> bool {
         let parent = Some(ObjectId(self.after.parent)).filter(|it| it.0 != 0);
         if let Some(parent) = parent.filter(|&it| before.parent(self.moved) != Some(it))
             && (before.seen_layer(parent) != Some(PUBLIC)
-                || before.upward(parent).into_iter().any(|it| before.is_avatar(it)))
+                || before
+                    .upward(parent)
+                    .into_iter()
+                    .any(|it| it != self.driver && before.is_avatar(it)))
         {
             return true;
         }

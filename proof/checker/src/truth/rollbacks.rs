@@ -1,0 +1,96 @@
+//! What forced recoveries did to one id: they lost it, or brought an earlier version back.
+//!
+//! Either counts as one more version here, so that the id still has one chain of versions, and all
+//! its answers and events can be judged as in any other run.
+
+use std::collections::BTreeSet;
+
+use super::{
+    ledger::{Answer, Submission},
+    reports::{Origin, Reported, Versions},
+};
+use crate::spans::{NEVER, Span, Time};
+
+/// A recovery raises only the upper half of a version.
+fn epoch(version: u64) -> u64 {
+    version >> 32
+}
+
+pub(super) fn has_leapt(commits: &Versions) -> bool {
+    let mut epochs = commits.keys().copied().map(epoch);
+    epochs.next() < epochs.next_back()
+}
+
+#[derive(Default)]
+pub(super) struct Rollbacks {
+    /// The versions at which a census restored its record.
+    pub restored: BTreeSet<u64>,
+    /// When a census found no record of it, in order.
+    pub lost_at: Vec<Time>,
+    /// The first version that has two contents. A recovery commits all that the surviving log has,
+    /// which may be other than what the missing servers committed.
+    pub forked_from: Option<u64>,
+}
+
+impl Rollbacks {
+    pub const NONE: Self =
+        Self { restored: BTreeSet::new(), lost_at: Vec::new(), forked_from: None };
+
+    /// `commits` with each restoration marked, and with a version that has no object for each loss.
+    pub fn woven_into(&self, commits: &Versions) -> Versions {
+        let mut woven = commits.clone();
+        // A server that returns may learn that a lost entry was committed, long after its successors were.
+        let mut next = NEVER;
+        for (version, report) in woven.iter_mut().rev() {
+            next = next.min(report.committed.unwrap_or(NEVER));
+            report.committed = Some(next);
+            // A record that no change has reached is no earlier version, but a new beginning.
+            if self.restored.contains(version) && *version as u32 > 0 {
+                report.origin = Origin::Restoration;
+            }
+        }
+        let commits = Vec::from_iter(woven.iter());
+        let epochs = Vec::from_iter(commits.chunk_by(|one, next| epoch(*one.0) == epoch(*next.0)));
+        let losses = Vec::from_iter(epochs.iter().enumerate().filter_map(|(index, own)| {
+            let ((_, first), (&version, last)) = (own[0], own[own.len() - 1]);
+            let at = self.loss_between(first, epochs.get(index + 1).map(|next| next[0].1))?;
+            let (committed, origin) = (last.committed.max(Some(at)), Origin::Loss);
+            Some((version + 1, Reported { committed, origin, body: None, settings: None }))
+        }));
+        woven.extend(losses);
+        woven
+    }
+
+    /// When the id was lost, if it was, between its `first` commits in one epoch and in the `next`.
+    fn loss_between(&self, first: &Reported, next: Option<&Reported>) -> Option<Time> {
+        let until = next.and_then(|it| it.committed).unwrap_or(NEVER);
+        let found = self.lost_at.iter().find(|&&at| first.committed < Some(at) && at <= until);
+        // The very entry that ends the census may use the id again.
+        let is_used_again = next.is_some_and(|it| it.origin != Origin::Restoration);
+        found.copied().or(is_used_again.then_some(until))
+    }
+}
+
+/// A change that was made before a restoration, and answered after it, is told a version that has
+/// leapt with its record. That doesn't say where among the `commits` it belongs.
+pub(super) fn blur_leapt_answers(changes: &mut [Submission], commits: &Versions, forced: &Span) {
+    for change in changes.iter_mut().filter(|it| it.scheduled <= forced.end) {
+        if let Answer::Accepted(version) = change.answer
+            && commits.range(version..).next().is_some_and(|it| it.1.origin == Origin::Restoration)
+        {
+            change.answer = Answer::Leapt;
+        }
+    }
+}
+
+/// The first attempts at those `changes` that were under way during the recoveries. Each may have been
+/// made in a part of a log that was lost, whatever its retry was answered.
+pub(super) fn lost_attempts(changes: &[Submission], forced: &Span) -> Vec<Submission> {
+    let is_in_doubt = |it: &&Submission| it.scheduled <= forced.end && it.answered >= forced.start;
+    let attempt = |change: &Submission| {
+        let mut attempt = change.clone();
+        (attempt.answer, attempt.answered) = (Answer::Undone, NEVER);
+        attempt
+    };
+    changes.iter().filter(is_in_doubt).map(attempt).collect()
+}
