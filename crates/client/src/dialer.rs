@@ -159,10 +159,10 @@ impl Dialer {
     /// An address is dialled twice only if there is no other: it may be a load balancer's.
     fn next_address(&self, now: Moment) -> Option<String> {
         let is_stuck = self.attempts.last().is_some_and(|last| now - last.began >= ANOTHER_AFTER);
-        let is_free = |url: &str| self.attempts.iter().all(|attempt| attempt.url != url);
-        let fresh = || self.roster.choose(now, is_free);
+        let dialled = Vec::from_iter(self.attempts.iter().map(|attempt| attempt.url.as_str()));
+        let fresh = || self.roster.choose(now, &dialled);
         match is_stuck {
-            true => fresh().or_else(|| self.roster.choose(now, |_| true)),
+            true => fresh().or_else(|| self.roster.choose(now, &[])),
             false => (self.attempts.len() < RACERS).then(fresh)?,
         }
     }

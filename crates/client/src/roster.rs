@@ -64,12 +64,20 @@ impl Roster {
         self.failures.iter().map(|failure| failure.rests_until).filter(|&at| at > now).min()
     }
 
-    /// The server that has gone longest without failing, of those that are rested and `is_free`.
-    pub fn choose(&self, now: Moment, is_free: impl Fn(&str) -> bool) -> Option<String> {
-        (self.learned.iter().chain(&self.configured))
+    /// The server that has gone longest without failing, of those that are rested and not `dialled`.
+    ///
+    /// Servers fail together by machine or by rack, so of equals it takes one that is likely to be
+    /// apart from those: on another host and, after two, half way round the configured list. That
+    /// reaches a second rack whether the list names the racks in turn or one after the other.
+    pub fn choose(&self, now: Moment, dialled: &[&str]) -> Option<String> {
+        let skipped = if dialled.len() == 2 { self.configured.len() / 2 } else { 0 };
+        let (near, far) = self.configured.split_at(skipped);
+        let shares_a_host = |url| dialled.iter().any(|other| host_of(other) == host_of(url));
+        (self.learned.iter().chain(far).chain(near))
+            .filter(|url| !dialled.contains(&url.as_str()))
             .map(|url| (url, self.failure_of(url)))
-            .filter(|(url, failure)| is_free(url) && failure.is_none_or(|it| it.rests_until <= now))
-            .min_by_key(|(_, failure)| failure.map(|it| it.at))
+            .filter(|(_, failure)| failure.is_none_or(|it| it.rests_until <= now))
+            .min_by_key(|&(url, failure)| (failure.map(|it| it.at), shares_a_host(url)))
             .map(|(url, _)| url.clone())
     }
 
@@ -81,4 +89,12 @@ impl Roster {
     fn failure_of(&self, url: &str) -> Option<&Failure> {
         self.failures.iter().find(|failure| failure.url == url)
     }
+}
+
+/// The name or IP address in a URL.
+fn host_of(url: &str) -> &str {
+    let rest = url.split_once("://").map_or(url, |(_, rest)| rest);
+    let authority = rest.split_once('/').map_or(rest, |(authority, _)| authority);
+    let port = authority.rsplit_once(':').filter(|(_, port)| port.parse::<u16>().is_ok());
+    port.map_or(authority, |(host, _)| host)
 }

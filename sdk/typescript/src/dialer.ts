@@ -108,10 +108,10 @@ export class Dialer {
   #nextAddress(): string | undefined {
     const { roster } = this.#options;
     const dialled = [...this.#attempts.keys()].map(({ url }) => url);
-    const fresh = roster.choose((url) => !dialled.includes(url));
+    const fresh = roster.choose(dialled);
     const newest = [...this.#attempts.values()].at(-1);
     const isStuck = newest && performance.now() - newest.began >= ANOTHER_AFTER_MS;
-    if (isStuck) return fresh ?? roster.choose(() => true);
+    if (isStuck) return fresh ?? roster.choose([]);
     return dialled.length < RACERS ? fresh : undefined;
   }
 

@@ -41,13 +41,27 @@ export class Roster {
     this.#failures.delete(url);
   }
 
-  /** The server that has gone longest without failing, of those that are rested and free. */
-  choose(isFree: (url: string) => boolean): string | undefined {
-    const free = [...this.#learned, ...this.#configured].filter(isFree);
+  /**
+   * The server that has gone longest without failing, of those that are rested and not `dialled`.
+   *
+   * Servers fail together by machine or by rack, so of equals it takes one that is likely to be
+   * apart from those: on another host and, after two, half way round the configured list. That
+   * reaches a second rack whether the list names the racks in turn or one after the other.
+   */
+  choose(dialled: readonly string[]): string | undefined {
+    const skipped = dialled.length === 2 ? Math.floor(this.#configured.length / 2) : 0;
+    const known = [...this.#learned, ...this.#configured.slice(skipped), ...this.#configured];
+    const free = known.filter((url) => !dialled.includes(url));
     const rested = [...this.#failures].filter(([, it]) => it.restsUntil <= performance.now());
-    const unblamed = free.find((url) => !this.#failures.has(url));
-    return unblamed ?? rested.find(([url]) => free.includes(url))?.[0];
+    const unblamed = free.filter((url) => !this.#failures.has(url));
+    const apart = unblamed.find((url) => dialled.every((other) => hostOf(other) !== hostOf(url)));
+    return apart ?? unblamed[0] ?? rested.find(([url]) => free.includes(url))?.[0];
   }
+}
+
+/** The name or IP address in a URL. */
+function hostOf(url: string): string {
+  return url.replace(/^\w+:\/\//, "").replace(/(:\d+)?(\/.*)?$/, "");
 }
 
 /** Up to half as long again, so that clients who failed together don't return together. */

@@ -40,6 +40,17 @@ test("three servers are dialled at once, and the first to greet is sent the whol
   assert.deepEqual(end("b").heard(), ["hello ticket 6", "watch", "budget 99", "submit 1 at 6"]);
 });
 
+test("servers on different hosts are dialled first", (t) => {
+  const urls = ["ws://a:1", "ws://a:2", "wss://a/3", "ws://a:4", "ws://[::1]", "ws://[::1]:2"];
+  const { open } = stage(t, { servers: [...urls, "ws://[::2]"] });
+  assert.deepEqual(open(), ["ws://a:1", "ws://[::1]", "ws://[::2]"]);
+});
+
+test("two racks are dialled although each rack's servers are listed together", (t) => {
+  const { open } = stage(t, { servers: ["a1", "a2", "a3", "b1", "b2", "b3", "c1", "c2", "c3"] });
+  assert.deepEqual(open(), ["a1", "a2", "b2"]);
+});
+
 test("a wish to spend the default budget is sent with the login", (t) => {
   const { end } = stage(t, { servers: ["a"], avatar, spendsBudget: true });
   end("a").greet(6);

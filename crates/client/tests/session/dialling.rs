@@ -16,6 +16,21 @@ fn three_servers_are_dialled_at_once_and_the_first_to_greet_wins() {
 }
 
 #[test]
+fn servers_on_different_hosts_are_dialled_first() {
+    let urls = ["ws://a:1", "ws://a:2", "wss://a/3", "ws://a:4", "ws://[::1]", "ws://[::1]:2"];
+    let mut stage = Stage::new(&[&urls[..], &["ws://[::2]"]].concat());
+    assert_eq!(stage.open(), ["ws://a:1", "ws://[::1]", "ws://[::2]"]);
+}
+
+#[test]
+fn two_racks_are_dialled_whether_they_are_listed_in_turn_or_one_after_the_other() {
+    let mut together = Stage::new(&["a1", "a2", "a3", "b1", "b2", "b3", "c1", "c2", "c3"]);
+    assert_eq!(together.open(), ["a1", "a2", "b2"]);
+    let mut in_turn = Stage::new(&["a1", "b1", "c1", "a2", "b2", "c2"]);
+    assert_eq!(in_turn.open(), ["a1", "b1", "a2"]);
+}
+
+#[test]
 fn a_first_address_that_is_dead_costs_no_time() {
     let mut stage = Stage::new(&["silent", "refusing", "slow", "spare"]);
     stage.hang_up("refusing");

@@ -8,7 +8,7 @@ use rayon::prelude::*;
 
 use super::{Blow, SIDE_MM, Simulation, after_opening, assert_kept, judge, spot};
 use crate::{
-    Harm, Scenario, Verdict,
+    Scenario, Verdict,
     scenario::{faults::Fault, workload::Role},
 };
 
@@ -163,7 +163,7 @@ fn an_object_whose_home_has_stopped_is_found_when_a_writers_first_move_takes_it_
 }
 
 /// A machine with three servers hangs for 7 s. Players begin to log in so long after it stopped,
-/// and some dial just those three.
+/// and some have just those three at the head of their lists.
 fn logins_after_a_pause(ms: u64) -> Verdict {
     let mut scenario = Scenario { machines: vec![0, 0, 0, 1, 2, 3], ..Scenario::strip(1, 6, 0) };
     scenario.strike(Blow::Pause, &[0, 1, 2], after_opening(FAULT_AT_MS), Duration::from_secs(7));
@@ -183,9 +183,7 @@ fn a_login_is_in_time_although_every_server_that_it_dials_is_resting() {
 }
 
 #[test]
-#[should_panic(expected = "known issue D9")]
-fn and_so_is_one_that_dials_only_servers_that_have_long_been_silent() {
+fn and_so_is_one_whose_first_three_addresses_have_long_been_silent() {
     let verdict = logins_after_a_pause(5200);
-    assert!(verdict.harms().iter().all(|it| *it == Harm::MissedDeadline), "{verdict}");
-    assert!(verdict.is_clean(), "known issue D9: {:?}", verdict.failures());
+    assert!(verdict.is_clean(), "{verdict}");
 }
