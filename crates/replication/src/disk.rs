@@ -7,7 +7,7 @@
 //! damaged log is left just as it was found, whether it is refused or set aside.
 
 mod batch;
-mod check;
+pub(crate) mod check;
 mod only_copy;
 mod read_only;
 mod reading;

@@ -5,10 +5,29 @@
 
 use std::ops::Range;
 
-/// What each file begins with: a name, version 2, and no alignment.
-pub(super) const FILE_HEADER: &[u8] =
-    b"RAFT-LOG-FILE-HEADER-9986AB3E47F320B394C8E84916EB0ED5\0\0\0\0\0\0\0\x02\0\0\0\0\0\0\0\0";
+const FILE_NAME: &[u8] = b"RAFT-LOG-FILE-HEADER-9986AB3E47F320B394C8E84916EB0ED5";
+/// Version 2, and no alignment.
+const USUAL_VERSION: &[u8] = b"\0\0\0\0\0\0\0\x02\0\0\0\0\0\0\0\0";
+/// The engine gives version 1 to a last file that it finds with no header, however it is configured.
+const FALLBACK_VERSION: &[u8] = b"\0\0\0\0\0\0\0\x01";
 const LENGTHS_BYTES: usize = 16;
+
+/// What a file begins with.
+pub(super) struct FileHeader {
+    pub size_bytes: usize,
+    /// What each footer's checksum is mixed with.
+    signature: u32,
+}
+
+impl FileHeader {
+    /// The header of the file with that number.
+    pub fn parse(bytes: &[u8], file_number: u64) -> Option<Self> {
+        let rest = bytes.strip_prefix(FILE_NAME)?;
+        let versions = [(USUAL_VERSION, file_number as u32), (FALLBACK_VERSION, 0)];
+        let (version, signature) = versions.into_iter().find(|(it, _)| rest.starts_with(it))?;
+        Some(Self { size_bytes: FILE_NAME.len() + version.len(), signature })
+    }
+}
 
 /// One write of the engine's, with a sound footer.
 pub(super) struct Batch<'a> {
@@ -18,14 +37,14 @@ pub(super) struct Batch<'a> {
 }
 
 impl<'a> Batch<'a> {
-    /// The batch that `bytes` begin with, in the file with that number.
-    pub fn parse(bytes: &'a [u8], file_number: u64) -> Option<Self> {
+    /// The batch that `bytes` begin with, in a file with that header.
+    pub fn parse(bytes: &'a [u8], header: &FileHeader) -> Option<Self> {
         let word = |at| Some(u64::from_be_bytes(*bytes.get(at..)?.first_chunk()?) as usize);
         let (size_and_compression, footer_at) = (word(0)?, word(8)?);
         let (size_bytes, is_compressed) =
             (size_and_compression >> 8, size_and_compression as u8 > 0);
         let records = bytes.get(LENGTHS_BYTES..footer_at)?;
-        let footer = checked(bytes.get(footer_at..size_bytes)?, file_number as u32)?;
+        let footer = checked(bytes.get(footer_at..size_bytes)?, header.signature)?;
         (!is_compressed).then_some(Self { size_bytes, records, footer })
     }
 

@@ -9,6 +9,8 @@
 use std::{
     fs::{self, File},
     io,
+    ops::Range,
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
 
@@ -18,13 +20,15 @@ use raft_engine::{
     internals::{FileId, FileNameExt, LogQueue},
 };
 
-use super::batch::{Batch, FILE_HEADER};
+use super::batch::{Batch, FileHeader};
 
 /// What follows the last whole batch of a queue.
-pub(super) struct Tail {
+pub(crate) struct Tail {
     pub file: PathBuf,
     /// How much of the file comes before it.
     pub intact_bytes: usize,
+    /// The end of that part, for which no fsync is known to have succeeded.
+    unsure: Vec<u8>,
     /// Without the zeros with which the engine extends a file ahead of its writes.
     torn: Vec<u8>,
 }
@@ -34,8 +38,8 @@ impl Tail {
         !self.torn.is_empty()
     }
 
-    /// Removes it. What comes before is synced, since a killed process may have left that in the
-    /// page cache.
+    /// Removes it, and makes what comes before durable, since that may be only in the page cache.
+    /// An fsync alone won't do: if one has failed, the kernel takes those pages for written.
     pub fn cut(&self) -> io::Result<()> {
         if self.is_torn() {
             // A bit that flips in the last write before a power cut looks just like a tear.
@@ -45,12 +49,13 @@ impl Tail {
         }
         let file = File::options().write(true).open(&self.file)?;
         file.set_len(self.intact_bytes as u64)?;
+        file.write_all_at(&self.unsure, (self.intact_bytes - self.unsure.len()) as u64)?;
         file.sync_all()
     }
 }
 
 /// Finds where each queue ends. It fails on damage that no power cut explains, and changes nothing.
-pub(super) fn find_tails(log: &Path) -> raft_engine::Result<Vec<Tail>> {
+pub(crate) fn find_tails(log: &Path) -> raft_engine::Result<Vec<Tail>> {
     let mut tails = Vec::new();
     for queue in [LogQueue::Append, LogQueue::Rewrite] {
         let (files, mut numbering) = (files_in_use(log, queue)?, Numbering::default());
@@ -59,12 +64,14 @@ pub(super) fn find_tails(log: &Path) -> raft_engine::Result<Vec<Tail>> {
             let bytes = fs::read(&file)?;
             // Its source is deleted only once a rewrite is synced, so a torn one is never needed.
             let is_unsynced = is_last && queue == LogQueue::Rewrite;
-            let intact_bytes = measure(&bytes, id, is_unsynced, &mut numbering)?;
+            let last_write = last_intact_write(&bytes, id, is_unsynced, &mut numbering)?;
+            let intact_bytes = last_write.end;
             if is_last {
                 let written = bytes.iter().rposition(|byte| *byte != 0).map_or(0, |at| at + 1);
                 let torn = bytes.get(intact_bytes..written).unwrap_or_default().to_vec();
-                tails.push(Tail { file, intact_bytes, torn });
-            } else if intact_bytes < bytes.len().max(FILE_HEADER.len()) {
+                let unsure = bytes[if is_unsynced { 0..intact_bytes } else { last_write }].to_vec();
+                tails.push(Tail { file, intact_bytes, unsure, torn });
+            } else if intact_bytes < bytes.len() || bytes.is_empty() {
                 let name = id.build_file_name();
                 return Err(Error::Corruption(format!("{name} is broken at byte {intact_bytes}")));
             }
@@ -86,24 +93,22 @@ fn files_in_use(log: &Path, queue: LogQueue) -> io::Result<Vec<FileId>> {
     Ok(files.split_off(gap.map_or(0, |before| before + 1)))
 }
 
-/// How many of a file's first bytes the engine may be shown.
+/// Where the last batch lies that the engine may be shown, or else the header.
 ///
 /// A file that was synced may have damaged records among its batches, since they may be garbage.
 /// If they aren't, reading them fails.
-fn measure(
+fn last_intact_write(
     bytes: &[u8],
     id: FileId,
     is_unsynced: bool,
     numbering: &mut Numbering,
-) -> raft_engine::Result<usize> {
-    if !bytes.starts_with(FILE_HEADER) {
-        return Ok(0);
-    }
-    let (mut at, mut intact_bytes) = (FILE_HEADER.len(), FILE_HEADER.len());
-    while let Some(batch) = Batch::parse(&bytes[at..], id.seq) {
+) -> raft_engine::Result<Range<usize>> {
+    let Some(header) = FileHeader::parse(bytes, id.seq) else { return Ok(0..0) };
+    let (mut at, mut last) = (header.size_bytes, 0..header.size_bytes);
+    while let Some(batch) = Batch::parse(&bytes[at..], &header) {
         at += batch.size_bytes;
         if batch.has_sound_records() {
-            intact_bytes = at;
+            last = at - batch.size_bytes..at;
         } else if is_unsynced {
             break;
         }
@@ -112,7 +117,7 @@ fn measure(
             return Err(Error::Corruption(format!("records are missing before some in {name}")));
         }
     }
-    Ok(intact_bytes)
+    Ok(last)
 }
 
 /// The number of each group's next record. The appended queue skips none.

@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     Disk, DiskError, OnDamage, Write,
-    disk::engine_config,
+    disk::{check::find_tails, engine_config},
     entry::{Entry, Payload, Position, Snapshot},
     record::{Base, Header, Record, WriteId},
     voters::{ReplicaId, Voters},
@@ -121,6 +121,45 @@ fn a_rewrite_that_a_power_cut_tore_anywhere_loses_nothing() {
             assert_eq!(restarted(), states);
         }
         rewrite(&before, step);
+    }
+}
+
+/// A full disk does that nearly every time, and a crash can.
+#[test]
+fn a_new_file_that_never_got_its_header_is_written_and_read_like_any_other() {
+    for (queue, header_bytes) in [("raftlog", 0), ("raftlog", 30), ("rewrite", 0), ("rewrite", 64)]
+    {
+        let (folder, _) = used_folder();
+        rewrite(&folder, begin_new_files);
+        edit(&files(folder.path(), queue).pop().unwrap(), |bytes| bytes.truncate(header_bytes));
+        let start = || Server::start(folder.path(), OnDamage::Refuse).unwrap();
+        for step in [|_: &Engine| {}, rewrite_appended, begin_new_files] {
+            let mut server = start();
+            server.commit(REGIONS[0], 3, 100);
+            let states = server.states;
+            drop(server);
+            rewrite(&folder, step);
+            assert_eq!(start().states, states);
+        }
+    }
+}
+
+/// After an fsync has failed, the kernel keeps the pages for readers, but never writes them. Here
+/// they are lost as soon as the restarted server has read them.
+#[test]
+fn what_a_failed_fsync_left_only_in_the_cache_is_written_again_at_the_next_start() {
+    for queue in ["raftlog", "rewrite"] {
+        let (folder, states) = large_folder();
+        if queue == "rewrite" {
+            rewrite(&folder, rewrite_appended);
+        }
+        let file = files(folder.path(), queue).pop().unwrap();
+        let tails = find_tails(&folder.path().join("log")).unwrap();
+        let batches = batches(&file);
+        let unsynced = if queue == "rewrite" { &batches[0] } else { batches.last().unwrap() };
+        edit(&file, |bytes| bytes[unsynced.start..].fill(0));
+        tails.iter().for_each(|tail| tail.cut().unwrap());
+        assert_eq!(Server::start(folder.path(), OnDamage::Refuse).unwrap().states, states);
     }
 }
 
