@@ -281,6 +281,9 @@ impl Clients {
         if let (&Slot::Served { id, .. }, overhead @ 1..) = (&self.slots[key], read.overhead) {
             front.handle_overhead(now, id, overhead);
         }
+        if let (&Slot::Served { id, .. }, true) = (&self.slots[key], read.has_a_part) {
+            front.handle_part(now, id);
+        }
         let failure =
             read.ended.take().or_else(|| self.batch_if_settled(front, key).err().map(Into::into));
         let Some(ended) = failure else { return true };

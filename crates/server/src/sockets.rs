@@ -62,6 +62,8 @@ pub struct Read {
     pub has_news: bool,
     /// The work of all else that came, counted in messages.
     pub overhead: usize,
+    /// Whether more has come of a message that is still not whole.
+    pub has_a_part: bool,
     pub ended: Option<Ended>,
     messages: Range<usize>,
 }
@@ -135,7 +137,8 @@ impl Reader {
         messages.extend(self.inbox.messages().map(|message| append(bytes, message)));
         let (messages, overhead) = (first..messages.len(), self.inbox.overhead());
         let has_news = socket.is_open() && !was_open || !messages.is_empty();
-        all.push(Read { key, has_news, overhead, ended, messages });
+        let has_a_part = self.inbox.has_a_part();
+        all.push(Read { key, has_news, overhead, has_a_part, ended, messages });
     }
 }
 

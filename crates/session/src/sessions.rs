@@ -67,6 +67,12 @@ impl<O: Outlet> Sessions<O> {
         self.act(cx, id, |connection, cx, shared| connection.handle_overhead(messages, cx, shared));
     }
 
+    /// More has come of a client's message, which is still not whole.
+    pub fn handle_part(&mut self, now: Moment, id: ConnectionId) {
+        let session = self.table.get_mut(id).and_then(Connection::session_mut);
+        session.into_iter().for_each(|(session, _)| session.handle_part(now));
+    }
+
     /// A client has gone. Its avatar stays for the grace period.
     pub fn handle_disconnect(&mut self, cx: &mut Context, id: ConnectionId) -> Option<O> {
         self.end(cx, id, None)

@@ -17,6 +17,7 @@ pub struct Inbox {
     pub(crate) buffer: Buffer,
     pub(crate) messages: Vec<Message>,
     pub(crate) overhead: usize,
+    pub(crate) has_a_part: bool,
 }
 
 impl Inbox {
@@ -24,6 +25,11 @@ impl Inbox {
     /// end no message, needlessly small TLS records, and a message that will never be finished.
     pub fn overhead(&self) -> usize {
         self.overhead
+    }
+
+    /// Whether the read brought more of a message that is still not whole.
+    pub fn has_a_part(&self) -> bool {
+        self.has_a_part
     }
 
     /// The messages, in order.

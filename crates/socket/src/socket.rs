@@ -121,7 +121,9 @@ impl Socket {
     /// There may be some even with an error: those that came before it.
     pub fn receive(&mut self, inbox: &mut Inbox) -> Result<(), Ended> {
         inbox.messages.clear();
+        let unfinished_bytes = self.decoder.unfinished_bytes();
         let received = self.read_messages(inbox);
+        inbox.has_a_part = self.decoder.unfinished_bytes() > unfinished_bytes;
         // A client may put each fragment's header in a record of its own.
         let messages = inbox.messages.len() + self.decoder.idle_fragments;
         let spare_records = self.stream.take_short_records().saturating_sub(2 * messages);

@@ -98,6 +98,21 @@ fn no_teleport_enlarges_the_mirror_of_a_server_that_the_player_will_not_leave() 
 }
 
 #[test]
+fn a_watch_may_take_as_long_as_it_keeps_coming_and_no_longer() {
+    let (mut town, here, _) = empty_town();
+    let (server, id) = greet(&mut town, 0, here);
+    let mut is_open_after = |seconds, has_more_come: bool| {
+        if has_more_come {
+            town.fronts[server].handle_part(town.now, id);
+        }
+        (0..50 * seconds).for_each(|_| town.step());
+        town.fronts[server].outlet_mut(id).is_some()
+    };
+    assert!((0..3).all(|_| is_open_after(8, true)));
+    assert!(!is_open_after(3, false));
+}
+
+#[test]
 fn no_hello_enlarges_a_mirror() {
     let (mut town, _, there) = empty_town();
     let line = greet(&mut town, 0, there);
