@@ -85,7 +85,7 @@ impl<E: Effects> Arrivals<'_, '_, E> {
             effects.census_ended(affected);
         }
         for mut group in self.commit.exchange.take_restored() {
-            for (_, record) in group.0.iter_mut().filter(|_| self.commit.rules.are_current()) {
+            for (_, record) in group.0.iter_mut().filter(|_| self.commit.rules.are_since_4()) {
                 record.retention.spare(self.commit.stamp);
                 if let Some(login) = record.login_mut() {
                     login.silence = Silence::from(self.commit.uptime);
@@ -108,7 +108,7 @@ impl<E: Effects> Arrivals<'_, '_, E> {
         forest.put(records.into_iter().map(|(id, mut record)| {
             exchange.note_arrival(id);
             passers.note_arrival(id);
-            if rules.are_current() {
+            if rules.are_since_4() {
                 record.progress_on_arrival = record.progress();
             }
             (id, record)

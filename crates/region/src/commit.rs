@@ -177,7 +177,7 @@ impl<E: Effects> Commit<'_, E> {
     fn keep_receipt(&mut self, attempt: Attempt, outcome: Outcome) -> Outcome {
         let (sequence, retry_depth) = (attempt.submission.sequence, attempt.submission.retry_depth);
         let author =
-            if self.rules.are_current() { attempt.author() } else { attempt.writer.into() };
+            if self.rules.are_since_4() { attempt.author() } else { attempt.writer.into() };
         let receipt = Receipt::new(author, sequence, outcome, self.stamp);
         let receipts = &mut self.forest[attempt.id()].receipts;
         receipts.keep(receipt.standing_for(attempt.replaced), sequence.saturating_sub(retry_depth));
@@ -213,7 +213,7 @@ impl<E: Effects> Commit<'_, E> {
 
     /// Publishes every object in `before`, and hands off each group that now belongs elsewhere.
     pub fn publish_groups(&mut self, before: Before) {
-        if self.rules.are_current() {
+        if self.rules.are_since_4() {
             self.note_former_children(&before);
         }
         let roots = before.0.keys().copied().filter(|&id| self.forest[id].parent().is_none());
@@ -291,7 +291,7 @@ impl<E: Effects> Commit<'_, E> {
     fn hand_off(&mut self, target: RegionId, mut handoff: Handoff) {
         for (id, record) in handoff.records_mut() {
             record.trim_news(self.stamp);
-            if self.rules.are_current() {
+            if self.rules.are_since_4() {
                 self.passers.note_departure(id, record, self.uptime);
             }
             record.login_mut().into_iter().for_each(|it| it.silence.depart(self.uptime));

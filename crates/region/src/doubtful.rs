@@ -40,7 +40,7 @@ impl Doubtful {
         for (group, origin) in &mut self.groups {
             *origin = Origin::RecoveredOutbox.max(*origin);
             for (_, record) in &mut group.0 {
-                let term = if rules.are_current() { record.control().term } else { Version(0) };
+                let term = if rules.are_since_4() { record.control().term } else { Version(0) };
                 record.receipts.raise_but_for(term, |version| leap(version, floor));
             }
         }
@@ -71,7 +71,7 @@ impl Doubtful {
             progress: record.progress(),
             origin: *origin,
             is_live: record.body.is_some(),
-            history: rules.are_current().then(|| history(record, *origin)),
+            history: rules.are_since_4().then(|| history(record, *origin)),
         })
     }
 

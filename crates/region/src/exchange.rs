@@ -100,7 +100,7 @@ impl Exchange {
             let (hint, home) =
                 (Hint { region: target, version: record.progress() }, self.land.home_of(id));
             self.whereabouts.departed(id, hint, Some(home).filter(|&it| it != self.here));
-            if rules.are_current() {
+            if rules.are_since_4() {
                 self.whereabouts.withhold(id, home);
             }
         }
@@ -154,7 +154,7 @@ impl Exchange {
     /// the target back to the home, for as long as this region was stopped.
     pub fn confirm(&mut self, target: RegionId, admitted: u64, rules: Rules) {
         for handoff in self.outbox.confirm(target, admitted) {
-            for (id, record) in handoff.records().filter(|_| rules.are_current()) {
+            for (id, record) in handoff.records().filter(|_| rules.are_since_4()) {
                 let (home, hint) = (self.land.home_of(id), self.whereabouts.hint(id));
                 let is_last = hint == Some(Hint { region: target, version: record.progress() });
                 if is_last && home != self.here {

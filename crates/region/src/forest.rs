@@ -290,7 +290,7 @@ impl Forest {
     /// the id's home if there is none. No earlier life of the id got beyond `floor`.
     #[inline]
     pub fn open(&mut self, id: ObjectId, floor: Version, rules: Rules) -> &mut Record {
-        let progress_on_arrival = if rules.are_current() { floor.next() } else { Version(0) };
+        let progress_on_arrival = if rules.are_since_4() { floor.next() } else { Version(0) };
         let unused = || Record { is_unused: true, progress_on_arrival, ..Record::default() };
         let record = self.0.get_or_insert_with(id, unused);
         if record.is_unused {
@@ -440,7 +440,7 @@ impl Forest {
     /// A record with no object is always at its id's home. So is the next creation of that id, which
     /// the horizon's stamp keeps from being an old one, and its version from starting too low.
     pub fn collect(&mut self, horizon: &mut Horizon, now: Stamp, rules: Rules) {
-        if rules.are_current() {
+        if rules.are_since_4() {
             horizon.note_stamp();
         }
         horizon.advance(now);

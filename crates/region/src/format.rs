@@ -4,9 +4,9 @@
 //! told of it. So a snapshot and an entry begin with a mark that says in which format they are.
 //!
 //! - Formats 1 and 2 have frozen copies of their types and rules, in [`format1`] and [`format2`].
-//! - Format 3 is replayed by today's code. Fields that it lacks are marked [`since_4`], and each
-//!   rule that has changed asks which [`Rules`] hold. An entry of format 3 must leave all those
-//!   fields at their defaults, since another replica may start from a snapshot that lacks them.
+//! - Formats 3 and 4 are replayed by today's code. Fields that they lack are marked [`since_4`] or
+//!   [`since_5`], and each rule that has changed asks which [`Rules`] hold. An old entry must leave all
+//!   those fields at their defaults, since another replica may start from a snapshot that lacks them.
 //!   The test in [`format3`](crate::format3) holds the code to entries that were recorded at the time.
 //!
 //! To change what is stored, or what a command does, between two releases: raise [`CURRENT`], and
@@ -20,7 +20,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::{append, format1, format2};
 
 /// The format that is written.
-const CURRENT: u8 = 4;
+const CURRENT: u8 = 5;
 /// Format 1 has no mark, and starts with a varint. This is a zero in two bytes, which it never wrote.
 const ESCAPE: [u8; 2] = [0x80, 0x00];
 /// Goes before a snapshot, and before an entry's commands.
@@ -41,6 +41,7 @@ impl<'a> Stored<'a> {
             None => Some(Self::Format1(bytes)),
             Some([2, rest @ ..]) => Some(Self::Format2(rest)),
             Some([3, rest @ ..]) => Some(Self::Live(Rules::Format3, rest)),
+            Some([4, rest @ ..]) => Some(Self::Live(Rules::Format4, rest)),
             Some([CURRENT, rest @ ..]) => Some(Self::Live(Rules::Current, rest)),
             Some(_) => None,
         }
@@ -48,52 +49,70 @@ impl<'a> Stored<'a> {
 }
 
 /// The rules by which one entry is applied, which are those of the release that wrote it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Rules {
     Format3,
+    Format4,
     Current,
 }
 
 impl Rules {
-    pub fn are_current(self) -> bool {
-        self == Self::Current
+    pub fn are_since_4(self) -> bool {
+        self >= Self::Format4
     }
 
-    /// Runs `decode` on bytes that were written under these rules.
-    pub fn read<T>(self, decode: impl FnOnce() -> T) -> T {
-        if self.are_current() { decode() } else { before_4(decode) }
+    pub fn are_since_5(self) -> bool {
+        self >= Self::Current
+    }
+
+    /// Runs `convert`, which reads or writes bytes of these rules' format, and no others.
+    pub fn read<T>(self, convert: impl FnOnce() -> T) -> T {
+        let outer = CONVERTING.replace(self);
+        let result = convert();
+        CONVERTING.set(outer);
+        result
     }
 }
 
 thread_local! {
-    /// Set only inside [`before_4`]. Serde has no other way to tell a nested field of the format.
-    static IS_BEFORE_4: Cell<bool> = const { Cell::new(false) };
+    /// Set only inside [`Rules::read`]. Serde has no other way to tell a nested field of the format.
+    static CONVERTING: Cell<Rules> = const { Cell::new(Rules::Current) };
 }
 
 /// Runs `convert`, which reads or writes bytes of an earlier format than 4, and no others.
 pub(crate) fn before_4<T>(convert: impl FnOnce() -> T) -> T {
-    let was_before = IS_BEFORE_4.replace(true);
-    let result = convert();
-    IS_BEFORE_4.set(was_before);
-    result
+    Rules::Format3.read(convert)
 }
 
-/// `#[serde(with = "since_4")]` marks a field that earlier formats lack. It then has its default.
-pub(crate) mod since_4 {
-    use super::*;
+/// Makes a module for `#[serde(with = "...")]`, which marks a field that earlier formats lack. The
+/// field then has its default.
+macro_rules! fields_since {
+    ($module:ident, $has_them:path) => {
+        #[allow(dead_code, reason = "no field is marked since_5 yet")]
+        pub(crate) mod $module {
+            use super::*;
 
-    pub fn serialize<T: Serialize, S: Serializer>(field: &T, to: S) -> Result<S::Ok, S::Error> {
-        if IS_BEFORE_4.get() { to.serialize_unit() } else { field.serialize(to) }
-    }
+            pub fn serialize<T, S>(field: &T, to: S) -> Result<S::Ok, S::Error>
+            where
+                T: Serialize,
+                S: Serializer,
+            {
+                if $has_them(CONVERTING.get()) { field.serialize(to) } else { to.serialize_unit() }
+            }
 
-    pub fn deserialize<'de, T, D>(from: D) -> Result<T, D::Error>
-    where
-        T: Deserialize<'de> + Default,
-        D: Deserializer<'de>,
-    {
-        if IS_BEFORE_4.get() { Ok(T::default()) } else { T::deserialize(from) }
-    }
+            pub fn deserialize<'de, T, D>(from: D) -> Result<T, D::Error>
+            where
+                T: Deserialize<'de> + Default,
+                D: Deserializer<'de>,
+            {
+                if $has_them(CONVERTING.get()) { T::deserialize(from) } else { Ok(T::default()) }
+            }
+        }
+    };
 }
+
+fields_since!(since_4, Rules::are_since_4);
+fields_since!(since_5, Rules::are_since_5);
 
 /// Stands where earlier formats than 4 have a number that is no longer needed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -101,13 +120,13 @@ pub(crate) struct RetiredNumber;
 
 impl Serialize for RetiredNumber {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        if IS_BEFORE_4.get() { to.serialize_u64(0) } else { to.serialize_unit() }
+        if CONVERTING.get().are_since_4() { to.serialize_unit() } else { to.serialize_u64(0) }
     }
 }
 
 impl<'de> Deserialize<'de> for RetiredNumber {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        if IS_BEFORE_4.get() { u64::deserialize(from).map(|_| Self) } else { Ok(Self) }
+        if CONVERTING.get().are_since_4() { Ok(Self) } else { u64::deserialize(from).map(|_| Self) }
     }
 }
 

@@ -110,7 +110,7 @@ impl State {
             // Only an update gets here, since the data of a creation or a login names its parent.
             let is_detached = parent.is_none() && edit.layer().is_none();
             let layer = if is_detached {
-                let granted = rules.are_current().then_some(&data.extras().settings.layers);
+                let granted = rules.are_since_4().then_some(&data.extras().settings.layers);
                 forest.layer_once_detached(id, attempt.player(), granted)
             } else {
                 data.extras().layer

@@ -274,10 +274,10 @@ impl Record {
         if let Some(Body { login: Some(login), .. }) = &self.body {
             self.receipts.renew(login.writer, now);
         }
-        if rules.are_current() && self.body.is_none() && !self.is_unused {
+        if rules.are_since_4() && self.body.is_none() && !self.is_unused {
             self.retention.date_deletion(now);
         }
-        if rules.are_current() && self.progress_on_arrival == Version(0) {
+        if rules.are_since_4() && self.progress_on_arrival == Version(0) {
             self.progress_on_arrival = self.progress();
         }
         self.trim_news(now);

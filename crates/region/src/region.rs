@@ -240,7 +240,7 @@ fn carry_out(command: Command, commit: &mut Commit<impl Effects>, duplicates: &m
         Command::CheckHolder(check) => check.step(commit),
         // An old record of a deleted id may yet be offered, and only its deletion would overrule it.
         Command::Collect if commit.exchange.census().is_incomplete() => {}
-        Command::Collect if commit.rules.are_current() && commit.exchange.is_missing_records() => {}
+        Command::Collect if commit.rules.are_since_4() && commit.exchange.is_missing_records() => {}
         Command::Collect => {
             commit.forest.collect(commit.horizon, commit.stamp, commit.rules);
             commit.exchange.shrink();

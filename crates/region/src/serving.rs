@@ -188,7 +188,7 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
             if !rights::is_unseen_claim(attempt, forest, land, *rules) {
                 return None;
             }
-        } else if !rules.are_current() {
+        } else if !rules.are_since_4() {
             return Some(Err(Refusal::NotInControl));
         }
         // A copy from a view that does see the object is given this reason.
