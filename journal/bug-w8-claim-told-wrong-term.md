@@ -6,9 +6,11 @@ State: fixed.
 
 **Cause.** A recovery raises the versions in receipts, since the lost end of the log may have given the same versions to other changes. It doesn't raise terms, which their holders may know already.
 
-**Fix.** The receipt of the change that began the present term keeps its version. So do those before it, so that one writer's answers still rise.
+**Fix.** After a recovery that can lose nothing, the receipt of the change that began the present term keeps its version. So do those before it, so that one writer's answers still rise.
 
-**Test.** `a_claim_that_is_resent_after_a_recovery_is_told_its_term`, in `region/tests/recovery.rs`.
+At first that was done after every recovery, and `simulate 31000620 --hostile --links internet` then found five versions that were each told to two writers. The chosen copy was a deposed owner's, and ended with changes of control that had never been committed.
+So after a recovery that may have lost something, the term leaps together with the receipts. One bit of the lineage says which kind it was. That also keeps a term from coming back after the lost end of the log had ended it.
 
-**What is left.** Suppose that a recovery does lose changes, and the chosen copy ends with a claim that was never committed. That claim may now be told a number which a lost change was told too. The object itself has leapt, so no viewer is sent that version.
-The alternative was to raise the term as well. Then every holder who had read its term before a recovery that lost nothing would find another in the object.
+**Cost.** After such a recovery, a holder's changes that name its old term are refused as `NOT_IN_CONTROL`. It still has control, and finds the new term in the object.
+
+**Tests.** `a_claim_that_is_resent_after_a_recovery_is_told_its_term` and the test after it, in `region/tests/recovery.rs`, and that seed.

@@ -35,11 +35,17 @@ impl Doubtful {
     /// This region has lost some of its past. Its log may end with changes whose versions other
     /// changes were given, so no retry may be told one of those versions.
     ///
-    /// The exception is the present term of control. Its holder may know it already, so it can't leap.
-    pub fn distrust(&mut self, floor: Version, rules: Rules) {
+    /// If the recovery `is_lossy`, that goes for terms of control too, which the lost end may also
+    /// have ended. If not, a term is its holder's alone, who may know it already, so it stays.
+    pub fn distrust(&mut self, floor: Version, is_lossy: bool, rules: Rules) {
         for (group, origin) in &mut self.groups {
             *origin = Origin::RecoveredOutbox.max(*origin);
             for (_, record) in &mut group.0 {
+                if is_lossy && rules.are_since_5() {
+                    record.raise_term(|term| leap(term, floor));
+                    record.receipts.raise(|version| leap(version, floor));
+                    continue;
+                }
                 let term = if rules.are_since_4() { record.control().term } else { Version(0) };
                 record.receipts.raise_but_for(term, |version| leap(version, floor));
             }

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use meridian_world::{Land, Object, ObjectId, RegionId, Stamp, Version};
+use meridian_world::{LOSSY_LINEAGE, Land, Object, ObjectId, RegionId, Stamp, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -274,7 +274,8 @@ impl Exchange {
                 .take_all()
                 .into_iter()
                 .for_each(|it| self.doubtful.push(it, Origin::RecoveredTable));
-            self.doubtful.distrust(self.census.version_floor(), rules);
+            let is_lossy = self.census.lineage_of(self.here) & LOSSY_LINEAGE != 0;
+            self.doubtful.distrust(self.census.version_floor(), is_lossy, rules);
         }
         self.claim_records(forest, rules);
     }

@@ -251,6 +251,14 @@ impl Record {
         self.body.iter_mut().for_each(|it| it.data.edit_extras(|extras| extras.control = control));
     }
 
+    /// Gives the present term of control, if there is one, a higher number.
+    pub fn raise_term(&mut self, raise: impl Fn(Version) -> Version) {
+        let control = self.control();
+        if let Some(body) = self.body.as_mut().filter(|_| control != Control::NONE) {
+            body.data.edit_extras(|extras| extras.control.term = raise(control.term));
+        }
+    }
+
     /// Notes that `writer` is still there, if this is still its avatar.
     pub fn touch(&mut self, writer: WriterId, now: Uptime) -> Result<(), Refusal> {
         let body = self.body.as_mut().ok_or(Refusal::UnknownId)?;

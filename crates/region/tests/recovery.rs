@@ -5,7 +5,8 @@ mod kit;
 use kit::*;
 use meridian_region::{Answer, Command, Entry, Lead, Operation, Region, Unheard};
 use meridian_world::{
-    ControlChange, Edit, ExtrasPatch, ObjectId, Patch, RegionId, Stamp, Tenure, Version,
+    ControlChange, Edit, ExtrasPatch, LOSSY_LINEAGE, ObjectId, Patch, Refusal, RegionId, Stamp,
+    Tenure, Version,
 };
 
 /// Has a region hear of the home's recovery, and act on it.
@@ -172,12 +173,16 @@ fn a_change_that_is_acknowledged_after_a_recovery_beats_entries_that_were_never_
     }
 }
 
+fn with(control: ControlChange) -> Edit {
+    Edit::Update(ExtrasPatch { control: Some(control), ..ExtrasPatch::default() }.into())
+}
+
+fn tenure(term: u64) -> Tenure {
+    Tenure { avatar: ObjectId(100), term: Version(term) }
+}
+
 #[test]
 fn a_claim_that_is_resent_after_a_recovery_is_told_its_term() {
-    let with = |control| {
-        Edit::Update(ExtrasPatch { control: Some(control), ..ExtrasPatch::default() }.into())
-    };
-    let tenure = |term| Tenure { avatar: ObjectId(100), term: Version(term) };
     let edits = [
         create_in(A),
         with(ControlChange::Set { holder: None, is_claimable: true }),
@@ -197,6 +202,31 @@ fn a_claim_that_is_resent_after_a_recovery_is_told_its_term() {
         assert_eq!(scan(&world[A.index()]).owned[0].data.extras().control.term, Version(3));
         assert_eq!(play(world), [1, 2, 3, (1 << 32) + 4, (1 << 32) + 5][..sent as usize]);
     }
+}
+
+#[test]
+fn a_recovery_that_may_have_lost_changes_gives_no_term_a_number_that_one_of_those_had() {
+    let world = &mut regions();
+    let answer = |world: &mut [Region], writer, sequence, edit| {
+        serve(world, writer, change(sequence, edit)).outcome().unwrap().0
+    };
+    serve(world, 2, change(1, create_in(A)));
+    serve(world, 2, change(2, with(ControlChange::Set { holder: None, is_claimable: true })));
+    // An owner that is cut off has the claim in its log. Its successor makes another version 3.
+    let (claim, mut deposed) = (with(ControlChange::Claim(tenure(2))), world[A.index()].clone());
+    commit(&mut deposed, &batch(4, [change(1, claim.clone())]));
+    assert_eq!(answer(world, 2, 3, move_to(A)), Ok(Version(3)));
+    world[A.index()] = deposed;
+    commit(&mut world[A.index()], &Command::Recover { lineage: 1 << 32 | LOSSY_LINEAGE });
+    deliver(world, A.index());
+    end_census(world);
+
+    let term = Version((1 << 32) + 3);
+    assert_eq!(answer(world, 4, 1, claim), Ok(term));
+    assert_eq!(scan(&world[A.index()]).owned[0].data.extras().control.term, term);
+    let use_in = |term| with(ControlChange::Use(tenure(term)));
+    assert_eq!(answer(world, 4, 2, use_in(3)), Err(Refusal::NotInControl));
+    assert_eq!(answer(world, 4, 3, use_in(term.0)), Ok(term.next()));
 }
 
 /// The second recovery would find that record in the home's own table, and no trace of the deletion.
