@@ -80,7 +80,7 @@ pub enum Command {
     Recover {
         /// Higher than at the region's last forced recovery. The upper 32 bits rise from each forced
         /// recovery in the world to the next. The rest must be random, so that no two sets of
-        /// lineages add up to the same epoch, but for [one bit](meridian_world::LOSSY_LINEAGE).
+        /// lineages add up to the same epoch, but for [a few bits](meridian_world::LOSSES_IN_LINEAGE).
         lineage: u64,
     },
     /// Find out whether a holder of control is still logged in, and end its control if not.

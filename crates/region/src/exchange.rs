@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use meridian_world::{LOSSY_LINEAGE, Land, Object, ObjectId, RegionId, Stamp, Version};
+use meridian_world::{LOSSES_IN_LINEAGE, Land, Object, ObjectId, RegionId, Stamp, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -32,6 +32,13 @@ pub(crate) struct Exchange {
 }
 
 /// Handoffs and pointers.
+/// The region's own log has been recovered by force.
+#[derive(Clone, Copy)]
+struct Recovered {
+    /// Whether that may have lost committed entries.
+    is_lossy: bool,
+}
+
 impl Exchange {
     pub fn new(here: RegionId, land: Land) -> Self {
         let (outbox, inbox, whereabouts, census, doubtful) = Default::default();
@@ -117,7 +124,7 @@ impl Exchange {
         self.census.learn(shipment.source, shipment.lineage);
         if self.census.news() == News::Settled && shipment.epoch == self.census.newest_epoch() {
             // The sender has heard the same, and has waited long enough for both.
-            self.enter_newest_epoch(false, forest, rules);
+            self.enter_newest_epoch(None, forest, rules);
         }
         (shipment.epoch == self.inbox.epoch()).then(|| self.inbox.admit(shipment))
     }
@@ -175,7 +182,7 @@ impl Exchange {
     /// Tells homes where their records went, and begins a census if one is due.
     pub fn report(&mut self, forest: &mut Forest, rules: Rules) {
         if self.census.count_report() {
-            self.enter_newest_epoch(false, forest, rules);
+            self.enter_newest_epoch(None, forest, rules);
         }
         for home in Vec::from_iter(self.homes_to_report_to()) {
             let hints = self.whereabouts.take_report(home);
@@ -249,14 +256,20 @@ impl Exchange {
 
     /// Takes word that this region's own log was recovered by force.
     pub fn recover(&mut self, lineage: u64, forest: &mut Forest, rules: Rules) {
+        let is_lossy = (lineage ^ self.census.lineage_of(self.here)) & LOSSES_IN_LINEAGE != 0;
         if self.census.learn(self.here, lineage) {
-            self.enter_newest_epoch(true, forest, rules);
+            self.enter_newest_epoch(Some(Recovered { is_lossy }), forest, rules);
         }
     }
 
-    fn enter_newest_epoch(&mut self, has_lost_its_past: bool, forest: &mut Forest, rules: Rules) {
+    fn enter_newest_epoch(
+        &mut self,
+        recovered: Option<Recovered>,
+        forest: &mut Forest,
+        rules: Rules,
+    ) {
         let epoch = self.census.newest_epoch();
-        self.census.begin(self.here, &self.land, has_lost_its_past);
+        self.census.begin(self.here, &self.land, recovered.is_some());
         self.inbox = Inbox::new(epoch, BTreeMap::new());
         self.whereabouts.doubt_all(|id| self.land.home_of(id) == self.here);
         let outbox = std::mem::replace(&mut self.outbox, Outbox::new(epoch, BTreeMap::new()));
@@ -269,12 +282,11 @@ impl Exchange {
             };
             self.doubtful.push(group, Origin::Outbox);
         }
-        if has_lost_its_past {
+        if let Some(Recovered { is_lossy }) = recovered {
             forest
                 .take_all()
                 .into_iter()
                 .for_each(|it| self.doubtful.push(it, Origin::RecoveredTable));
-            let is_lossy = self.census.lineage_of(self.here) & LOSSY_LINEAGE != 0;
             self.doubtful.distrust(self.census.version_floor(), is_lossy, rules);
         }
         self.claim_records(forest, rules);

@@ -5,8 +5,7 @@ mod kit;
 use kit::*;
 use meridian_region::{Answer, Command, Entry, Lead, Operation, Region, Unheard};
 use meridian_world::{
-    ControlChange, Edit, ExtrasPatch, LOSSY_LINEAGE, ObjectId, Patch, Refusal, RegionId, Stamp,
-    Tenure, Version,
+    ControlChange, Edit, ExtrasPatch, ObjectId, Patch, Refusal, RegionId, Stamp, Tenure, Version,
 };
 
 /// Has a region hear of the home's recovery, and act on it.
@@ -217,7 +216,8 @@ fn a_recovery_that_may_have_lost_changes_gives_no_term_a_number_that_one_of_thos
     commit(&mut deposed, &batch(4, [change(1, claim.clone())]));
     assert_eq!(answer(world, 2, 3, move_to(A)), Ok(Version(3)));
     world[A.index()] = deposed;
-    commit(&mut world[A.index()], &Command::Recover { lineage: 1 << 32 | LOSSY_LINEAGE });
+    let losses = 1;
+    commit(&mut world[A.index()], &Command::Recover { lineage: 1 << 32 | losses });
     deliver(world, A.index());
     end_census(world);
 

@@ -42,7 +42,7 @@ pub use group::{
 pub use hashing::{HashMap, HashSet, Hashing};
 pub use land::{Land, MAX_HEIGHT_MM, RegionId, ServerId};
 pub use layer::{Access, Layer, Layers, MAX_LAYERS, MAX_REVOCATIONS};
-pub use lineage::LOSSY_LINEAGE;
+pub use lineage::LOSSES_IN_LINEAGE;
 pub use object::{MAX_SIZE_MM, Object, ObjectId, Pose, Rotation, Version};
 pub use place::{Area, Place};
 pub use properties::{MAX_PROPERTIES, MAX_PROPERTY_BYTES, Properties};

@@ -1,4 +1,6 @@
-//! What a region's log and its state both know of a forced recovery.
+//! What a region's log and its state both know of its forced recoveries.
 
-/// This bit is set in the lineage of a forced recovery that may have lost committed entries.
-pub const LOSSY_LINEAGE: u64 = 1;
+/// These bits of a lineage count the recoveries that may have lost committed entries, and wrap around.
+///
+/// One bit would not do, since a safe recovery may follow such a one before the state has heard of it.
+pub const LOSSES_IN_LINEAGE: u64 = 0b111;

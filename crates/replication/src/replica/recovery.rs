@@ -10,7 +10,7 @@
 //! A fault at any step leaves only replicas that have no vote, and the survey starts again.
 
 use bytes::Bytes;
-use meridian_world::{LOSSY_LINEAGE, Moment};
+use meridian_world::{LOSSES_IN_LINEAGE, Moment};
 use raft::eraftpb;
 use rand::RngExt;
 
@@ -282,9 +282,9 @@ impl Replica {
         // This disk may have missed an earlier forced recovery, so only the order's number can put
         // this lineage above that one. The rest is random, so that survivors forced apart from each
         // other don't pass for one lineage.
-        let lot = cx.rng.random_range(0..1 << 31) & !LOSSY_LINEAGE;
-        let loss = if risk == Risk::MinorityAbsent { 0 } else { LOSSY_LINEAGE };
-        self.header.lineage = u64::from(order) << 32 | lot | loss;
+        let lot = cx.rng.random_range(0..1 << 31) & !LOSSES_IN_LINEAGE;
+        let losses = self.header.lineage + u64::from(risk != Risk::MinorityAbsent);
+        self.header.lineage = u64::from(order) << 32 | lot | losses & LOSSES_IN_LINEAGE;
         (self.header.horizon, self.header.alone_since) = (Position::NONE, None);
         self.forget_witnesses();
         if risk == Risk::NoCopy {

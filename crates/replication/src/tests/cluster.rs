@@ -96,7 +96,7 @@ pub struct Process {
     /// When the last heartbeat came from each server.
     pub heard_at_ms: BTreeMap<usize, u64>,
     /// The regions that it leads, and the lineage to mark their entries with.
-    leading: BTreeMap<RegionId, u64>,
+    pub leading: BTreeMap<RegionId, u64>,
     /// The write that the disk is busy with, and when it will be done.
     writing: Option<(Write, u64)>,
 }

@@ -1,7 +1,7 @@
 //! One fault at a time, with what an operator should see. Times are virtual, so they are exact.
 
 use bytes::Bytes;
-use meridian_world::{RegionId, ServerId};
+use meridian_world::{LOSSES_IN_LINEAGE, RegionId, ServerId};
 
 use super::{
     cluster::{CRAMPED, Cluster, USUAL, ids},
@@ -288,6 +288,30 @@ fn forcing_is_said_to_risk_a_loss_only_if_the_absent_servers_are_a_majority() {
     cluster.kill(2);
     cluster.run(2_000);
     assert_eq!(cluster.risks(), [Risk::NoCopy]);
+}
+
+#[test]
+fn a_lineage_counts_only_the_recoveries_that_may_have_lost_something() {
+    let mut cluster = running(&[0, 1, 2]);
+    (cluster.checks_disks, cluster.load) = (false, 0.0);
+    cluster.run(500);
+    let losses_after = |cluster: &mut Cluster, order| {
+        cluster.run(2_000);
+        (0..5)
+            .find(|&it| cluster.servers[it].process.is_some() && cluster.force(it, order).is_ok());
+        cluster.run(2_000);
+        let mut running = cluster.servers.iter().filter_map(|it| it.process.as_ref());
+        let lineage = running.find_map(|it| it.leading.get(&REGION)).unwrap();
+        assert_eq!(lineage >> 32, u64::from(order));
+        lineage & LOSSES_IN_LINEAGE
+    };
+    (1..3).for_each(|server| cluster.kill(server));
+    assert_eq!(losses_after(&mut cluster, 1), 1);
+    cluster.place(&[0, 3, 4]);
+    cluster.run(3_000);
+    cluster.kill(4);
+    [0, 3].into_iter().for_each(|server| cluster.restart(server));
+    assert_eq!(losses_after(&mut cluster, 2), 1);
 }
 
 #[test]
