@@ -251,6 +251,14 @@ impl Record {
         self.body.iter_mut().for_each(|it| it.data.edit_extras(|extras| extras.control = control));
     }
 
+    /// Gives the present term of control, if there is one, a higher number.
+    pub fn raise_term(&mut self, raise: impl Fn(Version) -> Version) {
+        let control = self.control();
+        if let Some(body) = self.body.as_mut().filter(|_| control != Control::NONE) {
+            body.data.edit_extras(|extras| extras.control.term = raise(control.term));
+        }
+    }
+
     /// Notes that `writer` is still there, if this is still its avatar.
     pub fn touch(&mut self, writer: WriterId, now: Uptime) -> Result<(), Refusal> {
         let body = self.body.as_mut().ok_or(Refusal::UnknownId)?;
@@ -274,10 +282,10 @@ impl Record {
         if let Some(Body { login: Some(login), .. }) = &self.body {
             self.receipts.renew(login.writer, now);
         }
-        if rules.are_current() && self.body.is_none() && !self.is_unused {
+        if rules.are_since_4() && self.body.is_none() && !self.is_unused {
             self.retention.date_deletion(now);
         }
-        if rules.are_current() && self.progress_on_arrival == Version(0) {
+        if rules.are_since_4() && self.progress_on_arrival == Version(0) {
             self.progress_on_arrival = self.progress();
         }
         self.trim_news(now);

@@ -9,7 +9,7 @@ use super::{
     guess::{Guess, flaws},
     ledger::{Sessions, Submission, Verb},
     reports::{Origin, Reports, Versions},
-    rollbacks::{blur_leapt_answers, lost_attempts},
+    rollbacks::{blur_leapt_answers, leapt_term, lost_attempts, rename_leapt_terms},
     skips::{
         Skips, is_lost, may_skip, unseen_lives, waive_expecting_nothing, without_placeholders,
     },
@@ -53,6 +53,7 @@ pub(super) fn trace(
     let commits = woven.as_ref().unwrap_or(reports.of(id));
     let mut attempts = rollbacks.map_or(Vec::new(), |(forced, _)| {
         blur_leapt_answers(changes, commits, forced);
+        rename_leapt_terms(changes, commits);
         lost_attempts(changes, forced)
     });
     let own = without_placeholders(commits, changes, &attempts, terms.run);
@@ -412,6 +413,10 @@ impl Chain<'_> {
         if !keep_reported(&mut next, &self.reports, version) {
             return false;
         }
+        // If the recovery may have lost changes, a term of control leaps too.
+        let skips = &self.track.skips;
+        let leap = |term| skips.close(leapt_term(skips.open(term), skips.open(version)));
+        next.extend(Vec::from_iter(next.iter().filter_map(|it| it.with_term(leap))));
         let sessions = next.iter().filter_map(|it| it.player);
         self.track.restored_logins.extend(sessions.map(|it| (it, version)));
         self.guesses = next;

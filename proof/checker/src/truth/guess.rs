@@ -200,6 +200,13 @@ impl Guess {
         Self { scheduled: at, is_unasked: true, allowance, step, loss, ..self.clone() }
     }
 
+    /// The same with another number for its term of control, if it has one.
+    pub fn with_term(&self, renumber: impl Fn(u64) -> u64) -> Option<Self> {
+        let mut next = self.clone();
+        next.rights.tenure.term = renumber(Some(self.tenure().term).filter(|&it| it > 0)?);
+        Some(next)
+    }
+
     pub fn ties(&self) -> Ties {
         let is_players_avatar = self.is_players_avatar && self.player.is_some();
         Ties { tenure: self.tenure(), hung_by: self.hung_by, is_players_avatar }

@@ -94,3 +94,20 @@ pub(super) fn lost_attempts(changes: &[Submission], forced: &Span) -> Vec<Submis
     };
     changes.iter().filter(is_in_doubt).map(attempt).collect()
 }
+
+/// A name for what the term that began at version `term` is called, if it leaps with the `restoration`.
+/// It is none that a version has, since the number itself may be that of the restoration.
+pub(super) fn leapt_term(term: u64, restoration: u64) -> u64 {
+    1 << 63 | epoch(restoration) << 32 | u64::from(term as u32)
+}
+
+/// Gives those names to the terms that `changes` name, and that have leapt.
+pub(super) fn rename_leapt_terms(changes: &mut [Submission], commits: &Versions) {
+    let rename = |term| match commits.range(term..).next() {
+        Some((&version, it)) if it.origin == Origin::Restoration && epoch(term) > 0 => {
+            leapt_term(term, version)
+        }
+        _ => term,
+    };
+    changes.iter_mut().flat_map(|it| &mut it.rights).for_each(|it| it.renumber_term(rename));
+}
