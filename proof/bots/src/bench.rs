@@ -118,7 +118,8 @@ impl Bench {
         } = conductor;
         watcher(Progress::at(Stage::Collecting))?;
         let (mut totals, clock_error_us) = crew.finish()?;
-        let Injected { faults, mut excuses, hiccups } = self.injected(injector, &clock, start)?;
+        let Injected { faults, mut excuses, splits, hiccups } =
+            self.injected(injector, &clock, start)?;
         excuses.extend(attackers_excuse);
         // A server that never came back would otherwise go unnoticed behind the other two copies.
         cluster.as_mut().map_or(Ok(()), LocalCluster::wait_until_ready)?;
@@ -127,6 +128,7 @@ impl Bench {
             clock_error_us,
             faults,
             excuses,
+            splits,
             caps: crate::passes::caps(),
             ..Run::new(world, timed.start, end)
         };

@@ -12,6 +12,8 @@ use crate::{
 
 /// How long the cluster has to recover.
 pub(crate) const RECOVERY: Time = 5 * SECOND;
+/// A region refuses changes once it has had no majority for this long.
+const STOPPED_AFTER: Time = 5 * SECOND;
 
 /// How long after a fault a time of trouble ended, and whose it was.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -59,6 +61,9 @@ pub(crate) struct Normal<'a> {
     common: Spans,
     /// For each fault in order, the time in which a pause is put down to it.
     aftermaths: Vec<Span>,
+    /// When there has been some trouble for so long that a region may count as stopped.
+    long_trouble: Spans,
+    splits: Spans,
 }
 
 impl Excuse {
@@ -93,7 +98,23 @@ impl<'a> Normal<'a> {
             })
             .collect();
         aftermaths.sort_by_key(|aftermath| aftermath.start);
-        Self { run, common: recoveries().chain(general.map(Excuse::span)).collect(), aftermaths }
+        let splits = || run.splits.iter().map(|&(from, until)| time(from)..time(until) + RECOVERY);
+        let trouble: Spans =
+            recoveries().chain(run.excuses.iter().map(Excuse::span)).chain(splits()).collect();
+        Self {
+            run,
+            common: recoveries().chain(general.map(Excuse::span)).collect(),
+            aftermaths,
+            long_trouble: trouble.iter().map(|it| it.start + STOPPED_AFTER..it.end).collect(),
+            splits: splits().collect(),
+        }
+    }
+
+    /// Whether a request that was `under_way` may have met a region that had had no majority for 5 s.
+    /// The failure of one machine is over by then, unless it is a split.
+    pub fn may_meet_a_stop(&self, under_way: Span, excused: &Spans) -> bool {
+        let mut late_enough = self.long_trouble.inside(under_way);
+        late_enough.any(|it| excused.touches(it.clone()) || self.splits.touches(it))
     }
 
     /// When whatever involves these objects is excused.

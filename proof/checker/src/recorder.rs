@@ -225,6 +225,11 @@ impl ChangeLog {
         self.0.word("quit").number(at.0).number(session).end_line();
     }
 
+    /// The cluster has closed a session because another took its avatar over, which must be true.
+    pub fn superseded(&mut self, session: u64, at: Moment) {
+        self.0.word("superseded").number(at.0).number(session).end_line();
+    }
+
     /// The cluster refused a session's login or closed it unasked. Follow with
     /// [`ChangeLog::quit`] if the session doesn't try again.
     pub fn turned_away(&mut self, session: u64, at: Moment, why: &str) {

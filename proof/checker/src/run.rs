@@ -39,7 +39,8 @@ pub struct Run {
     /// What the plan excuses beyond the 5 s after each fault.
     pub excuses: Vec<Excuse>,
     /// From when until when the cluster was split, so that a writer's server may have been unable
-    /// to reach regions that ran. That uses up the retry limit, which waiting for a stopped region doesn't.
+    /// to reach regions that ran. That uses up the retry limit, which waiting for a stopped region doesn't,
+    /// and it may be why a change is refused as unavailable.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub splits: Vec<(Moment, Moment)>,
 }

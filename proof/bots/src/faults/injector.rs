@@ -36,6 +36,8 @@ use crate::{
 const CHORE_INTERVAL: Duration = Duration::from_millis(200);
 /// When all clients lose their connections, they have 10 s to be back: this, and the usual 5 s.
 const RECONNECTING: Duration = Duration::from_secs(5);
+/// Longer than any run.
+const UNHEALED: Duration = Duration::from_secs(365 * 24 * 3600);
 
 /// A fault that has not been healed.
 struct Outage {
@@ -271,6 +273,8 @@ impl FaultInjector {
             }
             let ways = ways_to_cut(step, server, &servers, map);
             let until = step.for_s.map(|span| at + span.0);
+            let split = (at, until.unwrap_or(at + UNHEALED));
+            self.injected.splits.extend((!ways.is_empty()).then_some(split));
             self.outages.push(Outage { step: step.clone(), server, until, ways });
         }
         for &server in &servers {

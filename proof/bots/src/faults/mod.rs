@@ -25,6 +25,8 @@ use crate::clock::Clock;
 pub struct Injected {
     pub faults: Vec<Fault>,
     pub excuses: Vec<Excuse>,
+    /// From when until when each partition lasted.
+    pub splits: Vec<(Moment, Moment)>,
     /// The checker is not told of these.
     pub hiccups: Vec<Hiccup>,
 }

@@ -7,7 +7,7 @@ use super::{
     chain::{Evidence, bounded},
     guess::flaws,
     ledger::{Answer, Submission, Verb},
-    refusals::Request,
+    refusals::{Request, may_be_superseded},
 };
 use crate::{
     Promise, Terms,
@@ -29,6 +29,14 @@ pub(super) fn check(
     let excused = terms.normal.excused(&[track]);
     let judge = Judge { track, terms, excused: &excused };
     findings.changes += changes.len() as u64;
+    for &(writer, at) in evidence.sessions.superseded.get(&track.id).into_iter().flatten() {
+        if !may_be_superseded(truth, (track, changes), writer, at) {
+            findings.false_refusals += 1;
+            findings.broke(Promise::Refused, at, || {
+                format!("avatar {} was closed as superseded, though nobody took it over", track.id)
+            });
+        }
+    }
     for (change, bounds) in bounded(changes) {
         let request = Request { truth, terms, track, changes, change, bounds };
         let complaint = match change.answer {
@@ -153,7 +161,11 @@ impl Judge<'_> {
             let trouble = change.answered..change.answered;
             findings.paused(self.terms.normal.pause(&trouble, &[self.track]));
             self.terms.note_miss(trouble, &[self.track], findings);
-            if self.excused.touches(change.scheduled..change.answered + 1) {
+            let under_way = change.scheduled..change.answered + 1;
+            let needs_a_stop = refusal == Refusal::Unavailable && !change.may_wait_for_a_view();
+            if self.excused.touches(under_way.clone())
+                && (!needs_a_stop || self.terms.normal.may_meet_a_stop(under_way, self.excused))
+            {
                 return None;
             }
         }

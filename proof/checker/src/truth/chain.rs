@@ -417,8 +417,6 @@ impl Chain<'_> {
         let skips = &self.track.skips;
         let leap = |term| skips.close(leapt_term(skips.open(term), skips.open(version)));
         next.extend(Vec::from_iter(next.iter().filter_map(|it| it.with_term(leap))));
-        let sessions = next.iter().filter_map(|it| it.player);
-        self.track.restored_logins.extend(sessions.map(|it| (it, version)));
         self.guesses = next;
         true
     }
@@ -519,6 +517,7 @@ impl Chain<'_> {
             let losses = guesses.iter().filter(|it| !it.is_present()).map(|it| &it.loss);
             track.losses.insert(version, distinct(losses));
         }
+        guesses.iter().filter_map(|it| it.player).for_each(|it| track.note_session(it, version));
         if self.others.is_parent(track.id) {
             let asked = guesses.iter().filter(|it| !it.is_unasked);
             track.authors.extend(asked.filter_map(|it| Some((version, it.author?))));

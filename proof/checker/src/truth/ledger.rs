@@ -13,7 +13,11 @@ use serde::{
 };
 
 use super::{
-    contact::Contact, groups::Hanging, players::Player, properties::Properties, rights::Asked,
+    contact::Contact,
+    groups::Hanging,
+    players::Player,
+    properties::Properties,
+    rights::{Asked, PUBLIC},
 };
 use crate::{
     HistoryError,
@@ -130,6 +134,13 @@ impl Submission {
             && self.rights.as_ref().is_some_and(|it| it.is_only_access())
     }
 
+    /// Whether it is a player's, and may be allowed only for what that player's view shows.
+    pub fn may_wait_for_a_view(&self) -> bool {
+        let names_more = self.more().hanging.named().is_some()
+            || self.asked().layer().is_some_and(|it| it != PUBLIC);
+        self.player.is_some() && (names_more || self.asked().is_claim())
+    }
+
     pub fn has_control(&self) -> bool {
         self.rights.as_ref().is_some_and(|it| it.has_control())
     }
@@ -169,6 +180,8 @@ pub(super) struct Sessions {
     /// In order of time.
     pub contacts: HashMap<Writer, Vec<(Time, Contact)>>,
     pub turned_away: Vec<TurnedAway>,
+    /// By avatar: each session that was closed as superseded, and when.
+    pub superseded: HashMap<ObjectId, Vec<(Writer, Time)>>,
     pub readings: Vec<Reading>,
     /// By avatar.
     pub players: HashMap<ObjectId, Arc<Player>>,
@@ -196,10 +209,14 @@ impl Ledger {
         let parts: Result<Vec<Self>, _> = logs.par_iter().enumerate().map(read_one).collect();
         let mut whole = Self::default();
         for part in parts? {
-            let Sessions { quits, contacts, turned_away, readings, players } = part.sessions;
+            let Sessions { quits, contacts, turned_away, superseded, readings, players } =
+                part.sessions;
             whole.sessions.quits.extend(quits);
             whole.sessions.contacts.extend(contacts);
             whole.sessions.turned_away.extend(turned_away);
+            for (avatar, closed) in superseded {
+                whole.sessions.superseded.entry(avatar).or_default().extend(closed);
+            }
             whole.sessions.readings.extend(readings);
             whole.sessions.players.extend(players);
             for (id, changes) in part.objects {
@@ -329,6 +346,10 @@ impl Reader {
             b"quit" => _ = all.quits.entry(writer).or_insert(at),
             b"round-trip" => session.round_trip = RoundTrip { microseconds: line.number()? },
             b"turned-away" => self.turned_away.push((writer.session, at, line.remark())),
+            b"superseded" => {
+                let avatar = session.avatar.ok_or("this session has not logged in")?;
+                all.superseded.entry(avatar).or_default().push((writer, at));
+            }
             b"player" => {
                 let player = session.player.insert(Player::read(line)?.into());
                 all.players.insert(player.avatar, player.clone());

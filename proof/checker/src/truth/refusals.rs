@@ -7,15 +7,18 @@ use std::ops::Range;
 use meridian_world::{MAX_PROPERTY_BYTES, ObjectId, Refusal};
 
 use super::{
-    Instant, State, Track, Truth,
+    End, Instant, State, Track, Truth,
     eyesight::Eyesight,
     guess::flaws,
-    ledger::{Submission, Verb},
+    ledger::{Submission, Verb, Writer},
     oracle::{self, Case},
     rights::CAMERA,
     skips::may_skip,
 };
-use crate::{Promise, Terms, spans::Span};
+use crate::{
+    Promise, Terms,
+    spans::{Span, Time},
+};
 
 /// One change, among all of its object's.
 pub(super) struct Request<'a> {
@@ -136,7 +139,10 @@ impl Request<'_> {
         let (id, change, caps) = (self.track.id, self.change, &self.terms.run.caps);
         let is_earned_alone = match (refusal, &change.player) {
             (Refusal::Unavailable | Refusal::Forgotten, _) => return false,
-            (Refusal::Superseded, _) => return self.may_be_superseded(),
+            (Refusal::Superseded, _) => {
+                let avatar = (self.track, self.changes);
+                return may_be_superseded(self.truth, avatar, change.writer, change.answered);
+            }
             // A player must not learn from a change under control whether an id is in use.
             (Refusal::UnknownId, _) if change.is_lone_access() || change.asked().has_term() => {
                 return false;
@@ -248,23 +254,23 @@ impl Request<'_> {
             _ => false,
         }
     }
+}
 
-    /// Whether another session's login may have come after the writer's own, and before the change.
-    fn may_be_superseded(&self) -> bool {
-        let change = self.change;
-        let logins = || self.changes.iter().filter(|login| login.verb == Verb::Login);
-        let own = logins().find(|login| login.writer == change.writer);
-        let own_version = own.and_then(Submission::version).unwrap_or(0);
-        let is_restored_over = |&(writer, version): &(_, u64)| {
-            writer != change.writer
-                && version > own_version
-                && self.track.era(version, self.truth.clock_error).start <= change.answered
-        };
-        self.track.restored_logins.iter().any(is_restored_over)
-            || logins().any(|other| {
-                other.writer != change.writer
-                    && other.version().map_or(other.is_open(), |version| version > own_version)
-                    && other.scheduled <= change.answered + self.truth.clock_error
-            })
-    }
+/// Whether another session's login may have come after that of `writer`, and `by` some time.
+pub(super) fn may_be_superseded(
+    truth: &Truth,
+    (track, changes): (&Track, &[Submission]),
+    writer: Writer,
+    by: Time,
+) -> bool {
+    let logins = || changes.iter().filter(|login| login.verb == Verb::Login);
+    let own_version = logins().find(|it| it.writer == writer).and_then(Submission::version);
+    let is_later = |other: &Submission| {
+        other.writer != writer
+            && other.version().map_or(other.is_open(), |version| Some(version) > own_version)
+            && other.scheduled <= by + truth.clock_error
+    };
+    // If not all its versions are known, any such login may have been made.
+    let is_traced = track.untraced_from == u64::MAX && track.end != End::Unknown;
+    track.may_be_taken_from(writer, by, truth.clock_error) || !is_traced && logins().any(is_later)
 }

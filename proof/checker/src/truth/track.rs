@@ -191,8 +191,8 @@ pub(crate) struct Track {
     pub authors: BTreeSet<(u64, ObjectId)>,
     /// Each accepted creation or login: its writer, its sequence number and its version.
     pub(super) births: Vec<(Writer, u32, u64)>,
-    /// Each login that a forced recovery may have brought back: its writer, and the version that did.
-    pub(super) restored_logins: Vec<(Writer, u64)>,
+    /// Each run of versions in which one session may have had it as its avatar, in order of beginning.
+    pub(super) sessions: Vec<(Writer, Range<u64>)>,
     /// Each absence during which unanswered changes may have made and deleted it in one entry, and when.
     pub(super) unseen_lives: Vec<(u64, Time)>,
     /// Whether any login was left unanswered.
@@ -235,7 +235,7 @@ impl Track {
             steps: BTreeMap::new(),
             authors: BTreeSet::new(),
             births: Vec::new(),
-            restored_logins: Vec::new(),
+            sessions: Vec::new(),
             unseen_lives: Vec::new(),
             has_open_login: false,
             round_trip: RoundTrip::default(),
@@ -431,6 +431,22 @@ impl Track {
         let first = (login..self.states.len() as u64).find(is_in_doubt);
         let from = first.map(|version| self.states[version as usize].from);
         from.or((self.end == End::Unknown).then_some(since)).map(|from| from.max(since))
+    }
+
+    /// Notes that `writer` may be logged in as it at `version`, which is the newest so far.
+    pub(super) fn note_session(&mut self, writer: Writer, version: u64) {
+        match self.sessions.iter_mut().rfind(|it| it.0 == writer) {
+            Some((_, versions)) if versions.end >= version => versions.end = version + 1,
+            _ => self.sessions.push((writer, version..version + 1)),
+        }
+    }
+
+    /// Whether another session may have had this avatar `by` some time, and after `writer` logged in.
+    pub(super) fn may_be_taken_from(&self, writer: Writer, by: Time, error: Time) -> bool {
+        let own = self.births.iter().find(|it| it.0 == writer).map_or(0, |it| it.2);
+        self.sessions.iter().any(|(other, versions)| {
+            *other != writer && versions.start > own && self.era(versions.start, error).start <= by
+        })
     }
 
     /// When the login that was scheduled for `login_at` was taken over, if it ever was.

@@ -545,3 +545,24 @@ fn an_untraced_object_must_be_stored_as_it_was_last_committed() {
     story.stored.pop();
     story.check(&[Lost]);
 }
+
+#[test]
+fn a_session_is_superseded_only_by_a_login_that_was_made_after_its_own() {
+    for (is_made, broken) in [(true, &[][..]), (false, &[Refused])] {
+        for is_closed in [true, false] {
+            let mut story = town();
+            story.submit(2000, GUEST, login(300_000), None).session = 8;
+            story.quits.push((8, 2100));
+            story.write(3000, GUEST, login(310_000));
+            if is_made {
+                story.happen(4000, GUEST, &login(300_000));
+            }
+            if is_closed {
+                story.superseded.push((GUEST, 5000));
+            } else {
+                story.submit(5000, GUEST, move_to(320_000), Some(Err(Refusal::Superseded)));
+            }
+            story.serve().check(broken);
+        }
+    }
+}

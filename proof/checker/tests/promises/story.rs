@@ -68,6 +68,8 @@ pub struct Story {
     pub stored: Vec<(RegionId, Object)>,
     pub quits: Vec<(u64, u64)>,
     pub turned_away: Vec<(u64, u64)>,
+    /// The sessions that were closed as superseded, and when.
+    pub superseded: Vec<(u64, u64)>,
     pub budget: u32,
     /// Each version that a region committed, and when. The history has these only if there are any.
     pub commits: Vec<(u64, ObjectId, Version, Option<Object>)>,
@@ -94,6 +96,7 @@ impl Story {
             stored: Vec::new(),
             quits: Vec::new(),
             turned_away: Vec::new(),
+            superseded: Vec::new(),
             budget: 0,
             commits: Vec::new(),
             rollbacks: Vec::new(),
@@ -258,6 +261,7 @@ impl Story {
         self.turned_away
             .iter()
             .for_each(|&(session, at_ms)| log.turned_away(session, ms(at_ms), "busy"));
+        self.superseded.iter().for_each(|&(session, at_ms)| log.superseded(session, ms(at_ms)));
         self.quits.iter().for_each(|&(session, at_ms)| log.quit(session, ms(at_ms)));
 
         let mut states = None;

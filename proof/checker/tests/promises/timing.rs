@@ -271,3 +271,25 @@ fn a_larger_crowd_earns_a_second_for_each_7500() {
     concert(18_000, 9000, 2300).check(&[]);
     concert(18_000, 9000, 2500).check(&[Stale]);
 }
+
+/// The cart is in the first region. One machine fails at 2 s, and the change is refused at `answered_ms`.
+#[test]
+fn a_change_is_unavailable_only_once_a_split_or_its_own_regions_stop_has_lasted_five_seconds() {
+    for (stopped, is_split, answered_ms, broken) in [
+        (None, false, 7100, &[Refused][..]),
+        (None, true, 7100, &[]),
+        (None, true, 6900, &[Refused]),
+        (Some(0), false, 7100, &[]),
+        (Some(0), false, 6900, &[Refused]),
+        (Some(1), false, 7100, &[Refused]),
+    ] {
+        let (mut story, from, until) = (street(), ms(2000), ms(9000));
+        let entry = story.submit(6500, CART, move_to(1), None);
+        (entry.session, entry.answer) = (9, Some((answered_ms, Err(Refusal::Unavailable))));
+        story.run.faults.push(Fault { at: from, what: "cut server 1".into() });
+        story.run.splits.extend(is_split.then_some((from, until)));
+        let scope = stopped.map(|it| Scope::Regions(vec![RegionId(it)]));
+        story.run.excuses.extend(scope.map(|scope| Excuse { from, until, scope }));
+        story.serve().check(broken);
+    }
+}

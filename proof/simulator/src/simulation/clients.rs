@@ -73,7 +73,7 @@ struct Client<'a> {
     open_login: Option<ObjectId>,
     /// Its last login, until that is answered. A session may log in more than once.
     last_login: Option<(u64, ObjectId)>,
-    /// An earlier login of its avatar was unanswered when it started, and so may take it over.
+    /// An earlier login of its avatar was unanswered when it started, and so may take it over and log it out.
     has_rival: bool,
     has_logged_out: bool,
     wakes_at: Option<Moment>,
@@ -145,9 +145,7 @@ impl<'a> Clients<'a> {
             let claimed =
                 matches!(change.edit.control(), Some(ControlChange::Claim(_))).then_some(change.id);
             let is_player = client.role.is_some_and(|role| role.grant.is_some());
-            if !is_player {
-                self.outages.note_change((index, sequence), now, change);
-            }
+            self.outages.note_change(index, sequence, now, change);
             client.needs.extend(
                 claimed.or(change.edit.parent()).filter(|_| is_player).map(|id| (sequence, id)),
             );
@@ -422,6 +420,7 @@ impl Simulation<'_> {
 
     fn take_answer(&mut self, index: usize, sequence: u64, id: ObjectId, outcome: Outcome) {
         self.clients.log.answer(index as u64, sequence, self.agenda.now, outcome);
+        self.clients.outages.note_answer(index, sequence, self.agenda.now);
         self.clients.terms.note_answer((index, sequence), id, outcome);
         let client = &mut self.clients.all[index];
         client.needs.retain(|(waiting, _)| *waiting != sequence);
@@ -441,7 +440,7 @@ impl Simulation<'_> {
             }
             Err(Refusal::Unavailable) => {
                 self.count("changes refused by a stopped region", 1);
-                self.judge_unavailable(index, sequence, id);
+                self.judge_unavailable(index, sequence);
             }
             Err(Refusal::Forgotten) => self.count("retries too old to recognise", 1),
             Err(Refusal::Superseded) => self.count("changes refused after a takeover", 1),
@@ -472,7 +471,10 @@ impl Simulation<'_> {
         let is_replaced = client.role.and_then(|role| role.replaced).is_some_and(|at| at <= now);
         match why {
             Error::Stopped => {}
-            Error::Closed { reason: CloseReason::AvatarGone | CloseReason::Superseded, .. } => {
+            Error::Closed { reason: CloseReason::Superseded, .. } => {
+                log.superseded(index as u64, now)
+            }
+            Error::Closed { reason: CloseReason::AvatarGone, .. } => {
                 if !is_replaced && !client.has_rival && !client.has_logged_out {
                     log.turned_away(index as u64, now, &why.to_string());
                     // Overload excuses lateness, but not this.

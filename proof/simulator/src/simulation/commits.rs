@@ -32,19 +32,39 @@ pub(super) struct Stock {
     newest: HashMap<ObjectId, (Version, RegionId)>,
     /// Since when each loose object has been in that region, unless it is still on its way there.
     arrived: HashMap<ObjectId, Moment>,
-    /// When the last of them was.
+    /// In order of version.
+    visits: HashMap<ObjectId, Vec<Visit>>,
+    /// When the last version was committed.
     pub changed_at: Moment,
     /// Each home and epoch whose census has ended, and when.
     censuses: BTreeMap<(RegionId, u64), Moment>,
     restored: BTreeSet<(ObjectId, Version)>,
 }
 
+/// A region has had one version of an object, or has been sent it.
+struct Visit {
+    version: Version,
+    region: RegionId,
+    at: Moment,
+}
+
 impl Commits {
     pub fn new(log: StateLog, land: Land) -> Self {
-        let (versions, newest, arrived, changed_at, censuses, restored) = Default::default();
+        let (versions, newest, arrived, visits, changed_at, censuses, restored) =
+            Default::default();
         Self {
             shadows: BTreeMap::new(),
-            stock: Stock { log, land, versions, newest, arrived, changed_at, censuses, restored },
+            stock: Stock {
+                log,
+                land,
+                versions,
+                newest,
+                arrived,
+                visits,
+                changed_at,
+                censuses,
+                restored,
+            },
             #[cfg(feature = "planted-bugs")]
             bug: None,
         }
@@ -117,9 +137,22 @@ impl Stock {
         self.versions[&(id, self.newest.get(&id)?.0)].as_ref()
     }
 
-    /// The region that has a loose object, and since when it has had it.
-    pub fn at_rest(&self, id: ObjectId) -> Option<(RegionId, Moment)> {
-        self.region_of(id).zip(self.arrived.get(&id).copied())
+    /// Each region that may have had the record of `id` from `since` on.
+    pub fn regions_since(&self, id: ObjectId, since: Moment) -> Vec<RegionId> {
+        if self.arrived.get(&id).is_some_and(|&at| at < since) {
+            return Vec::from_iter(self.region_of(id));
+        }
+        let visits = self.visits.get(&id).map_or(&[][..], Vec::as_slice);
+        let then = visits.iter().filter(|it| it.at < since).map(|it| it.version).max();
+        visits.iter().filter(|it| Some(it.version) >= then).map(|it| it.region).collect()
+    }
+
+    fn note_visit(&mut self, id: ObjectId, visit: Visit) {
+        let visits = self.visits.entry(id).or_default();
+        let mut alike = visits.iter().rev().take_while(|it| it.version == visit.version);
+        if alike.all(|it| it.region != visit.region) {
+            visits.push(visit);
+        }
     }
 
     pub fn region_of(&self, id: ObjectId) -> Option<RegionId> {
@@ -138,6 +171,11 @@ impl Effects for Listener<'_> {
     fn changed(&mut self, Transition { id, version, after, departure, .. }: Transition<'_>) {
         let (stock, region) = (&mut *self.stock, departure.map_or(self.region, |it| it.target));
         let object = after.map(|(pose, data)| Object { id, version, pose, data: data.clone() });
+        if stock.newest.get(&id).is_none_or(|newest| version >= newest.0) {
+            for region in [self.region, region] {
+                stock.note_visit(id, Visit { version, region, at: self.now });
+            }
+        }
         if version == Version(0) {
             return;
         }

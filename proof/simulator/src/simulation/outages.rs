@@ -1,67 +1,120 @@
-//! Was a change that was refused as `UNAVAILABLE` really in need of a region that had no owner?
+//! Was a change that was refused as `UNAVAILABLE` really in need of a region that had stopped?
 //!
-//! The checker can't tell, since a history doesn't say which regions each server could reach. This
-//! judges the plain case: a service's change to a loose object that stayed in one region throughout.
+//! The checker can't tell, since a history doesn't say which regions each server could reach.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
-use meridian_world::{Change, HashMap, Moment, ObjectId, RegionId};
+use meridian_world::{
+    Change, ControlChange, HashMap, Layer, Moment, ObjectId, RegionId, timing::REGION_STOPPED_AFTER,
+};
 
-use super::Simulation;
+use super::{Simulation, contacts::GLANCE};
 
-/// A region that runs again may hand an object off before every server has heard that it does.
-/// The promises allow 5 s for that.
+/// A region that runs again may hand an object off before every server has heard that it does. So a
+/// change may need the region that its object left this long before.
 const NEWS_TIME: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Outages {
-    /// When each client's server was last seen to know of no owner for each region.
-    last_seen: HashMap<(usize, RegionId), Moment>,
-    /// When each change was submitted, by client and sequence, if it needs only its object.
-    submitted: HashMap<(usize, u64), Moment>,
+    /// Since when each server has known of no owner for each region.
+    ownerless_since: HashMap<(usize, RegionId), Moment>,
+    /// When each client may last have used a server for which each region had stopped.
+    last_stopped: HashMap<(usize, RegionId), Moment>,
+    /// Each client's changes, in order.
+    submitted: HashMap<usize, Vec<Submitted>>,
+}
+
+struct Submitted {
+    sequence: u64,
+    change: Change,
+    at: Moment,
+    answered_at: Option<Moment>,
 }
 
 impl Outages {
-    pub fn note_change(&mut self, key: (usize, u64), now: Moment, change: &Change) {
-        if change.edit.parent().is_none() {
-            self.submitted.insert(key, now);
-        }
+    pub fn note_change(&mut self, client: usize, sequence: u64, at: Moment, change: &Change) {
+        let submitted = Submitted { sequence, change: change.clone(), at, answered_at: None };
+        self.submitted.entry(client).or_default().push(submitted);
+    }
+
+    pub fn note_answer(&mut self, client: usize, sequence: u64, now: Moment) {
+        let mut own = self.submitted.get_mut(&client).into_iter().flatten();
+        own.rfind(|it| it.sequence == sequence)
+            .into_iter()
+            .for_each(|it| it.answered_at = Some(now));
     }
 }
 
+/// Such a change from a player is also refused if no view says in time what the player sees.
+fn may_wait_for_a_view(Change { edit, .. }: &Change) -> bool {
+    edit.parent().is_some()
+        || edit.layer().is_some_and(Layer::is_private)
+        || matches!(edit.control(), Some(ControlChange::Claim(_)))
+}
+
 impl Simulation<'_> {
-    /// A client that is between two servers may be about to use one that reaches no region.
     pub(super) fn note_outages(&mut self) {
-        for client in 0..self.scenario.roles.len() {
-            let process =
-                self.working_server(client).and_then(|it| self.servers[it].process.as_ref());
-            let heard =
-                Vec::from_iter(process.iter().flat_map(|it| it.front.owners()).map(|it| it.0));
-            for region in self.scenario.world.land.regions().filter(|it| !heard.contains(it)) {
-                self.clients.outages.last_seen.insert((client, region), self.agenda.now);
+        let (now, mut stopped) = (self.agenda.now, Vec::new());
+        for (server, process) in self.servers.iter().map(|it| &it.process).enumerate() {
+            let heard = Vec::from_iter(process.iter().flat_map(|it| it.front.owners()));
+            for region in self.scenario.world.land.regions() {
+                let ownerless_since = &mut self.clients.outages.ownerless_since;
+                if process.is_none() || heard.iter().any(|it| it.0 == region) {
+                    ownerless_since.remove(&(server, region));
+                } else {
+                    // The outage may begin just after one glance, and be long enough just before another.
+                    let since = *ownerless_since.entry((server, region)).or_insert(now);
+                    let has_stopped = now - since + 2 * GLANCE >= REGION_STOPPED_AFTER;
+                    stopped.extend(has_stopped.then_some((server, region)));
+                }
+            }
+        }
+        for client in (0..self.scenario.roles.len()).filter(|_| !stopped.is_empty()) {
+            // A client that is between two servers may be about to use any.
+            let used = self.working_server(client);
+            for &(_, region) in stopped.iter().filter(|it| used.is_none_or(|used| used == it.0)) {
+                self.clients.outages.last_stopped.insert((client, region), now);
             }
         }
     }
 
-    pub(super) fn judge_unavailable(&mut self, client: usize, sequence: u64, id: ObjectId) {
+    pub(super) fn judge_unavailable(&mut self, client: usize, sequence: u64) {
+        self.note_outages();
         let outages = &self.clients.outages;
-        let Some(&submitted) = outages.submitted.get(&(client, sequence)) else { return };
-        let Some((region, since)) = self.commits.stock.at_rest(id) else { return };
-        // A server may refuse at once for an outage that it has known of for a while.
-        let was_out = |region| {
-            let last_seen = outages.last_seen.get(&(client, region));
-            last_seen.is_some_and(|&at| at + super::contacts::GLANCE >= submitted)
+        let own = outages.submitted[&client].as_slice();
+        let own = &own[..own.partition_point(|it| it.sequence <= sequence)];
+        let Some(refused) = own.last() else { return };
+        if self.scenario.roles[client].grant.is_some() && may_wait_for_a_view(&refused.change) {
+            return;
+        }
+        let needed = self.regions_needed(refused, own);
+        let had_stopped = |&region: &RegionId| {
+            outages.last_stopped.get(&(client, region)).is_some_and(|&at| at + GLANCE >= refused.at)
         };
-        let home = self.scenario.world.land.home_of(id);
-        if since + NEWS_TIME < submitted
-            && !was_out(region)
-            && !was_out(home)
-            && self.operator.forced.is_none()
-        {
+        if !needed.iter().any(had_stopped) {
             self.complaints.push(format!(
-                "change {sequence} of client {client} was refused as unavailable, though {id} was in \
-                 region {region}, and both that and its home had an owner"
+                "change {sequence} of client {client} to {} was refused as unavailable, though none \
+                 of the regions {needed:?} had stopped",
+                refused.change.id
             ));
         }
+    }
+
+    /// The regions of its object and of that one's home. It also waits for the `earlier` changes to
+    /// its object, and so for all that those need: their destinations, and their parents.
+    fn regions_needed(&self, refused: &Submitted, earlier: &[Submitted]) -> BTreeSet<RegionId> {
+        let (land, since) =
+            (self.scenario.world.land, refused.at.0.saturating_sub(NEWS_TIME.as_micros() as u64));
+        let (mut ids, mut regions) = (BTreeSet::from([refused.change.id]), BTreeSet::new());
+        let is_ahead = |it: &&Submitted| it.answered_at.is_none_or(|at| at >= refused.at);
+        for Submitted { change, .. } in earlier.iter().rev().filter(is_ahead) {
+            if ids.contains(&change.id) {
+                ids.extend(change.edit.parent());
+                regions.extend(change.edit.place().map(|place| land.region_at(place)));
+            }
+        }
+        let visited = |id: &ObjectId| self.commits.stock.regions_since(*id, Moment(since));
+        regions.extend(ids.iter().flat_map(visited).chain(ids.iter().map(|&it| land.home_of(it))));
+        regions
     }
 }
