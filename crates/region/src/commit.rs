@@ -277,6 +277,9 @@ impl<E: Effects> Commit<'_, E> {
 
     fn send_group(&mut self, root: ObjectId, target: RegionId, visit: Option<Box<Visit>>) {
         let mut group = self.forest.take_group(root);
+        if self.rules.are_since_5() {
+            group.limit_strangers();
+        }
         group.limit_receipts();
         for (_, record) in &mut group.0 {
             record.links_mut().handoffs += 1;

@@ -7,7 +7,9 @@ use meridian_world::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Departure, InGroup, MAX_PLAYER_RECEIPTS, Transition, record::Record};
+use crate::{
+    Departure, InGroup, MAX_PLAYER_RECEIPTS, Transition, receipts::FEW_RECEIPTS, record::Record,
+};
 
 /// A root, and all that hangs from it. Each object is followed at once by its own descendants.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -80,6 +82,24 @@ impl Group {
                     load.iter_mut().for_each(|it| it.forget_player_until(player, limit));
                 }
             }
+        }
+    }
+
+    /// Keeps many accounts from weighing a vehicle down with refusals on each of its parts. If there
+    /// are too many, those of each player that has left more than a few are folded into one on each part.
+    pub fn limit_strangers(&mut self) {
+        const MAX_REFUSALS: usize = 4 * MAX_PLAYER_RECEIPTS;
+        if self.0.iter().map(|(_, it)| it.receipts.of_players()).sum::<usize>() <= MAX_REFUSALS {
+            return;
+        }
+        let mut counts = BTreeMap::<_, usize>::new();
+        for player in self.0.iter().flat_map(|(_, it)| it.receipts.strangers()) {
+            *counts.entry(player).or_default() += 1;
+        }
+        if counts.values().sum::<usize>() > MAX_REFUSALS {
+            counts.retain(|_, count| *count > FEW_RECEIPTS);
+            let players = counts.into_keys().collect();
+            self.0.iter_mut().for_each(|(_, it)| it.receipts.fold_strangers(&players));
         }
     }
 }

@@ -4,7 +4,7 @@ mod table;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_world::{ObjectId, Outcome, Refusal, Stamp, Version};
 use serde::{Deserialize, Serialize};
@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use self::table::{Key, Table};
 use crate::{
     Replaced, WriterId,
-    format::{RetiredNumber, since_4},
+    format::{RetiredNumber, since_4, since_5},
     format1,
 };
 
@@ -23,7 +23,7 @@ pub const MAX_PLAYER_RECEIPTS: usize = 2048;
 /// Nor must many accounts together. Beyond this, the player that has most loses its receipts.
 const MAX_RECEIPTS_OF_ALL_PLAYERS: usize = 16 * MAX_PLAYER_RECEIPTS;
 /// A player that has no more than this keeps them, however large the crowd.
-const FEW_RECEIPTS: usize = 64;
+pub(crate) const FEW_RECEIPTS: usize = 64;
 
 /// Whose change it is.
 #[derive(Clone, Copy)]
@@ -62,6 +62,10 @@ pub(crate) struct Receipts {
     #[serde(with = "since_4")]
     #[expect(clippy::box_collection, reason = "nearly every record has none")]
     forgotten_of_named: Option<Box<BTreeMap<ObjectId, Stamp>>>,
+    /// For each player whose refusals for want of control have been folded into one: the newest's stamp.
+    #[serde(with = "since_5")]
+    #[expect(clippy::box_collection, reason = "nearly every record has none")]
+    shut_out: Option<Box<BTreeMap<ObjectId, Stamp>>>,
 }
 
 /// Each record has room for two, so the outcome is kept in parts, which pack better.
@@ -109,6 +113,12 @@ impl Receipt {
     /// The player against whose limit it counts, unless it is a service's.
     fn player(&self) -> Option<ObjectId> {
         self.writer.is_player().then_some(self.player)
+    }
+
+    /// The player, if it was refused for want of control. Any player can leave such a one anywhere.
+    fn stranger(&self) -> Option<ObjectId> {
+        let is_refused = self.refusal == Some(Refusal::NotInControl);
+        self.player().filter(|&player| is_refused && player != Author::UNNAMED)
     }
 
     /// The receipt of those of its changes that made versions up to `last`, and that of the others.
@@ -299,6 +309,12 @@ impl Receipts {
             named.retain(|_, stamp| *stamp > self.forgotten);
         }
         self.forgotten_of_named.take_if(|named| named.is_empty());
+        if let Some(shut_out) = &mut self.shut_out
+            && shut_out.extract_if(.., |_, until| *until < horizon).count() > 0
+        {
+            self.refuse_before(horizon);
+        }
+        self.shut_out.take_if(|it| it.is_empty());
     }
 
     /// Whether they say no more than that changes from before `horizon` may be forgotten.
@@ -308,7 +324,8 @@ impl Receipts {
 
     /// No change that they have ever stood for was made or refused after this.
     pub fn newest_stamp(&self) -> Stamp {
-        let named = self.forgotten_of_named.iter().flat_map(|it| it.values().copied());
+        let named = self.forgotten_of_named.iter().chain(&self.shut_out);
+        let named = named.flat_map(|it| it.values().copied());
         let stamps = self.kept.iter().map(|it| it.stamp).chain(named);
         stamps.fold(self.forgotten.max(self.forgotten_of_unnamed), Stamp::max)
     }
@@ -321,6 +338,28 @@ impl Receipts {
     /// The player and the stamp of each of those.
     pub fn stamps_of_players(&self) -> impl Iterator<Item = (ObjectId, Stamp)> {
         self.kept.iter().filter_map(|it| Some((it.player()?, it.stamp)))
+    }
+
+    /// The player of each refusal for want of control.
+    pub fn strangers(&self) -> impl Iterator<Item = ObjectId> {
+        self.kept.iter().filter_map(Receipt::stranger)
+    }
+
+    /// Folds those refusals of each of these `players` into one, which [shuts it out](Self::shuts_out).
+    pub fn fold_strangers(&mut self, players: &BTreeSet<ObjectId>) {
+        let is_folded = |it: &Receipt| it.stranger().is_some_and(|it| players.contains(&it));
+        for folded in self.kept.iter().filter(|it| is_folded(it)) {
+            let until = self.shut_out.get_or_insert_default().entry(folded.player).or_default();
+            *until = folded.stamp.max(*until);
+        }
+        self.kept.retain(|it| !is_folded(it));
+    }
+
+    /// Whether a change that names a term may have been refused for want of control, with no
+    /// receipt of its own to say so. Unless it has one, it must be refused so again.
+    pub fn shuts_out(&self, author: Author, born: Stamp) -> bool {
+        let until = self.shut_out.as_ref().and_then(|it| it.get(&author.player));
+        author.writer.is_player() && until.is_some_and(|&until| born < until)
     }
 
     /// Drops one player's receipts with stamps up to `limit`. No other named player loses by it.

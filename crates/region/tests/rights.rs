@@ -752,6 +752,43 @@ fn other_players_refused_claims_cost_a_player_no_answer_about_its_avatar_or_its_
     }
 }
 
+#[test]
+fn many_strangers_refusals_on_every_part_of_a_bus_do_not_travel_with_it() {
+    let (stage, bus) = (&mut town(), 5000);
+    stage.edit(bus, create_in(B)).unwrap();
+    (1..=100).for_each(|part| stage.hang(bus + part, bus, 0).unwrap());
+    let try_part = |stage: &mut Stage, (stranger, session): (u64, u64), part| {
+        let tenure = Tenure { avatar: ObjectId(stranger), term: Version(2) };
+        let edit = Edit::Update(extras(|it| it.control = Some(ControlChange::Use(tenure))));
+        let mut attempt = change_to(ObjectId(bus + part), 1, edit, Lead::Unknown);
+        let Operation::Change(it) = &mut attempt else { unreachable!() };
+        it.player = player(stranger).map(Box::new);
+        serve(&mut stage.regions, 2 * (stranger + session) + 1, attempt).outcome().unwrap().0
+    };
+    let sessions = (1..=5).flat_map(|n| (0..20).map(move |session| (10_000 * n, session)));
+    for session in sessions.chain([(BOB, 0)]) {
+        let parts = if session.0 == BOB { 1..=3 } else { 1..=100 };
+        parts.for_each(|part| {
+            assert_eq!(try_part(stage, session, part), Err(Refusal::NotInControl))
+        });
+    }
+    let drive = change_to(ObjectId(bus), 1, move_to(A), Lead::Unknown);
+    serve_now(&mut stage.regions[B.index()], 4, drive);
+    let shipped_bytes = Command::Admit(stage.regions[B.index()].ship(A, 0).unwrap()).encode().len();
+    assert!(shipped_bytes < 30_000, "{shipped_bytes} bytes");
+    deliver(&mut stage.regions, B.index());
+
+    // No late copy is made, even if the term that it names has begun since.
+    for (stranger, part) in [(10_000, 1), (BOB, 2)] {
+        let holder = Some(ObjectId(stranger));
+        let give =
+            extras(|it| it.control = Some(ControlChange::Set { holder, is_claimable: false }));
+        stage.update(bus + part, give).unwrap();
+        assert_eq!(stage.find(bus + part).unwrap().1.data.extras().control.term, Version(2));
+        assert_eq!(try_part(stage, (stranger, 0), part), Err(Refusal::NotInControl));
+    }
+}
+
 /// Bob boards something of Ada's, so far ahead of it.
 fn stow_away(stage: &mut Stage, on: u64, x_mm: i32) {
     let seat = Patch::attach_at(ObjectId(on), Offset::new(x_mm, 0, 0), Rotation::default());

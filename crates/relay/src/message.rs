@@ -151,6 +151,8 @@ pub struct FrameHeader {
     pub digest: u64,
     /// How many objects the set has, once the run of frames that this one is in has come.
     pub set_size: u32,
+    /// How many of those the view has found in sight. The client has brought the rest.
+    pub seen: u32,
     /// Whether distant objects are being slowed.
     pub is_throttled: bool,
     /// Whether the viewer may see any private layer.

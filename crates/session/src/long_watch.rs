@@ -45,7 +45,9 @@ struct Floor {
 /// The size to vouch for in the floor of a frame, if any. The Watch's floor had vouched for `earlier`.
 pub(crate) fn size_to_vouch_for(header: &FrameHeader, earlier: Option<u32>) -> Option<u32> {
     // A player who brings its set to one new place after another can make that grow beyond what it sees.
-    let size = if header.is_replayable { earlier? } else { header.set_size };
+    // So what it has brought counts only as far as any player may bring it, or as was vouched for.
+    let most = header.seen.saturating_add(MAX_HELD_BY_A_PLAYER).max(earlier.unwrap_or(0));
+    let size = if header.is_replayable { header.set_size.min(most) } else { header.set_size };
     (size > MAX_HELD_BY_A_PLAYER).then_some(size)
 }
 
@@ -79,4 +81,44 @@ pub(crate) fn check_length(
         return Err(Farewell(Reason::OverLimit, problem));
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use meridian_world::Stamp;
+
+    use super::*;
+
+    /// What is vouched for while some of the objects that a Watch has `brought` have no news.
+    fn vouched(brought: u32, seen: u32, earlier: Option<u32>) -> Option<u32> {
+        let header = FrameHeader {
+            number: 0,
+            floor: Stamp(0),
+            digest: 0,
+            set_size: brought + seen,
+            seen,
+            is_throttled: false,
+            has_layers: false,
+            is_replayable: true,
+        };
+        size_to_vouch_for(&header, earlier)
+    }
+
+    #[test]
+    fn a_set_may_grow_large_while_part_of_it_is_in_a_stopped_region() {
+        for (brought, seen) in [(1, 61_000), (50_000, 40_000)] {
+            let held = (brought + seen) as usize;
+            assert!(check_length(held, true, vouched(brought, seen, None)).is_ok());
+        }
+    }
+
+    #[test]
+    fn but_not_by_being_brought_to_one_new_place_after_another() {
+        let (mut held, mut earlier) = (0, None);
+        for _ in 0..100 {
+            earlier = vouched(held, 10_000, earlier);
+            held += 10_000;
+        }
+        assert_eq!(earlier, Some(70_000));
+    }
 }

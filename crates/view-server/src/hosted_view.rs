@@ -242,6 +242,7 @@ impl HostedView {
                 floor,
                 digest,
                 set_size,
+                seen: self.viewer.seen_count() as u32,
                 is_throttled,
                 has_layers,
                 is_replayable,

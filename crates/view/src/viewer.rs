@@ -105,7 +105,12 @@ impl Viewer {
 
     /// How many objects its client holds.
     pub fn set_size(&self) -> usize {
-        self.eye.seen().len() + self.admission.unnamed_count()
+        self.seen_count() + self.admission.unnamed_count()
+    }
+
+    /// How many of those this view has found in sight.
+    pub fn seen_count(&self) -> usize {
+        self.eye.seen().len()
     }
 
     /// Makes it due in the coming step, whenever its turn is.

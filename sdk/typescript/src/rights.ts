@@ -47,7 +47,9 @@ export const MAX_LAYERS = 64;
 
 /** Whether a server can read `text` as a threshold. */
 export function isThreshold(text: string): boolean {
-  return /^\d{1,7}(\.\d{1,12})?$/.test(text) && Number(text) > 0 && Number(text) <= 1_000_000;
+  // A double can't tell a million from the next twelve decimals.
+  const isInRange = Number.parseInt(text) < 1_000_000 || /^1000000(\.0+)?$/.test(text);
+  return /^\d{1,7}(\.\d{1,12})?$/.test(text) && Number(text) > 0 && isInRange;
 }
 
 /** Control, as a frame carries it. */

@@ -264,6 +264,7 @@ test("numbers that the wire can't carry are refused, and not bent into legal one
     [client.update(1, { place: { x: -1, y: 0, z: 0 } }), "OFF_LAND"],
     [client.update(1, { place: { x: 2 ** 32 + 1, y: 0, z: 0 } }), "OFF_LAND"],
     [client.update(1, { sizeMm: NaN }), "BAD_SIZE"],
+    [client.update(1, { threshold: "1000000.000000000001" }), "BAD_THRESHOLD"],
     [client.update(1, { data: new Uint8Array(1025) }), "DATA_TOO_LONG"],
   ] as const) {
     await assert.rejects(write, { name: "RefusedError", refusal });
