@@ -26,7 +26,7 @@ The bug's own entry has the repair. **Random faults found none of those that los
 | H9 | One player's thousand searches starved all the others. | fixed |
 | H20 | Garbage after a TLS goodbye panicked a debug build. | fixed |
 
-The rules for contradicting histories needed three rounds of repairs, and two of those rounds brought a new hole. They are the part that we trust least, and [some cases are left](bug-l15-the-wrong-history-stands.md).
+The rules for contradicting histories needed three rounds of repairs, and two of those rounds brought a new hole. They have since been replaced by [one rule that makes no guess](bug-l15-the-wrong-history-stands.md).
 
 ## What held
 

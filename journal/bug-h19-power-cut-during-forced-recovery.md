@@ -1,16 +1,20 @@
 # H19. A power cut during a forced recovery leaves the region waiting for the operator
 
-State: open.
+State: fixed.
 
-**How it shows.** `meridian recover` is under way. The chosen server has listed the recovery in the ledger, but has not yet saved it in its log, which takes a few milliseconds. The power fails. Every server
-then returns with its disk, but the region stays stopped until the operator runs `meridian recover --accept-loss` again. Emulated power cuts found it, in a run of five servers that are drained and recovered.
+**How it showed.** `meridian recover` was under way. The chosen server had listed the recovery in the ledger, but had not yet saved it in its log, which takes a few milliseconds. The power failed. Every server
+then returned with its disk, but the region stayed stopped until the operator ran `meridian recover --accept-loss` again. Emulated power cuts found it, in a run of five servers that are drained and recovered. Nothing was lost.
 
-Nothing is lost. We cut the power at 18 moments in and around that window, and repeated the command where it was needed. Each time, all that had been acknowledged was there.
+**The cause.** Once a recovery is [listed](bug-l5-orders-never-lapse.md), no copy from before it may restart the region. Nothing told a recovery that had never served from one whose log had since been lost.
 
-**The cause.** Once a recovery is [listed](bug-l5-orders-never-lapse.md), no copy from before it may restart the region. The chosen server's disk then looks just as it would if the recovery had served, and the
-disk had been put back from a backup. So the servers stop, and ask.
+**The fix.** The history now [notes the first change](bug-l15-the-wrong-history-stands.md) after a recovery. A server restarts a region from a copy that was passed over, with no order, if all of these hold (`Ledger::is_restart_harmless`):
 
-**A fix that has not been tried.** The chosen server could save a note of the recovery's id before it lists it, and remove the note once its log has the new lineage. A server that starts with such a note knows that the recovery never
-served, and could finish it or have it struck out. It must not do so with an empty log, since the real one may have been set aside as damaged. We held back because a mistake there would force a recovery unasked.
+- The copy would restart by itself if there had been no recovery. So all its partners have answered, and it is the best.
+- The chosen server has answered too, on the same data folder, and has no copy from after the recovery.
+- The history has no note of a change in the region since the recovery.
 
-**The test** is `a_recovery_that_was_never_saved_needs_no_operator_once_every_disk_is_back`, in `cli/tests/operating/failing_disk.rs`. It is expected to fail.
+It lists that restart as a further recovery, so that it outranks the first. We didn't have the chosen server finish the order, since that could lose changes which the returning disks hold.
+
+**The tests** are `a_recovery_that_was_never_saved_needs_no_operator_once_every_disk_is_back` in `cli/tests/operating/failing_disk.rs`, and the last three in `directory/src/member/tests/orders.rs`.
+
+**The cost.** Such a restart needs the directory, and versions leap as after any recovery.

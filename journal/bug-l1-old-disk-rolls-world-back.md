@@ -26,4 +26,4 @@ From a server that makes no promise, only an answer to this very replica's quest
 If a server joins a one-server world that has lost its own way to the directory, the world stops until the directory answers.
 
 **What can't be helped.** An old server that nobody can reach serves until it meets another, since it looks just like a world that never grew.
-Nor can it be told, if its map sends the region to other servers, and every server in that map is just as ignorant of what came later. An example is a machine that is restored with its directory, and is given new servers while the true ones are away. It then shares its log with them, and that is as bad as [two old disks](bug-two-old-disks.md).
+Nor can it be told, if its map sends the region to other servers, and every server in that map is just as ignorant of what came later. An example is a machine that is restored with its directory, and is given new servers while the true ones are away. It then shares its log with them. When the true servers return, [all halt until the operator chooses](bug-l15-the-wrong-history-stands.md).

@@ -1,16 +1,53 @@
 # L15. After a restore from a backup, or with a wrong clock, the wrong history can stand
 
-State: open.
+State: fixed.
 
-**How it shows.** These are what is left of [L1](bug-l1-old-disk-rolls-world-back.md) and [L6](bug-l6-earlier-recovery-forgotten.md). They were found by reading, and have not been run on real processes.
-In each, two groups of servers acknowledge changes while neither can reach the other. When they meet, one group's changes leave the world. That group halts or sets its copies aside, so `meridian salvage` should still read them.
+## How it showed
 
-- A one-server world is restored from a backup with its directory, while the true servers are off, and is then grown onto at least as many new servers. The true servers are the ones that halt.
-- The directory is put back to before a forced recovery, while every server that knows of the recovery is off. The old servers then restart the region, and what they acknowledge is set aside later.
-- Two forced recoveries contradict each other. The later one is meant to stand, but wall clocks decide which that is.
+Two groups of servers each acknowledged changes while the other was off. When they met, the servers guessed which group was right. We ran each of three cases on real processes.
 
-**Cause.** All that any running server could know has been put back or is out of reach, as with [two old disks](bug-two-old-disks.md). Some of the changes must then go, and the servers guess which.
+1. A one-server world that had grown to three was restored from a backup with its directory, and was then grown onto three new servers. The side with more servers won. The true servers halted, and the world ran on without their changes.
+2. The directory was put back to before a forced recovery, or was merely down, while every server that knew of the recovery was off. The old servers restarted their regions and took changes. Those were set aside when the others returned, and the status showed no problem.
+3. Two forced recoveries contradicted each other, and the first operator's clock was ahead. The earlier recovery won, and the status said to empty the servers of the later one.
 
-**What has not been tried.** In the first and the last case, both groups could halt and ask the operator which is to stand. That wouldn't save both groups' changes, but it would end the guess.
+## The cause
 
-**Tests.** Both tests in `placement/tests/history.rs` are expected to fail. They show the first and the last case. The second has no test.
+The history listed recoveries and new servers, but not whether anyone had *built* on them. So it couldn't tell a group that had nothing to lose from one that had run for a month. Counts of servers and wall clocks stood in for that,
+and [four holes](breaking-the-fixes.md) came from adjusting them.
+
+## The fix
+
+There is now one rule, in `placement/src/history.rs`: **a history gives way only if it has nothing to lose.** No clock and no count of servers has a say.
+
+- A region's life is divided into *runs*. A new one begins whenever its group restarts, as after a power cut. Before an owner proposes the first change of a run, it saves a *note* of that in its history.
+  It tells its peers ahead of the change itself, and they save the note first too. So every disk that has the change has the note, and a side with no note has acknowledged nothing.
+- The first change after a forced recovery is noted in the same way. So is the first after the directory was lost or a folder was replaced, since a recovery may have been forgotten then.
+- Two histories contradict each other if each has a recovery that the other lacks, or if they gave one server id to different folders. They now also do if one has recovered a region, and the other has a note of a run of that region which the recovery didn't know of. That is case 2.
+- If only one side has something to lose, the other halts. If both have, they are in *dispute*. That is written into the directory, and every server halts with all its copies. The status names both sides, and [says how to keep either](../docs/operations.md#two-histories-that-knew-nothing-of-each-other).
+  No server saves the dispute, so emptying the directory ends it, and no new command is needed.
+- A side that has run with new servers of its own always has something to lose, even with no note. Those servers may hold changes from between the backup and their own arrival.
+
+In one case the operator has chosen already. After a directory has lost its ledger, `recover` warns that each silent server "may have gone on from a forced recovery that nobody else knows of", and needs `--accept-loss`.
+If that server then turns up with just such a recovery, it alone halts. The order counts only while the directory that took it has lost nothing, since that is what shows it to be the later one. It doesn't count against a side that has such an order too.
+
+## Tests
+
+- `cli/tests/operating/histories.rs` has the three cases on real processes, each with the way out.
+- `directory/src/member/tests/disputes.rs` has their variants in virtual time, and ledgers of format 2.
+- `placement/tests/history.rs` plays 20,000 random stories of restores, restarts, changes, recoveries and meetings. A change may leave the world only through a recovery whose side had heard of its run. Servers may stop only if both sides have something to lose.
+
+## The cost
+
+- The directory's records are in format 3, and the links in format 14. Format 2 had no notes, so its recoveries count as built on.
+- Each new note makes every server's host thread wait for one small file to be synced. There is at most about one for each server, after a restart of regions, a recovery, a lost directory or a replaced folder. An ordinary failover has none.
+- Where the servers used to guess, the whole world now stops, also when the guess would have been right. A restored one-server world that has taken in a new server stops the true world on meeting it, even if it took no change.
+
+## What can't be helped
+
+Both groups may acknowledge changes before they meet. Take servers that start with their directory after a power cut, and hear from nobody who knows of a recovery. In one story there never was a recovery, and they must serve.
+In the other there was one, but all that knew of it is off, or was put back from a backup. Every disk that runs, and every message, is the same in both stories. So they serve in both.
+
+For the same reason a dispute is forgotten if the directory is emptied, or is down, and only one side is started. That side then serves until it meets the other again.
+
+Two cases are outside this rule. Servers that an operator declared dead, but that only hung and wake with no restart, are passed over as the command said they would be.
+And [an old disk of a one-server world](bug-l1-old-disk-rolls-world-back.md) that has taken in no server gives way to the copies that prove it old. It sets aside what it took alone, and the status counts those copies.

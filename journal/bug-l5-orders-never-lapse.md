@@ -29,4 +29,4 @@ We first meant to list a recovery when the order is *given*. But then an order t
 
 ## Costs
 
-Recovery needs one more write to the directory. If the chosen server dies between its claim and its first fsync, the region needs `recover --accept-loss`, since nobody can tell that it never served.
+Recovery needs one more write to the directory. If the chosen server dies between its claim and its first fsync, the region needs `recover --accept-loss`, [unless every disk returns](bug-h19-power-cut-during-forced-recovery.md).

@@ -27,6 +27,8 @@ pub(crate) fn stopped(replica: &Status) -> Option<Stopped> {
         missing: missing.into(),
         risk,
         last_recovery: replica.last_recovery,
+        run: replica.run,
+        could_restart_with: replica.could_restart_with.as_deref().map(Into::into),
     })
 }
 

@@ -17,11 +17,14 @@ pub struct Args {
     data: PathBuf,
     /// The file to write, in the format of `export`.
     file: PathBuf,
+    /// Read the copies that were in use too, as for a server whose history was given up.
+    #[arg(long)]
+    all: bool,
     #[command(flatten)]
     console: console::Args,
 }
 
-pub fn run(Args { data, file, console }: Args) -> anyhow::Result<()> {
+pub fn run(Args { data, file, all, console }: Args) -> anyhow::Result<()> {
     let folder = data.display();
     ensure!(data.join("log").is_dir(), "{folder} is not a server's data folder");
     let _lock = lock_folder(&data)?;
@@ -36,7 +39,8 @@ pub fn run(Args { data, file, console }: Args) -> anyhow::Result<()> {
     }
     let world = console.open()?.status()?.world;
     let (mut backup, mut copies) = (Backup::default(), 0);
-    for (snapshot, entries) in stored.kept_copies() {
+    let in_use = if all { 0 } else { stored.copies().count() - stored.kept_copies().count() };
+    for (snapshot, entries) in stored.copies().skip(in_use) {
         let mut region = Region::restore(snapshot);
         entries.for_each(|entry| region.apply(entry, &mut Unheard));
         add_newest(&mut backup, region.into_contents(), &world.land);

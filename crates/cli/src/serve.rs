@@ -10,11 +10,12 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use meridian_admin::{Admin, Door, Monitor, cluster_routes};
 use meridian_directory::{
-    Error, Health, KeptCopy, Membership, ORDERS_LAPSE_AFTER, Permit, Profile, lock_folder,
+    Error, Health, KeptCopy, Membership, ORDERS_LAPSE_AFTER, Permit, Profile, SavedHistory,
+    lock_folder,
 };
 use meridian_inspector::Inspector;
-use meridian_placement::{Map, Standing};
-use meridian_server::{Config, Server, exit_on_failed_fsync};
+use meridian_placement::{History, Map, Standing};
+use meridian_server::{Config, HistoryKeeper, Server, exit_on_failed_fsync};
 use meridian_world::ServerId;
 use rustix::process::{Signal, set_parent_process_death_signal};
 use ureq::http::Uri;
@@ -110,7 +111,11 @@ pub fn run(args: Args) -> Result<()> {
     let incarnation = rand::random();
     let membership = Membership::join(directory, &args.data, profile, incarnation)?;
     let (id, map) = match wait_for_map(&membership) {
-        Err(Error::Overruled) => return stand_by(&StopRequest::listen()?),
+        Err(why) if why.is_halt() => {
+            // Or clients and peers would wait for an answer, rather than try another server.
+            drop((peers, clients));
+            return stand_by(&why, &StopRequest::listen()?);
+        }
         first => first?,
     };
     tracing::info!(%id, "serving {}", create::describe(&map).replace('\n', " "));
@@ -123,6 +128,7 @@ pub fn run(args: Args) -> Result<()> {
     config.allowed_origins.clone_from(&args.security.allow_origin);
     config.settings.token_keys = token_keys;
     config.settings.caps = args.security.caps();
+    config.history_keeper = Box::new(Keeper(membership.saved_history()));
     let server = Server::start(config, map.clone())?;
     inspector.attach(id, map.world.clone(), server.probe().clone());
     door.open(&map.world.name);
@@ -153,13 +159,25 @@ fn wait_for_map(membership: &Membership) -> Result<(ServerId, Arc<Map>), Error> 
     }
 }
 
-/// An overruled server stays up, so that `meridian status` can say what is wrong with it.
-fn stand_by(stop: &StopRequest) -> Result<()> {
-    tracing::error!("{}", Error::Overruled);
+/// A halted server stays up, so that `meridian status` can say what is wrong with it.
+fn stand_by(why: &Error, stop: &StopRequest) -> Result<()> {
+    tracing::error!("{why}");
     while !stop.is_made() {
         std::thread::sleep(PULSE);
     }
     Ok(())
+}
+
+struct Keeper(SavedHistory);
+
+impl HistoryKeeper for Keeper {
+    fn record(&self, history: &History) -> Result<()> {
+        Ok(self.0.record(history)?)
+    }
+
+    fn hear(&self, rival: &History) -> Result<()> {
+        Ok(self.0.hear(rival)?)
+    }
 }
 
 struct Running {
@@ -177,7 +195,11 @@ impl Running {
         let stop = StopRequest::listen()?;
         match self.work_until(&stop) {
             Ok(()) => self.server.stop(),
-            Err(Error::Overruled) => self.server.stop().and_then(|()| stand_by(&stop)),
+            Err(why) if why.is_halt() => {
+                // The same reason may have stopped it already.
+                _ = self.server.stop();
+                stand_by(&why, &stop)
+            }
             Err(refusal) => Err(refusal.into()),
         }
     }
@@ -191,16 +213,11 @@ impl Running {
             self.wait_for_silent_voters_to_be_dropped();
         }
         // That may be what has stopped it.
-        self.keep_heard_history()
-    }
-
-    fn keep_heard_history(&self) -> Result<(), Error> {
-        self.server.take_heard_history().map_or(Ok(()), |heard| self.membership.hear(heard))
+        self.membership.next_map(Duration::ZERO).map(drop)
     }
 
     /// Carries the directory's word to the server, and the server's health to those who ask.
     fn pulse(&mut self) -> Result<Option<Health>, Error> {
-        self.keep_heard_history()?;
         if let Some((_, map)) = self.membership.next_map(PULSE)? {
             self.server.set_map(map.clone());
             self.map = map;
@@ -215,7 +232,7 @@ impl Running {
         Ok(Some(health))
     }
 
-    /// Does what `meridian recover` has asked of this server.
+    /// Does what `meridian recover` has asked of this server, or had begun when the power failed.
     fn follow_orders(&self) {
         let probe = self.server.probe();
         let began = Instant::now();
@@ -223,11 +240,13 @@ impl Running {
             // All at once, so that the other regions hear of them together and take one census.
             probe.with_host(move |host| {
                 if began.elapsed() >= ORDERS_LAPSE_AFTER {
-                    return tracing::warn!("an order to recover lapsed while this server was held up");
+                    return tracing::warn!(
+                        "an order to recover lapsed while this server was held up"
+                    );
                 }
                 for region in regions {
                     let forced = host.force_recovery(region, number.into());
-                    tracing::warn!(%region, ?forced, "an operator has ordered recovery from this copy");
+                    tracing::warn!(%region, ?forced, "recovering from this copy");
                 }
             });
         }

@@ -34,8 +34,6 @@ pub(crate) struct Coordinator {
     /// The servers that were alive at the last review.
     alive: BTreeSet<String>,
     all_regions_run: bool,
-    /// The middle one of those servers' clocks.
-    wall_clock_ms: u64,
     /// The servers that haven't reported since the directory lost its ledger.
     unheard: BTreeSet<ServerId>,
     balance: Balance,
@@ -82,10 +80,6 @@ impl Coordinator {
         self.unheard = unheard;
     }
 
-    pub fn wall_clock_ms(&self) -> u64 {
-        self.wall_clock_ms
-    }
-
     /// Whether the last review found an owner for every region.
     pub fn has_seen_all_regions_run(&self) -> bool {
         self.all_regions_run
@@ -123,9 +117,6 @@ impl Coordinator {
         let survey = self.survey(now, ledger, reports);
         self.alive = survey.alive.keys().map(|&name| name.to_owned()).collect();
         self.all_regions_run = survey.all_regions_run();
-        let mut clocks = Vec::from_iter(survey.alive.values().map(|report| report.wall_clock_ms));
-        clocks.sort_unstable();
-        self.wall_clock_ms = clocks.get(clocks.len() / 2).copied().unwrap_or(0);
         self.restarts.review(elapsed.unwrap_or_default(), ledger, &survey.alive);
         self.balance.measure(ledger, survey.alive.values().flat_map(|report| &report.health.owned));
 
@@ -212,9 +203,7 @@ impl Coordinator {
                 continue;
             };
             ledger.listings.entry(id).and_modify(|it| it.profile.clone_from(&report.profile));
-            if ledger.tenures.get_mut(&id).is_some_and(|it| it.handle_health(&report.health)) {
-                ledger.history.leave_behind(id, self.wall_clock_ms);
-            }
+            ledger.tenures.entry(id).and_modify(|it| it.handle_health(&report.health));
             for owned in &report.health.owned {
                 ledger.history.add_lineage(owned.region, owned.last_recovery);
             }
@@ -227,7 +216,10 @@ impl Coordinator {
             || (ledger.is_vouched_for(|name| survey.alive.contains_key(name))
                 && self.unheard.is_subset(&ledger.given_up));
         for report in unlisted.into_iter().filter(|it| is_current || it.belongs_to.is_some()) {
-            ledger.admit(report, Phase::Joining, self.all_regions_run);
+            ledger.admit(report, Phase::Joining);
+        }
+        if survey.voters.iter().any(Option::is_some) {
+            ledger.history.note_running();
         }
     }
 

@@ -7,7 +7,7 @@ use serde_json::value::RawValue;
 use crate::Error;
 
 /// Rises with any change that an older release would misread.
-const FORMAT: Format = Format(2);
+const FORMAT: Format = Format(3);
 /// It had no checksum.
 const OLDEST_FORMAT: Format = Format(1);
 
@@ -17,7 +17,7 @@ pub(crate) struct Format(pub u32);
 #[derive(Serialize, Deserialize)]
 struct Document<'a> {
     format: Format,
-    /// The CRC-32 of the body's text.
+    /// The CRC-32 of the body's text, and from format 3 on of the format's number too.
     checksum: Option<u32>,
     #[serde(borrow)]
     body: &'a RawValue,
@@ -25,7 +25,7 @@ struct Document<'a> {
 
 pub(crate) fn encode(body: &impl Serialize) -> String {
     let body = &serde_json::value::to_raw_value(body).expect("all keys are plain");
-    let document = Document { format: FORMAT, checksum: Some(checksum(body)), body };
+    let document = Document { format: FORMAT, checksum: checksum(FORMAT, body), body };
     serde_json::to_string(&document).expect("it is JSON already")
 }
 
@@ -45,14 +45,19 @@ pub(crate) fn decode_with_format<T: DeserializeOwned>(
         let (what, found, known) = (what.to_owned(), format.0, FORMAT.0);
         return Err(Error::UnknownFormat { what, found, known });
     }
-    if written != (format > OLDEST_FORMAT).then(|| checksum(body)) {
+    if written != checksum(format, body) {
         return Err(damaged("its checksum is wrong".to_owned()));
     }
     Ok((serde_json::from_str(body.get()).map_err(|bad| damaged(bad.to_string()))?, format))
 }
 
-fn checksum(body: &RawValue) -> u32 {
-    crc32fast::hash(body.get().as_bytes())
+fn checksum(format: Format, body: &RawValue) -> Option<u32> {
+    let of_body = || crc32fast::hash(body.get().as_bytes());
+    match format {
+        OLDEST_FORMAT => None,
+        Format(2) => Some(of_body()),
+        Format(number) => Some(of_body() ^ number),
+    }
 }
 
 #[cfg(test)]

@@ -10,7 +10,7 @@ use meridian_world::{Moment, ServerId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Directory, Error,
+    Directory, Error, Ledger,
     coordinator::{Coordinator, Restarts, Silences},
     directory::COORDINATOR,
     document,
@@ -81,7 +81,7 @@ impl Candidate {
         for (name, revision) in coordinator.litter(now, &ledger) {
             self.directory.write_report(name, None, revision)?;
         }
-        review_unheard(&self.directory, coordinator, unheard, fence)?;
+        review_unheard(&self.directory, coordinator, &ledger, unheard)?;
         if now - self.tidied_at >= TIDY_EVERY {
             self.tidied_at = now;
             self.directory.store.tidy()?;
@@ -132,26 +132,16 @@ impl Candidate {
 /// Strikes servers off the list of those that may know of a recovery which the ledger lacks.
 ///
 /// That is settled once a server has reported. It is also settled once every region runs without
-/// the server, since such a recovery could then only undo what they have acknowledged.
+/// the server, since the history then notes what they acknowledge, and no such recovery undoes that.
 fn review_unheard(
     directory: &Directory,
     coordinator: &Coordinator,
+    ledger: &Ledger,
     (mut unheard, listed_at): (BTreeSet<ServerId>, Revision),
-    fence: Revision,
 ) -> Result<(), Error> {
-    if unheard.is_empty() {
-        return Ok(());
-    }
-    let Some((mut ledger, read_at)) = directory.read_ledger()? else { return Ok(()) };
     let count = unheard.len();
-    unheard.retain(|&id| !coordinator.has_just_heard(&ledger, id));
-    if coordinator.has_seen_all_regions_run() && !unheard.is_empty() {
-        unheard.iter().for_each(|&id| ledger.history.leave_behind(id, coordinator.wall_clock_ms()));
-        ledger.revision += 1;
-        if directory.write_ledger(&ledger, read_at, Some(fence))? {
-            unheard.clear();
-        }
-    }
+    let all_regions_run = coordinator.has_seen_all_regions_run();
+    unheard.retain(|&id| !all_regions_run && !coordinator.has_just_heard(ledger, id));
     if unheard.len() < count { directory.write_unheard(&unheard, Some(listed_at)) } else { Ok(()) }
 }
 
@@ -161,7 +151,7 @@ mod tests {
 
     use super::*;
     use crate::{
-        Ledger, Report,
+        Report,
         coordinator::tests::{profile, town},
         store::Embedded,
     };

@@ -62,12 +62,19 @@ pub enum Error {
     )]
     SecondOutdatedFolder { other: String },
     #[error(
-        "this server has been through a forced recovery, or has taken in new servers, while others \
-         that knew nothing of it had a history of their own. Theirs stands, so this server takes no \
-         part, and keeps all its copies. Move its data folder aside, since it may hold changes that \
-         no other does, and start it with an empty one"
+        "this server's history contradicts that of others. Theirs stands, since its side has \
+         acknowledged no change since they parted, or since `recover --accept-loss` gave it up. It \
+         takes no part, and keeps all its copies. Move its data folder aside, and start it with an \
+         empty one. Keep that folder until every region runs; `meridian salvage --all` reads it"
     )]
     Overruled,
+    #[error(
+        "two groups of servers have each gone on without the other, so this server takes no part, \
+         and keeps all its copies, until it is restarted. `meridian status` says what to do first"
+    )]
+    Disputed,
+    #[error("the data folder {0} can't keep the world's history; check the disk")]
+    HistoryUnsaved(PathBuf),
     #[error("no server has the name or id `{0}`; `meridian status` lists them")]
     UnknownServer(String),
     #[error(
@@ -80,6 +87,11 @@ pub enum Error {
 pub(crate) const IS_IT_RUNNING: &str = "is it running?";
 
 impl Error {
+    /// Whether a server that meets this should stay up, doing nothing, so that the status can show it.
+    pub fn is_halt(&self) -> bool {
+        matches!(self, Self::Overruled | Self::Disputed)
+    }
+
     pub(crate) fn file(path: impl Into<PathBuf>) -> impl FnOnce(io::Error) -> Self {
         move |problem| Self::File { path: path.into(), problem }
     }

@@ -12,7 +12,10 @@ use meridian_placement::{
 use meridian_world::{RegionId, ServerId, World};
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, KeptCopy, Permit, Profile, Recovery, Report, document::Format, tenure::Tenure};
+use crate::{
+    Error, KeptCopy, Permit, Profile, Recovery, Report, Stopped, dispute::Dispute,
+    document::Format, format2, tenure::Tenure,
+};
 
 /// More than any cluster has had, so that a damaged `next_id` can't use up the memory.
 const MAX_IDS_IN_FORMAT_1: u32 = 20_000;
@@ -34,8 +37,14 @@ pub struct Ledger {
     /// What an operator has ordered with `meridian recover`, and no server has taken up yet.
     pub recoveries: Vec<Recovery>,
     /// Every recovery that was ever forced, and the like.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "format2::read_history")]
     pub history: History,
+    /// Whether the last recovery was ordered in this very directory, which has lost nothing since.
+    #[serde(default)]
+    has_last_order: bool,
+    /// If there is one, no server takes any part.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) dispute: Option<Dispute>,
     /// Whether a recovery was forced since the old copies were last dropped.
     #[serde(default)]
     pub(crate) has_recovered: bool,
@@ -110,6 +119,8 @@ impl Ledger {
             listings: BTreeMap::new(),
             recoveries: Vec::new(),
             history: History::default(),
+            has_last_order: false,
+            dispute: None,
             has_recovered: false,
             ordered_in_format_1: BTreeSet::new(),
             given_up: BTreeSet::new(),
@@ -122,8 +133,9 @@ impl Ledger {
             next_id: ServerId(0),
         };
         let listing =
-            |founder: &Report| (ledger.admit(founder, Phase::Serving, false), founder.incarnation);
+            |founder: &Report| (ledger.admit(founder, Phase::Serving), founder.incarnation);
         let founders = founders.iter().map(listing).collect();
+        ledger.history.note_running();
         ledger.replan(&vec![1; ledger.world.land.region_count()]);
         Self { revision: 1, founders, ..ledger }
     }
@@ -142,16 +154,17 @@ impl Ledger {
                 return Err(Error::Damaged { what: what.to_owned(), problem });
             }
             for _ in 0..self.next_id.0 {
-                let id = self.history.add_server(Admission {
-                    folder: FOLDER_OF_FORMAT_1.id,
-                    was_world_running: true,
-                });
+                let id = self
+                    .history
+                    .add_server(Admission { folder: FOLDER_OF_FORMAT_1.id, has_world_run: true });
                 if self.listings.contains_key(&id) {
                     self.tenures.insert(id, Tenure::first(FOLDER_OF_FORMAT_1));
                 } else {
                     self.forgotten.insert(id);
                 }
             }
+        } else if format == Format(2) {
+            format2::assume_changes(&mut self.history, self.world.land.regions());
         }
         Ok(self)
     }
@@ -210,16 +223,12 @@ impl Ledger {
     /// Either may be old, and an old one may have been edited since, so the higher revision isn't
     /// sure to know all that the other does. What safety rests on is therefore taken from both.
     pub(crate) fn reconcile(&self, theirs: &Self) -> Result<Self, Error> {
-        if self.cluster != theirs.cluster {
-            return Err(Error::OtherWorld { ours: self.title(), theirs: theirs.title() });
-        }
-        if self.world != theirs.world {
-            return Err(Error::OtherConfig(self.title()));
-        }
-        let mut both = match self.history.compare(&theirs.history) {
+        self.check_same_world(theirs)?;
+        let mut both = match theirs.judge(&self.history) {
             Comparison::Overruled => return Err(Error::Overruled),
-            Comparison::Overruling => self.clone(),
-            _ if self.is_ahead_of(theirs) => self.merged_with(theirs),
+            Comparison::Disputed => return Err(Error::Disputed),
+            Comparison::Overruling => self.clone().put_back(),
+            _ if self.is_ahead_of(theirs) => self.merged_with(theirs).put_back(),
             _ => theirs.merged_with(self),
         };
         // An order counts only in the directory that it was given to.
@@ -228,6 +237,38 @@ impl Ledger {
             both.revision = self.revision.max(theirs.revision) + 1;
         }
         Ok(both)
+    }
+
+    pub(crate) fn check_same_world(&self, theirs: &Self) -> Result<(), Error> {
+        if self.cluster != theirs.cluster {
+            return Err(Error::OtherWorld { ours: self.title(), theirs: theirs.title() });
+        }
+        if self.world != theirs.world {
+            return Err(Error::OtherConfig(self.title()));
+        }
+        Ok(())
+    }
+
+    /// How a `rival` history stands to this ledger's, allowing for what the operator has said.
+    ///
+    /// A recovery that is unknown to a directory was ordered before that directory was last lost,
+    /// and so before any order that it has taken since. If that order accepted the loss of just such
+    /// a recovery, the operator has chosen already. But if each side has such an order, this
+    /// directory may be an old one that has come back.
+    pub(crate) fn judge(&self, rival: &History) -> Comparison {
+        let was_given_up = self.has_last_order
+            && self.history.was_forced_despite(rival)
+            && !rival.was_forced_despite(&self.history);
+        match rival.compare(&self.history) {
+            Comparison::Disputed if was_given_up => Comparison::Overruled,
+            comparison => comparison,
+        }
+    }
+
+    /// This ledger, for a directory that had lost it.
+    pub(crate) fn put_back(mut self) -> Self {
+        self.history.add_setback();
+        Self { revision: self.revision + 1, has_last_order: false, ..self }
     }
 
     /// Whether this ledger has edits that `other` lacks. A world that was put back to when it had one
@@ -276,6 +317,7 @@ impl Ledger {
             return Err(Error::SecondOutdatedFolder { other: other.profile.name.clone() });
         }
         self.tenures.insert(id, tenure);
+        self.history.add_setback();
         Ok(())
     }
 
@@ -286,24 +328,39 @@ impl Ledger {
         server: ServerId,
         id: u64,
     ) -> Permit {
-        let at_ms = orders.iter().map(|order| order.given_at_ms).fold(0, u64::max);
         let regions = Vec::from_iter(orders.iter().map(|order| order.stopped.region));
         self.recoveries.retain(|order| !regions.contains(&order.stopped.region));
         self.given_up.extend(orders.iter().flat_map(|order| &order.stopped.missing));
-        self.has_recovered = true;
+        (self.has_recovered, self.has_last_order) = (true, true);
         self.tenures.entry(server).and_modify(Tenure::confirm);
         // Ledgers of format 1 have no list, so a copy may have been through more than this one knows.
         let earlier = orders.iter().map(|order| order.stopped.last_recovery);
         let number =
             earlier.fold(self.revision.try_into().unwrap_or(u32::MAX), u32::max).saturating_add(1);
+        let despite = BTreeSet::from_iter(orders.iter().flat_map(|order| &order.despite).copied());
         let number = self.history.add_recovery(ForcedRecovery {
             id,
             number,
-            at_ms,
             server,
-            regions: regions.clone(),
+            folder: self.folder_of(server),
+            regions: orders.iter().map(|order| (order.stopped.region, order.stopped.run)).collect(),
+            despite: Vec::from_iter(despite),
         });
         Permit { number, regions }
+    }
+
+    /// Whether a region may restart from the copy that is `offered`, with no order, since the
+    /// recoveries that passed it over came to nothing. A power cut can do that.
+    ///
+    /// Each was forced on a folder that has just shown a copy from before it, and that would have
+    /// noted any change. So this is an ordinary restart, which only needs a higher number than theirs.
+    pub(crate) fn is_restart_harmless(&self, offered: &Stopped) -> bool {
+        let Some(heard) = &offered.could_restart_with else { return false };
+        let came_to_nothing = |it: &&ForcedRecovery| {
+            heard.contains(&it.server) && it.folder == self.folder_of(it.server)
+        };
+        let unused = self.history.unused_recoveries(offered.region, offered.run.lineage);
+        unused.is_some_and(|unused| !unused.is_empty() && unused.iter().all(came_to_nothing))
     }
 
     /// The next revision, if there are orders to recover that it can leave out.
@@ -352,13 +409,8 @@ impl Ledger {
 
     /// Lists a server under the id that it had before, or under one that none ever had. One that
     /// was drained comes back draining, since its operator may stop it for good at any moment.
-    pub(crate) fn admit(
-        &mut self,
-        report: &Report,
-        phase: Phase,
-        was_world_running: bool,
-    ) -> ServerId {
-        let admission = Admission { folder: report.folder, was_world_running };
+    pub(crate) fn admit(&mut self, report: &Report, phase: Phase) -> ServerId {
+        let admission = Admission { folder: report.folder, has_world_run: false };
         let id = report.belongs_to.map_or_else(|| self.history.add_server(admission), |it| it.1);
         self.next_id = self.next_id.max(ServerId(id.0.saturating_add(1)));
         if !self.listings.contains_key(&id) {

@@ -7,10 +7,12 @@
 mod cache;
 mod coordinator;
 mod directory;
+mod dispute;
 mod document;
 mod election;
 mod error;
 mod folder;
+mod format2;
 #[cfg(test)]
 mod fuzz;
 mod ledger;
@@ -28,7 +30,7 @@ pub use directory::Directory;
 pub use error::Error;
 pub use folder::lock_folder;
 pub use ledger::{Ledger, Listing, Phase};
-pub use membership::Membership;
+pub use membership::{Membership, SavedHistory};
 pub use order::Order;
 pub use recovery::{Affected, Ids, KeptCopy, ORDERS_LAPSE_AFTER, Permit, Recovery, Risk, Stopped};
 pub use report::{Health, Owned, Profile, Report};

@@ -17,11 +17,11 @@ use std::{
 
 use meridian_placement::{Comparison, History, Map};
 use meridian_world::{Moment, ServerId};
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use crate::{
     Directory, Error, Health, KeptCopy, Ledger, Listing, Permit, Phase, Profile, Recovery, Report,
-    cache::Cache, reporter::Reporter, store::Revision,
+    Stopped, cache::Cache, dispute::Dispute, reporter::Reporter, store::Revision,
 };
 
 /// A server that hasn't given its health for this long falls silent, and is replaced like a dead one.
@@ -39,6 +39,8 @@ pub(crate) struct Member {
     changed: Condvar,
     /// Held while the ledger is read, written and saved, so that no older one is saved last.
     editing: Mutex<()>,
+    /// Held while the cache is replaced and saved, and never while waiting for the directory.
+    saving: Mutex<()>,
 }
 
 struct State {
@@ -53,8 +55,12 @@ struct State {
     is_running: bool,
     /// Whether the map has changed since the server last asked.
     is_news: bool,
-    /// Whether the cache has something from another server, which the directory may lack.
-    has_hearsay: bool,
+    /// Whether the cache's history has grown, so that the directory may lack some of it.
+    has_more_history: bool,
+    /// Whether the next report should go out at once.
+    is_urgent: bool,
+    /// One that has halted this process, and that the directory has yet to be told of.
+    dispute: Option<Dispute>,
     is_saved: bool,
     refusal: Option<Error>,
     unreachable_since: Option<Moment>,
@@ -95,16 +101,18 @@ impl Member {
             was_listed: false,
             is_running: false,
             is_news: false,
-            has_hearsay: false,
+            has_more_history: false,
+            is_urgent: false,
+            dispute: None,
             is_saved: true,
             refusal: None,
             unreachable_since: None,
             has_been_down: false,
         });
-        let (data, changed, editing) = (data.to_owned(), Condvar::new(), Mutex::new(()));
-        let member = Self { directory, data, name, folder, state, changed, editing };
+        let (data, (changed, editing, saving)) = (data.to_owned(), Default::default());
+        let member = Self { directory, data, name, folder, state, changed, editing, saving };
         match member.level() {
-            Ok(_) | Err(Error::Overruled) => {}
+            Ok(_) => {}
             Err(Error::Unreachable { .. }) => member.state.lock().go_without_directory(),
             Err(refusal) => return Err(refusal),
         }
@@ -165,7 +173,14 @@ impl Member {
         report.health.is_ready && !report.is_leaving
     }
 
-    /// Whether it has been overruled, after which it only says so.
+    /// Waits until a report is urgent, or for `pause` at most.
+    pub fn await_urgency(&self, pause: Duration) {
+        let mut state = self.state.lock();
+        self.changed.wait_while_for(&mut state, |state| !state.is_urgent, pause);
+        state.is_urgent = false;
+    }
+
+    /// Whether its history has met one that it can't go on with, after which it only says so.
     pub fn is_halted(&self) -> bool {
         self.state.lock().report.halted.is_some()
     }
@@ -189,7 +204,7 @@ impl Member {
             if self.directory.write_ledger(&ledger, read_at, None)? {
                 self.adopt(&ledger)?;
                 // Or this folder could outlive the directory, and not know what it had been through.
-                return Ok(self.state.lock().is_saved.then_some(permit));
+                return Ok(self.state.lock().has_saved(&ledger.history).then_some(permit));
             }
         };
         claim().unwrap_or_else(|error: Error| {
@@ -199,24 +214,44 @@ impl Member {
     }
 
     /// Keeps the history that another server has told of, and passes it on.
-    pub fn hear(&self, history: History) -> Result<(), Error> {
-        let _editing = self.editing.lock();
+    pub fn hear(&self, history: &History) -> Result<(), Error> {
+        let saving = self.saving.lock();
         let Some(mut cache) = self.state.lock().cache.clone() else { return Ok(()) };
-        match history.compare(&cache.ledger.history) {
-            Comparison::NothingNew | Comparison::Overruled => Ok(()),
-            Comparison::Overruling => Err(self.halt()),
+        match cache.ledger.judge(history) {
+            Comparison::NothingNew | Comparison::Overruled => {}
+            Comparison::Overruling => return Err(self.halt(Error::Overruled)),
+            Comparison::Disputed => {
+                let dispute = Dispute::between([cache.ledger.history, history.clone()]);
+                self.state.lock().dispute.get_or_insert(dispute);
+                return Err(self.halt(Error::Disputed));
+            }
             Comparison::Longer => {
                 cache.ledger.history = history.merged_with(&cache.ledger.history);
-                self.keep(cache);
-                self.state.lock().has_hearsay = true;
-                Ok(())
+                self.save(&saving, cache);
+                self.state.lock().has_more_history = true;
             }
         }
+        Ok(())
+    }
+
+    /// Makes sure that the data folder has all of `history`. Unless that succeeds, the server must stop.
+    pub fn record(&self, history: &History) -> Result<(), Error> {
+        self.hear(history)?;
+        let saving = self.saving.lock();
+        let unsaved = {
+            let state = self.state.lock();
+            state.cache.clone().filter(|_| !state.is_saved)
+        };
+        unsaved.into_iter().for_each(|cache| self.save(&saving, cache));
+        let mut state = self.state.lock();
+        // A recovery that is ordered before the directory has the notes would contradict them.
+        state.is_urgent = true;
+        self.changed.notify_all();
+        state.has_saved(history).then_some(()).ok_or(Error::HistoryUnsaved(self.data.clone()))
     }
 
     /// Writes the next report if this process has the name, and otherwise tries to get it.
-    pub fn report(&self, now: Moment, wall_clock_ms: u64, reporter: &mut Reporter) {
-        self.state.lock().report.wall_clock_ms = wall_clock_ms;
+    pub fn report(&self, now: Moment, reporter: &mut Reporter) {
         let Some(report) = self.state.lock().current_report(now) else { return };
         let outcome = self.try_to_report(now, &report, reporter);
         let problem = outcome.err().and_then(|error| self.refuse_if_fatal(error));
@@ -271,7 +306,6 @@ impl Member {
     pub fn refuse_if_fatal(&self, error: Error) -> Option<Error> {
         let mut state = self.state.lock();
         match error {
-            Error::Overruled => return None,
             Error::Unreachable { .. } => return Some(error),
             Error::NameTaken { .. }
             | Error::Replaced { .. }
@@ -297,8 +331,17 @@ impl Member {
             let (theirs, read_at) = (found.as_ref().map(|it| &it.0), found.as_ref().map(|it| it.1));
             let wanted = self.wanted_ledger(theirs);
             if self.is_halted() {
-                self.state.lock().standing =
-                    theirs.map_or(Standing::Unlisted, |it| self.standing_in(it));
+                if let Some(next) = self.ledger_with_dispute(theirs) {
+                    self.directory.write_ledger(
+                        &next,
+                        read_at.unwrap_or(Revision::ABSENT),
+                        None,
+                    )?;
+                    continue;
+                }
+                let mut state = self.state.lock();
+                state.standing = theirs.map_or(Standing::Unlisted, |it| self.standing_in(it));
+                state.dispute = None;
                 return Ok(found);
             }
             let Some(wanted) = wanted? else {
@@ -322,14 +365,15 @@ impl Member {
     /// What the directory should hold instead of `theirs`, by what this server knows.
     fn wanted_ledger(&self, theirs: Option<&Ledger>) -> Result<Option<Ledger>, Error> {
         let ours = self.state.lock().cache.as_ref().map(|cache| cache.ledger.clone());
+        if let (Some(ours), Some(theirs)) = (&ours, theirs) {
+            ours.check_same_world(theirs)?;
+        }
         let mut wanted = match (ours, theirs) {
+            (_, Some(theirs)) if theirs.dispute.is_some() => return Err(self.halt(Error::Disputed)),
             (None, None) => return Ok(None),
             (None, Some(theirs)) => theirs.clone(),
-            (Some(ours), None) => Ledger::without_orders(ours),
-            (Some(ours), Some(theirs)) => match ours.reconcile(theirs) {
-                Err(Error::Overruled) => return Err(self.halt()),
-                both => both?,
-            },
+            (Some(ours), None) => ours.put_back().without_orders(),
+            (Some(ours), Some(theirs)) => ours.reconcile(theirs).map_err(|why| self.halt(why))?,
         };
         if self.state.lock().contradicts_orders(&wanted) {
             tracing::warn!("withdrawing an order to recover, which didn't reckon with this server");
@@ -338,13 +382,37 @@ impl Member {
         Ok(Some(wanted))
     }
 
-    fn halt(&self) -> Error {
+    /// What a halted process wants the directory to hold instead of `theirs`: the dispute that it
+    /// knows of, if any, with its own name on its side.
+    fn ledger_with_dispute(&self, theirs: Option<&Ledger>) -> Option<Ledger> {
+        let State { cache, dispute, report, .. } = &*self.state.lock();
+        let ours = &cache.as_ref()?.ledger;
+        let mut next = theirs.cloned().unwrap_or_else(|| ours.clone().put_back().without_orders());
+        ours.check_same_world(&next).ok()?;
+        let mut dispute = match (next.dispute.take(), next.judge(&ours.history)) {
+            (Some(open), _) => open,
+            (None, Comparison::Overruled) => return None,
+            (None, Comparison::Disputed) => {
+                Dispute::between([next.history.clone(), ours.history.clone()])
+            }
+            (None, _) => dispute.clone()?,
+        };
+        dispute.sign(&ours.history, &self.name, &report.profile.peer_address);
+        next.dispute = Some(dispute);
+        (theirs != Some(&next)).then_some(next)
+    }
+
+    /// Has the server stop taking part for this reason, which replaces any earlier one.
+    fn halt(&self, why: Error) -> Error {
         let mut state = self.state.lock();
-        if state.report.halted.replace(Error::Overruled.to_string()).is_none() {
-            (state.report.health, state.refusal) = (Health::default(), Some(Error::Overruled));
+        if state.report.halted.replace(why.to_string()).is_none() {
+            let refusal =
+                if let Error::Overruled = why { Error::Overruled } else { Error::Disputed };
+            (state.report.health, state.refusal) = (Health::default(), Some(refusal));
+            state.is_urgent = true;
             self.changed.notify_all();
         }
-        Error::Overruled
+        why
     }
 
     fn standing_in(&self, ledger: &Ledger) -> Standing {
@@ -365,7 +433,8 @@ impl Member {
                 return Err(Error::Replaced { id, name: self.name.clone() });
             }
         }
-        (state.standing, state.has_hearsay) = (standing, false);
+        state.standing = standing;
+        state.has_more_history = false;
         let (Standing::Listed, Some(id)) = (standing, listed_id) else { return Ok(()) };
         let is_first = state.cache.is_none();
         if state.was_listed
@@ -385,8 +454,23 @@ impl Member {
         Ok(())
     }
 
+    /// Goes by the directory's ledger, but loses nothing that the history has gained meanwhile.
+    fn keep(&self, mut cache: Cache) {
+        let saving = self.saving.lock();
+        let mut state = self.state.lock();
+        if let Some(known) = state.cache.as_ref().map(|it| it.ledger.history.clone()) {
+            state.has_more_history = known.compare(&cache.ledger.history) != Comparison::NothingNew;
+            if known.contradicts(&cache.ledger.history) {
+                return;
+            }
+            cache.ledger.history = known.merged_with(&cache.ledger.history);
+        }
+        drop(state);
+        self.save(&saving, cache);
+    }
+
     /// Saves `cache` if it can, and has the server go by it in any case.
-    fn keep(&self, cache: Cache) {
+    fn save(&self, _saving: &MutexGuard<()>, cache: Cache) {
         let is_saved =
             cache.save(&self.data).inspect_err(|error| tracing::warn!("{error}")).is_ok();
         let mut state = self.state.lock();
@@ -434,8 +518,14 @@ impl State {
         })
     }
 
+    fn has_saved(&self, history: &History) -> bool {
+        let has_it = |it: &Cache| history.compare(&it.ledger.history) == Comparison::NothingNew;
+        self.is_saved && self.cache.as_ref().is_some_and(has_it)
+    }
+
     fn needs_levelling(&self) -> bool {
-        self.has_hearsay
+        self.has_more_history
+            || self.report.halted.is_some()
             || self.standing != Standing::Listed
             || self.cache.as_ref().is_some_and(|cache| self.contradicts_orders(&cache.ledger))
     }
@@ -459,15 +549,30 @@ impl State {
         self.cache.as_ref().is_some_and(|cache| !self.due_orders(now, &cache.ledger).is_empty())
     }
 
+    /// The operator's orders for this process, and its own for restarts that can lose nothing.
     fn due_orders(&self, now: Moment, ledger: &Ledger) -> Vec<Recovery> {
-        let is_due = |order: &&Recovery| {
-            order.incarnation == self.report.incarnation
-                && now < order.lapses_at()
-                && self.report.health.stopped.contains(&order.stopped)
-                && order.stopped.last_recovery
-                    >= ledger.history.last_recovery_of(order.stopped.region)
+        let Report { incarnation, halted, health, .. } = &self.report;
+        let is_current = |stopped: &Stopped| {
+            halted.is_none()
+                && health.stopped.contains(stopped)
+                && stopped.last_recovery >= ledger.history.last_recovery_of(stopped.region)
         };
-        ledger.recoveries.iter().filter(is_due).cloned().collect()
+        let given = ledger
+            .recoveries
+            .iter()
+            .filter(|order| order.incarnation == *incarnation && now < order.lapses_at());
+        let harmless = health.stopped.iter().filter(|it| ledger.is_restart_harmless(it));
+        let own = harmless.cloned().map(|stopped| Recovery {
+            incarnation: *incarnation,
+            uptime_ms: 0,
+            stopped,
+            despite: Vec::new(),
+        });
+        let mut due =
+            Vec::from_iter(given.cloned().chain(own).filter(|it| is_current(&it.stopped)));
+        due.sort_by_key(|order| order.stopped.region);
+        due.dedup_by_key(|order| order.stopped.region);
+        due
     }
 
     fn note_reachability(&mut self, now: Moment, problem: Option<Error>) {

@@ -6,7 +6,7 @@ use std::{
     path::Path,
     sync::Arc,
     thread,
-    time::{Duration, Instant, UNIX_EPOCH},
+    time::{Duration, Instant},
 };
 
 use meridian_placement::{History, Map};
@@ -25,6 +25,21 @@ const ROUND: Duration = Duration::from_millis(400);
 /// Keeps a server in the cluster until it is dropped.
 pub struct Membership {
     shared: Arc<Shared>,
+}
+
+/// The history in a server's data folder. It never waits for the directory.
+pub struct SavedHistory(Arc<Shared>);
+
+impl SavedHistory {
+    /// Saves all that is in `history`. Unless that succeeds, the server must stop.
+    pub fn record(&self, history: &History) -> Result<(), Error> {
+        self.0.member.record(history)
+    }
+
+    /// Takes in the history that another server has told of. An error means this one must stop.
+    pub fn hear(&self, history: &History) -> Result<(), Error> {
+        self.0.member.hear(history)
+    }
 }
 
 struct Shared {
@@ -56,7 +71,7 @@ impl Membership {
     }
 
     /// This server's id and a new map, if there is one within `wait`. An error means it must stop.
-    /// After [`Error::Overruled`] this goes on reporting that, for an operator to see.
+    /// If the error [is a halt](Error::is_halt), this goes on reporting it, for an operator to see.
     pub fn next_map(&self, wait: Duration) -> Result<Option<(ServerId, Arc<Map>)>, Error> {
         self.shared.member.next_map(wait)
     }
@@ -77,9 +92,9 @@ impl Membership {
         self.shared.member.claim_recoveries(self.shared.now(), rand::random())
     }
 
-    /// Keeps the history that another server has told of. An error means it must stop.
-    pub fn hear(&self, history: History) -> Result<(), Error> {
-        self.shared.member.hear(history)
+    /// The way to the history for the server's own threads.
+    pub fn saved_history(&self) -> SavedHistory {
+        SavedHistory(self.shared.clone())
     }
 
     /// Those of the kept copies in the last health that an operator has ordered deleted.
@@ -125,11 +140,10 @@ impl Shared {
     }
 
     fn report(&self) {
-        let (mut reporter, mut pause) = (Reporter::new(self.directory.clone()), Duration::ZERO);
-        while self.rest(pause) {
-            let since_1970 = UNIX_EPOCH.elapsed().unwrap_or_default();
-            self.member.report(self.now(), since_1970.as_millis() as u64, &mut reporter);
-            pause = if self.member.is_steady() { REPORT_EVERY } else { ROUND };
+        let mut reporter = Reporter::new(self.directory.clone());
+        while self.rest(Duration::ZERO) {
+            self.member.report(self.now(), &mut reporter);
+            self.member.await_urgency(if self.member.is_steady() { REPORT_EVERY } else { ROUND });
         }
     }
 

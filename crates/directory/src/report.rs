@@ -37,9 +37,6 @@ pub struct Report {
     pub pid: u32,
     /// How long the process has run.
     pub uptime_ms: u64,
-    /// Its machine's time, since 1970.
-    #[serde(default)]
-    pub wall_clock_ms: u64,
     /// Where the history that it goes by ends.
     #[serde(default)]
     pub history: HistoryEnd,
@@ -64,7 +61,6 @@ impl Report {
             incarnation,
             pid: std::process::id(),
             uptime_ms: 0,
-            wall_clock_ms: 0,
             history: HistoryEnd::default(),
             steady_ms: 0,
             halted: None,

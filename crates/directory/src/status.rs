@@ -9,7 +9,10 @@ use meridian_placement::{COPIES, Map, Servers};
 use meridian_world::{RegionId, ServerId, World};
 use serde::{Deserialize, Serialize};
 
-use crate::{Directory, Error, Health, KeptCopy, Ledger, Listing, Phase, Profile, Report, Stopped};
+use crate::{
+    Directory, Error, Health, KeptCopy, Ledger, Listing, Phase, Profile, Report, Stopped,
+    dispute::Dispute,
+};
 
 /// A server that hasn't reported for this long is shown as silent.
 const WAIT: Duration = Duration::from_millis(2500);
@@ -33,6 +36,13 @@ pub struct Status {
     /// Why no forced recovery can be called safe just now, whatever the copies say.
     #[serde(default)]
     pub doubts: Vec<String>,
+    /// The servers that have been silent since the directory lost its ledger. Each is a doubt.
+    #[serde(default)]
+    pub unheard: Vec<ServerId>,
+    /// Why all servers have halted, and what to do, if two histories contradict each other. It is
+    /// also the first problem.
+    #[serde(default)]
+    pub dispute: Option<String>,
     /// Every server in the ledger.
     pub servers: Vec<ServerStatus>,
     /// Every region, in order.
@@ -114,6 +124,7 @@ impl Directory {
         let (unheard, _) = self.read_unheard()?;
         let silent =
             status.servers.iter().filter(|it| it.health.is_none() && unheard.contains(&it.id));
+        status.unheard = silent.clone().map(|server| server.id).collect();
         status
             .doubts
             .extend(silent.map(|ServerStatus { profile: Profile { name, .. }, .. }| {
@@ -152,9 +163,16 @@ impl Status {
             has_recovered,
             problems,
             doubts,
+            unheard: Vec::new(),
+            dispute: ledger.dispute.as_ref().map(Dispute::explain),
             servers,
             regions,
         };
+        if let Some(dispute) = &status.dispute {
+            // The usual advice for silent servers and stopped regions would mislead.
+            status.problems.push(dispute.clone());
+            return status;
+        }
         status.problems = status.find_problems();
         if status.regions.iter().any(|region| region.owner.is_none())
             && status.servers.iter().any(|server| server.health.is_none())

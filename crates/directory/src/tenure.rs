@@ -40,15 +40,12 @@ impl Tenure {
         (self.folder.since, self.outdated_before) = (since, since);
     }
 
-    /// Returns whether this is the first sign that regions have gone on without the earlier folders.
-    pub fn handle_health(&mut self, health: &Health) -> bool {
+    /// Notes when this folder has caught up, and when regions have gone on without the earlier ones.
+    pub fn handle_health(&mut self, health: &Health) {
         self.is_outdated &= !health.is_ready;
         // A folder that has had the name before brings copies of its own.
-        let is_first_sign =
-            health.copies > 0 && !self.is_outdated && self.outdated_before < self.folder.since;
-        if is_first_sign {
-            self.outdated_before = self.folder.since;
+        if health.copies > 0 && !self.is_outdated {
+            self.outdated_before = self.outdated_before.max(self.folder.since);
         }
-        is_first_sign
     }
 }

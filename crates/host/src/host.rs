@@ -14,7 +14,7 @@ use std::{
 use bytes::Bytes;
 use meridian_feed::{Bundle, Publisher, ToPublisher, Tree};
 use meridian_mesh::{Health, Load, Mesh, Outlier, Presence};
-use meridian_placement::{History, Map};
+use meridian_placement::{History, Map, Run};
 use meridian_region::{Entry, Region};
 use meridian_replication::{Event, ForceError, KeptCopy, Replicas, Saved, Stored, Write};
 use meridian_trace::{Commit, Recent};
@@ -73,6 +73,10 @@ pub struct Host {
     /// How many ids each region's last snapshot has.
     snapshot_ids: HashMap<RegionId, usize>,
     owned: BTreeMap<RegionId, Ownership>,
+    /// Whether the history is known to have a note of the run of every region that is owned here.
+    are_runs_noted: bool,
+    /// The runs that it may have no note of, though changes in them have just been proposed.
+    runs_to_note: BTreeMap<RegionId, Run>,
     handoff_window: Window,
     successions: Successions,
     /// For each region, the owner as last heard.
@@ -161,6 +165,8 @@ impl Host {
             snapshotting: BTreeSet::new(),
             snapshot_ids: HashMap::default(),
             owned: BTreeMap::new(),
+            are_runs_noted: false,
+            runs_to_note: BTreeMap::new(),
             handoff_window: Window::default(),
             successions: Successions::default(),
             ownerless: BTreeSet::new(),
@@ -225,9 +231,16 @@ impl Host {
 
     /// The map, or another server, tells of this history, and so of its forced recoveries.
     pub fn handle_history(&mut self, history: &History) {
+        self.are_runs_noted = false;
         for (region, number) in history.recoveries() {
             self.replicas.set_last_recovery(region, number);
         }
+    }
+
+    /// The runs in which changes have been proposed, if the [`History`] may have no note of that.
+    /// It must be saved with such notes, and told to the peers, before the next write or packet.
+    pub fn take_runs_to_note(&mut self) -> BTreeMap<RegionId, Run> {
+        std::mem::take(&mut self.runs_to_note)
     }
 
     /// A packet has come from another server.

@@ -2,8 +2,17 @@
 //!
 //! A forced recovery restarts a region from one copy. From then on every other copy is a dead end,
 //! though nothing on its own disk says so. The history does. It only ever grows, so two of them can
-//! usually be merged. If they contradict each other, two groups of servers have each gone on as if
-//! the other were no more. Their logs can't be compared, and so one group must stop.
+//! usually be merged. They can't be if two groups of servers have each gone on as if the other were
+//! no more:
+//!
+//! - each has a forced recovery that the other lacks, or has given one server id to another folder;
+//! - or one has forced a region's recovery, and the other has restarted that region's old copies,
+//!   and has acknowledged changes there.
+//!
+//! Then **a history gives way only if it has nothing to lose**: its servers have acknowledged no
+//! change that the other knows nothing of. The first such change is noted in the history on
+//! each disk *before* that disk has the change, so the lack of a note is proof. If both have something to lose, the
+//! operator must choose. No clock and no count of servers has a say.
 
 use std::collections::BTreeMap;
 
@@ -17,25 +26,49 @@ pub struct ForcedRecovery {
     pub id: u64,
     /// Higher than that of any recovery before it. The regions' lineages begin with it.
     pub number: u32,
-    /// By the operator's clock, since 1970. It only decides between histories that contradict each other.
-    pub at_ms: u64,
     /// The server that it was forced on.
     pub server: ServerId,
-    /// The regions that were restarted.
-    pub regions: Vec<RegionId>,
+    /// That server's data folder. `None` if an earlier release listed it, which noted no changes.
+    pub folder: Option<u64>,
+    /// The regions that were restarted, each with the last run that the chosen copy had been in.
+    pub regions: BTreeMap<RegionId, Run>,
+    /// The operator was warned that these servers might have gone on from a recovery that the
+    /// directory had lost, and accepted the loss of that.
+    pub despite: Vec<ServerId>,
+}
+
+/// The part of a region's life between two restarts of its group, as after power cuts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Run {
+    /// The number of the last forced recovery that its log has been through, or 0.
+    pub lineage: u32,
+    /// Rises with each restart.
+    pub restarts: u64,
 }
 
 /// All the turning points that are known.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct History {
-    /// The oldest first, each with its server's count in `left_behind` at the time.
-    recoveries: Vec<(ForcedRecovery, u32)>,
+    /// The oldest first.
+    recoveries: Vec<ForcedRecovery>,
     /// The numbers of recoveries that are known only from the regions' own logs. Earlier releases listed none.
     unlisted: BTreeMap<RegionId, u32>,
     /// For each server id that was ever given out, how it was.
     admissions: Vec<Admission>,
-    /// How often the world has gone on without hearing what each server's folder knew, and when it last did.
-    left_behind: BTreeMap<ServerId, (u32, u64)>,
+    /// How often the directory has lost its ledger, or a data folder has been replaced. A recovery
+    /// may have been forgotten each time, so the next change is noted even if no region restarts.
+    setbacks: u32,
+    /// For each region and each of its lineages, the last note of an acknowledged change.
+    changes: BTreeMap<RegionId, BTreeMap<u32, Note>>,
+    /// The number of the last recovery after which any region has acknowledged a change.
+    last_built_on: u32,
+}
+
+/// When a region acknowledged a change. Changes before any restart or setback need no note.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Note {
+    restarts: u64,
+    setbacks: u32,
 }
 
 /// How a server id was given out.
@@ -43,8 +76,9 @@ pub struct History {
 pub struct Admission {
     /// The id of the first data folder to have it.
     pub folder: u64,
-    /// Whether every region was running.
-    pub was_world_running: bool,
+    /// Whether any region has run since. That folder may then hold changes from *before* it came,
+    /// which a world that was put back from a backup has lost, and of which there is no note.
+    pub has_world_run: bool,
 }
 
 /// The last entries of a history's lists, which show whether another history has all of them.
@@ -61,21 +95,20 @@ pub enum Comparison {
     NothingNew,
     /// It has something that the other lacks, and they can be merged.
     Longer,
-    /// They contradict each other, and this one stands.
+    /// They contradict each other, and the other has nothing to lose.
     Overruling,
-    /// They contradict each other, and the other stands, or there is nothing to choose between them.
+    /// They contradict each other, and this one has nothing to lose.
     Overruled,
+    /// They contradict each other, and only the operator can say which is to stand.
+    Disputed,
 }
 
 impl History {
-    /// Adds a recovery with at least this number and this time, and returns its number.
+    /// Adds a recovery with at least this number, and returns its number.
     pub fn add_recovery(&mut self, mut recovery: ForcedRecovery) -> u32 {
-        if let Some((last, _)) = self.recoveries.last() {
-            recovery.number = recovery.number.max(last.number.saturating_add(1));
-            recovery.at_ms = recovery.at_ms.max(last.at_ms.saturating_add(1));
-        }
-        let (number, left_behind) = (recovery.number, self.times_left_behind(recovery.server));
-        self.recoveries.push((recovery, left_behind));
+        let number = recovery.number.max(self.last_number().saturating_add(1));
+        recovery.number = number;
+        self.recoveries.push(recovery);
         number
     }
 
@@ -92,23 +125,36 @@ impl History {
         ServerId(self.admissions.len() as u32 - 1)
     }
 
-    /// Notes that regions have gone on without `server`'s folder. If that knows of a recovery from
-    /// before `at_ms` which this history lacks, the recovery is void from now on.
-    pub fn leave_behind(&mut self, server: ServerId, at_ms: u64) {
-        self.left_behind.insert(server, (self.times_left_behind(server).saturating_add(1), at_ms));
+    /// Notes that the directory has lost its ledger, or that a data folder has been replaced.
+    pub fn add_setback(&mut self) {
+        self.setbacks = self.setbacks.saturating_add(1);
+    }
+
+    /// Notes that some region has an owner.
+    pub fn note_running(&mut self) {
+        self.admissions.iter_mut().for_each(|it| it.has_world_run = true);
+    }
+
+    /// Notes that `region` is about to acknowledge a change in this `run`.
+    pub fn note_change(&mut self, region: RegionId, run: Run) {
+        self.last_built_on = self.last_built_on.max(self.last_number());
+        let note = Note { restarts: run.restarts, setbacks: self.setbacks };
+        if note > self.note_of(region, run.lineage) {
+            self.changes.entry(region).or_default().insert(run.lineage, note);
+        }
     }
 
     /// Where it ends.
     pub fn end(&self) -> HistoryEnd {
         HistoryEnd {
-            recovery: self.recoveries.last().map(|(recovery, _)| recovery.id),
+            recovery: self.recoveries.last().map(|recovery| recovery.id),
             admission: self.admissions.iter().map(|it| it.folder).enumerate().next_back(),
         }
     }
 
     /// Whether this history has every recovery and admission of the one that ends so.
     pub fn includes(&self, end: HistoryEnd) -> bool {
-        end.recovery.is_none_or(|id| self.recoveries.iter().any(|(it, _)| it.id == id))
+        end.recovery.is_none_or(|id| self.recoveries.iter().any(|it| it.id == id))
             && end.admission.is_none_or(|(at, folder)| {
                 self.admissions.get(at).is_some_and(|it| it.folder == folder)
             })
@@ -116,88 +162,151 @@ impl History {
 
     /// Each region of each recovery, with the recovery's number.
     pub fn recoveries(&self) -> impl Iterator<Item = (RegionId, u32)> {
-        let listed = self.recoveries.iter().map(|(recovery, _)| recovery);
-        let listed = listed.flat_map(|it| it.regions.iter().map(|&region| (region, it.number)));
+        let listed = self.recoveries.iter();
+        let listed = listed.flat_map(|it| it.regions.keys().map(|&region| (region, it.number)));
         self.unlisted.iter().map(|(&region, &number)| (region, number)).chain(listed)
     }
 
     /// The number of the last recovery of `region`, or 0.
     pub fn last_recovery_of(&self, region: RegionId) -> u32 {
-        self.recoveries().filter(|it| it.0 == region).map(|(_, number)| number).fold(0, u32::max)
+        let listed = self.recoveries_of(region).map(|it| it.number);
+        listed.chain(self.unlisted.get(&region).copied()).fold(0, u32::max)
+    }
+
+    /// The recoveries that have passed over a copy of `region` in this `lineage`, unless the region
+    /// may have acknowledged a change since the first of them.
+    pub fn unused_recoveries(
+        &self,
+        region: RegionId,
+        lineage: u32,
+    ) -> Option<Vec<&ForcedRecovery>> {
+        let later = Vec::from_iter(self.recoveries_of(region).filter(|it| it.number > lineage));
+        let is_used = later.iter().any(|it| it.folder.is_none())
+            || self.unlisted.get(&region).is_some_and(|&number| number > lineage)
+            || self.notes().any(|(of, noted_in, _)| of == region && noted_in > lineage);
+        (!is_used).then_some(later)
     }
 
     /// How this history stands to `other`.
     pub fn compare(&self, other: &Self) -> Comparison {
-        match self.prevails_over(other) {
-            Some(true) => Comparison::Overruling,
-            Some(false) => Comparison::Overruled,
-            None if self.merged_with(other) == *other => Comparison::NothingNew,
-            None => Comparison::Longer,
+        if !self.contradicts(other) {
+            let is_known = self.merged_with(other) == *other;
+            return if is_known { Comparison::NothingNew } else { Comparison::Longer };
         }
+        match (self.has_something_to_lose(other), other.has_something_to_lose(self)) {
+            (true, false) => Comparison::Overruling,
+            (false, true) => Comparison::Overruled,
+            (false, false) if !self.differs_in_servers(other) => {
+                // Each is a recovery that nothing was built on, so either would do.
+                let rank = |it: &Self, rival| (it.was_forced_despite(rival), it.end().recovery);
+                let stands = rank(self, other) > rank(other, self);
+                if stands { Comparison::Overruling } else { Comparison::Overruled }
+            }
+            _ => Comparison::Disputed,
+        }
+    }
+
+    /// Whether the two can't be merged.
+    pub fn contradicts(&self, other: &Self) -> bool {
+        let has_own_recoveries = |it: &Self, rival| !it.recoveries_unknown_to(rival).is_empty();
+        (has_own_recoveries(self, other) && has_own_recoveries(other, self))
+            || self.differs_in_servers(other)
+            || self.regions_revived_against(other).next().is_some()
+            || other.regions_revived_against(self).next().is_some()
     }
 
     /// All that is in either of two histories that don't contradict each other.
     pub fn merged_with(&self, other: &Self) -> Self {
-        Self {
-            recoveries: longer(&self.recoveries, &other.recoveries),
-            unlisted: highest(&self.unlisted, &other.unlisted),
-            admissions: longer(&self.admissions, &other.admissions),
-            left_behind: highest(&self.left_behind, &other.left_behind),
+        let mut both = self.clone();
+        both.recoveries.extend(other.recoveries.iter().skip(self.recoveries.len()).cloned());
+        raise(&mut both.unlisted, &other.unlisted);
+        for (ours, theirs) in both.admissions.iter_mut().zip(&other.admissions) {
+            ours.has_world_run |= theirs.has_world_run;
         }
+        both.admissions.extend(other.admissions.iter().skip(self.admissions.len()));
+        for (&region, notes) in &other.changes {
+            raise(both.changes.entry(region).or_default(), notes);
+        }
+        both.setbacks = self.setbacks.max(other.setbacks);
+        both.last_built_on = self.last_built_on.max(other.last_built_on);
+        both
     }
 
-    /// `None` unless they contradict each other.
-    fn prevails_over(&self, other: &Self) -> Option<bool> {
-        if diverge(&self.recoveries, &other.recoveries) {
-            // The operator's last word stands.
-            let last = |it: &Self| it.recoveries.last().map(|(it, _)| (it.at_ms, it.id));
-            Some(last(self) > last(other))
-        } else if self.voids(other) || other.voids(self) {
-            Some(self.voids(other))
-        } else if diverge(&self.admissions, &other.admissions) {
-            // A world was put back to when it was small, and has grown again. It has had less time to.
-            // And servers that took others in while they were stopped have had no life of their own.
-            let shared =
-                self.admissions.iter().zip(&other.admissions).take_while(|(a, b)| a == b).count();
-            let has_run = |it: &Self| it.admissions[shared..].iter().any(|it| it.was_world_running);
-            let weight = |it: &Self| (it.recoveries.len(), has_run(it), it.admissions.len());
-            Some(weight(self) > weight(other))
-        } else {
-            None
-        }
+    /// Whether the operator, in forcing this history's recoveries, gave up just such a `rival`: one
+    /// whose own recoveries were all on servers that the command had warned of.
+    pub fn was_forced_despite(&self, rival: &Self) -> bool {
+        let (ours, theirs) = (self.recoveries_unknown_to(rival), rival.recoveries_unknown_to(self));
+        let was_warned_of = |server| ours.iter().any(|it| it.despite.contains(&server));
+        !theirs.is_empty() && theirs.iter().all(|it| was_warned_of(it.server))
     }
 
-    /// Whether `other` has a recovery that this history has gone on without. One that was ordered
-    /// after that is the operator's last word, and stands.
-    fn voids(&self, other: &Self) -> bool {
-        let mut unknown = other.recoveries.iter().skip(self.recoveries.len());
-        unknown.any(|(recovery, times_known)| {
-            let left_behind = self.left_behind.get(&recovery.server);
-            left_behind
-                .is_some_and(|(times, at_ms)| times > times_known && *at_ms >= recovery.at_ms)
+    /// The recoveries since the two histories parted.
+    pub fn recoveries_unknown_to(&self, other: &Self) -> &[ForcedRecovery] {
+        let pairs = self.recoveries.iter().zip(&other.recoveries);
+        &self.recoveries[pairs.take_while(|(ours, theirs)| ours.id == theirs.id).count()..]
+    }
+
+    /// The server ids that were given out since the two histories parted.
+    pub fn admissions_unknown_to(&self, other: &Self) -> &[Admission] {
+        let pairs = self.admissions.iter().zip(&other.admissions);
+        &self.admissions[pairs.take_while(|(ours, theirs)| ours.folder == theirs.folder).count()..]
+    }
+
+    /// The regions that have acknowledged changes on copies which `other` has passed over, in a
+    /// run that it didn't know of. Its operator can't have meant to give those changes up.
+    pub fn regions_revived_against(&self, other: &Self) -> impl Iterator<Item = RegionId> {
+        let is_passed_over = |region, lineage: u32| {
+            other.last_recovery_of(region) > lineage.max(self.last_recovery_of(region))
+        };
+        self.notes_unknown_to(other)
+            .filter_map(move |(region, lineage)| is_passed_over(region, lineage).then_some(region))
+    }
+
+    fn has_something_to_lose(&self, other: &Self) -> bool {
+        let has_grown = self.differs_in_servers(other)
+            && self.admissions_unknown_to(other).iter().any(|it| it.has_world_run);
+        has_grown
+            || self.recoveries_unknown_to(other).iter().any(|it| it.number <= self.last_built_on)
+            || self.notes_unknown_to(other).next().is_some()
+    }
+
+    fn differs_in_servers(&self, other: &Self) -> bool {
+        !self.admissions_unknown_to(other).is_empty()
+            && !other.admissions_unknown_to(self).is_empty()
+    }
+
+    /// A recovery knows of the run that its copy was in, even if the note of that run was lost.
+    fn notes_unknown_to(&self, other: &Self) -> impl Iterator<Item = (RegionId, u32)> {
+        self.notes().filter_map(|(region, lineage, note)| {
+            let runs = other.recoveries_of(region).map(|it| it.regions[&region]);
+            let mut runs = runs.filter(|run| run.lineage == lineage);
+            let is_known = note <= other.note_of(region, lineage)
+                || runs.any(|Run { restarts, .. }| note <= Note { restarts, setbacks: 0 });
+            (!is_known).then_some((region, lineage))
         })
     }
 
-    fn times_left_behind(&self, server: ServerId) -> u32 {
-        self.left_behind.get(&server).map_or(0, |&(times, _)| times)
+    fn notes(&self) -> impl Iterator<Item = (RegionId, u32, Note)> {
+        self.changes.iter().flat_map(|(&region, notes)| {
+            notes.iter().map(move |(&lineage, &note)| (region, lineage, note))
+        })
+    }
+
+    fn note_of(&self, region: RegionId, lineage: u32) -> Note {
+        self.changes.get(&region).and_then(|it| it.get(&lineage)).copied().unwrap_or_default()
+    }
+
+    fn recoveries_of(&self, region: RegionId) -> impl Iterator<Item = &ForcedRecovery> {
+        self.recoveries.iter().filter(move |it| it.regions.contains_key(&region))
+    }
+
+    fn last_number(&self) -> u32 {
+        self.recoveries.last().map_or(0, |it| it.number)
     }
 }
 
-fn diverge<T: PartialEq>(one: &[T], other: &[T]) -> bool {
-    !one.starts_with(other) && !other.starts_with(one)
-}
-
-fn longer<T: Clone>(one: &[T], other: &[T]) -> Vec<T> {
-    if one.len() > other.len() { one } else { other }.to_vec()
-}
-
-fn highest<K: Ord + Copy, V: Ord + Copy>(
-    one: &BTreeMap<K, V>,
-    other: &BTreeMap<K, V>,
-) -> BTreeMap<K, V> {
-    let mut both = one.clone();
-    for (&key, &value) in other {
-        both.entry(key).and_modify(|it| *it = value.max(*it)).or_insert(value);
+fn raise<K: Ord + Copy, V: Ord + Copy>(ours: &mut BTreeMap<K, V>, theirs: &BTreeMap<K, V>) {
+    for (&key, &value) in theirs {
+        ours.entry(key).and_modify(|it| *it = value.max(*it)).or_insert(value);
     }
-    both
 }

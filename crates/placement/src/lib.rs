@@ -11,6 +11,6 @@ mod history;
 mod map;
 mod planner;
 
-pub use history::{Admission, Comparison, ForcedRecovery, History, HistoryEnd};
+pub use history::{Admission, Comparison, ForcedRecovery, History, HistoryEnd, Run};
 pub use map::{DataFolder, Map, Member, Servers, Standing};
 pub use planner::{COPIES, Site, plan};

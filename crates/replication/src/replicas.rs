@@ -6,6 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use meridian_placement::Run;
 use meridian_world::{Moment, RegionId, ServerId};
 
 use crate::{
@@ -364,6 +365,11 @@ impl Replicas {
     /// Every region that this server holds or should hold.
     pub fn status(&self) -> impl Iterator<Item = Status> {
         self.replicas.values().filter_map(|replica| replica.status(&self.context))
+    }
+
+    /// The run of `region` in which this server's log ends. A leader's ends in the present one.
+    pub fn run(&self, region: RegionId) -> Run {
+        self.replicas.get(&region).map(Replica::run).unwrap_or_default()
     }
 
     /// How often the rare paths were taken.

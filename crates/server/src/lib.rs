@@ -15,6 +15,7 @@ mod clients;
 mod clock;
 mod folder;
 mod front_thread;
+mod history_keeper;
 mod listener;
 mod memory;
 mod open_files;
@@ -28,6 +29,7 @@ mod tracer;
 mod views_thread;
 
 pub use clients::Client;
+pub use history_keeper::HistoryKeeper;
 pub use meridian_socket::ServerTls;
 pub use pool::Pool;
 pub use probe::Probe;

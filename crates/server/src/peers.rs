@@ -69,8 +69,10 @@ pub struct Peers {
     next_sweep: Moment,
     map_revision: u64,
     is_replaced: bool,
-    /// A history that a peer has told of, and that has something which this server had not heard of.
+    /// The history, if a peer has told of something in it that this server had not heard of.
     news: Option<History>,
+    /// A peer's history that contradicts this server's, and doesn't give way.
+    rival: Option<History>,
 }
 
 #[derive(Default)]
@@ -159,6 +161,7 @@ impl Peers {
             map_revision: 0,
             is_replaced: false,
             news: None,
+            rival: None,
         };
         peers.handle_map(map);
         Ok(peers)
@@ -187,14 +190,21 @@ impl Peers {
             Comparison::Longer => {
                 self.spread_history(map.history.merged_with(&self.greeting.history))
             }
-            Comparison::Overruling => self.spread_history(map.history.clone()),
+            Comparison::Overruling | Comparison::Disputed => {
+                self.spread_history(map.history.clone())
+            }
             Comparison::NothingNew | Comparison::Overruled => {}
         }
     }
 
-    /// A peer's history, if it is longer than this server's or overrules it.
+    /// All that this server has heard of the world's history, and can agree with.
+    pub fn history(&self) -> &History {
+        &self.greeting.history
+    }
+
+    /// A peer's history, if it is longer than this server's, or contradicts it and doesn't give way.
     pub fn poll_history(&mut self) -> Option<History> {
-        self.news.take()
+        self.news.take().or_else(|| self.rival.take())
     }
 
     /// Whether a peer has said that this server's name has passed to another data folder.
@@ -453,8 +463,8 @@ impl Peers {
                 self.news = Some(history.clone());
                 self.spread_history(history);
             }
-            Comparison::Overruling => {
-                self.news = Some(history);
+            Comparison::Overruling | Comparison::Disputed => {
+                self.rival = Some(history);
                 return Err(Mismatch::History);
             }
             Comparison::Overruled => return Err(Mismatch::History),
@@ -485,8 +495,9 @@ impl Peers {
         }
     }
 
-    /// A server that was paused keeps its links, and may have no way to the directory when it wakes.
-    fn spread_history(&mut self, history: History) {
+    /// Goes by `history`, and tells the links that are open already. A server that was paused keeps
+    /// its links, and may have no way to the directory when it wakes.
+    pub fn spread_history(&mut self, history: History) {
         self.greeting.history = history;
         if self.greeting.lane == Lane::Hosts {
             let greeting = self.greeting.encode();

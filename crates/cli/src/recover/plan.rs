@@ -1,7 +1,5 @@
 //! Which copy each stopped region would restart from, and what that puts at risk.
 
-use std::time::UNIX_EPOCH;
-
 use meridian_directory::{Recovery, Risk, ServerStatus, Status, Stopped};
 use meridian_world::{RegionId, ServerId};
 
@@ -84,14 +82,11 @@ impl Plan {
 }
 
 fn best_copy(status: &Status, region: RegionId) -> Option<(ServerId, Recovery)> {
-    let given_at_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
     let copy_on = |server: &ServerStatus| {
         let stopped = server.health.as_ref()?.stopped.iter().find(|copy| copy.region == region)?;
         let (incarnation, uptime_ms) = (server.incarnation?, server.uptime_ms);
-        Some((
-            server.id,
-            Recovery { incarnation, uptime_ms, stopped: stopped.clone(), given_at_ms },
-        ))
+        let (stopped, despite) = (stopped.clone(), status.unheard.clone());
+        Some((server.id, Recovery { incarnation, uptime_ms, stopped, despite }))
     };
     // A copy that was passed over may have the longer log, but it is of a past that was given up.
     let rank = |it: &Stopped| (it.risk != Risk::NoCopy, it.risk != Risk::PassedOver, it.last_entry);

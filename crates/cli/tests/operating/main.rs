@@ -3,6 +3,7 @@
 mod backup;
 mod durability;
 mod failing_disk;
+mod histories;
 mod lifetime;
 mod monitoring;
 mod recovery;

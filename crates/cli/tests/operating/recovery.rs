@@ -38,7 +38,7 @@ fn holders(stage: &Stage, client: &Client, id: ObjectId) -> Vec<RegionId> {
 }
 
 /// Waits until the running servers offer a copy of every stopped region, and returns the preview.
-fn preview(stage: &mut Stage) -> String {
+pub fn preview(stage: &mut Stage) -> String {
     let mut said = String::new();
     eventually("a copy of each stopped region", || {
         said = stage.run("recover").unwrap_err();

@@ -191,6 +191,8 @@ impl Replica {
             obstacle: self.obstacle(cx),
             risk: self.risk(cx),
             last_recovery: self.last_recovery(cx).max(self.lineage_number()),
+            run: self.run(),
+            could_restart_with: self.could_restart_with(cx),
         })
     }
 

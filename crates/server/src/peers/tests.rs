@@ -260,9 +260,9 @@ fn its_replacement_is_linked_even_by_a_server_that_has_not_heard_of_it() {
     assert!(!a.peers.is_replaced() && !b.peers.is_replaced());
 }
 
-fn with_recovery(map: &Map, at_ms: u64) -> Map {
+fn with_recovery(map: &Map, id: u64) -> Map {
     let mut map = map.clone();
-    map.history.add_recovery(ForcedRecovery { id: at_ms, at_ms, ..ForcedRecovery::default() });
+    map.history.add_recovery(ForcedRecovery { id, ..ForcedRecovery::default() });
     map
 }
 
@@ -279,9 +279,10 @@ fn a_forced_recovery_is_told_on_links_that_are_open_already() {
 }
 
 #[test]
-fn servers_that_went_through_different_recoveries_are_not_linked_and_the_earlier_is_told() {
+fn servers_that_went_through_different_recoveries_are_not_linked_and_the_one_that_gives_way_is_told()
+ {
     let (listeners, map) = cluster("127.0.0.1");
-    let maps = [1, 2].map(|at_ms| with_recovery(&map, at_ms));
+    let maps = [1, 2].map(|id| with_recovery(&map, id));
     let [mut a, mut b] = [0, 1].map(|me| End::new(me, SECRET, &listeners, &maps[me]));
     run(&mut a, &mut b, |a, b| {
         [a, b].map(|end| {

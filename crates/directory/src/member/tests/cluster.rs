@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, fs, path::PathBuf, sync::Arc, time::Duration};
 
-use meridian_placement::Map;
+use meridian_placement::{Map, Run};
 use meridian_world::{Moment, RegionId, ServerId};
 use rand::{RngExt, SeedableRng, rngs::SmallRng, seq::SliceRandom};
 use serde_json::{Value, json};
@@ -209,16 +209,30 @@ impl Cluster {
             missing: missing.iter().copied().map(ServerId).collect(),
             risk: Risk::MajorityAbsent,
             last_recovery: map.history.last_recovery_of(REGION),
+            run: Run::default(),
+            could_restart_with: None,
         };
         process.health.stopped = vec![stopped.clone()];
-        let server = self.status().ok()?.servers.into_iter().find(|server| server.id == id)?;
+        let Status { servers, unheard: despite, .. } = self.status().ok()?;
+        let server = servers.into_iter().find(|server| server.id == id)?;
         let (incarnation, uptime_ms) = (server.incarnation?, server.uptime_ms);
-        Some(Order::Recover(vec![Recovery {
-            incarnation,
-            uptime_ms,
-            stopped,
-            given_at_ms: self.now.0 / 1000,
-        }]))
+        Some(Order::Recover(vec![Recovery { incarnation, uptime_ms, stopped, despite }]))
+    }
+
+    /// Has the machine's server acknowledge a change in [`REGION`], which has restarted so often.
+    /// It tells all the others that run.
+    pub fn acknowledge(&mut self, machine: usize, restarts: u64) {
+        let mut history = self.process(machine).map.as_ref().unwrap().1.history.clone();
+        history.note_change(REGION, Run { lineage: history.last_recovery_of(REGION), restarts });
+        self.processes.values().for_each(|process| process.member.record(&history).unwrap());
+    }
+
+    /// Ends every process, puts this into the directory, and starts these servers.
+    pub fn start_over(&mut self, backup: BTreeMap<String, Entry>, servers: &[usize]) {
+        self.processes.clear();
+        self.restore_directory(backup);
+        servers.iter().for_each(|&server| self.start(server));
+        self.run(5);
     }
 
     pub fn force_recovery(&mut self, machine: usize, missing: &[u32]) {
@@ -243,7 +257,7 @@ impl Process {
         let mut permit = None;
         for thread in threads {
             match thread {
-                Thread::Report => self.member.report(uptime, now.0 / 1000, &mut self.reporter),
+                Thread::Report => self.member.report(uptime, &mut self.reporter),
                 Thread::Watch if store.wait(LEDGER, self.ledger_seen).unwrap_or(false) => {
                     match self.member.level() {
                         Ok(found) => self.ledger_seen = found.map_or(Revision::ABSENT, |it| it.1),
@@ -263,7 +277,7 @@ impl Process {
 
     fn serve(&mut self, uptime: Moment) -> Result<(), Error> {
         match self.member.next_map(Duration::ZERO) {
-            Err(Error::Overruled) => self.map = None,
+            Err(why) if why.is_halt() => self.map = None,
             news if !self.member.is_halted() => self.map = news?.or(self.map.take()),
             _ => {}
         }

@@ -1,6 +1,7 @@
 //! Servers and their directory in virtual time, with old ledgers, woken processes and repeated orders.
 
 mod cluster;
+mod disputes;
 mod faults;
 mod names;
 mod orders;

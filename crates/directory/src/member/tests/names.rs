@@ -263,11 +263,12 @@ fn a_world_that_was_put_back_to_one_server_gives_way_however_often_it_was_edited
 }
 
 #[test]
-fn one_that_has_grown_again_halts_with_its_newcomer_when_the_true_servers_return() {
+fn one_that_has_grown_again_halts_when_the_true_servers_return_and_either_can_be_kept() {
     for is_of_format_1 in [false, true] {
         let mut cluster = Cluster::found(1, 1);
         is_of_format_1.then(|| cluster.upgrade_from_format_1());
         let backups = (cluster.back_directory_up(), fs::read(cluster.cache_file(0)).unwrap());
+        cluster.own_all_regions(0);
         [1, 2].into_iter().for_each(|server| cluster.start(server));
         cluster.run(10);
         is_of_format_1.then(|| cluster.upgrade_from_format_1());
@@ -276,9 +277,14 @@ fn one_that_has_grown_again_halts_with_its_newcomer_when_the_true_servers_return
         fs::write(cluster.cache_file(0), backups.1).unwrap();
         for servers in [[0, 3], [1, 2]] {
             servers.into_iter().for_each(|server| cluster.start(server));
+            cluster.own_all_regions(0);
             cluster.run(10);
         }
-        assert_eq!([0, 1, 2, 3].map(|it| cluster.id_on(it)), [None, Some(1), Some(2), None]);
+        assert_eq!([0, 1, 2, 3].map(|it| cluster.id_on(it)), [None; 4]);
+        for (servers, ids) in [([1, 2], [1, 2]), ([0, 3], [0, 1])] {
+            cluster.start_over(Default::default(), &servers);
+            assert_eq!(servers.map(|it| cluster.id_on(it)), ids.map(Some));
+        }
     }
 }
 

@@ -1,6 +1,7 @@
 //! Orders to recover, and the list of those that were carried out.
 
-use meridian_world::Moment;
+use meridian_placement::Run;
+use meridian_world::{Moment, ServerId};
 
 use super::cluster::{Cluster, REGION, in_any_order};
 use crate::{Error, Owned, coordinator::Coordinator};
@@ -93,7 +94,7 @@ fn a_recovery_that_is_heard_of_from_another_server_is_kept_and_told_to_the_direc
         let forced = cluster.ledger().history;
         cluster.set_directory_down(true);
         cluster.start(1);
-        cluster.process(1).member.hear(forced.clone()).unwrap();
+        cluster.process(1).member.hear(&forced).unwrap();
         cluster.kill(&[0, 1]);
         cluster.restore_directory(backup);
         cluster.set_directory_down(false);
@@ -127,7 +128,7 @@ fn of_two_recoveries_that_knew_nothing_of_each_other_the_later_stands() {
             cluster.start(0);
             cluster.run(5);
             assert_eq!([0, 1, 2].map(|machine| cluster.id_on(machine)), [None, Some(1), Some(2)]);
-            assert_eq!(cluster.ledger().history, later);
+            assert_eq!(cluster.ledger().history.end(), later.end());
             assert!(cluster.status().unwrap().problems[0].starts_with("s0 has halted"));
         });
     }
@@ -140,7 +141,7 @@ fn with_the_directory_down_the_earlier_side_halts_on_another_servers_word() {
     let later = cluster.ledger().history;
     cluster.set_directory_down(true);
     cluster.start(0);
-    assert!(matches!(cluster.process(0).member.hear(later), Err(Error::Overruled)));
+    assert!(matches!(cluster.process(0).member.hear(&later), Err(Error::Overruled)));
 }
 
 #[test]
@@ -186,7 +187,7 @@ fn a_recovery_that_only_a_regions_own_log_knows_of_gets_into_the_history() {
     assert_eq!(cluster.process(2).map.as_ref().unwrap().1.history.last_recovery_of(REGION), 9);
 }
 
-/// Recovery is forced on server 0, which is then lost with the directory. The others `go_on` with no order.
+/// Recovery is forced on server 0, which is then lost with the directory. The others `go_on` with no order, and take a change.
 fn check_that_it_is_void(go_on: fn(&mut Cluster)) {
     in_any_order(|cluster| {
         cluster.kill(&[1, 2]);
@@ -196,6 +197,7 @@ fn check_that_it_is_void(go_on: fn(&mut Cluster)) {
         [1, 2].into_iter().for_each(|server| cluster.start(server));
         go_on(cluster);
         cluster.run(10);
+        cluster.acknowledge(1, 0);
         cluster.kill(&[10]);
         cluster.start(0);
         cluster.run(10);
@@ -290,4 +292,41 @@ fn a_folder_keeps_its_name_if_recovery_was_forced_on_it_after_it_was_replaced() 
         cluster.run(10);
         assert_eq!(cluster.id_on(20), Some(0));
     });
+}
+
+/// Recovery is forced on server 0, and the power fails before its log shows that. `meanwhile` comes
+/// next. Returns whether server 1 then restarts the region unasked, having `heard` these servers.
+fn restarts_unasked(heard: Option<&[u32]>, meanwhile: fn(&mut Cluster)) -> bool {
+    let cluster = &mut Cluster::found(1, 3);
+    cluster.kill(&[1, 2]);
+    cluster.force_recovery(0, &[1, 2]);
+    meanwhile(cluster);
+    cluster.start_over(cluster.back_directory_up(), &[0, 1, 2]);
+    cluster.run(5);
+    cluster.offer(1, &[]);
+    let offered = &mut cluster.process(1).health.stopped[0];
+    offered.run = Run::default();
+    offered.could_restart_with = heard.map(|it| it.iter().copied().map(ServerId).collect());
+    cluster.run(5);
+    assert!(cluster.permits.len() <= 2);
+    cluster.permits.len() == 2
+}
+
+#[test]
+fn a_recovery_that_came_to_nothing_holds_no_restart_up() {
+    assert!(restarts_unasked(Some(&[0, 1, 2]), |_| ()));
+}
+
+#[test]
+fn but_it_does_while_a_copy_or_its_server_is_unheard() {
+    assert!(!restarts_unasked(None, |_| ()));
+    assert!(!restarts_unasked(Some(&[1, 2]), |_| ()));
+}
+
+#[test]
+fn or_if_it_may_have_taken_a_change() {
+    assert!(!restarts_unasked(Some(&[0, 1, 2]), |cluster| cluster.acknowledge(0, 1)));
+    let replace_its_folder =
+        |cluster: &mut Cluster| std::fs::remove_dir_all(cluster.data(0)).unwrap();
+    assert!(!restarts_unasked(Some(&[0, 1, 2]), replace_its_folder));
 }

@@ -1,0 +1,164 @@
+//! Two groups of servers each acknowledge changes while the other is off, and then meet.
+
+use std::{fs, path::PathBuf, process::Command};
+
+use meridian_launcher::ServerPlan;
+use meridian_world::{ObjectId, Version};
+
+use crate::{
+    recovery::preview,
+    stage::{Stage, Traffic, assert_says, eventually, output_of},
+};
+
+const DIRECTORY: &str = "directory";
+const FIRST_SERVER: &str = "server-0";
+
+fn path(stage: &Stage, folder: &str) -> PathBuf {
+    stage.folder.path().join(folder)
+}
+
+fn create(stage: &Stage, id: u64) {
+    let (client, id) = (stage.connect(), ObjectId(id));
+    stage.runtime.block_on(client.create(id, Traffic::pose(id, Version(1)), b"")).unwrap();
+}
+
+fn objects(stage: &Stage) -> Vec<u64> {
+    let client = stage.connect();
+    (1..4).filter(|&id| stage.runtime.block_on(client.read(ObjectId(id))).is_ok()).collect()
+}
+
+fn cut_power(stage: &mut Stage) {
+    (0..stage.cluster.len()).for_each(|server| stage.cluster.kill(server));
+    stage.cluster.directory().kill_all();
+}
+
+fn start(stage: &mut Stage, servers: &[usize]) {
+    stage.cluster.directory().restart_all().unwrap();
+    servers.iter().for_each(|&server| stage.cluster.restart(server).unwrap());
+}
+
+fn start_with_empty_directory(stage: &mut Stage, servers: &[usize]) {
+    cut_power(stage);
+    fs::remove_dir_all(path(stage, DIRECTORY)).unwrap();
+    start(stage, servers);
+}
+
+/// Copies the first server's folder and the directory's, and leaves all off.
+fn back_up(stage: &mut Stage) {
+    cut_power(stage);
+    for folder in [DIRECTORY, FIRST_SERVER].map(|it| path(stage, it)) {
+        output_of(Command::new("cp").arg("-a").arg(&folder).arg(folder.with_extension("other")))
+            .unwrap();
+    }
+}
+
+/// Exchanges a folder with its copy.
+fn swap(stage: &Stage, folder: &str) {
+    let [it, other, spare] =
+        ["", "other", "spare"].map(|it| path(stage, folder).with_extension(it));
+    for (from, to) in [(&it, &spare), (&other, &it), (&spare, &other)] {
+        fs::rename(from, to).unwrap();
+    }
+}
+
+fn restore(stage: &mut Stage) {
+    cut_power(stage);
+    [DIRECTORY, FIRST_SERVER].into_iter().for_each(|folder| swap(stage, folder));
+}
+
+fn force_recovery(stage: &mut Stage) {
+    preview(stage);
+    stage.run("recover --accept-loss").unwrap();
+}
+
+fn add_servers(stage: &mut Stage, count: usize) {
+    (0..count).for_each(|_| _ = stage.cluster.add(ServerPlan::default()).unwrap());
+    stage.settle();
+}
+
+/// Waits until every server has halted, and the status names those two on different sides.
+fn await_dispute(stage: &mut Stage, servers: [&str; 2]) {
+    eventually("a dispute", || {
+        let Ok(status) = stage.cluster.status() else { return false };
+        let said = status.dispute.unwrap_or_default();
+        let sides =
+            servers.map(|it| said.lines().position(|side| side.contains(&format!("{it} at"))));
+        matches!(sides, [Some(one), Some(other)] if one != other)
+            && status.servers.iter().all(|server| server.health.is_none())
+    });
+    assert_says(&stage.run("recover --accept-loss").unwrap_err(), "empty the directory");
+}
+
+/// Does as the status says, to keep the side of servers 1 and 2.
+fn give_up_the_first_server(stage: &mut Stage) {
+    cut_power(stage);
+    fs::rename(path(stage, FIRST_SERVER), path(stage, "aside")).unwrap();
+    start_with_empty_directory(stage, &[1, 2, 0]);
+    stage.settle();
+}
+
+#[test]
+fn a_backup_that_has_outgrown_the_world_stops_with_it_until_the_operator_chooses() {
+    let mut stage = Stage::new(1);
+    create(&stage, 1);
+    back_up(&mut stage);
+    start(&mut stage, &[0]);
+    add_servers(&mut stage, 2);
+    create(&stage, 2);
+
+    restore(&mut stage);
+    start(&mut stage, &[0]);
+    add_servers(&mut stage, 3);
+    create(&stage, 3);
+    (1..3).for_each(|server| stage.cluster.restart(server).unwrap());
+    await_dispute(&mut stage, ["server-1", "server-3"]);
+
+    give_up_the_first_server(&mut stage);
+    assert_eq!(objects(&stage), [1, 2]);
+}
+
+#[test]
+fn changes_on_copies_that_a_forgotten_recovery_passed_over_stay_until_the_operator_chooses() {
+    let mut stage = Stage::new(3);
+    create(&stage, 1);
+    back_up(&mut stage);
+    start(&mut stage, &[0]);
+    force_recovery(&mut stage);
+    create(&stage, 2);
+
+    restore(&mut stage);
+    start(&mut stage, &[0, 1, 2]);
+    create(&stage, 3);
+    // With no time to tell anyone of that change.
+    cut_power(&mut stage);
+    swap(&stage, FIRST_SERVER);
+    start(&mut stage, &[0, 1, 2]);
+    await_dispute(&mut stage, ["server-0", "server-1"]);
+
+    give_up_the_first_server(&mut stage);
+    assert_eq!(objects(&stage), [1, 3]);
+    stage.run("salvage --all aside given-up.jsonl").unwrap();
+    assert_says(&fs::read_to_string(path(&stage, "given-up.jsonl")).unwrap(), r#""id":2,"#);
+}
+
+#[test]
+fn of_two_recoveries_the_one_that_gave_up_the_other_stands_until_its_directory_is_lost() {
+    let mut stage = Stage::new(3);
+    stage.settle();
+    (1..3).for_each(|server| stage.cluster.kill(server));
+    force_recovery(&mut stage);
+    create(&stage, 1);
+
+    start_with_empty_directory(&mut stage, &[1, 2]);
+    force_recovery(&mut stage);
+    create(&stage, 2);
+    stage.cluster.restart(0).unwrap();
+    eventually("it to halt", || stage.run("status").unwrap().contains("server-0 has halted"));
+    assert_eq!(objects(&stage), [2]);
+
+    start_with_empty_directory(&mut stage, &[0, 1, 2]);
+    await_dispute(&mut stage, ["server-0", "server-1"]);
+    start_with_empty_directory(&mut stage, &[0]);
+    force_recovery(&mut stage);
+    assert_eq!(objects(&stage), [1]);
+}
