@@ -11,7 +11,7 @@
 
 use bytes::Bytes;
 use meridian_placement::Run;
-use meridian_world::{Moment, ServerId};
+use meridian_world::{LOSSES_IN_LINEAGE, Moment, ServerId};
 use raft::eraftpb;
 use rand::RngExt;
 
@@ -296,7 +296,9 @@ impl Replica {
         // This disk may have missed an earlier forced recovery, so only the order's number can put
         // this lineage above that one. The rest is random, so that survivors forced apart from each
         // other don't pass for one lineage.
-        self.header.lineage = u64::from(order) << 32 | cx.rng.random_range(0..1 << 31);
+        let lot = cx.rng.random_range(0..1 << 31) & !LOSSES_IN_LINEAGE;
+        let losses = self.header.lineage + u64::from(risk != Risk::MinorityAbsent);
+        self.header.lineage = u64::from(order) << 32 | lot | losses & LOSSES_IN_LINEAGE;
         (self.header.horizon, self.header.alone_since) = (Position::NONE, None);
         self.forget_witnesses();
         if risk == Risk::NoCopy {
