@@ -35,11 +35,15 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let console = args.console.open()?;
+    let status = console.status()?;
+    if let Some(dispute) = &status.dispute {
+        bail!("{dispute}");
+    }
     if args.drop_old_copies {
-        return drop_old_copies(&console, &console.status()?);
+        return drop_old_copies(&console, &status);
     }
     let is_meant = |region: &RegionId| args.regions.is_empty() || args.regions.contains(&region.0);
-    let status = status_without_objection(&console, is_meant)?;
+    let status = status_without_objection(&console, status, is_meant)?;
     let stopped: Vec<_> = stopped_regions(&status).filter(is_meant).collect();
     if stopped.is_empty() {
         aftermath::print(&status);
@@ -56,18 +60,19 @@ pub fn run(args: Args) -> Result<()> {
     carry_out(&console, &plan, status.epoch())
 }
 
-/// A status in which the servers that offer copies hear all that run and may have others.
+/// This `status` or a later one, in which the servers that offer copies hear all that run and may have others.
 fn status_without_objection(
     console: &Console,
+    mut status: Status,
     is_meant: impl Fn(&RegionId) -> bool,
 ) -> Result<Status> {
     let deadline = Instant::now() + GREETING_TIME;
     loop {
-        let status = console.status()?;
         let objection =
             stopped_regions(&status).filter(&is_meant).find_map(|it| plan::objection(&status, it));
         let Some(objection) = objection else { return Ok(status) };
         ensure!(Instant::now() < deadline, "nothing was changed: {objection}");
+        status = console.status()?;
     }
 }
 

@@ -41,13 +41,14 @@ impl Simulation<'_> {
     /// The directory lists the recovery, so that the other copies take no more part once they hear of it.
     fn force_recovery(&mut self, region: RegionId, server: usize) {
         let Some(process) = &mut self.servers[server].process else { return };
+        let copy = process.host.replicas().status().find(|it| it.region == region);
         let mut map = Map::clone(&self.map);
         let number = map.history.add_recovery(ForcedRecovery {
             id: map.revision,
             number: map.revision as u32 + 1,
-            at_ms: self.agenda.now.0 / 1000,
             server: ServerId(server as u32),
-            regions: vec![region],
+            regions: copy.iter().map(|it| (region, it.run)).collect(),
+            ..ForcedRecovery::default()
         });
         if process.host.force_recovery(region, number.into()).is_ok() {
             tracing::debug!(%region, server, "recovery is forced");
