@@ -3,13 +3,13 @@
 use meridian_world::{HashSet, ObjectId};
 
 use super::{
-    End, Presence, State, Track, Truth,
+    End, Presence, State, Ties, Track, Truth,
     contact::{Contact, expiry_times},
     events::Events,
     guess::{Guess, flaws},
     ledger::{Sessions, Submission, Verb},
     reports::{Origin, Reports, Versions},
-    rollbacks::{blur_leapt_answers, leapt_term, lost_attempts, rename_leapt_terms},
+    rollbacks::{blur_leapt_answers, is_leapt_term, leapt_term, lost_attempts, rename_leapt_terms},
     skips::{
         Skips, is_lost, may_skip, unseen_lives, waive_expecting_nothing, without_placeholders,
     },
@@ -562,11 +562,13 @@ impl Chain<'_> {
         }
         if self.track.alternatives.contains_key(&version) {
             let sights = self.guesses.iter().map(|it| with_ties(&mut self.track, it, Guess::sight));
-            // The stored state doesn't tell who attached the object, so each such story stays open.
+            // The stored state doesn't tell who attached the object, nor whether its term has leapt,
+            // so each such story stays open.
             let mut earliest = Vec::from_iter(sights);
             earliest.sort_by_key(|it| it.from);
             let (track, mut seen) = (&self.track, HashSet::default());
-            earliest.retain(|it| seen.insert(track.ties(it.ties).hung_by));
+            let untold = |Ties { hung_by, tenure, .. }| (hung_by, is_leapt_term(tenure.term));
+            earliest.retain(|it| seen.insert(untold(track.ties(it.ties))));
             self.track.alternatives.insert(version, earliest);
             self.track.surely_present.insert(version);
             self.note_ways(version);

@@ -101,6 +101,11 @@ pub(super) fn leapt_term(term: u64, restoration: u64) -> u64 {
     1 << 63 | epoch(restoration) << 32 | u64::from(term as u32)
 }
 
+/// Whether `term` is such a name, with or without the gaps in its versions closed.
+pub(super) fn is_leapt_term(term: u64) -> bool {
+    term >= 1 << 62
+}
+
 /// Gives those names to the terms that `changes` name, and that have leapt.
 pub(super) fn rename_leapt_terms(changes: &mut [Submission], commits: &Versions) {
     let rename = |term| match commits.range(term..).next() {

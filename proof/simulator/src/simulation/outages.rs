@@ -13,6 +13,9 @@ use super::{Simulation, contacts::GLANCE};
 /// A region that runs again may hand an object off before every server has heard that it does. So a
 /// change may need the region that its object left this long before.
 const NEWS_TIME: Duration = Duration::from_secs(1);
+/// A region may have had no majority for this long before a server is seen to know it. Its owner takes
+/// up to 1.2 s to step down.
+const UNNOTICED: Duration = Duration::from_millis(1200).saturating_add(GLANCE);
 
 #[derive(Default)]
 pub(super) struct Outages {
@@ -62,9 +65,8 @@ impl Simulation<'_> {
                 if process.is_none() || heard.iter().any(|it| it.0 == region) {
                     ownerless_since.remove(&(server, region));
                 } else {
-                    // The outage may begin just after one glance, and be long enough just before another.
                     let since = *ownerless_since.entry((server, region)).or_insert(now);
-                    let has_stopped = now - since + 2 * GLANCE >= REGION_STOPPED_AFTER;
+                    let has_stopped = now - since + UNNOTICED >= REGION_STOPPED_AFTER;
                     stopped.extend(has_stopped.then_some((server, region)));
                 }
             }
@@ -91,10 +93,11 @@ impl Simulation<'_> {
         let had_stopped = |&region: &RegionId| {
             outages.last_stopped.get(&(client, region)).is_some_and(|&at| at + GLANCE >= refused.at)
         };
-        if !needed.iter().any(had_stopped) {
+        let stopped = BTreeSet::from_iter(self.scenario.world.land.regions().filter(had_stopped));
+        if needed.is_disjoint(&stopped) {
             self.complaints.push(format!(
-                "change {sequence} of client {client} to {} was refused as unavailable, though none \
-                 of the regions {needed:?} had stopped",
+                "change {sequence} of client {client} to {} was refused as unavailable, though it \
+                 needed {needed:?}, and only {stopped:?} had stopped",
                 refused.change.id
             ));
         }
