@@ -279,3 +279,22 @@ fn one_writers_many_searches_do_not_hold_up_anothers_and_die_down() {
     count_requests(Duration::from_secs(60));
     assert!(count_requests(Duration::from_secs(30))[0] <= 2000 * running);
 }
+
+#[test]
+fn an_owners_earlier_silence_does_not_count_towards_a_stop() {
+    let home = LAND.home_of(PARENT);
+    let mut stage = Stage::new(Some(home));
+    let [] = stage.flush();
+    stage.front.stopped = None;
+    let [_unanswered] = stage.flush();
+
+    stage.now = stage.now + timing::REGION_STOPPED_AFTER;
+    stage.front.stopped = Some(home);
+    let neighbour = (2..).map(ObjectId).find(|&it| LAND.home_of(it) == home).unwrap();
+    stage.submit(2, neighbour, Edit::Create(Pose::default(), Data::default()));
+    for _step in 0..2 {
+        stage.search_in_vain();
+        stage.now = stage.now + timing::SEARCH_AFTER;
+    }
+    assert_eq!(stage.front.replies, []);
+}

@@ -26,7 +26,8 @@ use meridian_world::{Moment, Object, ObjectId};
 pub use crate::recipe::Recipe;
 pub use crate::scenario::{
     Bug, FIRST_SEED_WITH_CROWDS, FIRST_SEED_WITH_FEATURES, FIRST_SEED_WITH_FORCED_RECOVERY,
-    FIRST_SEED_WITH_GROUPS, FIRST_SEED_WITH_LARGE_FEEDS, Scenario, Weather,
+    FIRST_SEED_WITH_GROUPS, FIRST_SEED_WITH_LARGE_FEEDS, FIRST_SEED_WITH_REVOCATION, Scenario,
+    Weather,
 };
 use crate::simulation::Simulation;
 

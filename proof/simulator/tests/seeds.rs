@@ -3,7 +3,8 @@
 use meridian_checker::Promise;
 use meridian_simulator::{
     Bug, FIRST_SEED_WITH_CROWDS, FIRST_SEED_WITH_FEATURES, FIRST_SEED_WITH_FORCED_RECOVERY,
-    FIRST_SEED_WITH_GROUPS, FIRST_SEED_WITH_LARGE_FEEDS, Recipe, Scenario, Weather, giveaway,
+    FIRST_SEED_WITH_GROUPS, FIRST_SEED_WITH_LARGE_FEEDS, FIRST_SEED_WITH_REVOCATION, Recipe,
+    Scenario, Weather, giveaway,
     known_failures::{Failure, KnownFailure, entries},
 };
 use rayon::prelude::*;
@@ -64,6 +65,12 @@ fn every_known_failure_is_run_and_is_tied_to_a_known_issue() {
 #[test]
 fn the_first_seeds_with_hostile_players_keep_every_promise() {
     check_first(60, "0 --hostile");
+}
+
+#[test]
+fn the_first_seeds_with_a_revocation_in_a_split_keep_every_promise() {
+    let first = Recipe { hostile: true, ..Recipe::plain(FIRST_SEED_WITH_REVOCATION) };
+    check_recipes(first.onward().filter(|it| it.scenario().has_long_split()).take(8).collect());
 }
 
 /// Each showed a fault in the servers or in the checker.

@@ -202,6 +202,11 @@ impl Truth {
         }
     }
 
+    /// Whether any player's token names this avatar.
+    pub fn is_player(&self, avatar: ObjectId) -> bool {
+        self.players.contains_key(&avatar)
+    }
+
     /// Whether any change names a parent.
     pub fn has_groups(&self) -> bool {
         self.attached > 0

@@ -37,6 +37,8 @@ pub const FIRST_SEED_WITH_FEATURES: u64 = 1_000_000_000_000;
 pub const FIRST_SEED_WITH_GROUPS: u64 = 2_000_000_000_000;
 /// From this seed on, feeds work as they would in a much larger world.
 pub const FIRST_SEED_WITH_LARGE_FEEDS: u64 = 100_000_000_000_000;
+/// From this hostile seed on, a player loses a layer on one side of each long split, and plays on the other.
+pub const FIRST_SEED_WITH_REVOCATION: u64 = 50_000_000;
 
 /// One run's world, clients and faults.
 #[derive(Debug)]
@@ -55,6 +57,8 @@ pub struct Scenario {
     pub(crate) time_of_a_view: Option<Duration>,
     pub(crate) feed: meridian_feed::Config,
     pub(crate) most_latency_us: u32,
+    /// What each way of each link between servers carries. No seed draws this, so bytes take no time.
+    pub(crate) link_bytes_per_s: Option<u32>,
     pub(crate) most_fsync_us: u32,
     pub(crate) roles: Vec<Role>,
     pub(crate) faults: Vec<(Range<Moment>, Fault)>,
@@ -184,6 +188,7 @@ impl Scenario {
             time_of_a_view: None,
             feed: meridian_feed::Config::default(),
             most_latency_us: dice.scale(100..=2000),
+            link_bytes_per_s: None,
             most_fsync_us: dice.scale(200..=8000),
             faults,
             healed,
@@ -225,6 +230,11 @@ impl Scenario {
         }
         let (stop, world) = (self.long_stop.as_ref(), &self.world);
         self.roles.extend(stop.map(|stop| stop.role(world, quiet)));
+    }
+
+    /// Whether the cluster is split for longer than the retry limit.
+    pub fn has_long_split(&self) -> bool {
+        self.long_stop.is_some() && matches!(self.faults[0].1, Fault::Cut { .. })
     }
 
     /// Whether any client is a player, so that the servers ask for tokens.

@@ -100,6 +100,7 @@ impl Scenario {
             caps: meridian_access::Caps::NONE,
             secrecy: None,
             long_stop: None,
+            link_bytes_per_s: None,
         }
     }
 }

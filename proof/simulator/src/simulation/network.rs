@@ -18,11 +18,16 @@ pub(super) enum Lane {
 pub(super) struct Network {
     /// By sender, receiver and lane: when the last packet arrives, so that the next can follow it.
     last_arrivals: Vec<Vec<[Moment; 2]>>,
+    /// By sender and receiver, if bytes take time: when the last one will have left. The lanes share that time.
+    busy_until: Vec<Vec<Moment>>,
 }
 
 impl Network {
     pub fn new(servers: usize) -> Self {
-        Self { last_arrivals: vec![vec![[Moment(0); 2]; servers]; servers] }
+        Self {
+            last_arrivals: vec![vec![[Moment(0); 2]; servers]; servers],
+            busy_until: vec![vec![Moment(0); servers]; servers],
+        }
     }
 }
 
@@ -65,6 +70,12 @@ impl Simulation<'_> {
                 }
                 _ => {}
             }
+        }
+        if let Some(bytes_per_s) = self.scenario.link_bytes_per_s {
+            let busy_until = &mut self.network.busy_until[sender][receiver];
+            let sending = Duration::from_secs(packet.len() as u64) / bytes_per_s;
+            *busy_until = leaves_at.max(*busy_until) + sending;
+            leaves_at = *busy_until;
         }
         let arrival = (leaves_at + self.latency())
             .max(self.network.last_arrivals[sender][receiver][lane as usize]);

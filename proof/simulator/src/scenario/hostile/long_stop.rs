@@ -43,7 +43,7 @@ impl LongStop {
         }
     }
 
-    fn region(&self, world: &World) -> RegionId {
+    pub fn region(&self, world: &World) -> RegionId {
         RegionId((self.luck % world.land.region_count() as u64) as u32)
     }
 

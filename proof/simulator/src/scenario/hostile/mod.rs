@@ -5,6 +5,7 @@
 
 mod improviser;
 mod long_stop;
+mod revocation;
 pub(crate) mod secrecy;
 
 use std::{ops::Range, time::Duration};
@@ -15,7 +16,8 @@ use meridian_world::{Change, Data, Edit, Layer, MAX_SIZE_MM, Moment, ObjectId, P
 pub(crate) use self::improviser::{Deed, Improviser};
 pub(crate) use self::long_stop::LongStop;
 use super::{
-    FIRST_SEED_WITH_GROUPS, FIRST_SEED_WITH_LARGE_FEEDS, OPENING, Scenario,
+    FIRST_SEED_WITH_GROUPS, FIRST_SEED_WITH_LARGE_FEEDS, FIRST_SEED_WITH_REVOCATION, OPENING,
+    Scenario,
     workload::{Cue, Role},
 };
 use crate::dice::Dice;
@@ -44,6 +46,12 @@ impl Scenario {
         let mut roles = vec![cast.service()];
         AVATARS.into_iter().for_each(|avatar| cast.player(avatar, &mut roles));
         scenario.roles.extend(roles);
+        if let Some(stop) =
+            scenario.long_stop.as_ref().filter(|_| seed >= FIRST_SEED_WITH_REVOCATION)
+        {
+            let region = stop.region(&scenario.world);
+            scenario.roles.extend(revocation::roles(&mut Dice::new(!seed), &scenario, region));
+        }
         scenario
     }
 }

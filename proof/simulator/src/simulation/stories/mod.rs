@@ -14,6 +14,7 @@ mod overload;
 mod recoveries;
 mod retry_limit;
 mod revocations;
+mod slow_links;
 mod stopped_regions;
 mod transfers;
 mod views;
@@ -69,6 +70,7 @@ impl Scenario {
             time_of_a_view: None,
             feed: meridian_feed::Config::default(),
             most_latency_us: 2000,
+            link_bytes_per_s: None,
             most_fsync_us: 8000,
             roles: Vec::new(),
             faults: Vec::new(),

@@ -1,0 +1,15 @@
+# W16. A short silence was answered `UNAVAILABLE`
+
+State: fixed.
+
+**How it showed.** The simulator's [stricter check of that refusal](bug-t3-excuses-too-wide.md) failed in `nor_do_two_slow_servers`. Changes were refused for regions whose owners the server had heard only a moment before.
+The protocol says that `UNAVAILABLE` means 5 s with no majority.
+
+**Cause.** A gateway notes when requests first had to wait for a region to have an owner. It forgot that time only when a new owner was announced, or a batch was answered. An owner that falls silent and is heard again is not new,
+and a slow one may answer nothing in between. So the 5 s ran from an earlier silence, however long ago that had ended.
+
+**Fix.** The gateway forgets that time whenever it hears an owner.
+
+**Tests.** That story, and `an_owners_earlier_silence_does_not_count_towards_a_stop` in `gateway/src/tests.rs`.
+
+**Cost.** While an overloaded owner is heard only now and then, changes wait for it, and are no longer refused.
