@@ -1,18 +1,31 @@
 # T3. The checker's excuses were too wide
 
-State: partly fixed.
+State: fixed.
 
-**How it showed.** Thousands of seeds passed while the servers had [W4](bug-w4-stale-route-refuses-healthy-object.md), [W6](bug-w6-forgotten-too-early.md) and [S2](bug-s2-rider-lands-on-revoked-layer.md).
+**How it showed.** Thousands of seeds passed while the servers had [W4](bug-w4-stale-route-refuses-healthy-object.md), [W6](bug-w6-forgotten-too-early.md) and [S2](bug-s2-revoked-layer-in-a-split.md).
 
-**Cause.** Each excuse had been added to quiet one seed, and covered far more than that seed.
+**Cause.** Each excuse had been added to quiet one seed, and covered far more than that seed. Runs with a forced recovery had a smaller checker, which judged no event, refusal, right or deadline.
 
 **Fix.**
 
-- A late feed no longer excuses a flicker.
-- `FORGOTTEN` is believed only of a change that is itself past the retry limit.
-- The simulator knows which regions each server could reach, so it now judges `UNAVAILABLE` (`simulation/outages.rs`). It does so for a service's change to a loose object that stayed in one region.
-- The bench's tests also look at its exit status, at `exceeded` and `revealed`, and at false refusals.
+| what was believed | what is asked now |
+| --- | --- |
+| A flicker, if a feed was late | A late feed is no cause. |
+| `FORGOTTEN` | The change itself must be past the retry limit. |
+| `UNAVAILABLE`, during any fault | In every history, some trouble must have lasted 5 s, and by then there must be a split or an excuse for that very object. The bench now records its splits. The simulator also knows which regions each server could hear, and asks that one which the change needed had stopped (`simulation/outages.rs`). |
+| `SUPERSEDED`, after any unanswered login | Another session's login must really have been made, and after this one's. The simulator's closes are judged too. |
+| A rider that was left behind | Another player must have made the change. |
+| An event that never came, as a missed deadline | It is counted in `lost_events` too, and no list of known failures can excuse it. |
+| A frame from an avatar that has lost its layer, during a fault | In the simulator, no player may be sent a state that was made on a layer over 2 s after the player lost it. |
+| Nearly anything after a forced recovery | The simulator records what each census loses or restores. The checker counts that as one more version of the id (`truth/rollbacks.rs`), and then judges all that it does in any other run. |
 
-**Evidence.** With these, 1,500 hostile seeds from 22000000 find W4 20 times in the servers of d486b28, and W6 189 times. They find S2 in none, so that has a scripted test.
+The bench's tests also look at its exit status, at `exceeded` and `revealed`, and at false refusals. From the hostile seed 50,000,000 on, each long split has a player who loses a layer on one side and plays on the other, often in a new session.
 
-**What is left.** A run with a forced recovery still judges no event, refusal or right. On real processes any `UNAVAILABLE` is still believed during a fault, since a history doesn't say which regions each server could reach.
+**Evidence.** With the first of these changes, 1,500 hostile seeds from 22000000 found W4 20 times in the servers of d486b28, and W6 189 times. With S2's fix taken out, 5 of the first 8 seeds with such a split fail (`scripts/plant proof/simulator/planted-bugs/a-silent-region-keeps-a-layer-open.patch`).
+The narrower check of `UNAVAILABLE` found [W16](bug-w16-short-silence-counts-as-a-stop.md).
+
+**What no check can tell.**
+
+- A player's change that waits for its view is refused as `UNAVAILABLE` after 2 s, with no region stopped. So a claim, or a change that names a parent or a private layer, may still get that answer in any fault.
+- A change that was under way during a forced recovery may have been made in the lost part of the log. If it is answered with a version that has leapt, it counts as unanswered.
+- If a recovery commits a version again with another content, or several unanswered changes make an id's first version, the id is not traced from there on. That befalls about one object in each such run. The smaller checker still holds its frames and its loss to the promises.

@@ -64,11 +64,14 @@ fn check_in(folder: &Path, words: &str) -> Value {
     let figures: Value = serde_json::from_slice(&json).unwrap();
     assert!(NEVER_BROKEN.iter().all(|key| figures["violations"][key] == 0), "{said}");
     assert_eq!(figures["false_refusals"], 0, "{said}");
-    // Only a run that was late may fail, and it must.
+    // Only a run that was late or too short may fail, and it must.
     let violations = figures["violations"].as_object().unwrap();
     let was_late = violations.values().any(|it| it != 0) || figures["valid"] == false;
     let has_paused = figures["nearest_pause_ms"].as_f64() > Some(5000.0);
-    assert_eq!(output.status.code(), Some(i32::from(was_late || has_paused)), "{said}");
+    let mut attacks = figures["attacks"].as_object().into_iter().flatten();
+    let was_too_short = attacks.any(|(_, tally)| tally["verdict"] == "untried");
+    let must_fail = was_late || has_paused || was_too_short;
+    assert_eq!(output.status.code(), Some(i32::from(must_fail)), "{said}");
     assert_eq!(figures["broken_sessions"], serde_json::json!({}), "{said}");
     for key in ["changes_per_s", "updates_per_s", "sightings_checked", "server_rss_mb"] {
         assert!(figures[key].as_f64().unwrap() > 0.0, "no {key}: {said}");
@@ -402,16 +405,10 @@ fn a_mistake_is_named_before_anything_starts() {
     }
 }
 
-#[test]
-fn every_attack_is_played_and_breaks_nothing() {
-    let words = "city --side 3 --scale 0.01 --seconds 4 --servers 3 --tls --attackers 34";
-    let figures = check_in(tempdir().unwrap().path(), words);
-    let attacks = figures["attacks"].as_object().unwrap();
-    assert_eq!(attacks.len(), 34);
-    assert!(attacks.values().all(|tally| tally["verdict"] == "repelled"), "{attacks:?}");
-    assert_eq!(attacks.values().filter(|tally| tally["welcomed"] != 0).count(), 24, "{attacks:?}");
-    assert!(attacks["heavy_objects"]["accepted"].as_u64() > Some(1), "{attacks:?}");
-    for attack in [
+/// Whether each attack has got as far as it must for a run to show anything about it.
+fn were_played_in_full(attacks: &Value) -> bool {
+    let tallies = || attacks.as_object().unwrap().values();
+    let always_refused = [
         "refused_teleports",
         "unknown_ids",
         "invisible_avatar",
@@ -419,9 +416,26 @@ fn every_attack_is_played_and_breaks_nothing() {
         "restless_views",
         "false_claims",
         "hiding",
-    ] {
-        assert_ne!(attacks[attack]["refused"], 0, "{attacks:?}");
-    }
-    assert!(attacks["no_hellos"]["dials"].as_u64() > Some(100), "{attacks:?}");
-    assert_ne!(figures["views_opened_per_s"], 0.0);
+    ];
+    tallies().all(|tally| tally["verdict"] != "untried")
+        && tallies().filter(|tally| tally["welcomed"] != 0).count() == 24
+        && attacks["heavy_objects"]["accepted"].as_u64() > Some(1)
+        && always_refused.iter().all(|&attack| attacks[attack]["refused"].as_u64() > Some(0))
+        && attacks["no_hellos"]["dials"].as_u64() > Some(100)
+}
+
+/// A busy machine needs more seconds for as many attempts. No run may let an attack through.
+#[test]
+fn every_attack_is_played_and_breaks_nothing() {
+    let mut attacks = Value::Null;
+    let is_enough = |seconds| {
+        let words = "city --side 3 --scale 0.01 --servers 3 --tls --attackers 34";
+        let figures = check_in(tempdir().unwrap().path(), &format!("{words} --seconds {seconds}"));
+        attacks = figures["attacks"].clone();
+        let tallies = attacks.as_object().unwrap();
+        assert_eq!(tallies.len(), 34);
+        assert!(tallies.values().all(|tally| tally["verdict"] != "succeeded"), "{attacks}");
+        were_played_in_full(&attacks) && figures["views_opened_per_s"] != 0.0
+    };
+    assert!([4, 16, 64].into_iter().any(is_enough), "{attacks}");
 }

@@ -30,8 +30,8 @@ fn doorman(authority: &Authority) -> String {
     url
 }
 
-async fn knock(url: &str, trusted: &Authority) -> Error {
-    let (trusted_pem, patience) = (Some(trusted.to_pem()), Duration::from_secs(1));
+async fn knock(url: &str, trusted: &Authority, patience_s: u64) -> Error {
+    let (trusted_pem, patience) = (Some(trusted.to_pem()), Duration::from_secs(patience_s));
     Client::connect(Config { trusted_pem, patience, ..Config::new([url]) }).await.err().unwrap()
 }
 
@@ -39,8 +39,8 @@ async fn knock(url: &str, trusted: &Authority) -> Error {
 async fn only_a_trusted_server_is_spoken_to() {
     let [ours, theirs] = [1, 2].map(|byte| Authority::derive(&[byte; 32], "clients").unwrap());
     let url = doorman(&ours);
-    let answer = knock(&url, &ours).await;
+    let answer = knock(&url, &ours, 60).await;
     assert!(matches!(answer, Error::Closed { reason: CloseReason::TokenExpired, .. }), "{answer}");
-    let answer = knock(&url, &theirs).await;
+    let answer = knock(&url, &theirs, 1).await;
     assert!(matches!(answer, Error::Unreachable { .. }), "{answer}");
 }

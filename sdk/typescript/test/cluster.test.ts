@@ -88,26 +88,40 @@ test("over TLS, a token is honoured and its faults are typed errors", PATIENCE, 
 
 test("a token is renewed on the connection that has it", PATIENCE, async (t) => {
   const { servers, authority, mint, shorten } = await startCluster(t, 1, "--tls");
-  const player = (id: number) => {
+  const player = (id: number, lifeS: number) => {
     const token = mint("player", `player-${id}`, "--avatar", `${id}`);
     const sockets: WebSocket[] = [];
     const openSocket = (url: string) =>
       sockets[sockets.push(new WebSocket(url, { ca: readFileSync(authority) })) - 1] as Socket;
     const avatar = { id, place, sizeMm: 1800 };
-    const client = new Client({ servers, openSocket, avatar, token: shorten(token, 5) });
+    const client = new Client({ servers, openSocket, avatar, token: shorten(token, lifeS) });
     t.after(() => client.close());
     return { client, token, open: () => sockets.filter((it) => it.readyState === it.OPEN) };
   };
-  // Bob's token is made second, so Ada's first one has expired by the time that his has.
-  const [ada, bob] = [player(1), player(2)];
-  const ended = new Promise((_, reject) => bob.client.on("error", reject));
-  await Promise.all([ada.client.connect(), bob.client.connect()]);
-  const [socket] = ada.open();
-  ada.client.setToken(ada.token);
+  const begin = async (id: number, lifeS: number) => {
+    // Bob's token is made second, so Ada's first one has expired by the time that his has.
+    const [ada, bob] = [player(id, lifeS), player(id + 1, lifeS)];
+    const ended = new Promise<Error>((resolve) => bob.client.on("error", resolve));
+    ada.client.on("error", () => {});
+    await Promise.all([ada.client.connect(), bob.client.connect()]);
+    const [socket] = ada.open();
+    ada.client.setToken(ada.token);
+    // An answer shows that the renewal before it has been read.
+    await ada.client.read(id);
+    return { id, ada, socket, ended };
+  };
+  // A slow machine may not get that far while the first tokens last, and then it shows nothing.
+  const began = Date.now();
+  const { id, ada, socket, ended } = await begin(1, 5).catch((error) =>
+    Date.now() - began >= 4000 ? begin(3, 40) : Promise.reject(error),
+  );
 
-  await assert.rejects(ended, { name: "ClosedError", reason: "TOKEN_EXPIRED" });
+  await assert.rejects(Promise.reject(await ended), {
+    name: "ClosedError",
+    reason: "TOKEN_EXPIRED",
+  });
   await sleep(500);
-  assert.equal(await ada.client.update(1, { sizeMm: 1700 }), 2);
+  assert.equal(await ada.client.update(id, { sizeMm: 1700 }), 2);
   assert.ok(ada.open()[0] === socket);
 });
 

@@ -91,7 +91,7 @@ async fn a_viewer_follows_an_avatar_that_another_client_teleports() {
 
 #[tokio::test]
 async fn an_avatar_outlives_its_client_by_the_grace_and_an_idle_one_stays() {
-    let town = Town::start(3);
+    let town = Town::with_grace(3, GRACE);
     let (bob, mut bob_sees) = town.log_in(BOB, HERE).await;
     let (ada, _) = town.log_in(ADA, HERE).await;
     let last_word = Instant::now();

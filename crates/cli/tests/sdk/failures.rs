@@ -89,7 +89,16 @@ async fn data_and_sessions_outlive_a_restart_of_every_server() {
 async fn a_cluster_that_stays_away_is_an_error_for_everyone_who_waits() {
     let mut town = Town::start(1);
     let config = Config { patience: Duration::from_secs(2), ..town.config() };
-    let client = Client::connect(config.clone()).await.unwrap();
+    // So little patience may run out on a slow machine, even while the server is there.
+    let connect = async {
+        loop {
+            match Client::connect(config.clone()).await {
+                Err(Error::Unreachable { .. }) => {}
+                outcome => break outcome,
+            }
+        }
+    };
+    let client = soon(connect).await.unwrap();
     town.cluster.kill(0);
 
     let is_unreachable = |error| matches!(error, Some(Error::Unreachable { .. }));

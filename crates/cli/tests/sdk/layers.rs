@@ -59,7 +59,7 @@ async fn a_camera_sees_and_is_not_seen() {
 
 #[tokio::test]
 async fn control_crosses_borders_and_ends_with_its_holders_grace() {
-    let town = Town::start(3);
+    let town = Town::with_grace(3, GRACE);
     let service = town.connect().await;
     service.create(BUSH, person(HERE), b"").await.unwrap();
     let offered = service.set_control(BUSH, None, true).await.unwrap();

@@ -8,6 +8,7 @@ use meridian_client::{
 use meridian_launcher::{ClusterPlan, LocalCluster};
 use tempfile::TempDir;
 
+/// For the tests that wait for an avatar to expire. A slow failover could outlast it in any other.
 pub const GRACE: Duration = Duration::from_secs(4);
 /// The middles of the first and the last region. No person sees from one to the other.
 pub const HERE: Place = Place::new(128_000, 128_000, 0);
@@ -20,9 +21,13 @@ pub struct Town {
 
 impl Town {
     pub fn start(servers: usize) -> Self {
+        Self::with_grace(servers, Duration::from_millis(World::DEFAULT_AVATAR_GRACE_MS.into()))
+    }
+
+    pub fn with_grace(servers: usize, grace: Duration) -> Self {
         let config = "name = 'town'\nregions = [4, 4]\nregion_side_m = 256\nthreshold = 0.02";
         let world = World::from_toml(config).unwrap();
-        let world = World { avatar_grace_ms: GRACE.as_millis() as u32, ..world };
+        let world = World { avatar_grace_ms: grace.as_millis() as u32, ..world };
         let folder = TempDir::new().unwrap();
         let plan = ClusterPlan::new(env!("CARGO_BIN_EXE_meridian"), folder.path(), world, servers);
         Self { cluster: LocalCluster::start(plan).unwrap(), _folder: folder }

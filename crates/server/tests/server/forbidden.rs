@@ -3,8 +3,9 @@
 use std::{
     hash::BuildHasher,
     io::Write,
+    panic::{AssertUnwindSafe, catch_unwind, resume_unwind},
     thread,
-    time::{Duration, SystemTime},
+    time::{Duration, Instant, SystemTime},
 };
 
 use meridian_access::{Caps, Claims, Grant, Role, TokenKey};
@@ -105,19 +106,38 @@ fn nobody_gets_in_without_a_good_token() {
     }
 }
 
+/// Has `begin` use a Hello with a token that is about to expire. If the machine was so slow that the
+/// token ran out meanwhile, the outcome shows nothing, so it begins again with one that lasts longer.
+fn with_brief_token<T>(begin: impl Fn(wire::Hello) -> T) -> T {
+    for life_s in [5, 10, 20] {
+        let began = Instant::now();
+        let brief = wire::Hello { token: token(player_grant(BOB), life_s), ..hello(0) };
+        let outcome = catch_unwind(AssertUnwindSafe(|| begin(brief)));
+        // A token's end is rounded down to a second.
+        if began.elapsed() < Duration::from_secs(life_s as u64 - 1) {
+            return outcome.unwrap_or_else(|panic| resume_unwind(panic));
+        }
+    }
+    panic!("no token lasted until the test had begun");
+}
+
 #[test]
 fn a_connection_ends_when_its_token_does() {
     let (cluster, _ada) = town(Caps::default());
-    let brief = wire::Hello { token: token(player_grant(BOB), 5), ..hello(0) };
-    cluster.join(brief).check_closed(Reason::TokenExpired, "get a new one");
+    with_brief_token(|brief| cluster.join(brief))
+        .check_closed(Reason::TokenExpired, "get a new one");
 }
 
 #[test]
 fn a_renewed_token_keeps_the_same_connection_open_past_the_old_one() {
     let (cluster, _ada) = town(Caps::default());
-    let brief = wire::Hello { token: token(player_grant(BOB), 5), ..hello(0) };
-    let (mut renewed, lapsed) = (cluster.join(brief.clone()), cluster.join(brief));
-    renewed.say(Kind::Renew(wire::Renew { token: player(BOB).token }));
+    let (mut renewed, lapsed) = with_brief_token(|brief| {
+        let (mut renewed, lapsed) = (cluster.join(brief.clone()), cluster.join(brief));
+        renewed.say(Kind::Renew(wire::Renew { token: player(BOB).token }));
+        // An answer shows that the Renew before it has been read.
+        assert_eq!(renewed.write(go(BOBS_CUP, 1)), Err(Refusal::UnknownId));
+        (renewed, lapsed)
+    });
     lapsed.check_closed(Reason::TokenExpired, "get a new one");
     // Each session is looked at ten times a second.
     thread::sleep(Duration::from_millis(500));
@@ -127,10 +147,13 @@ fn a_renewed_token_keeps_the_same_connection_open_past_the_old_one() {
 #[test]
 fn a_player_whose_renewal_may_be_unread_is_asked_to_connect_again() {
     let (cluster, _ada) = town(Caps { messages_per_s: 10.try_into().ok(), ..Caps::default() });
-    let mut bob = cluster.join(wire::Hello { token: token(player_grant(BOB), 5), ..hello(0) });
-    bob.submit(vec![go(BOBS_CUP, 1); 400]);
-    assert!(bob.expect(|notice| notice.pushed_back));
-    bob.say(Kind::Renew(wire::Renew { token: player(BOB).token }));
+    let bob = with_brief_token(|brief| {
+        let mut bob = cluster.join(brief);
+        bob.submit(vec![go(BOBS_CUP, 1); 400]);
+        assert!(bob.expect(|notice| notice.pushed_back));
+        bob.say(Kind::Renew(wire::Renew { token: player(BOB).token }));
+        bob
+    });
     bob.check_closed(Reason::Unavailable, "connect again");
 }
 

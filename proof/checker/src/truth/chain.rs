@@ -5,14 +5,12 @@ use meridian_world::{HashSet, ObjectId};
 use super::{
     End, Presence, State, Ties, Track, Truth,
     contact::{Contact, expiry_times},
-    events::Events,
     guess::{Guess, flaws},
     ledger::{Sessions, Submission, Verb},
+    numbering::Numbering,
     reports::{Origin, Reports, Versions},
-    rollbacks::{blur_leapt_answers, is_leapt_term, leapt_term, lost_attempts, rename_leapt_terms},
-    skips::{
-        Skips, is_lost, may_skip, unseen_lives, waive_expecting_nothing, without_placeholders,
-    },
+    rollbacks::{Rollbacks, is_leapt_term, leapt_term},
+    skips::{is_lost, may_skip},
     stored::{Record, Stored},
     survival,
 };
@@ -35,6 +33,13 @@ pub(super) struct Evidence<'a> {
     pub terms: &'a Terms<'a>,
 }
 
+impl Evidence<'_> {
+    /// When recoveries were forced, and what they did to `id`, if they did anything.
+    pub fn rollbacks_of(&self, id: ObjectId) -> Option<(&Span, &Rollbacks)> {
+        self.terms.forced.as_ref().zip(self.reports.rollbacks_of(id))
+    }
+}
+
 /// `changes` are by writer, and then in the order written. The gaps in their versions are closed.
 ///
 /// `others` has the track of each avatar that is ever given control of the object.
@@ -45,41 +50,12 @@ pub(super) fn trace(
     evidence: &Evidence,
     findings: &mut Findings,
 ) -> Track {
-    let &Evidence { stored, reports, terms, .. } = evidence;
-    let rollbacks = terms.forced.as_ref().zip(reports.rollbacks_of(id));
+    let terms = evidence.terms;
+    let is_rolled_back = evidence.rollbacks_of(id).is_some();
     // What a recovery may lose has a check of its own.
-    let loss = survival::loss(id, changes, evidence).filter(|_| rollbacks.is_none());
-    let woven = rollbacks.map(|(_, it)| it.woven_into(reports.of(id)));
-    let commits = woven.as_ref().unwrap_or(reports.of(id));
-    let mut attempts = rollbacks.map_or(Vec::new(), |(forced, _)| {
-        blur_leapt_answers(changes, commits, forced);
-        rename_leapt_terms(changes, commits);
-        lost_attempts(changes, forced)
-    });
-    let own = without_placeholders(commits, changes, &attempts, terms.run);
-    let skips = match reports.is_complete {
-        true => Skips::find_among_commits(changes, &attempts, &own, terms.run),
-        false => Skips::find(changes, stored.get(id).map(|record| record.version), terms.run),
-    };
-    let lives = unseen_lives(commits, &own, &skips, changes);
-    let lives = lives.map(|(version, at)| (skips.close(version), at)).collect();
-    waive_expecting_nothing(changes, &own, terms.run);
-    skips.apply(changes);
-    skips.apply(&mut attempts);
-    let record = stored.get(id).map(|it| Record { version: skips.close(it.version), ..it });
-    let reports: Versions =
-        own.into_iter().map(|(version, it)| (skips.close(version), it)).collect();
-    let mut track = Track::new(id, skips);
-    track.unseen_lives = lives;
-    track.has_open_login = changes.iter().any(|it| it.verb == Verb::Login && it.is_open());
-    track.events = Events::among(changes.iter().chain(&attempts));
-    if track.skips.is_in_doubt {
-        findings.untraced_objects += 1;
-        track.untraced_from = 1;
-    } else if let Some(version) = rollbacks.and_then(|(_, it)| it.forked_from) {
-        findings.untraced_objects += 1;
-        track.untraced_from = track.skips.close(version);
-    }
+    let loss = survival::loss(id, changes, evidence).filter(|_| !is_rolled_back);
+    let Numbering { track, reports, record, attempts } = Numbering::new(id, changes, evidence);
+    findings.untraced_objects += u64::from(track.untraced_from != u64::MAX);
     let is_legal = |change| flaws(id, change, terms).next().is_none();
     let last_rollback = reports.iter().rfind(|(_, it)| it.origin != Origin::Usual);
     let undone = attempts.iter().map(|it| (it, [0, last_rollback.map_or(0, |it| *it.0)]));
@@ -88,7 +64,7 @@ pub(super) fn trace(
     let mut chain = Chain {
         track,
         guesses: vec![Guess::default()],
-        past: rollbacks.map(|_| Vec::new()),
+        past: is_rolled_back.then(Vec::new),
         allowances: Vec::new(),
         changes,
         open,

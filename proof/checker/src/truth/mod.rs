@@ -9,6 +9,7 @@ mod groups;
 mod guess;
 mod instant;
 mod ledger;
+mod numbering;
 mod oracle;
 mod players;
 mod properties;

@@ -1,0 +1,62 @@
+//! All that a history has about one id, with its versions counted from 1 and with no gaps.
+
+use meridian_world::ObjectId;
+
+use super::{
+    Track,
+    chain::Evidence,
+    events::Events,
+    ledger::{Submission, Verb},
+    reports::Versions,
+    rollbacks::{blur_leapt_answers, lost_attempts, rename_leapt_terms},
+    skips::{Skips, unseen_lives, waive_expecting_nothing, without_placeholders},
+    stored::Record,
+};
+
+pub(super) struct Numbering {
+    /// It has no versions yet.
+    pub track: Track,
+    pub reports: Versions,
+    /// What was read back.
+    pub record: Option<Record>,
+    /// Those that a forced recovery may have undone.
+    pub attempts: Vec<Submission>,
+}
+
+impl Numbering {
+    /// Also counts the versions in `changes` that way.
+    pub fn new(id: ObjectId, changes: &mut [Submission], evidence: &Evidence) -> Self {
+        let &Evidence { stored, reports, terms, .. } = evidence;
+        let rollbacks = evidence.rollbacks_of(id);
+        let woven = rollbacks.map(|(_, it)| it.woven_into(reports.of(id)));
+        let commits = woven.as_ref().unwrap_or(reports.of(id));
+        let mut attempts = rollbacks.map_or(Vec::new(), |(forced, _)| {
+            blur_leapt_answers(changes, commits, forced);
+            rename_leapt_terms(changes, commits);
+            lost_attempts(changes, forced)
+        });
+        let own = without_placeholders(commits, changes, &attempts, terms.run);
+        let skips = match reports.is_complete {
+            true => Skips::find_among_commits(changes, &attempts, &own, terms.run),
+            false => Skips::find(changes, stored.get(id).map(|record| record.version), terms.run),
+        };
+        let lives = unseen_lives(commits, &own, &skips, changes);
+        let lives = lives.map(|(version, at)| (skips.close(version), at)).collect();
+        waive_expecting_nothing(changes, &own, terms.run);
+        skips.apply(changes);
+        skips.apply(&mut attempts);
+        let record = stored.get(id).map(|it| Record { version: skips.close(it.version), ..it });
+        let reports = own.into_iter().map(|(version, it)| (skips.close(version), it)).collect();
+
+        let mut track = Track::new(id, skips);
+        track.unseen_lives = lives;
+        track.has_open_login = changes.iter().any(|it| it.verb == Verb::Login && it.is_open());
+        track.events = Events::among(changes.iter().chain(&attempts));
+        if track.skips.is_in_doubt {
+            track.untraced_from = 1;
+        } else if let Some(version) = rollbacks.and_then(|(_, it)| it.forked_from) {
+            track.untraced_from = track.skips.close(version);
+        }
+        Self { track, reports, record, attempts }
+    }
+}
