@@ -8,7 +8,7 @@ use super::{
     events::Events,
     ledger::{Submission, Verb},
     reports::Versions,
-    rollbacks::{blur_leapt_answers, lost_attempts, rename_leapt_terms},
+    rollbacks::{blur_leapt_answers, lost_attempts, rename_versions},
     skips::{Skips, unseen_lives, waive_expecting_nothing, without_placeholders},
     stored::Record,
 };
@@ -32,7 +32,7 @@ impl Numbering {
         let commits = woven.as_ref().unwrap_or(reports.of(id));
         let mut attempts = rollbacks.map_or(Vec::new(), |(forced, _)| {
             blur_leapt_answers(changes, commits, forced);
-            rename_leapt_terms(changes, commits);
+            rename_versions(changes, commits);
             lost_attempts(changes, forced)
         });
         let own = without_placeholders(commits, changes, &attempts, terms.run);

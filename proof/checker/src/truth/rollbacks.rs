@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use super::{
     ledger::{Answer, Submission},
     reports::{Origin, Reported, Versions},
+    skips::is_lost,
 };
 use crate::spans::{NEVER, Span, Time};
 
@@ -106,8 +107,9 @@ pub(super) fn is_leapt_term(term: u64) -> bool {
     term >= 1 << 62
 }
 
-/// Gives those names to the terms that `changes` name, and that have leapt.
-pub(super) fn rename_leapt_terms(changes: &mut [Submission], commits: &Versions) {
+/// Gives those names to the terms that `changes` name, and that have leapt. A change that expects the
+/// number which a loss takes here expects a version that never was.
+pub(super) fn rename_versions(changes: &mut [Submission], commits: &Versions) {
     let rename = |term| match commits.range(term..).next() {
         Some((&version, it)) if it.origin == Origin::Restoration && epoch(term) > 0 => {
             leapt_term(term, version)
@@ -115,4 +117,6 @@ pub(super) fn rename_leapt_terms(changes: &mut [Submission], commits: &Versions)
         _ => term,
     };
     changes.iter_mut().flat_map(|it| &mut it.rights).for_each(|it| it.renumber_term(rename));
+    let expectations = changes.iter_mut().flat_map(|it| &mut it.expected);
+    expectations.filter(|it| is_lost(commits, **it)).for_each(|it| *it = u64::MAX);
 }

@@ -3,7 +3,10 @@
 //! A follower puts off applying its entries, and an owner may die before it has told anyone of one. So
 //! each replica has a shadow here, which applies every entry as soon as the replica knows it committed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use meridian_checker::StateLog;
 use meridian_region::{Admission, Affected, Answer, Effects, Emitter, Region, Transition, Unheard};
@@ -126,6 +129,12 @@ impl Stock {
                 self.log.lost(now, *id);
             }
         }
+    }
+
+    /// Whether a census has ended in every home within `span`.
+    pub fn was_reconciled_in(&self, span: Range<Moment>) -> bool {
+        let ended = self.censuses.iter().filter(|(_, at)| span.contains(at));
+        BTreeSet::from_iter(ended.map(|((home, _), _)| home)).len() == self.land.region_count()
     }
 
     /// When the last census ended, if there was any.

@@ -106,8 +106,14 @@ impl Simulation<'_> {
     /// The regions of its object and of that one's home. It also waits for the `earlier` changes to
     /// its object, and so for all that those need: their destinations, and their parents.
     fn regions_needed(&self, refused: &Submitted, earlier: &[Submitted]) -> BTreeSet<RegionId> {
-        let (land, since) =
-            (self.scenario.world.land, refused.at.0.saturating_sub(NEWS_TIME.as_micros() as u64));
+        let land = self.scenario.world.land;
+        if let Some(forced) = &self.operator.forced
+            && !self.commits.stock.was_reconciled_in(*forced.end()..refused.at)
+        {
+            // It may wait for the census, which needs them all.
+            return land.regions().collect();
+        }
+        let since = refused.at.0.saturating_sub(NEWS_TIME.as_micros() as u64);
         let (mut ids, mut regions) = (BTreeSet::from([refused.change.id]), BTreeSet::new());
         let is_ahead = |it: &&Submitted| it.answered_at.is_none_or(|at| at >= refused.at);
         for Submitted { change, .. } in earlier.iter().rev().filter(is_ahead) {
