@@ -10,4 +10,6 @@ a header of its oldest version, which our check didn't know. The sweeps of power
 
 **Fix.** The check knows both versions (`replication/src/disk/batch.rs`). So a log that was refused for this now opens.
 
-**Test.** `a_new_file_that_never_got_its_header_is_written_and_read_like_any_other`, in `replication/src/tests/damage.rs`.
+A disk that filled during a rewrite also showed as a panic, and then as "purging has stopped". The server now says that the disk has failed, and exits.
+
+**Tests.** `a_new_file_that_never_got_its_header_is_written_and_read_like_any_other` and the test of the engine's panic, in `replication/src/tests/damage.rs`.

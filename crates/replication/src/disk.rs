@@ -16,7 +16,6 @@ mod tally;
 use std::{
     fs::File,
     io,
-    panic::PanicHookInfo,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -95,10 +94,17 @@ pub enum DiskError {
 }
 
 impl DiskError {
-    /// The engine returns no error when an fsync fails, but panics. This tells that panic from others.
-    pub fn behind(panic: &PanicHookInfo, folder: &Path) -> Option<Self> {
-        let is_fsync = panic.payload_as_str()?.contains("fdatasync");
-        is_fsync.then(|| failed(&folder.join("log"), "an fsync failed"))
+    /// The engine returns no error when an fsync or a rewrite fails, but panics. This tells the
+    /// `message` of such a panic from others.
+    pub fn behind(message: &str, folder: &Path) -> Option<Self> {
+        let cause = if message.contains("fdatasync") {
+            "an fsync failed".to_owned()
+        } else {
+            let error = message.strip_prefix("called `Result::unwrap()` on an `Err` value: ")?;
+            let is_the_disks = error.starts_with("Io(") || error.starts_with("TryAgain(");
+            is_the_disks.then(|| format!("a rewrite of the log failed: {error}"))?
+        };
+        Some(failed(&folder.join("log"), cause))
     }
 }
 

@@ -164,6 +164,17 @@ fn what_a_failed_fsync_left_only_in_the_cache_is_written_again_at_the_next_start
 }
 
 #[test]
+fn the_engines_panic_at_a_rewrite_that_the_disk_refuses_is_told_as_the_disks_failure() {
+    let (folder, _) = used_folder();
+    let engine = engine(&folder);
+    fs::create_dir(folder.path().join("log/0000000000000002.raftlog")).unwrap();
+    let panic = std::thread::spawn(move || rewrite_appended(&engine)).join().unwrap_err();
+    let error = DiskError::behind(panic.downcast_ref::<String>().unwrap(), folder.path());
+    assert!(error.unwrap().to_string().contains("check the disk"));
+    assert!(DiskError::behind("index out of bounds", folder.path()).is_none());
+}
+
+#[test]
 fn a_damaged_rewrite_whose_source_is_gone_is_kept_as_it_was_found() {
     let (original, _) = large_folder();
     rewrite(&original, rewrite_appended);
