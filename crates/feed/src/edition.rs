@@ -7,8 +7,8 @@
 use std::{borrow::Cow, ops::Range};
 
 use bytes::Bytes;
-use meridian_region::{Admission, Answer, Effects, Emitter, InGroup, Transition};
-use meridian_world::{Area, Bounds, Emitted, Land, RegionId, ServerId};
+use meridian_region::{Admission, Answer, Effects, Emitted, Emitter, InGroup, Transition};
+use meridian_world::{Area, Bounds, Land, RegionId, ServerId};
 
 use crate::{
     cohort::Cohort,
@@ -164,14 +164,11 @@ impl<'a> Edition<'a> {
     /// would turn them away once it had this one. So it is sent those first.
     pub fn add_event(
         &mut self,
-        Emitter { id, unpublished, published, bounds, earlier }: Emitter<'_>,
+        Emitter { id, published, bounds, earlier }: Emitter<'_>,
         event: &Emitted,
     ) {
         let reaches = [published, Some(bounds)].map(|it| it.map(|it| self.ruler.reach(it)));
-        let event = match unpublished {
-            Some(object) => Event::EmittedFrom(Cow::Borrowed(object), Cow::Borrowed(event)),
-            None => Event::Emitted(id, Cow::Borrowed(event)),
-        };
+        let event = Event::Emitted(id, Cow::Borrowed(event));
         // If the object is outside the region, the audience's order is no help.
         let limit =
             |it: &Reach| if it.starts_in(self.audience.area) { it.squared } else { u64::MAX };

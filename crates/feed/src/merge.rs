@@ -14,10 +14,10 @@ use std::{
     time::Duration,
 };
 
-use meridian_region::{Departure, Fate, FormerChild, Found, IdTable, WriterId};
+use meridian_region::{Departure, Emitted, FormerChild, Found, IdTable, WriterId};
 use meridian_world::{
-    Bounds, Data, Emitted, HashMap, HashSet, Land, Layer, Moment, Object, ObjectId, Pose, RegionId,
-    Stamp, Version, World,
+    Bounds, Data, HashMap, HashSet, Land, Layer, Moment, Object, ObjectId, Pose, RegionId, Stamp,
+    Version, World,
 };
 
 use crate::{
@@ -68,10 +68,6 @@ pub trait Scene {
     /// It emitted `event`, which the scene may have heard of. A repeat came with a handoff or
     /// a snapshot.
     fn hear(&mut self, _id: ObjectId, _event: Emitted, _is_repeat: bool) {}
-    /// The same for an event from a state that the region has yet to tell of, and may skip.
-    fn hear_from(&mut self, object: Object, event: Emitted) {
-        self.hear(object.id, event, false);
-    }
     /// A snapshot of `region` begins at `stamp`. Whatever has a lower stamp may have missed changes.
     fn begin_snapshot(&mut self, _region: RegionId, _stamp: Stamp) {}
     /// The scene has everything that `region` did up to `stamp`.
@@ -275,10 +271,6 @@ impl<K: Copy> Merge<K> {
                 self.take_gone(now, (id, last, bounds), page.stamp, scene)
             }
             Event::Emitted(id, ref event) => scene.hear(id, Emitted::clone(event), false),
-            Event::EmittedFrom(ref object, ref event) => {
-                scene.hear_from(Object::clone(object), Emitted::clone(event))
-            }
-            Event::Left(_, ref child) if child.has_expired(page.stamp) => {}
             Event::Left(_, ref child) => self.take_former_child(now, child, scene),
             Event::Repeated(_, ref event) if event.has_expired(page.stamp) => {}
             Event::Repeated(id, ref event) => scene.hear(id, Emitted::clone(event), true),
@@ -387,33 +379,26 @@ impl<K: Copy> Merge<K> {
         child: &FormerChild,
         scene: &mut impl Scene<Key = K>,
     ) {
-        let stamp = child.stamp;
-        let is_behind = |id| self.objects.get(id).map(|it| it.key.is_some() && it.stamp < stamp);
-        match child.fate {
-            Fate::Deleted(id, version) if is_behind(id) == Some(true) => {
-                let last = Observation { version, ..Observation::of(None) };
-                self.bury(now, (id, last), Grave::At(stamp), scene);
-            }
-            Fate::Detached(ref group) if group.iter().all(|it| is_behind(it.id) == Some(true)) => {
-                let layer = group[0].data.extras().layer;
-                for Object { id, version, pose, data } in group {
-                    let Some(known) = self.objects.get_mut(*id) else { continue };
-                    let Some(key) = known.key else { continue };
-                    known.stamp = stamp;
-                    self.sessions.remove(id);
-                    scene.update(
-                        key,
-                        *version,
-                        pose,
-                        Some(data.clone()),
-                        Source { region: None, stamp },
-                    );
-                    data.parent().into_iter().for_each(|_| scene.set_group_layer(key, layer));
-                }
-                self.orphan(group.iter().map(|it| it.id).collect(), stamp, scene);
-            }
-            _ => {}
-        }
+        let FormerChild { id, stamp, .. } = *child;
+        let Some(key) = self.objects.get(id).filter(|it| it.stamp < stamp).and_then(|it| it.key)
+        else {
+            return;
+        };
+        let Some((_, layer)) = child.seen else {
+            return self.bury(now, (id, Observation::of_former(child)), Grave::At(stamp), scene);
+        };
+        // The mirror may have a parent as it was at another time, unless that has just been told of too.
+        let is_told = |id| self.objects.get(id).is_some_and(|it| it.is_orphan && it.stamp == stamp);
+        let is_placed = |it: &&Object| it.data.parent().is_none_or(is_told);
+        let Some(Object { version, pose, data, .. }) = child.line.0.first().filter(is_placed)
+        else {
+            return;
+        };
+        self.objects.get_mut(id).into_iter().for_each(|known| known.stamp = stamp);
+        self.sessions.remove(&id);
+        scene.update(key, *version, pose, Some(data.clone()), Source { region: None, stamp });
+        data.parent().into_iter().for_each(|_| scene.set_group_layer(key, layer));
+        self.orphan(vec![id], stamp, scene);
     }
 
     fn is_in_reach(&self, bounds: Option<Bounds>) -> bool {

@@ -3,10 +3,8 @@
 use std::borrow::Cow;
 
 use bytes::Bytes;
-use meridian_region::{Departure, FormerChild, Transition, WriterId};
-use meridian_world::{
-    Bounds, Data, Emitted, Land, Layer, Object, ObjectId, Pose, RegionId, Stamp, Version,
-};
+use meridian_region::{Departure, Emitted, FormerChild, Transition, WriterId};
+use meridian_world::{Bounds, Data, Land, Layer, ObjectId, Pose, RegionId, Stamp, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::{Interest, Observation, plain_move};
@@ -160,8 +158,6 @@ pub(crate) enum Event<'a> {
     Emitted(ObjectId, Cow<'a, Emitted>),
     /// It did so before a handoff or a snapshot. The mirror may have heard of that already.
     Repeated(ObjectId, Cow<'a, Emitted>),
-    /// It has just emitted this from a state that has yet to be told of, and may be skipped. It has no parent.
-    EmittedFrom(Cow<'a, Object>, Cow<'a, Emitted>),
     /// A child left the object before a handoff or a snapshot. The mirror has most likely heard of that.
     Left(ObjectId, Cow<'a, FormerChild>),
 }
@@ -214,16 +210,12 @@ impl<'a> Event<'a> {
             | Self::Emitted(id, _)
             | Self::Repeated(id, _)
             | Self::Left(id, _) => *id,
-            Self::EmittedFrom(object, _) => object.id,
         }
     }
 
     fn fits(&self, land: &Land) -> bool {
         match self {
             Self::Emitted(_, event) | Self::Repeated(_, event) => event.fits(land),
-            Self::EmittedFrom(object, event) => {
-                event.fits(land) && object.data.parent().is_none() && object.pose.fits(land)
-            }
             Self::Left(_, child) => child.fits(land),
             Self::Gone(_, last, _) => last.pose.is_none_or(|pose| pose.fits(land)),
             Self::Present { pose, data, departure, .. } => {

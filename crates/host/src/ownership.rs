@@ -3,9 +3,11 @@
 use std::{collections::VecDeque, time::Duration};
 
 use meridian_feed::Edition;
-use meridian_region::{Admission, Affected, Answer, Command, Effects, Emitter, Region, Transition};
+use meridian_region::{
+    Admission, Affected, Answer, Command, Effects, Emitted, Emitter, Region, Transition,
+};
 use meridian_world::{
-    Bounds, Emitted, Moment, Object, ObjectId, RegionId, ServerId, TimeoutClock, World, limits,
+    Bounds, Moment, Object, ObjectId, RegionId, ServerId, TimeoutClock, World, limits,
 };
 
 use crate::{

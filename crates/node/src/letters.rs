@@ -5,9 +5,10 @@ use std::{collections::BTreeMap, sync::Arc};
 use meridian_balancer::{Busy, Routes, Weight};
 use meridian_feed::Move;
 use meridian_mesh::{Health, Load};
-use meridian_region::Found;
+use meridian_region::Answer;
 use meridian_relay::{FromView, ToView, ViewId};
-use meridian_world::{Moment, ObjectId, RegionId, ServerId, Stamp};
+use meridian_view_server::Query;
+use meridian_world::{Moment, RegionId, ServerId, Stamp};
 
 /// From the front to the views.
 #[derive(Debug)]
@@ -27,7 +28,7 @@ pub(crate) enum Request {
     },
     /// The answer to a read by id, or `None` if the object's region has stopped. The read was served
     /// no later than this stamp.
-    Reading(ObjectId, Option<Option<Box<Found>>>, Stamp),
+    Reading(Query, Option<Answer>, Stamp),
 }
 
 /// The front has taken its step, so the views can take theirs.
@@ -69,8 +70,8 @@ pub struct FromViews {
     pub(crate) clock: Stamp,
     /// For sessions, on this server or others.
     pub(crate) messages: Vec<((ServerId, ViewId), FromView)>,
-    /// Objects to read by id.
-    pub(crate) lookups: Vec<ObjectId>,
+    /// Reads by id.
+    pub(crate) lookups: Vec<Query>,
     pub(crate) moves: Vec<Move>,
     /// Regions whose feeds have begun afresh, each with its owner.
     pub(crate) new_owners: Vec<(RegionId, ServerId)>,

@@ -159,9 +159,9 @@ impl Views {
                 self.members = members;
                 self.handle_peers(now, servers);
             }
-            Request::Reading(id, found, clock) => {
+            Request::Reading(query, answer, clock) => {
                 self.clock = self.clock.max(clock);
-                self.server.handle_lookup((now, clock), id, found.as_ref().map(Option::as_deref));
+                self.server.handle_lookup((now, clock), query, answer);
             }
         }
     }

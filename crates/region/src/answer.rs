@@ -5,7 +5,7 @@ use meridian_world::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Cursor, Merged, Page};
+use crate::{Cursor, FormerChild, Merged, Page};
 
 /// A region's reply to one [`Request`](crate::Request).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +37,8 @@ pub enum Answer {
     /// The scan that was to be continued is not kept here, so it must start again. A region keeps
     /// none, and always says so. Its host then puts a page in place of this, if it has one.
     ScanNotKept(Cursor),
+    /// The last news of each object that has left the one that was named, and has not come back.
+    FormerChildren(Box<[FormerChild]>),
 }
 
 /// What a read has found.
@@ -83,6 +85,7 @@ impl Answer {
             Self::Merged(merged) => land.has(merged.region),
             Self::ScanPage(page) => land.has(page.next.region),
             Self::ScanNotKept(cursor) => land.has(cursor.region),
+            Self::FormerChildren(all) => all.iter().all(|it| it.fits(land)),
             Self::Touched(Ok(place)) => land.contains(*place),
             Self::Read(Some(found)) => found.world.fits(land) && land.contains(found.bounds.place),
             Self::Touched(Err(_)) | Self::Unmet | Self::Read(None) | Self::Scanned(_) => true,

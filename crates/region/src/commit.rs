@@ -7,11 +7,12 @@ use meridian_world::{
 };
 
 use crate::{
-    Effects, Fate, InGroup, Transition,
+    Effects, FormerChild, InGroup, Transition,
     exchange::Exchange,
     expiry::{Passers, Uptime},
     forest::Forest,
     format::Rules,
+    former_children::FormerChildren,
     handoff::{Handoff, Visit},
     horizon::Horizon,
     permit::Permit,
@@ -213,31 +214,30 @@ impl<E: Effects> Commit<'_, E> {
 
     /// Publishes every object in `before`, and hands off each group that now belongs elsewhere.
     pub fn publish_groups(&mut self, before: Before) {
-        if self.rules.are_since_4() {
-            self.note_former_children(&before);
-        }
         let roots = before.0.keys().copied().filter(|&id| self.forest[id].parent().is_none());
-        for root in Vec::from_iter(roots) {
+        let roots = Vec::from_iter(roots);
+        if self.rules.are_since_5() {
+            self.note_former_children(&before, &roots);
+        }
+        for root in roots {
             self.publish_group(root, &before, self.residence(root), None);
         }
     }
 
-    /// Has each object that has lost a child carry the news. If it is deleted too, its own parent does.
-    fn note_former_children(&mut self, Before(before): &Before) {
-        let mut fates = BTreeMap::<_, Vec<_>>::new();
-        for (&id, earlier) in before.iter().filter(|(id, _)| self.forest[**id].parent().is_none()) {
-            let mut ancestors = successors(earlier.parent, |it| before[it].parent);
-            let Some(keeper) = ancestors.find(|&it| self.forest[it].body.is_some()) else {
-                continue;
-            };
-            let group = self.forest.downward(id).filter_map(|it| it.record.object(it.id));
-            fates.entry(keeper).or_default().push(match self.forest[id].body {
-                Some(_) => Fate::Detached(group.collect()),
-                None => Fate::Deleted(id, self.forest[id].version),
-            });
+    /// Has each object carry the news of all that no longer hangs from it, directly or not.
+    fn note_former_children(&mut self, Before(before): &Before, roots: &[ObjectId]) {
+        let (forest, mut news) = (&*self.forest, BTreeMap::<_, Vec<_>>::new());
+        for id in roots.iter().flat_map(|&root| forest.downward(root)).map(|it| it.id) {
+            let parent = before[&id].parent;
+            for former in successors(parent, |it| before[it].parent) {
+                if forest.upward(id).all(|it| it.id != former) {
+                    let child = FormerChild::new(id, parent, self.stamp, forest, &self.land);
+                    news.entry(former).or_default().push(child);
+                }
+            }
         }
-        for (keeper, fates) in fates {
-            self.forest[keeper].links_mut().former_children.extend(self.stamp, fates);
+        for (former, news) in news {
+            self.forest[former].links_mut().former_children.extend(news);
         }
     }
 
@@ -278,6 +278,7 @@ impl<E: Effects> Commit<'_, E> {
     fn send_group(&mut self, root: ObjectId, target: RegionId, visit: Option<Box<Visit>>) {
         let mut group = self.forest.take_group(root);
         group.limit_receipts();
+        FormerChildren::limit_group(group.0.iter_mut().map(|(_, record)| record));
         for (_, record) in &mut group.0 {
             record.links_mut().handoffs += 1;
             #[cfg(feature = "planted-bugs")]
@@ -290,7 +291,7 @@ impl<E: Effects> Commit<'_, E> {
 
     fn hand_off(&mut self, target: RegionId, mut handoff: Handoff) {
         for (id, record) in handoff.records_mut() {
-            record.trim_news(self.stamp);
+            record.events.trim(self.stamp);
             if self.rules.are_since_4() {
                 self.passers.note_departure(id, record, self.uptime);
             }

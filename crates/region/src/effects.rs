@@ -1,11 +1,11 @@
 //! What applying an entry means for the rest of the cluster.
 
 use meridian_world::{
-    Bounds, Data, Emitted, Layer, Object, ObjectId, Place, Pose, RegionId, ServerId, Stamp, Version,
+    Bounds, Data, Layer, Object, ObjectId, Place, Pose, RegionId, ServerId, Stamp, Version,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Admission, Affected, Answer, Command, FormerChild, WriterId};
+use crate::{Admission, Affected, Answer, Command, Emitted, FormerChild, WriterId};
 
 /// Hears what a committed entry did. Only a region's owner passes it on.
 pub trait Effects {
@@ -50,8 +50,6 @@ impl Effects for Unheard {
 pub struct Emitter<'a> {
     /// The object.
     pub id: ObjectId,
-    /// Its state, if that has yet to be published. It never is, if the entry changes it again.
-    pub unpublished: Option<&'a Object>,
     /// The bounds of it or its group as last published, unless it is new.
     pub published: Option<Bounds>,
     /// Those bounds now.
@@ -77,7 +75,7 @@ pub struct Transition<'a> {
     pub session: Option<WriterId>,
     /// The events that it has emitted lately.
     pub events: &'a [Emitted],
-    /// The children that have left it lately.
+    /// What has become of the objects that once hung from it.
     pub former_children: &'a [FormerChild],
     /// Where it went, if the step took it out of the region.
     pub departure: Option<Departure>,

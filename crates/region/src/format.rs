@@ -88,7 +88,6 @@ pub(crate) fn before_4<T>(convert: impl FnOnce() -> T) -> T {
 /// field then has its default.
 macro_rules! fields_since {
     ($module:ident, $has_them:path) => {
-        #[allow(dead_code, reason = "no field is marked since_5 yet")]
         pub(crate) mod $module {
             use super::*;
 
@@ -113,6 +112,11 @@ macro_rules! fields_since {
 
 fields_since!(since_4, Rules::are_since_4);
 fields_since!(since_5, Rules::are_since_5);
+
+/// The rules of the bytes that are being read or written.
+pub(crate) fn converting() -> Rules {
+    CONVERTING.get()
+}
 
 /// Stands where earlier formats than 4 have a number that is no longer needed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]

@@ -1,58 +1,61 @@
-//! What has become of the children that have just left an object, which travels with that object.
+//! What has become of the objects that once hung from an object, which travels with that object.
 //!
-//! A mirror may miss a child's leaving, and its region may stop before the feed is mended. If the parent
-//! has gone on by then, a viewer who holds the child on it could never drop the parent, even once that
-//! is deleted. So each region that takes the parent over repeats the news, as it does recent events.
+//! A client that holds a child can't drop its parent, even a deleted one, until it has news of the child.
+//! The region with that news may have stopped. So the commit that takes a child off leaves the child's new
+//! state with each of its former ancestors too, and whoever can hear of one of those can have the news.
+//! Mirrors are told with each handoff, and a view that still waits reads it by the parent's id.
 
-use meridian_world::{Land, Object, ObjectId, Stamp, Version, timing};
+use meridian_world::{Land, Layer, ObjectId, Pose, Stamp, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::append;
+use crate::{Line, forest::Forest, record::Record};
 
-/// Beyond this, the oldest news goes early.
-const MAX_KEPT_BYTES: usize = 8 << 10;
+/// One group keeps the news of so many objects, which is four times as many as it can hold.
+const MAX_KEPT: usize = 4 * meridian_world::MAX_GROUP_OBJECTS;
+/// Beyond this, older news loses its states. The rest still shows that an object is gone or out of sight.
+const MAX_STATE_BYTES: usize = 64 << 10;
 
-/// A child, as the entry that took it off its parent left it.
+/// An object, as the entry that took it out from under another left it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct FormerChild {
+    /// The object. It may have hung from the other by way of a third.
+    pub id: ObjectId,
     /// That entry's.
     pub stamp: Stamp,
-    /// What became of it.
-    pub fate: Fate,
-}
-
-/// What became of a former child.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Fate {
-    /// It was deleted, at this version.
-    Deleted(ObjectId, Version),
-    /// It is the root of this group, in which it comes first and parents precede their children.
-    Detached(Vec<Object>),
+    /// Its version after that entry.
+    pub version: Version,
+    /// Its pose with its place in the world, and its root's layer, unless it was deleted.
+    pub seen: Option<(Pose, Layer)>,
+    /// Its state, and those of its ancestors too if it has a new parent or none.
+    pub line: Line,
 }
 
 impl FormerChild {
-    /// Whether it is too old to pass on. By then a mirror's feed has been mended, or its region has stopped.
-    pub fn has_expired(&self, now: Stamp) -> bool {
-        u128::from(now.0.saturating_sub(self.stamp.0)) > timing::RECOVERY.as_micros()
+    /// An object that had this `former_parent` before the entry with this `stamp`.
+    pub(crate) fn new(
+        id: ObjectId,
+        former_parent: Option<ObjectId>,
+        stamp: Stamp,
+        forest: &Forest,
+        land: &Land,
+    ) -> Self {
+        let seen = forest.world_pose(id, land).map(|pose| (pose, forest.seen_layer(id)));
+        let mut line = Line::of(forest, id);
+        if forest[id].parent() == former_parent {
+            line.0.truncate(1);
+        }
+        Self { id, stamp, version: forest[id].version, seen, line }
     }
 
     /// Whether it can have happened on `land`.
     pub fn fits(&self, land: &Land) -> bool {
-        let Fate::Detached(group) = &self.fate else { return true };
-        let fits = |(at, it): (usize, &Object)| {
-            it.pose.fits_with(&it.data, land) && it.data.parent().is_some() == (at > 0)
-        };
-        !group.is_empty() && group.iter().enumerate().all(fits)
-    }
-
-    fn bytes(&self) -> usize {
-        let mut encoded = Vec::new();
-        append(self, &mut encoded);
-        encoded.len()
+        self.seen.is_none_or(|(pose, _)| pose.fits(land))
+            && self.line.fits(land)
+            && self.line.0.first().is_none_or(|it| (it.id, it.version) == (self.id, self.version))
     }
 }
 
-/// Oldest first.
+/// The last leaving of each object, oldest first. Within one entry, parents precede their children.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct FormerChildren(Vec<FormerChild>);
 
@@ -61,23 +64,49 @@ impl FormerChildren {
         &self.0
     }
 
-    /// Keeps the news of one entry, whose stamp is `now`.
-    pub fn extend(&mut self, now: Stamp, fates: Vec<Fate>) {
-        self.trim(now);
-        let news = fates.into_iter().map(|fate| FormerChild { stamp: now, fate });
-        self.0.extend(news.filter(|it| it.bytes() <= MAX_KEPT_BYTES));
-        let mut bytes = 0;
-        let fitting = self.0.iter().rev().take_while(|it| {
-            bytes += it.bytes();
-            bytes <= MAX_KEPT_BYTES
-        });
-        let excess = self.0.len() - fitting.count();
-        self.0.drain(..excess);
+    /// Keeps the `news` of one entry.
+    pub fn extend(&mut self, news: Vec<FormerChild>) {
+        self.0.retain(|old| news.iter().all(|new| new.id != old.id));
+        self.0.extend(news);
+        Self::limit(&mut [self]);
     }
 
-    /// Drops those that have expired by `now`.
-    pub fn trim(&mut self, now: Stamp) {
-        self.0.retain(|it| !it.has_expired(now));
+    /// Drops the news from before `horizon`.
+    pub fn forget_before(&mut self, horizon: Stamp) {
+        self.0.retain(|it| it.stamp >= horizon);
         self.0.shrink_to(2 * self.0.len());
     }
+
+    /// Holds a group to the limits of one object, since one move hands all of it off.
+    pub fn limit_group<'a>(records: impl Iterator<Item = &'a mut Record>) {
+        let lists = records.filter_map(|it| Some(&mut it.links.as_mut()?.former_children));
+        Self::limit(&mut Vec::from_iter(lists.filter(|it| !it.0.is_empty())));
+    }
+
+    /// The newest entry's news is spared. It weighs no more than the group did before that entry, for
+    /// each ancestor.
+    fn limit(lists: &mut [&mut Self]) {
+        let mut all = Vec::from_iter(lists.iter_mut().flat_map(|it| &mut it.0));
+        all.sort_by_key(|it| std::cmp::Reverse(it.stamp));
+        let Some(newest) = all.first().map(|it| it.stamp) else { return };
+        let last_to_go = all.get(MAX_KEPT).map(|it| it.stamp);
+        let mut bytes = 0;
+        for child in all {
+            bytes += child.line.bytes();
+            let is_spared = child.stamp == newest && child.line.whole().is_some();
+            if bytes > MAX_STATE_BYTES && !is_spared {
+                child.line = Line::default();
+            }
+        }
+        if let Some(last_to_go) = last_to_go {
+            lists.iter_mut().for_each(|it| it.forget_before(last_to_go.next().min(newest)));
+        }
+    }
+}
+
+/// The news that `parent` has of all that has left it, and has not come back.
+pub(crate) fn read(forest: &Forest, parent: ObjectId) -> Vec<FormerChild> {
+    let is_back = |id| forest.has(id) && forest.upward(id).any(|it| it.id == parent);
+    let all = forest.get(parent).map_or(&[][..], Record::former_children);
+    all.iter().filter(|it| !is_back(it.id)).cloned().collect()
 }

@@ -3,12 +3,16 @@
 //! Two regions' feeds reach a mirror in either order. So a region that takes an object over repeats
 //! its recent events, and a mirror can't hear of a later one first. A snapshot repeats them too.
 
-use meridian_world::{Emitted, EventOrder, Stamp};
+use meridian_world::{EventOrder, Stamp};
 use serde::{Deserialize, Serialize};
+
+use crate::{Emitted, Line};
 
 /// A handoff takes a few dozen milliseconds, in which few objects emit more than this.
 const MAX_KEPT: usize = 32;
 const MAX_KEPT_BYTES: usize = 8 << 10;
+/// Beyond this, older events lose the states that they came from. A later state will do as well.
+const MAX_STATE_BYTES: usize = 8 << 10;
 
 /// Oldest first. It is one pointer, since nearly every record has none.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -32,6 +36,13 @@ impl RecentEvents {
         });
         let excess = events.len() - fitting.count();
         events.drain(..excess);
+        let mut state_bytes = event.origin.line.bytes();
+        for line in events.iter_mut().rev().map(|it| &mut it.origin.line) {
+            state_bytes += line.bytes();
+            if state_bytes > MAX_STATE_BYTES {
+                *line = Line::default();
+            }
+        }
         events.push(event);
     }
 

@@ -9,9 +9,10 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Departure, Transition, WriterId,
     expiry::{Silence, Uptime},
-    format::{Rules, since_4},
+    format::{Rules, since_4, since_5},
     format2,
     format3::Rounds,
+    format4::RetiredNews,
     former_children::{FormerChild, FormerChildren},
     gait::Gait,
     horizon::Retention,
@@ -76,6 +77,8 @@ pub(crate) struct Links {
     /// The last change that named its parent was a player's.
     pub is_hung_by_player: bool,
     #[serde(with = "since_4")]
+    pub retired: RetiredNews,
+    #[serde(with = "since_5")]
     pub former_children: FormerChildren,
 }
 
@@ -146,12 +149,6 @@ impl Record {
     #[inline]
     pub fn former_children(&self) -> &[FormerChild] {
         self.links.as_ref().map_or(&[], |links| links.former_children.all())
-    }
-
-    /// Drops the events and the news of former children that have expired by `now`.
-    pub fn trim_news(&mut self, now: Stamp) {
-        self.events.trim(now);
-        self.links.iter_mut().for_each(|links| links.former_children.trim(now));
     }
 
     pub fn links_mut(&mut self) -> &mut Links {
@@ -280,10 +277,11 @@ impl Record {
         if rules.are_since_4() && self.progress_on_arrival == Version(0) {
             self.progress_on_arrival = self.progress();
         }
-        self.trim_news(now);
+        self.events.trim(now);
         if self.retention.is_spared_from(horizon) {
             return false;
         }
+        self.links.iter_mut().for_each(|links| links.former_children.forget_before(horizon));
         self.receipts.forget_before(horizon);
         self.body.is_none()
             && self.retention.is_deletion_behind(horizon)
@@ -310,7 +308,7 @@ impl From<format2::Record> for Record {
             radius_mm: it.radius_mm,
             handoffs: it.handoffs,
             is_hung_by_player,
-            former_children: FormerChildren::default(),
+            ..Links::default()
         });
         Self {
             version: old.version,

@@ -64,6 +64,8 @@ pub enum Operation {
     ReadWithRevocations(ObjectId),
     /// Read the next page of a scan.
     ContinueScan(Cursor),
+    /// Read what has become of the objects that once hung from this one, which may be deleted.
+    ReadFormerChildren(ObjectId),
 }
 
 impl Operation {
@@ -72,6 +74,7 @@ impl Operation {
         match self {
             Self::Change(it) => Some(it.change.id),
             Self::Touch(id) | Self::Read(id) | Self::ReadWithRevocations(id) => Some(*id),
+            Self::ReadFormerChildren(id) => Some(*id),
             Self::Scan | Self::ContinueScan(_) => None,
         }
     }

@@ -1,12 +1,13 @@
 //! Serving one gateway's batch of requests.
 
-use meridian_world::{Edit, Emission, Emitted, ObjectId, Outcome, Refusal};
+use meridian_world::{Edit, Emission, ObjectId, Outcome, Refusal};
 
 use crate::{
-    Answer, Batch, Command, Effects, Emitter, Found, Merged, Operation, Request, Submission,
-    WriterId, attaching,
+    Answer, Batch, Command, Effects, Emitted, Emitter, Merged, Operation, Origin, Request,
+    Submission, WriterId, attaching,
     batch_reader::{BatchReader, Heading},
     commit::{Commit, Unpublished},
+    former_children,
     record::Record,
     request::Attempt,
     rights,
@@ -109,6 +110,9 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
                 let object = record.and_then(|it| it.object(*id));
                 Answer::ReadWithRevocations(Box::new((object, revoked.unwrap_or_default())))
             }
+            Operation::ReadFormerChildren(id) => {
+                Answer::FormerChildren(former_children::read(forest, *id).into())
+            }
             // A follower's answer goes nowhere, and this one would be costly.
             Operation::Scan if !E::HEARD || exchange.is_missing_records() => Answer::Unavailable,
             Operation::ContinueScan(cursor) => Answer::ScanNotKept(*cursor),
@@ -204,21 +208,18 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
     }
 
     fn emit(&mut self, id: ObjectId, emission: &Emission) {
-        let Commit { forest, effects, land, stamp, .. } = &mut *self.commit;
-        let Some(Found { world, bounds, layer, .. }) = forest.read(id, land) else { return };
+        let Commit { forest, effects, land, stamp, rules, .. } = &mut *self.commit;
+        let Some(mut event) = Emitted::new(id, emission, *stamp, forest, land) else { return };
+        let Some(bounds) = forest.root_of(id).record.bounds() else { return };
         let record = &mut forest[id];
-        let run = self.unpublished.as_ref().filter(|_| record.parent().is_none());
-        let unpublished = run.and_then(|_| record.object(id));
-        let published = match run {
+        let published = match self.unpublished.as_ref().filter(|_| record.parent().is_none()) {
             Some(run) => run.before.map(|pose| record.bounds_at(pose)),
             None => Some(bounds),
         };
-        let group = (!record.children().is_empty()).then_some(bounds);
-        let (payload, radius_mm) = (emission.payload.clone(), emission.radius_mm);
-        let order = record.events.next_order(*stamp);
-        let event = Emitted { order, pose: world, layer, group, payload, radius_mm };
-        let (unpublished, earlier) = (unpublished.as_ref(), record.events.all());
-        effects.emitted(Emitter { id, unpublished, published, bounds, earlier }, &event);
+        effects.emitted(Emitter { id, published, bounds, earlier: record.events.all() }, &event);
+        if !rules.are_since_5() {
+            event.origin = Origin::default();
+        }
         record.events.push(event);
     }
 }

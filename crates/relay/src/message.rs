@@ -157,6 +157,8 @@ pub struct FrameHeader {
     pub has_layers: bool,
     /// Whether the set still has objects from a `Watch` that no frame has named.
     pub is_replayable: bool,
+    /// The step of its [`Bookmark`](meridian_view::Bookmark), if it has one.
+    pub bookmark: Option<u32>,
 }
 
 /// A view's last word.

@@ -79,6 +79,7 @@ mod tests {
             floor,
             digest: 0,
             set_size: 0,
+            bookmark: None,
             is_throttled,
             has_layers,
             is_replayable: false,

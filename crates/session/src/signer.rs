@@ -1,7 +1,7 @@
 //! What a client carries from server to server, signed so that it can't be forged.
 
-use meridian_view::DigestKey;
-use meridian_world::{ObjectId, Stamp};
+use meridian_view::{Bookmark, DigestKey};
+use meridian_world::{ObjectId, ServerId, Stamp};
 use ring::hmac;
 use serde::{Deserialize, Serialize};
 
@@ -11,6 +11,8 @@ use crate::redirects::Transfer;
 const TAG_BYTES: usize = 10;
 /// A signed stamp, without anything that may follow it.
 const FLOOR_BYTES: usize = size_of::<Stamp>() + TAG_BYTES;
+/// A signed size of a set, which is longer than a bookmark.
+const SET_SIZE_BYTES: usize = size_of::<u32>() + TAG_BYTES;
 
 /// Names a session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,20 +82,31 @@ impl Signer {
     /// Puts in `signed` a floor that is good only for this `avatar`, with the set that has `digest`.
     pub(crate) fn sign_floor(
         &self,
-        floor: Stamp,
+        (floor, bookmark): (Stamp, Option<Bookmark>),
         (avatar, digest): (ObjectId, u64),
         signed: &mut Vec<u8>,
     ) {
+        signed.clear();
+        signed.extend(floor.0.to_le_bytes());
+        if let Some(Bookmark { server, step }) = bookmark {
+            signed.extend([server.0, step].into_iter().flat_map(u32::to_le_bytes));
+        }
         // No client knows any digest, so none can make up for another avatar with another set.
-        self.sign_stamp(Label::Floor, floor, digest ^ avatar.0, signed);
+        signed.extend(self.tag(Label::Floor, signed, digest ^ avatar.0));
     }
 
     pub(crate) fn check_floor(
         &self,
         signed: &[u8],
         (avatar, digest): (ObjectId, u64),
-    ) -> Option<Stamp> {
-        self.check_stamp(Label::Floor, signed.get(..FLOOR_BYTES)?, digest ^ avatar.0)
+    ) -> Option<(Stamp, Option<Bookmark>)> {
+        let body = self.check(Label::Floor, split_floor(signed).0, digest ^ avatar.0)?;
+        let (floor, rest) = body.split_first_chunk()?;
+        let bookmark = rest.split_first_chunk().and_then(|(server, step)| {
+            let server = ServerId(u32::from_le_bytes(*server));
+            Some(Bookmark { server, step: u32::from_le_bytes(step.try_into().ok()?) })
+        });
+        Some((Stamp(u64::from_le_bytes(*floor)), bookmark))
     }
 
     /// Adds to a `signed` floor that this avatar has had a set of this `size`.
@@ -103,28 +116,17 @@ impl Signer {
     }
 
     pub(crate) fn set_size_in(&self, floor: &[u8], avatar: ObjectId) -> Option<u32> {
-        let body = self.check(Label::SetSize, floor.get(FLOOR_BYTES..)?, avatar.0)?;
+        let body = self.check(Label::SetSize, split_floor(floor).1, avatar.0)?;
         Some(u32::from_le_bytes(body.try_into().ok()?))
     }
 
     pub(crate) fn sign_timestamp(&self, clock: Stamp) -> Vec<u8> {
-        let mut signed = Vec::new();
-        self.sign_stamp(Label::Timestamp, clock, 0, &mut signed);
-        signed
+        let body = clock.0.to_le_bytes();
+        body.into_iter().chain(self.tag(Label::Timestamp, &body, 0)).collect()
     }
 
     pub(crate) fn check_timestamp(&self, signed: &[u8]) -> Option<Stamp> {
-        self.check_stamp(Label::Timestamp, signed, 0)
-    }
-
-    fn sign_stamp(&self, label: Label, stamp: Stamp, implied: u64, signed: &mut Vec<u8>) {
-        let body = stamp.0.to_le_bytes();
-        signed.clear();
-        signed.extend(body.into_iter().chain(self.tag(label, &body, implied)));
-    }
-
-    fn check_stamp(&self, label: Label, signed: &[u8], implied: u64) -> Option<Stamp> {
-        Some(Stamp(u64::from_le_bytes(self.check(label, signed, implied)?.try_into().ok()?)))
+        Some(Stamp(u64::from_le_bytes(self.check(Label::Timestamp, signed, 0)?.try_into().ok()?)))
     }
 
     fn check<'a>(&self, label: Label, signed: &'a [u8], implied: u64) -> Option<&'a [u8]> {
@@ -149,6 +151,12 @@ impl Signer {
     }
 }
 
+/// A floor without the size of its set, and that size. Its length says whether it has one.
+fn split_floor(signed: &[u8]) -> (&[u8], &[u8]) {
+    let has_size = signed.len() >= FLOOR_BYTES + SET_SIZE_BYTES;
+    signed.split_at(signed.len() - if has_size { SET_SIZE_BYTES } else { 0 })
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -157,8 +165,9 @@ mod tests {
     fn only_an_untouched_floor_of_this_cluster_is_good_and_only_with_its_own_avatar_and_set() {
         let own = (ObjectId(7), 0);
         let (signer, mut floor) = (Signer::new(b"secret", 1), Vec::new());
-        signer.sign_floor(Stamp(1 << 40), own, &mut floor);
-        assert_eq!(signer.check_floor(&floor, own), Some(Stamp(1 << 40)));
+        let body = (Stamp(1 << 40), Some(Bookmark { server: ServerId(3), step: 9 }));
+        signer.sign_floor(body, own, &mut floor);
+        assert_eq!(signer.check_floor(&floor, own), Some(body));
         assert_eq!(signer.check_floor(&floor, (ObjectId(7), 1)), None);
         assert_eq!(signer.check_floor(&floor, (ObjectId(8), 0)), None);
         assert_eq!((signer.check_ticket(&floor), signer.check_timestamp(&floor)), (None, None));

@@ -137,6 +137,11 @@ impl ViewLink {
         let ending = ending.filter(|it| self.expect(it.frames).is_ok());
         let (handed_back, advice) = ending.map_or((None, None), |it| (it.held, it.next));
         let (held, was_live) = match mem::replace(self, Self::Moved { since: now, from: None }) {
+            Self::Opening { held, .. } if held.bookmark.is_some() => {
+                // Its server has said what it knows of the set, or never will.
+                let as_it_came = || Arc::new(HeldSet { bookmark: None, ..HeldSet::clone(&held) });
+                (Some(handed_back.unwrap_or_else(as_it_came)), false)
+            }
             Self::Opening { held, .. } => (Some(held), false),
             Self::Live(Live { copy, floor, is_replayable, .. }) => {
                 let followed =
@@ -186,6 +191,7 @@ mod tests {
             is_throttled,
             has_layers,
             is_replayable: true,
+            bookmark: None,
         };
         let nothing_new = Bytes::from_static(&[1, 0, 0, 0, 0, 0]);
         assert!(link.take_frame((Moment(0), ServerId(0)), &header, &nothing_new).is_ok());

@@ -4,10 +4,14 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use meridian_relay::{FromView, ViewId};
-use meridian_view::{Scratch, View, prefetch};
-use meridian_world::{ObjectId, ServerId, Stamp, Workers};
+use meridian_view::{Scratch, prefetch};
+use meridian_world::{ServerId, Workers};
 
-use crate::{hosted_view::HostedView, mirror_state::MirrorState};
+use crate::{
+    Query,
+    hosted_view::{HostedView, Mirrored},
+    mirror_state::MirrorState,
+};
 
 /// Few enough that threads finish together, and enough that neighbours share a thread's cache.
 const VIEWERS_AT_A_TIME: RangeInclusive<usize> = 16..=64;
@@ -34,7 +38,7 @@ struct Job {
     frame: Vec<u8>,
     frames: Vec<Letter>,
     /// For each view that lacks any.
-    missing: Vec<Vec<ObjectId>>,
+    missing: Vec<Vec<Query>>,
 }
 
 /// What some views' turns came to.
@@ -55,8 +59,12 @@ impl FrameWriter {
         piece: impl Fn(&[Due]) -> usize + Sync,
     ) -> Written {
         self.jobs.resize_with(workers.count(), Job::default);
-        let (view, horizon) = (&state.view, state.mirror.horizon());
-        workers.share(due, &mut self.jobs, piece, |job, due| job.write(view, horizon, due));
+        let mirror = Mirrored {
+            view: &state.view,
+            horizon: state.mirror.horizon(),
+            first_bookmark: state.first_bookmark(),
+        };
+        workers.share(due, &mut self.jobs, piece, |job, due| job.write(mirror, due));
 
         let mut written = Written::default();
         for job in &mut self.jobs {
@@ -82,17 +90,19 @@ pub(crate) fn neighbours(due: &[Due]) -> usize {
 }
 
 impl Job {
-    fn write(&mut self, mirror: &View, horizon: Stamp, due: &mut [Due]) {
+    fn write(&mut self, mirror: Mirrored, due: &mut [Due]) {
         for at in 0..due.len() {
             // In two stages, since a view must be read to find the rest of its memory.
             due.get(at + 2).into_iter().for_each(|later| prefetch::<HostedView>(later.view));
             due.get(at + 1).into_iter().for_each(|next| next.view.viewer().prefetch());
             let Due { view, is_fed } = &mut due[at];
             let (session, memory) = (view.session(), (&mut self.scratch, &mut self.frame));
-            view.write_frames((mirror, horizon), memory, |header, frame| {
+            view.write_frames(mirror, memory, |header, frame| {
                 self.frames.push((session, FromView::Frame(header, Bytes::copy_from_slice(frame))));
             });
-            let missing = Vec::from_iter(self.scratch.drain_missing().filter(|_| *is_fed));
+            let mut missing =
+                Vec::from_iter(self.scratch.drain_parents().map(Query::FormerChildren));
+            missing.extend(self.scratch.drain_missing().filter(|_| *is_fed).map(Query::State));
             self.missing.extend(Some(missing).filter(|it| !it.is_empty()));
         }
     }

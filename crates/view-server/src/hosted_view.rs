@@ -35,6 +35,17 @@ pub(crate) struct HostedView {
     is_rationed: bool,
     /// It ends after its next frame.
     leaving: Option<Departure>,
+    /// Until its first frame: its set, if the mirror knew more of that than the session does.
+    resumed: Option<Arc<HeldSet>>,
+}
+
+/// What frames are written from.
+#[derive(Clone, Copy)]
+pub(crate) struct Mirrored<'a> {
+    pub view: &'a View,
+    /// The mirror has shown nothing above this.
+    pub horizon: Stamp,
+    pub first_bookmark: u32,
 }
 
 #[derive(Clone, Copy)]
@@ -58,10 +69,12 @@ impl HostedView {
         now: Moment,
         session: (ServerId, ViewId),
         opening: &Opening,
+        resumed: Option<Arc<HeldSet>>,
         state: &mut MirrorState,
     ) -> Self {
         let fresh = HeldSet { floor: state.least_floor(now), ..HeldSet::default() };
-        let held = if *opening.held == HeldSet::default() { &fresh } else { &*opening.held };
+        let held = resumed.as_deref().unwrap_or(&opening.held);
+        let held = if *held == HeldSet::default() { &fresh } else { held };
         // Asked now, so that the answers are here by the time that the avatar is.
         state.mirror.await_stamp_everywhere(held.floor);
         Self {
@@ -81,6 +94,7 @@ impl HostedView {
             vain_turns: None,
             is_rationed: false,
             leaving: None,
+            resumed,
         }
     }
 
@@ -221,10 +235,10 @@ impl HostedView {
     }
 
     /// Writes the next frames in `out`, and has each sent. There is seldom more than one, and none
-    /// if there is nothing to say. The mirror has shown nothing above `horizon`.
+    /// if there is nothing to say.
     pub fn write_frames(
         &mut self,
-        (view, horizon): (&View, Stamp),
+        Mirrored { view, horizon, first_bookmark }: Mirrored,
         (scratch, out): (&mut Scratch, &mut Vec<u8>),
         mut send: impl FnMut(FrameHeader, &[u8]),
     ) {
@@ -237,7 +251,9 @@ impl HostedView {
             let (has_layers, is_replayable) =
                 (self.viewer.has_layers(), self.viewer.is_replayable());
             let set_size = self.viewer.set_size() as u32;
+            let step = self.viewer.bookmark().filter(|_| frame.end == out.len());
             let header = FrameHeader {
+                bookmark: step.map(|it| first_bookmark.wrapping_add(it as u32)),
                 number,
                 floor,
                 digest,
@@ -247,7 +263,7 @@ impl HostedView {
                 is_replayable,
             };
             send(header, &out[frame]);
-            self.frames += 1;
+            (self.frames, self.resumed) = (self.frames + 1, None);
         }
     }
 
@@ -262,7 +278,7 @@ impl HostedView {
         let held = (self.frames > 0).then(|| view.export(&self.viewer, self.floor)).flatten();
         Ending {
             frames: self.frames,
-            held: held.map(Arc::new),
+            held: held.map(Arc::new).or_else(|| self.resumed.clone()),
             avatar: view.observe(self.viewer.avatar()),
             next: self.leaving.and_then(|it| it.to).filter(|_| footing != Footing::Lost),
         }

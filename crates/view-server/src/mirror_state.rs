@@ -3,15 +3,15 @@
 use std::time::Duration;
 
 use meridian_feed::{Delivery, Mirror, Observation};
-use meridian_region::Found;
+use meridian_region::{Answer, Found};
 use meridian_relay::Clearance;
-use meridian_view::{Config, DigestKey, Key, Reading, View, Viewer};
+use meridian_view::{Config, DigestKey, FormerChildren, HeldSet, Key, Reading, Step, View, Viewer};
 use meridian_world::{Moment, ObjectId, RegionId, ServerId, Stamp, World, timing};
 
 use crate::{
     coverage::Coverage,
     hosted_view::HostedView,
-    lookups::{Lookup, Lookups},
+    lookups::{Lookup, Lookups, Query},
 };
 
 /// All that this server's views share.
@@ -30,6 +30,8 @@ pub(crate) struct MirrorState {
     woke: Option<Moment>,
     /// A publisher that is well speaks at least this often.
     pub feed_silence: Duration,
+    /// Bookmarks count steps from here, so that those of an earlier process name none of this one's.
+    first_bookmark: u32,
 }
 
 impl MirrorState {
@@ -49,6 +51,7 @@ impl MirrorState {
             outage_ended: Stamp(0),
             woke: None,
             feed_silence: timing::LINK_SILENCE,
+            first_bookmark: seed as u32,
         }
     }
 
@@ -100,6 +103,18 @@ impl MirrorState {
         }
     }
 
+    /// What to add to a step, for its [`Bookmark`](meridian_view::Bookmark).
+    pub fn first_bookmark(&self) -> u32 {
+        self.first_bookmark
+    }
+
+    /// All that the mirror knows of a set from a `Watch`, if it has lately written that set's last frame.
+    pub fn resume(&self, me: ServerId, avatar: ObjectId, held: &HeldSet) -> Option<HeldSet> {
+        let (bookmark, now) = (held.bookmark.filter(|it| it.server == me)?, self.view.steps());
+        let age = self.first_bookmark.wrapping_add(now as u32).wrapping_sub(bookmark.step);
+        self.view.resume(avatar, held, now.checked_sub(Step::from(age))?, self.mirror.horizon())
+    }
+
     /// Whether a player may see from its `avatar`, as the mirror has that `now`.
     ///
     /// A layer may have been revoked in a region that the mirror no longer hears from. So a player who
@@ -129,24 +144,41 @@ impl MirrorState {
     }
 
     /// Asks for the mirror's orphans, and for the objects that each viewer holds and the mirror lacks.
-    pub fn look_up(&mut self, missing: impl Iterator<Item = Vec<ObjectId>>) {
+    pub fn look_up(&mut self, missing: impl Iterator<Item = Vec<Query>>) {
         let asked = self.view.steps();
         self.lookups.end_rests(asked);
         for orphan in self.mirror.orphans() {
-            self.lookups.ask(orphan.id, Lookup { asked, orphan: Some(orphan) });
+            self.lookups.ask(Query::State(orphan.id), Lookup { asked, orphan: Some(orphan) });
         }
-        missing.for_each(|ids| self.lookups.ask_for_view(&ids, asked));
+        missing.for_each(|all| self.lookups.ask_for_view(&all, asked));
     }
 
-    /// `found` is `None` if the object's region has stopped.
-    pub fn handle_lookup(
+    /// There is no `answer` if the object's region has stopped.
+    pub fn handle_lookup(&mut self, clocks: (Moment, Stamp), query: Query, answer: Option<Answer>) {
+        match (query, answer) {
+            (Query::State(id), Some(Answer::Read(found))) => {
+                self.handle_state(clocks, id, Some(found.as_deref()))
+            }
+            (Query::State(id), _) => self.handle_state(clocks, id, None),
+            (Query::FormerChildren(parent), answer) => {
+                let lookup = self.lookups.finish(query, self.view.steps(), |_| true);
+                if let Some((Lookup { asked, .. }, Answer::FormerChildren(found))) =
+                    lookup.zip(answer)
+                {
+                    self.view.handle_former_children(parent, FormerChildren { found, asked });
+                }
+            }
+        }
+    }
+
+    fn handle_state(
         &mut self,
         (now, clock): (Moment, Stamp),
         id: ObjectId,
         found: Option<Option<&Found>>,
     ) {
         let in_vain = |lookup: &Lookup| found.is_none() || lookup.orphan.is_some();
-        let lookup = self.lookups.finish(id, self.view.steps(), in_vain);
+        let lookup = self.lookups.finish(Query::State(id), self.view.steps(), in_vain);
         let Some((Lookup { asked, orphan }, found)) = lookup.zip(found) else {
             return;
         };

@@ -3,19 +3,20 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     mem,
+    sync::Arc,
     time::Duration,
 };
 
 use meridian_balancer::Weight;
 use meridian_feed::{Delivery, Mirror, Move, ToPublisher};
 use meridian_mesh::Health;
-use meridian_region::{Found, WriterId};
+use meridian_region::{Answer, WriterId};
 use meridian_relay::{Ending, FromView, Opening, ToView, ViewId};
 use meridian_view::{Config, DigestKey, Key, View, Viewer};
-use meridian_world::{Moment, ObjectId, RegionId, ServerId, Stamp, Workers, World, timing};
+use meridian_world::{Moment, RegionId, ServerId, Stamp, Workers, World, timing};
 
 use crate::{
-    Review,
+    Query, Review,
     frames::{Due, FrameWriter, Letter, Written, neighbours},
     hosted_view::{Footing, HostedView},
     mirror_state::MirrorState,
@@ -156,11 +157,12 @@ impl ViewServer {
     ) -> Option<FromView> {
         let Conditions { now, config, is_overloaded, .. } = *conditions;
         let is_turned_away = opening.held.objects.is_empty() && self.unserved >= LONGEST_LINE;
+        let resumed = self.state.resume(self.me, opening.avatar, &opening.held).map(Arc::new);
         if is_turned_away || !self.state.coverage.covers(opening.place, None) {
-            let ending = Ending { frames: 0, held: None, avatar: None, next: None };
+            let ending = Ending { frames: 0, held: resumed, avatar: None, next: None };
             return Some(FromView::Ended(Box::new(ending)));
         }
-        let mut view = HostedView::new(now, session, opening, &mut self.state);
+        let mut view = HostedView::new(now, session, opening, resumed, &mut self.state);
         view.handle_poll(now, (opening.credit, opening.terms), config, is_overloaded);
         self.views
             .insert(view)
@@ -431,20 +433,15 @@ impl ViewServer {
         self.state.mirror.poll_requests(now, silence)
     }
 
-    /// The next object to read by id.
-    pub fn poll_lookup(&mut self) -> Option<ObjectId> {
+    /// The next read by id.
+    pub fn poll_lookup(&mut self) -> Option<Query> {
         self.state.lookups.poll().inspect(|_| self.counters.lookups += 1)
     }
 
     /// The answer to such a read, or `None` if the object's region has stopped. The cluster's clock
     /// is at least the stamp at which it was served.
-    pub fn handle_lookup(
-        &mut self,
-        clocks: (Moment, Stamp),
-        id: ObjectId,
-        found: Option<Option<&Found>>,
-    ) {
-        self.state.handle_lookup(clocks, id, found);
+    pub fn handle_lookup(&mut self, clocks: (Moment, Stamp), query: Query, answer: Option<Answer>) {
+        self.state.handle_lookup(clocks, query, answer);
     }
 }
 
@@ -453,7 +450,7 @@ mod tests {
     use meridian_feed::Scene;
     use meridian_gateway::ConnectionId;
     use meridian_view::{HeldSet, Source};
-    use meridian_world::{Inline, Object, Place, Pose, Version};
+    use meridian_world::{Inline, Object, ObjectId, Place, Pose, Version};
 
     use super::*;
 

@@ -4,27 +4,32 @@
 //! client's last one, so an object is held back until it is known to be current as of the floor.
 //!
 //! A brought object is dropped only on evidence: a version, no older than the client's, that is
-//! deleted or out of sight. That comes from the last view, from this mirror, or from a read by id.
+//! deleted or out of sight. That comes from the last view, from this mirror, from a read by id,
+//! or from [a former parent](former_parents).
 //!
 //! A client may bring the same set again and again, so the moment of a drop must not tell it that
 //! an object is hidden rather than gone. A hidden object is therefore read by id like any that the
 //! mirror lacks, and all such objects are dropped a fixed time after their reads began, wherever their regions are.
 //! Only one that this mirror has just seen vanish is dropped at once, since that is so whatever became of it.
+//! So is all of a set that [the mirror of its last frame](crate::resumption) still remembers.
 //!
 //! Whatever is held back or kept, the client never has a child without its parent.
 
+mod former_parents;
 mod held_groups;
 
 use std::num::NonZeroU32;
 
 use meridian_feed::Observation;
-use meridian_index::{Eye, Index, Look, Mask, Slot};
+use meridian_index::{Eye, Index, Look, Slot};
 use meridian_protocol::frame::Carry;
+use meridian_region::FormerChild;
 use meridian_world::{HashMap, HashSet, Object, ObjectId, RegionId, Stamp, Viewpoint};
 
 use self::held_groups::HeldGroups;
 use crate::{
     HeldObjects, HeldSet, Key, Known, Source, Step,
+    extra_frame::{Member, Name},
     objects::{Entry, Objects},
     readings::{Reading, Readings},
 };
@@ -45,6 +50,8 @@ pub(crate) struct Awaited {
     pub floors: HashMap<RegionId, Stamp>,
     /// Held objects that must be read by id.
     pub missing: Vec<ObjectId>,
+    /// Held parents whose former children must be read.
+    pub parents: Vec<ObjectId>,
 }
 
 /// The changes to one viewer's set in one frame.
@@ -62,17 +69,6 @@ pub(crate) struct Moves {
 }
 
 impl Moves {
-    /// By key: what leaves with this frame, and all that had a handle before it.
-    pub fn leaving_and_held_before(&self, eye: &Eye) -> [Mask; 2] {
-        let (mut leaving, mut held) = <(Mask, Mask)>::default();
-        self.leaves.iter().for_each(|&key| leaving.insert(key as usize));
-        eye.seen().iter().for_each(|slot| held.insert(eye.key(slot) as usize));
-        let new = self.enters.iter().chain(self.rebinds.iter().map(|(_, key, _)| key));
-        new.for_each(|&key| held.remove(key as usize));
-        held.unite(&leaving);
-        [leaving, held]
-    }
-
     pub fn clear(&mut self) {
         self.drops.clear();
         self.dropped_ids.clear();
@@ -126,6 +122,8 @@ impl Claims {
 #[derive(Debug)]
 pub(crate) struct Admission {
     floor: Stamp,
+    /// What that was as the viewer came.
+    first_floor: Stamp,
     /// The objects that the viewer came with, until frames have named them all.
     held: HeldObjects,
     /// Those that no frame has named yet, in order of id. They are listed only at the first look,
@@ -154,6 +152,8 @@ struct Brought {
     is_carried: bool,
     /// For a probe: the step at which a read of it was first needed, and the last reading.
     read: Option<Box<(Step, Option<Reading>)>>,
+    /// What a former parent knows of it, which is no older than what the client has.
+    news: Option<Box<FormerChild>>,
 }
 
 /// A pinned parent that has a handle is out of view. Only a new view can keep it in the set.
@@ -193,6 +193,7 @@ impl Admission {
     pub fn new(held: &HeldSet, now: Step) -> Self {
         Self {
             floor: held.floor,
+            first_floor: held.floor,
             groups: HeldGroups::new(&held.parents),
             is_replayable: held.is_replayable,
             held: held.objects.clone(),
@@ -209,6 +210,16 @@ impl Admission {
 
     pub fn floor(&self) -> Stamp {
         self.floor
+    }
+
+    /// The floor that the viewer came with.
+    pub fn first_floor(&self) -> Stamp {
+        self.first_floor
+    }
+
+    /// The client has been shown something of this `stamp`.
+    pub fn raise_floor(&mut self, stamp: Stamp) {
+        self.floor = self.floor.max(stamp);
     }
 
     pub fn is_replayable(&self) -> bool {
@@ -228,6 +239,17 @@ impl Admission {
     /// Whether this is one of them.
     pub fn has_unnamed(&self, id: ObjectId) -> bool {
         self.position_of(id).is_some()
+    }
+
+    /// One of them, as the client has it.
+    pub fn member(&self, id: ObjectId) -> Option<Member> {
+        let name = Name::Position(self.brought[self.position_of(id)?].position);
+        Some(Member { name, parent: self.groups.as_ref().and_then(|it| it.parent_of(id)) })
+    }
+
+    /// What was known of an object as it was brought, for as long as any is unnamed. This searches them all.
+    pub fn brought_as(&self, id: ObjectId) -> Option<Known> {
+        self.held.ids().position(|it| it == id).map(|position| self.held.known(position))
     }
 
     /// Those of them that have a parent, each with it.
@@ -251,6 +273,9 @@ impl Admission {
                 .filter(|&key| gate.objects.placed(key, gate.index).is_some());
             self.brought[at].is_mirrored = key.is_some_and(|key| self.allows(key, eye, gate));
         }
+        if self.has_unnamed_children() {
+            self.ask_former_parents(gate);
+        }
     }
 
     /// Where each brought child is among those that no frame has named yet.
@@ -270,6 +295,7 @@ impl Admission {
             is_mirrored: false,
             is_carried: false,
             read: None,
+            news: None,
         }));
     }
 
@@ -436,7 +462,10 @@ impl Brought {
     ) -> Option<Stamp> {
         match self.is_mirrored || self.is_out_of_sight(held, gate) {
             true => Some(floor),
-            false => self.seek_evidence(held, floor, began, gate),
+            false => self.seek_evidence(held, floor, began, gate).or_else(|| {
+                let news = self.news.as_ref().filter(|it| !gate.sees(Observation::of_former(it)));
+                news.map(|it| it.stamp.max(floor))
+            }),
         }
     }
 
@@ -526,7 +555,7 @@ fn is_no_older((key, entry): (Key, &Entry), last: Observation, index: &Index) ->
 
 /// How much of the mirror's object the client lacks.
 #[inline(always)]
-fn lack(known: Known, entry: &Entry) -> Carry {
+pub(crate) fn lack(known: Known, entry: &Entry) -> Carry {
     let (version, lacks) = match known {
         Known::AtLeast(version) => (version, Carry::Nothing),
         Known::Observed { last, lacks } => (last.version, lacks),

@@ -11,14 +11,14 @@
 use std::cell::OnceCell;
 
 use meridian_index::{Eye, Index, Mask};
-use meridian_protocol::frame::Carry;
-use meridian_world::{Area, Bounds, Emitted, ObjectId, Place, Stamp, Threshold, Viewpoint};
+use meridian_region::Emitted;
+use meridian_world::{Area, Bounds, ObjectId, Threshold, Viewpoint};
 
 use crate::{
-    Key, Source, Step,
+    Key, Source, Standpoint, Step,
     admission::{Admission, Feeds, Moves},
     event_log::Logged,
-    groups::{self, Groups},
+    groups::Groups,
     objects::Objects,
 };
 
@@ -34,9 +34,9 @@ pub(crate) struct Earshot<'a> {
     pub avatar: ObjectId,
     pub from: &'a Viewpoint,
     /// Where it was at its last two looks, as far as that is known.
-    pub trail: [Option<Place>; 2],
-    /// Its set has no state with a higher stamp, apart from those that this frame brings.
-    pub last_listened: Stamp,
+    pub trail: [Option<Standpoint>; 2],
+    /// The world's.
+    pub threshold: Threshold,
     /// A planted bug.
     pub ignores_layers: bool,
     pub eye: &'a Eye,
@@ -90,9 +90,9 @@ impl Earshot<'_> {
             }
         };
         let was_near = || {
-            logged.riders.contains(&self.avatar)
+            self.has_ridden_in_range(&logged.event)
                 || self.may_have_been_near(logged)
-                || self.has_ridden_with(key, logged)
+                || self.has_boarded_from_in_range(key, &logged.event)
         };
         (is_in_sight && !self.enters(key) && was_near()).then_some(distance)
     }
@@ -103,36 +103,32 @@ impl Earshot<'_> {
         region.map_or(stamp, |it| stamp.max(self.feeds.0[it.index()])) < logged.event.order.stamp
     }
 
-    /// Whether the viewer and this object have one root, and nothing else above either has moved
-    /// since the emission. Then they were no farther apart than their offsets put them. The edge of
-    /// the land may have brought them nearer now, so it is the offsets that must be in range.
-    fn has_ridden_with(&self, key: Key, logged: &Logged) -> bool {
-        // Only stamps can tell, since a repeated event comes after changes that followed it.
-        let emitted = logged.event.order.stamp;
-        // A mirror that the group has only just come to doesn't know how long it has hung so. The client does.
-        let is_as_brought =
-            |key| self.moves.rebinds.iter().any(|it| (it.1, it.2) == (key, Carry::Nothing));
-        let root_if_rigid = |key| {
-            let (root, mut chain) = (self.index.upward(key).last(), self.index.upward(key));
-            let is_still = |it| {
-                Some(it) == root
-                    || self.objects.hung_since(it) < emitted
-                    || self.last_listened < emitted && is_as_brought(it)
-            };
-            root.filter(|_| chain.all(is_still))
+    /// Whether the viewer was in the emitter's group, and in range by the threshold that it had then.
+    fn has_ridden_in_range(&self, event: &Emitted) -> bool {
+        event.origin.riders.iter().find(|it| it.id == self.avatar).is_some_and(|rider| {
+            let threshold = rider.threshold.map_or(self.threshold, |own| own.max(self.threshold));
+            rider.distance_mm <= range_mm(event, threshold)
+        })
+    }
+
+    /// Whether the viewer is in the emitter's group now, and one of its last frames was seen from within
+    /// range of the emission, by the threshold of that frame.
+    fn has_boarded_from_in_range(&self, key: Key, event: &Emitted) -> bool {
+        let root_of = |key| self.index.upward(key).last();
+        let was_in_range = |then: Standpoint| {
+            then.place != self.from.place
+                && event.carries(event.pose.place, then.place).is_some()
+                && then.threshold.is_visible(&event.pose, then.place)
         };
-        let own = self.objects.find(self.avatar, None).and_then(root_if_rigid);
-        own.is_some()
-            && own == root_if_rigid(key)
-            && groups::distance_mm([self.avatar, logged.id], self.objects)
-                .is_some_and(|apart_mm| apart_mm <= range_mm(&logged.event, self.from.threshold))
+        self.trail.into_iter().flatten().any(was_in_range)
+            && self.objects.find(self.avatar, None).is_some_and(|own| root_of(own) == root_of(key))
     }
 
     /// Whether the viewer has lately come far enough to have been in range of the emission. An event
     /// doesn't follow its object to those who stand where that arrives.
     fn may_have_been_near(&self, Logged { event, .. }: &Logged) -> bool {
         let here = self.from.place;
-        let ways = self.trail.into_iter().flatten().map(|it| here.distance_squared(it));
+        let ways = self.trail.into_iter().flatten().map(|it| here.distance_squared(it.place));
         let travelled_mm = ways.max().unwrap_or(0).isqrt();
         let reach_mm = travelled_mm + range_mm(event, self.from.threshold);
         travelled_mm > 0 && here.distance_squared(event.pose.place) <= reach_mm.saturating_pow(2)
@@ -178,7 +174,7 @@ impl Earshot<'_> {
 }
 
 /// The farthest from its emission that a viewer with this threshold can be, and hear an event.
-pub(crate) fn range_mm(event: &Emitted, threshold: Threshold) -> u64 {
+fn range_mm(event: &Emitted, threshold: Threshold) -> u64 {
     let Bounds { size_mm, radius_mm, .. } = event.group.unwrap_or(event.pose.into());
     let sight_mm = threshold.sight(size_mm).radius_mm().saturating_add(2 * radius_mm);
     u64::from(event.radius_mm.map_or(sight_mm, |it| it.min(sight_mm))) + ROUNDING_MM

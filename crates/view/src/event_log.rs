@@ -2,13 +2,14 @@
 
 use std::collections::VecDeque;
 
-use meridian_world::{Emitted, EventOrder, HashMap, ObjectId, Stamp};
+use meridian_region::Emitted;
+use meridian_world::{EventOrder, HashMap, ObjectId, Stamp};
 
-use crate::{Step, last_states::LastStates};
+use crate::Step;
 
 /// Beyond either of these, the oldest events go early.
 const MAX_EVENTS: usize = 1 << 16;
-const MAX_PAYLOAD_BYTES: usize = 16 << 20;
+const MAX_BYTES: usize = 64 << 20;
 
 #[derive(Debug)]
 pub(crate) struct Logged {
@@ -20,10 +21,8 @@ pub(crate) struct Logged {
     pub is_repeat: bool,
     /// The mirror had its object at the place and size of the emission then, and so has no older ones since.
     pub is_in_step: bool,
-    /// The avatars in its object's group that were in range of it.
-    pub riders: Vec<ObjectId>,
-    /// What a subscriber must have been sent before it.
-    pub states: LastStates,
+    /// The mirror had no later state then than any that it carries.
+    pub is_fresh: bool,
 }
 
 #[derive(Debug, Default)]
@@ -31,7 +30,7 @@ pub(crate) struct EventLog {
     events: VecDeque<Logged>,
     /// How many events have been forgotten, which is the number of the first that is kept.
     first: u64,
-    payload_bytes: usize,
+    bytes: usize,
     /// The newest event of each object that has any here.
     newest: HashMap<ObjectId, EventOrder>,
     /// No forgotten event had a higher stamp. One that comes at or below this may be a copy.
@@ -46,9 +45,9 @@ impl EventLog {
             return;
         }
         self.newest.insert(logged.id, order);
-        self.payload_bytes += logged.event.payload.len();
+        self.bytes += logged.event.bytes();
         self.events.push_back(logged);
-        while self.events.len() > MAX_EVENTS || self.payload_bytes > MAX_PAYLOAD_BYTES {
+        while self.events.len() > MAX_EVENTS || self.bytes > MAX_BYTES {
             self.forget_oldest();
         }
     }
@@ -62,7 +61,7 @@ impl EventLog {
     fn forget_oldest(&mut self) {
         let Some(Logged { id, event, .. }) = self.events.pop_front() else { return };
         self.first += 1;
-        self.payload_bytes -= event.payload.len();
+        self.bytes -= event.bytes();
         self.forgotten = self.forgotten.max(event.order.stamp);
         if self.newest.get(&id) == Some(&event.order) {
             self.newest.remove(&id);

@@ -30,10 +30,25 @@ impl View {
                 let since = if is_owed { oldest } else { *looked };
                 (entry.object.id, self.known(key, entry, since, is_owed))
             });
-        let objects = admission.unnamed().chain(named).collect();
+        let is_as_known = |id| viewer.corrected.iter().all(|it| it.id != id);
+        let corrected = viewer.corrected.iter().map(|it| (it.id, Known::AtLeast(it.version)));
+        let all = admission.unnamed().chain(named).filter(|&(id, _)| is_as_known(id));
+        let objects = all.chain(corrected).collect();
+        parents.retain(|&(id, _)| is_as_known(id));
+        parents.extend(viewer.corrected.iter().filter_map(|it| Some((it.id, it.parent?))));
         let (heard, is_replayable) =
             (Some(viewer.hearing.export(&self.events)), admission.is_replayable());
-        Some(HeldSet { floor, objects, parents, heard, trail: viewer.trail, is_replayable })
+        let (trail, versions) = (viewer.trail, viewer.sent_versions.export());
+        Some(HeldSet {
+            floor,
+            objects,
+            parents,
+            heard,
+            trail,
+            versions,
+            is_replayable,
+            bookmark: None,
+        })
     }
 
     /// What is known of an object whose client had its newest state at step `since`, or later.

@@ -11,15 +11,18 @@ use meridian_protocol::frame::{Rebind, Writer};
 use meridian_world::{HashSet, ObjectId, Place, Pose, RegionId, Stamp, ViewSettings, Viewpoint};
 
 use crate::{
-    Bug, Features, Step, View, Viewer,
+    Bug, Features, Standpoint, Step, View, Viewer,
     admission::{Awaited, Claims, Gate, Moves},
     digest::SentParents,
     earshot::{Earshot, mask_of},
+    event_log::Logged,
     filling::Filling,
     hearing::Audible,
+    last_states::Prelude,
     objects::Entry,
     ration::{LARGEST, NEAREST, Share},
     records::Age,
+    sent_versions::SentVersions,
 };
 
 /// A client can use nothing of a frame until it has all of it, and TCP may take several round trips
@@ -63,6 +66,12 @@ impl Scratch {
     /// Held objects that the mirror can't account for. Read each by id, for [`View::handle_reading`].
     pub fn drain_missing(&mut self) -> impl Iterator<Item = ObjectId> {
         self.awaited.missing.drain(..)
+    }
+
+    /// Held parents of children that have long had no news. Read their former children, for
+    /// [`View::handle_former_children`].
+    pub fn drain_parents(&mut self) -> impl Iterator<Item = ObjectId> {
+        self.awaited.parents.drain(..)
     }
 }
 
@@ -145,39 +154,53 @@ impl View {
         self.list_updates(viewer, since, scratch);
         self.choose_events(viewer, &viewpoint, scratch);
         let (start, sent) = (out.len(), SentParents::new(self, viewer.looked));
-        let digest = viewer.digest.wrapping_add(self.digest_of_moves(&scratch.moves, &sent));
-        self.write_prelude(viewer, avatar, &sent, scratch, out);
-        let events = scratch.audible.iter(&self.events);
-        let kept = self.keep_for_last_states(viewer, &mut scratch.moves, events);
+        let mut digest = viewer.digest.wrapping_add(self.digest_of_moves(&scratch.moves, &sent));
+        match viewpoint.area {
+            Some(_) => {
+                digest =
+                    digest.wrapping_add(self.write_prelude(viewer, &viewpoint, &sent, scratch, out))
+            }
+            None => viewer.sent_versions = SentVersions::default(),
+        }
         (viewer.looked, viewer.digest) = (self.now, digest);
-        let written = match kept.is_empty() {
-            true => self.write(viewer, (avatar, from), (since, &[]), scratch, out),
-            false => self.write_and_let_go(viewer, (avatar, from), (since, &kept), scratch, out),
-        };
+        let written = self.write(viewer, (avatar, from), since, scratch, out);
+        if viewer.admission.has_unnamed_children() {
+            let corrections = self.write_corrections(viewer, &viewpoint, out);
+            scratch.frames.extend(corrections.map(|range| (range, viewer.digest)));
+        }
+        if out.len() > start {
+            viewer.bookmark = (viewer.admission.unnamed_count() == 0).then_some(self.now);
+        }
         viewer.ration.spend(out.len() - start);
         Written { bytes: out.len() - start, ..written }
     }
 
-    /// Sends a subscriber the last states of what emits and leaves.
+    /// Sends a subscriber the last states of what emits and leaves, and notes the versions that it will have.
+    /// Returns the digest of the enters that the main frame has lost by that.
     fn write_prelude(
         &self,
-        viewer: &Viewer,
-        avatar: Key,
-        sent: &SentParents,
+        viewer: &mut Viewer,
+        from: &Viewpoint,
+        parents: &SentParents,
         Scratch { moves, keys, frames, audible, .. }: &mut Scratch,
         out: &mut Vec<u8>,
-    ) {
-        let prelude = self.prelude(viewer, (moves, sent), audible.iter(&self.events));
-        if prelude.is_empty() {
-            return;
+    ) -> u64 {
+        let changes = self.version_changes(viewer, moves, keys);
+        let leaving = HashSet::from_iter(changes.left.iter().copied());
+        let is_lacking = |it: &Logged| {
+            leaving.contains(&it.id)
+                && viewer.sent_versions.get(it.id).unwrap_or_default() < it.event.origin.version
+        };
+        let mut digest = 0;
+        if audible.iter(&self.events).any(is_lacking) {
+            let mut prelude = Prelude::new(self, viewer, from, moves, parents);
+            prelude.show(audible.iter(&self.events));
+            prelude.write(frames, out);
+            digest = prelude.take_out_of(moves, keys);
+            audible.retain(&self.events, |it| prelude.has_state_of(it));
         }
-        let Entry { object: camera, history, .. } = self.objects.entry(avatar);
-        let lacks_camera = history.changed > viewer.looked;
-        let digests = prelude.digests(viewer.digest, self.digest_key, sent);
-        frames.extend(prelude.write(viewer, ((avatar, camera), lacks_camera), out).zip(digests));
-        let is_owed =
-            |&key: &Key| key != avatar && !prelude.has(key, self.objects.entry(key).object.version);
-        keys.iter_mut().chain([&mut moves.restated]).for_each(|keys| keys.retain(is_owed));
+        viewer.sent_versions.apply(changes);
+        digest
     }
 
     /// Whether an object in the set now hangs from one that may not be sent yet.
@@ -295,8 +318,9 @@ impl View {
     fn choose_events(&self, viewer: &mut Viewer, from: &Viewpoint, scratch: &mut Scratch) {
         let Viewer { avatar, hearing, eye, admission, ration, features, trail, .. } = viewer;
         let Scratch { moves, audible, .. } = scratch;
+        let here = Standpoint { place: from.place, threshold: from.threshold };
         let earshot = Earshot {
-            last_listened: hearing.listened,
+            threshold: self.threshold,
             objects: &self.objects,
             index: &self.index,
             groups: &self.groups,
@@ -304,7 +328,7 @@ impl View {
             avatar: *avatar,
             ignores_layers: self.config.has(Bug::IgnoreLayersOfEvents),
             from,
-            trail: std::mem::replace(trail, [trail[1], Some(from.place)]),
+            trail: std::mem::replace(trail, [trail[1], Some(here)]),
             eye,
             admission,
             moves,
@@ -314,7 +338,12 @@ impl View {
         let understands = features.has(Features::EVENTS);
         let distance_to = |it: &_| earshot.distance_to(it).filter(|_| understands);
         // A subscriber is promised an object's state before the events that came from that state.
-        let must_wait = |id| from.area.is_some() && admission.has_unnamed(id);
+        let is_ahead = |it: &Logged| {
+            let own = self.get(it.id).map(|own| own.version);
+            own.is_some_and(|own| own < it.event.origin.version) && distance_to(it).is_some()
+        };
+        let must_wait =
+            |it: &Logged| from.area.is_some() && (admission.has_unnamed(it.id) || is_ahead(it));
         hearing.listened = hearing.listened.max(self.horizon);
         hearing.listen(&self.events, audible, distance_to, must_wait);
         if let Some(budget) = ration.budget_bytes_per_s().filter(|_| audible.len() > 0) {
@@ -345,43 +374,12 @@ impl View {
         }
     }
 
-    /// Writes a frame that rebinds the `kept` objects, and then one in which they leave, with their events.
-    #[cold]
-    fn write_and_let_go(
-        &self,
-        viewer: &mut Viewer,
-        viewpoint: (Key, Place),
-        (since, kept): ([Step; 2], &[Rebind]),
-        scratch: &mut Scratch,
-        out: &mut Vec<u8>,
-    ) -> Written {
-        let ids = HashSet::from_iter(kept.iter().map(|it| it.object.id));
-        let events = scratch.audible.split_off(&self.events, |id| ids.contains(&id));
-        let terms = ids.iter().map(|&id| self.digest_key.term(id)).fold(0, u64::wrapping_add);
-        viewer.digest = viewer.digest.wrapping_add(terms);
-        let written = self.write(viewer, viewpoint, (since, kept), scratch, out);
-        viewer.digest = viewer.digest.wrapping_sub(terms);
-
-        let (start, avatar) = (out.len(), &self.objects.entry(viewpoint.0).object);
-        let leaves = Vec::from_iter(kept.iter().map(|it| it.handle));
-        let writer = Writer::new(out, avatar.version, viewer.features).for_viewer(avatar.id);
-        writer.drops(&[]).leaves(&leaves).rebinds(iter::empty()).enters(iter::empty()).updates(0);
-        events.append_to(&self.events, out);
-        scratch.frames.push((start..out.len(), viewer.digest));
-        Written {
-            leaves: written.leaves + kept.len(),
-            events: written.events + events.len(),
-            ..written
-        }
-    }
-
     /// `since` has the steps at which the client's fresh and aged objects were last all current.
-    /// The `kept` objects are rebound too.
     fn write(
         &self,
         viewer: &mut Viewer,
         viewpoint: (Key, Place),
-        (since, kept): ([Step; 2], &[Rebind]),
+        since: [Step; 2],
         scratch: &mut Scratch,
         out: &mut Vec<u8>,
     ) -> Written {
@@ -391,7 +389,7 @@ impl View {
         let written = Written {
             bytes: 0,
             enters: moves.enters.len(),
-            updates: updates + moves.rebinds.len() + kept.len() + moves.restated.len(),
+            updates: updates + moves.rebinds.len() + moves.restated.len(),
             leaves: moves.drops.len() + moves.leaves.len(),
             events: audible.len(),
         };
@@ -420,7 +418,7 @@ impl View {
             .for_viewer(avatar.id)
             .drops(&moves.drops)
             .leaves(&moves.leaves)
-            .rebinds_and_restatements(self.rebinds(moves, kept), restated)
+            .rebinds_and_restatements(self.rebinds(moves), restated)
             .enters(enters(first))
             .updates(updates);
         for (keys, since) in keys.iter().zip(since) {
@@ -448,22 +446,14 @@ impl View {
         written
     }
 
-    fn rebinds<'a>(
-        &'a self,
-        moves: &'a Moves,
-        kept: &'a [Rebind],
-    ) -> impl ExactSizeIterator<Item = Rebind<'a>> {
+    fn rebinds<'a>(&'a self, moves: &'a Moves) -> impl ExactSizeIterator<Item = Rebind<'a>> {
         let entries = self.objects.entries(&moves.rebinds, |&(_, key, _)| key);
-        let mirrored =
-            moves.rebinds.iter().zip(entries).map(|(&(position, handle, carry), entry)| Rebind {
-                position,
-                handle,
-                object: &entry.object,
-                carry,
-            });
-        // A chain doesn't know its exact length.
-        let mut all = mirrored.chain(kept.iter().copied());
-        (0..moves.rebinds.len() + kept.len()).map(move |_| all.next().expect("there are so many"))
+        moves.rebinds.iter().zip(entries).map(|(&(position, handle, carry), entry)| Rebind {
+            position,
+            handle,
+            object: &entry.object,
+            carry,
+        })
     }
 
     /// An event can't come before its object. So those of the `later` enters go in a run's last frame.

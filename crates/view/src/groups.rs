@@ -67,14 +67,6 @@ impl Groups {
         self.children.get(&id).into_iter().flatten().map(|child| child.id)
     }
 
-    /// All that hangs from an object, a level at a time.
-    pub fn descendants_of(&self, id: ObjectId) -> impl Iterator<Item = ObjectId> {
-        let below = |level: &Vec<ObjectId>| {
-            Some(Vec::from_iter(level.iter().flat_map(|&it| self.children_of(it))))
-        };
-        std::iter::successors(Some(vec![id]), below).skip(1).take(MAX_GROUP_DEPTH).flatten()
-    }
-
     /// An object's pose with its place in the world, and the layer on which it is seen there. One that
     /// has just been deleted is where it would be if it still hung from its parent.
     pub fn last_seen(&self, key: Key, objects: &Objects, index: &Index) -> Option<(Pose, Layer)> {
@@ -89,25 +81,6 @@ impl Groups {
         let (parent, above, _) = transform_of(parent, MAX_GROUP_DEPTH, objects)?;
         let place = above.place_at(pose.place.into(), &self.land);
         Some((Pose { place, ..*pose }, narrower(layer, index.layer(parent))))
-    }
-
-    /// An object's place in the world, if its `root` is in that state instead of the mirror's.
-    pub fn place_under(
-        &self,
-        id: ObjectId,
-        root: Option<&Object>,
-        objects: &Objects,
-    ) -> Option<Place> {
-        let get = |id| {
-            let mirrored = || Some(&objects.entry(objects.find(id, None)?).object);
-            root.filter(|it| it.id == id).or_else(mirrored)
-        };
-        let upward = std::iter::successors(get(id), |below| get(below.data.parent()?));
-        let line = Vec::from_iter(upward.take(MAX_GROUP_DEPTH + 1));
-        let (top, below) = line.split_last().filter(|(top, _)| top.data.parent().is_none())?;
-        let own =
-            below.iter().rfold(Transform::of_root(&top.pose), |above, it| above.of_child(&it.pose));
-        Some(own.place_at(Offset::default(), &self.land))
     }
 
     fn layer_of(&self, key: Key) -> Layer {
@@ -306,12 +279,6 @@ fn narrower(a: Layer, b: Layer) -> Layer {
         _ if a == b => a,
         _ => Layer::CAMERA,
     }
-}
-
-/// How far apart two objects are, even if either is off the land and counts as being at its edge.
-pub(crate) fn distance_mm(ids: [ObjectId; 2], objects: &Objects) -> Option<u64> {
-    let [a, b] = ids.map(|id| transform_of(id, MAX_GROUP_DEPTH + 1, objects));
-    Some(a?.1.distance_mm(&b?.1))
 }
 
 /// An object's key and transform, and how many levels may hang below its children. It has none if an

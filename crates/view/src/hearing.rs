@@ -1,7 +1,7 @@
 //! How far one viewer has come through the mirror's events, and how many it can afford.
 //!
 //! Each is considered once, in the first frame after it came, and is sent then or never. The exception is
-//! a subscriber's, which waits for its object to be named after a change of view.
+//! a subscriber's, which waits until its object has been sent the state that it came from, or leaves.
 
 use meridian_protocol::frame::{append_events, event_bytes};
 use meridian_world::{EventOrder, ObjectId, Stamp};
@@ -91,6 +91,11 @@ impl Audible {
         self.chosen.iter().map(|&(_, number)| log.get(number))
     }
 
+    /// Leaves out the events that may not be sent after all.
+    pub fn retain(&mut self, log: &EventLog, is_kept: impl Fn(&Logged) -> bool) {
+        self.chosen.retain(|&(_, number)| is_kept(log.get(number)));
+    }
+
     /// Takes out the events of the objects that are `meant`, and the count of those that are dropped.
     pub fn split_off(&mut self, log: &EventLog, is_meant: impl Fn(ObjectId) -> bool) -> Self {
         let chosen = self.chosen.extract_if(.., |(_, it)| is_meant(log.get(*it).id)).collect();
@@ -121,14 +126,14 @@ impl Hearing {
     }
 
     /// Considers the events that have come since the last call. `distance_to` says how far each is,
-    /// squared, if it is for this viewer. The events of an object that `must_wait` are put off.
+    /// squared, if it is for this viewer. Those that `must_wait` are put off.
     #[inline]
     pub fn listen(
         &mut self,
         log: &EventLog,
         audible: &mut Audible,
         distance_to: impl Fn(&Logged) -> Option<u64>,
-        must_wait: impl Fn(ObjectId) -> bool,
+        must_wait: impl Fn(&Logged) -> bool,
     ) {
         audible.chosen.clear();
         audible.dropped = 0;
@@ -140,7 +145,7 @@ impl Hearing {
         for (number, logged) in
             waiting.chain(log.since(std::mem::replace(&mut self.next, log.end())))
         {
-            if must_wait(logged.id) {
+            if must_wait(logged) {
                 // The list of what the client has had may be gone by the end of the wait.
                 self.waiting.extend((!self.earlier.has(logged)).then_some(number));
                 continue;

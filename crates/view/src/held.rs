@@ -4,11 +4,11 @@ mod objects;
 
 use meridian_feed::Observation;
 use meridian_protocol::frame::Carry;
-use meridian_world::{ObjectId, Place, Stamp, Version};
+use meridian_world::{ObjectId, Place, Stamp, Threshold, Version};
 use serde::{Deserialize, Serialize};
 
 pub use self::objects::HeldObjects;
-use crate::Heard;
+use crate::{Bookmark, Heard};
 
 /// A client's set between two views.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,9 +22,22 @@ pub struct HeldSet {
     /// Which events it is done with, if a view has said. Otherwise that is all up to the floor.
     pub heard: Option<Heard>,
     /// Where its last two frames were seen from, if a view has said.
-    pub trail: [Option<Place>; 2],
+    pub trail: [Option<Standpoint>; 2],
+    /// The very version that a subscriber has of each object, as far as a view has said.
+    pub versions: Vec<(ObjectId, Version)>,
     /// Whether it came in a `Watch`, which a client may keep and send again to see what is dropped.
     pub is_replayable: bool,
+    /// The frame that left it so, if it is straight from a `Watch` whose floor says that.
+    pub bookmark: Option<Bookmark>,
+}
+
+/// Where a frame was seen from, and how far.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standpoint {
+    /// The avatar's place in the world.
+    pub place: Place,
+    /// The threshold that the frame was made with.
+    pub threshold: Threshold,
 }
 
 /// What is known of one held object.
@@ -50,7 +63,9 @@ impl HeldSet {
             parents: Vec::new(),
             heard: None,
             trail: [None; 2],
+            versions: Vec::new(),
             is_replayable: false,
+            bookmark: None,
         }
     }
 

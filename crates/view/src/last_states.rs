@@ -1,218 +1,241 @@
 //! A subscriber has an object's state before any event that was emitted from that state.
 //!
-//! A frame's updates see to that for an object that stays in the set. One that leaves gets no update,
-//! so its state is kept with the event, and is sent in a frame just ahead of the one that has both.
-//! One that a new view would drop is rebound with that state instead, and leaves in a frame just behind.
+//! A frame's updates see to that for an object that stays in the set. One that leaves gets no update. But
+//! each event carries its emitter's state and those of its ancestors, so a *prelude* of extra frames shows
+//! what the client lacks of them. The main frame then takes the set on from there.
+//!
+//! In a fault a state may be impossible to show, for example under a parent of which the client has a later
+//! version. The event is then not sent.
 
-use std::{iter, ops::Range};
+use std::ops::Range;
 
-use meridian_protocol::frame::{Carry, Rebind, Writer};
-use meridian_world::{HashMap, HashSet, Layer, Object, ObjectId, Place, Stamp, Version};
+use meridian_protocol::frame::Handle;
+use meridian_world::{HashMap, HashSet, Object, ObjectId, Version, Viewpoint};
 
 use crate::{
-    DigestKey, Key, Step, View, Viewer, admission::Moves, digest::SentParents, event_log::Logged,
+    Key, View, Viewer,
+    admission::Moves,
+    digest::SentParents,
+    event_log::Logged,
+    extra_frame::{ExtraFrame, Member, Name},
 };
 
-/// An emitter and all that it hung from, as they were when its event came.
-#[derive(Debug, Default)]
-pub(crate) struct LastStates {
-    /// The emitter comes first. There are none if the mirror couldn't place it.
-    line: Vec<LastState>,
-    /// Where they put the emitter in the world.
-    place: Place,
-    /// A stamp at which the emitter was so.
-    as_of: Stamp,
-}
-
-/// An object, with the step in which it came to be so.
-#[derive(Debug)]
-struct LastState {
-    key: Key,
-    object: Object,
-    changed: Step,
-}
-
-/// The frames that go ahead of one subscriber's next.
-#[derive(Default)]
+/// The frames that go ahead of one subscriber's main frame.
 pub(crate) struct Prelude<'a> {
-    frames: Vec<Vec<&'a LastState>>,
-    /// The newest version of each object in them.
-    sent: HashMap<Key, Version>,
-    /// The objects of the last frame, and all that they hang from.
-    in_last_frame: HashSet<Key>,
-}
-
-impl View {
-    /// The states to keep with an event of `id` at `stamp`. `unpublished` is one that its region may never tell of.
-    pub(crate) fn last_states(
-        &self,
-        id: ObjectId,
-        unpublished: Option<Object>,
-        stamp: Stamp,
-    ) -> LastStates {
-        let is_seen =
-            |&key: &Key| self.has_true_place(key) && self.index.layer(key) != Layer::CAMERA;
-        let Some(key) = self.objects.find(id, None).filter(is_seen) else {
-            return LastStates::default();
-        };
-        let is_newer = |it: &Object| {
-            it.version > self.objects.entry(key).object.version
-                && it.data.extras().layer != Layer::CAMERA
-        };
-        if let Some(object) = unpublished.filter(is_newer) {
-            let (place, changed) = (object.pose.place, self.now + 1);
-            return LastStates {
-                line: vec![LastState { key, object, changed }],
-                place,
-                as_of: stamp,
-            };
-        }
-        let state = |key| {
-            let entry = self.objects.entry(key);
-            LastState { key, object: entry.object.clone(), changed: entry.history.changed }
-        };
-        let place = self.objects.placed(key, &self.index).unwrap_or_default().place;
-        let as_of = self.objects.entry(key).source.stamp;
-        LastStates { line: self.index.upward(key).map(state).collect(), place, as_of }
-    }
-
-    /// Takes out of a subscriber's drops those that have emitted from a state which it lacks.
-    pub(crate) fn keep_for_last_states<'a>(
-        &self,
-        viewer: &Viewer,
-        moves: &mut Moves,
-        events: impl Iterator<Item = &'a Logged>,
-    ) -> Vec<Rebind<'a>> {
-        let area = self.get(viewer.avatar).and_then(|it| it.data.extras().area);
-        let Some(area) = area.filter(|_| !moves.drops.is_empty()) else { return Vec::new() };
-        let mut newest = HashMap::default();
-        for Logged { id, event, states: LastStates { line, place, as_of }, .. } in events {
-            // A child's parent may be leaving too. And the client may have a later state than an old one.
-            if let [LastState { key, object, .. }] = &line[..]
-                && object.data.extras().layer == event.layer
-                && area.contains(*place)
-                && *as_of > viewer.hearing.listened_before()
-            {
-                newest.insert(*id, (*key, object));
-            }
-        }
-        let (mut kept, mut ids) = (Vec::new(), moves.dropped_ids.iter());
-        moves.drops.retain(|&position| {
-            let Some(&(handle, object)) = ids.next().and_then(|id| newest.get(id)) else {
-                return true;
-            };
-            kept.push(Rebind { position, handle, object, carry: Carry::StateAndData });
-            false
-        });
-        kept
-    }
-
-    /// What a subscriber lacks of the states that `events` came from, for the emitters that leave.
-    pub(crate) fn prelude<'a>(
-        &self,
-        viewer: &Viewer,
-        (moves, sent): (&Moves, &SentParents),
-        events: impl Iterator<Item = &'a Logged>,
-    ) -> Prelude<'a> {
-        let mut prelude = Prelude::default();
-        let area = self.get(viewer.avatar).and_then(|it| it.data.extras().area);
-        let Some(area) = area.filter(|_| !moves.leaves.is_empty()) else { return prelude };
-        let mut events = events.map(|it| &it.states).filter(|it| !it.line.is_empty()).peekable();
-        if events.peek().is_none() {
-            return prelude;
-        }
-        let [leaving, held] = moves.leaving_and_held_before(&viewer.eye);
-        // A parent that is in the set only for one child's sake must leave in the frame in which that comes off.
-        let is_outside = |key| {
-            let seen = self.groups.last_seen(key, &self.objects, &self.index);
-            seen.is_none_or(|(pose, _)| !area.contains(pose.place))
-        };
-        let may_strand_a_parent = |it: &LastState| {
-            let old = sent.parent(it.key).filter(|&old| Some(old) != it.object.data.parent());
-            let old = old.and_then(|id| self.objects.last_key(id));
-            old.is_some_and(|key| leaving.contains(key as usize) && is_outside(key))
-        };
-        for LastStates { line, place, .. } in events {
-            if leaving.contains(line[0].key as usize)
-                && line.iter().all(|it| held.contains(it.key as usize))
-                && area.contains(*place)
-                && !line.iter().any(may_strand_a_parent)
-            {
-                prelude.add(line, viewer.looked);
-            }
-        }
-        prelude
-    }
+    view: &'a View,
+    viewer: &'a Viewer,
+    from: &'a Viewpoint,
+    /// The client's set as the prelude has left it so far.
+    members: HashMap<ObjectId, Member>,
+    /// The set after the main frame.
+    staying: HashSet<ObjectId>,
+    /// The newest version that the prelude has of each object.
+    sent: HashMap<ObjectId, Version>,
+    /// Its frames, each with the objects that it places. A later state of one would move what it shows.
+    frames: Vec<(ExtraFrame<'a>, HashSet<ObjectId>)>,
+    /// A handle that is no key and has not been given out.
+    spare: Handle,
 }
 
 impl<'a> Prelude<'a> {
-    /// Adds what the client lacks of one `line`. It has all that was there by step `looked`.
-    fn add(&mut self, line: &'a [LastState], looked: Step) {
-        let is_lacking = |it: &&LastState| {
-            it.changed > looked && self.sent.get(&it.key) < Some(&it.object.version)
-        };
-        let states = Vec::from_iter(line.iter().filter(is_lacking));
-        if states.is_empty() {
+    /// For a viewer whose main frame has these `moves`. Its eye has the set after that frame.
+    pub fn new(
+        view: &'a View,
+        viewer: &'a Viewer,
+        from: &'a Viewpoint,
+        moves: &Moves,
+        parents: &SentParents,
+    ) -> Self {
+        let id_of = |key: Key| view.objects.entry(key).object.id;
+        let staying = viewer.eye.seen().iter().map(|slot| viewer.eye.key(slot));
+        let staying = Vec::from_iter(staying);
+        let mut members = HashMap::default();
+        for &key in staying.iter().chain(&moves.leaves) {
+            members.insert(
+                id_of(key),
+                Member { name: Name::Handle(key), parent: parents.parent(key) },
+            );
+        }
+        moves.enters.iter().for_each(|&key| _ = members.remove(&id_of(key)));
+        let brought_parents = HashMap::from_iter(moves.named_children.iter().copied());
+        let rebound = moves.rebinds.iter().map(|&(position, key, _)| (id_of(key), position));
+        let dropped = moves.dropped_ids.iter().copied().zip(moves.drops.iter().copied());
+        for (id, position) in rebound.chain(dropped) {
+            let parent = brought_parents.get(&id).copied();
+            members.insert(id, Member { name: Name::Position(position), parent });
+        }
+        let staying = staying.into_iter().map(id_of).collect();
+        let (sent, frames, spare) =
+            (HashMap::default(), Vec::new(), view.objects.key_count() as Handle);
+        Self { view, viewer, from, members, staying, sent, frames, spare }
+    }
+
+    /// Whether the client will have the state that an event came from, or a later one, by the main frame's end.
+    pub fn has_state_of(&self, Logged { id, event, .. }: &Logged) -> bool {
+        self.staying.contains(id)
+            || self.version_held(*id).unwrap_or_default() >= event.origin.version
+    }
+
+    /// Shows the states that the client lacks for these `events`.
+    pub fn show(&mut self, events: impl Iterator<Item = &'a Logged> + Clone) {
+        let emitters = HashSet::from_iter(events.clone().map(|it| it.id));
+        let lacking = events.filter(|it| !self.has_state_of(it));
+        let mut lines =
+            Vec::from_iter(lacking.filter_map(|it| Some((it, it.event.origin.line.whole()?))));
+        // Repeats come object by object, and the versions of a common root must rise.
+        lines
+            .sort_by_key(|(it, line)| (it.event.order.stamp, line.last().map(|root| root.version)));
+        for (at, &(logged, line)) in lines.iter().enumerate() {
+            if self.has_state_of(logged) || !self.may_show(logged, line) {
+                continue;
+            }
+            let former_parents =
+                Vec::from_iter(line.iter().filter_map(|it| self.members.get(&it.id)?.parent));
+            self.send_line(line);
+            let is_needed = |id| {
+                emitters.contains(&id)
+                    || lines[at..].iter().any(|(_, line)| line.iter().any(|it| it.id == id))
+            };
+            former_parents.into_iter().for_each(|id| self.let_go(id, &is_needed));
+        }
+    }
+
+    fn version_held(&self, id: ObjectId) -> Option<Version> {
+        let before = || self.viewer.sent_versions.get(id);
+        self.sent.get(&id).copied().or_else(before).filter(|_| self.members.contains_key(&id))
+    }
+
+    fn has_children(&self, id: ObjectId) -> bool {
+        self.members.values().any(|it| it.parent == Some(id))
+    }
+
+    fn may_show(&self, logged: &Logged, line: &[Object]) -> bool {
+        (self.from.reaches(&logged.event.pose) || self.has_children(logged.id))
+            && line.iter().all(|it| {
+                self.version_held(it.id) == Some(it.version)
+                    || self.is_news(it, logged) && self.is_followed_up(it)
+            })
+    }
+
+    /// Whether the client has never had a later version than this `state`, which came with an event.
+    fn is_news(&self, state: &Object, logged: &Logged) -> bool {
+        let Viewer { admission, hearing, .. } = self.viewer;
+        let stamp = logged.event.order.stamp;
+        match (self.version_held(state.id), self.members.get(&state.id).map(|it| it.name)) {
+            (Some(held), _) => held < state.version,
+            (None, Some(Name::Handle(_))) => false,
+            (None, Some(Name::Position(_))) => stamp > hearing.listened_before(),
+            (None, None) => {
+                logged.is_fresh && stamp > admission.floor() && !admission.has_unnamed(state.id)
+            }
+        }
+    }
+
+    /// Whether the main frame can go on from this `state`: to one that is no older, or to a leave that has a cause.
+    fn is_followed_up(&self, state: &Object) -> bool {
+        let View { objects, index, .. } = self.view;
+        let Some(key) = objects.last_key(state.id) else { return false };
+        let last = objects.observe_key(key, index);
+        let is_gone =
+            !last.is_visible(self.from) && (last.pose.is_some() || objects.is_removed(key));
+        last.version >= state.version && (is_gone || self.staying.contains(&state.id))
+    }
+
+    fn send_line(&mut self, line: &'a [Object]) {
+        let lacking =
+            Vec::from_iter(line.iter().filter(|it| self.version_held(it.id) != Some(it.version)));
+        if self
+            .frames
+            .last()
+            .is_none_or(|(_, placed)| lacking.iter().any(|it| placed.contains(&it.id)))
+        {
+            self.frames.push(Default::default());
+        }
+        // Every frame is seen from the camera as it is now.
+        let camera = self.view.get(self.viewer.avatar).filter(|it| self.lacks_camera(it));
+        lacking.into_iter().chain(camera).for_each(|it| self.send(it));
+        self.frames
+            .last_mut()
+            .into_iter()
+            .for_each(|(_, placed)| placed.extend(line.iter().map(|it| it.id)));
+    }
+
+    fn lacks_camera(&self, camera: &Object) -> bool {
+        match (self.version_held(camera.id), self.members.get(&camera.id).map(|it| it.name)) {
+            (Some(held), _) => held != camera.version,
+            (None, Some(Name::Handle(key))) => {
+                self.view.objects.entry(key).history.changed > self.viewer.looked
+            }
+            (None, _) => true,
+        }
+    }
+
+    fn send(&mut self, state: &'a Object) {
+        let Some((frame, _)) = self.frames.last_mut() else { return };
+        let key = self.view.objects.last_key(state.id).filter(|_| self.staying.contains(&state.id));
+        self.spare += 1;
+        let (member, handle) = (self.members.get(&state.id).copied(), key.unwrap_or(self.spare));
+        self.members.insert(state.id, frame.send(state, member, handle, self.view.digest_key));
+        self.sent.insert(state.id, state.version);
+    }
+
+    /// A parent that is in the set only for one child's sake must leave in the frame in which that comes off.
+    fn let_go(&mut self, id: ObjectId, is_needed: &impl Fn(ObjectId) -> bool) {
+        let is_placed = self.frames.last().is_some_and(|(_, placed)| placed.contains(&id));
+        let View { groups, objects, index, .. } = self.view;
+        let last_seen = objects.last_key(id).and_then(|key| groups.last_seen(key, objects, index));
+        let is_in_area = last_seen.is_some_and(|(pose, _)| self.from.reaches(&pose));
+        if self.staying.contains(&id)
+            || is_in_area
+            || is_placed
+            || is_needed(id)
+            || self.has_children(id)
+        {
             return;
         }
-        // A later state of one of its objects would move what the last frame shows.
-        if self.frames.is_empty() || states.iter().any(|it| self.in_last_frame.contains(&it.key)) {
-            self.frames.push(Vec::new());
-            self.in_last_frame.clear();
+        let Some((member, (frame, _))) = self.members.remove(&id).zip(self.frames.last_mut())
+        else {
+            return;
+        };
+        frame.remove(id, member, self.view.digest_key);
+        member.parent.into_iter().for_each(|parent| self.let_go(parent, is_needed));
+    }
+
+    /// Appends its frames, and notes in `frames` where each is, with the digest after it.
+    pub fn write(&self, frames: &mut Vec<(Range<usize>, u64)>, out: &mut Vec<u8>) {
+        let Some(camera) = self.view.get(self.viewer.avatar) else { return };
+        let mut digest = self.viewer.digest;
+        for (frame, _) in &self.frames {
+            let range = frame.write(camera, self.viewer.features, &mut digest, out);
+            frames.push((range, digest));
         }
-        self.in_last_frame.extend(line.iter().map(|it| it.key));
-        self.sent.extend(states.iter().map(|it| (it.key, it.object.version)));
-        self.frames.last_mut().into_iter().for_each(|frame| frame.extend(&states));
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.sent.is_empty()
-    }
-
-    /// Whether it has this very version, which must then not be sent again.
-    pub fn has(&self, key: Key, version: Version) -> bool {
-        self.sent.get(&key) == Some(&version)
-    }
-
-    /// Appends its frames, and returns where each is. They are seen from the `camera` as it is now, so
-    /// the first has that too if the client `lacks_camera`.
-    pub fn write(
-        &self,
-        viewer: &Viewer,
-        (camera, lacks_camera): ((Key, &Object), bool),
-        out: &mut Vec<u8>,
-    ) -> impl Iterator<Item = Range<usize>> {
-        let mut first = lacks_camera.then_some(camera);
-        let write = move |states: &Vec<&LastState>| {
-            let (start, camera_too) = (out.len(), first.take());
-            let restated =
-                Vec::from_iter(states.iter().map(|it| (it.key, &it.object)).chain(camera_too));
-            let mut writer = Writer::new(out, camera.1.version, viewer.features)
-                .for_viewer(camera.1.id)
-                .drops(&[])
-                .leaves(&[])
-                .rebinds_and_restatements(iter::empty(), restated.into_iter())
-                .enters(iter::empty())
-                .updates(0);
-            if camera_too.is_some() {
-                writer.settings(&camera.1.data.extras().settings);
+    /// Leaves to the main frame only what is still to do. Returns the digest of the enters that it loses.
+    pub fn take_out_of(&self, moves: &mut Moves, updates: &mut [Vec<Key>; 2]) -> u64 {
+        let object = |key: Key| &self.view.objects.entry(key).object;
+        let is_untouched = |key: &Key| !self.sent.contains_key(&object(*key).id);
+        let entered = moves.enters.extract_if(.., |key| !is_untouched(key));
+        let digest =
+            entered.map(|key| self.view.digest_key.terms(object(key))).fold(0, u64::wrapping_add);
+        moves.rebinds.retain(|(_, key, _)| is_untouched(key));
+        updates.iter_mut().chain([&mut moves.restated]).for_each(|keys| keys.retain(is_untouched));
+        (moves.drops, moves.leaves) = Default::default();
+        for (id, member) in &self.members {
+            match (member.name, self.staying.contains(id)) {
+                (Name::Position(position), false) => moves.drops.push(position),
+                (Name::Handle(handle), false) => moves.leaves.push(handle),
+                (Name::Handle(key), true)
+                    if self.sent.get(id).is_some_and(|it| *it != object(key).version) =>
+                {
+                    moves.restated.push(key)
+                }
+                (_, true) => {}
             }
-            start..out.len()
-        };
-        self.frames.iter().map(write)
-    }
-
-    /// The client's digest after each frame, if it is `digest` before them. A state may have another parent.
-    pub fn digests(&self, mut digest: u64, key: DigestKey, sent: &SentParents) -> Vec<u64> {
-        let mut links = HashMap::default();
-        let after = |states: &Vec<&LastState>| {
-            for LastState { key: handle, object, .. } in states {
-                let new = key.link(object.id, object.data.parent());
-                let old = links.insert(*handle, new).unwrap_or_else(|| sent.link(*handle));
-                digest = digest.wrapping_add(new).wrapping_sub(old);
-            }
-            digest
-        };
-        self.frames.iter().map(after).collect()
+        }
+        [&mut moves.drops, &mut moves.leaves, &mut moves.restated]
+            .into_iter()
+            .for_each(|it| it.sort_unstable());
+        digest
     }
 }

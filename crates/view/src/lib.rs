@@ -11,10 +11,12 @@
 
 mod admission;
 mod config;
+mod corrections;
 mod digest;
 mod earshot;
 mod event_log;
 mod export;
+mod extra_frame;
 mod filling;
 mod frame;
 mod groups;
@@ -28,6 +30,8 @@ mod radix;
 mod ration;
 mod readings;
 mod records;
+mod resumption;
+mod sent_versions;
 mod stagger;
 mod view;
 mod viewer;
@@ -36,12 +40,13 @@ pub use config::{Bug, Config};
 pub use digest::DigestKey;
 pub use frame::{Scratch, Written};
 pub use hearing::Heard;
-pub use held::{HeldObjects, HeldSet, Known};
+pub use held::{HeldObjects, HeldSet, Known, Standpoint};
 pub use inspection::Prospect;
 pub use meridian_feed::{Observation, Source};
 pub use meridian_index::{Edge, Key, prefetch};
 pub use meridian_protocol::Features;
-pub use readings::Reading;
+pub use readings::{FormerChildren, Reading};
+pub use resumption::Bookmark;
 pub use view::View;
 pub use viewer::Viewer;
 

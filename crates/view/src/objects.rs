@@ -43,8 +43,6 @@ struct Life {
     is_left_behind: bool,
     /// If it has a parent and no region: the parent had none either, and has been told of since.
     is_outrun: bool,
-    /// If it has a parent: it has hung there as it does now since this stamp, if not before.
-    hung_since: Stamp,
     /// When it last got another parent or lost the one that it had, or 0.
     reparented: Step,
     exposure: Exposure,
@@ -254,7 +252,6 @@ impl Objects {
             is_avatar: false,
             is_left_behind: false,
             is_outrun: false,
-            hung_since: source.stamp,
             reparented: 0,
             exposure: Exposure::Secret,
         };
@@ -265,16 +262,6 @@ impl Objects {
             self.lives.push(life);
         }
         key
-    }
-
-    /// A stamp since which an attached object has kept its parent and its pose.
-    pub fn hung_since(&self, key: Key) -> Stamp {
-        self.lives[key as usize].hung_since
-    }
-
-    /// Notes that an attached object may have moved, at `stamp` or before.
-    pub fn note_hung(&mut self, key: Key, stamp: Stamp) {
-        self.lives[key as usize].hung_since = stamp;
     }
 
     /// The step in which an object last changed parent, or 0.

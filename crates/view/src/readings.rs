@@ -1,6 +1,7 @@
 //! What reads by id have found of held objects that the mirror can't account for.
 
 use meridian_feed::Observation;
+use meridian_region::FormerChild;
 use meridian_world::{HashMap, ObjectId, Stamp};
 
 use crate::Step;
@@ -18,22 +19,51 @@ pub struct Reading {
 
 /// Each is kept until every viewer has had its turn. Then whoever still needs one asks again.
 #[derive(Debug, Default)]
-pub(crate) struct Readings(HashMap<ObjectId, (Reading, Step)>);
+pub(crate) struct Readings {
+    objects: HashMap<ObjectId, (Reading, Step)>,
+    /// By the parent.
+    former_children: HashMap<ObjectId, (FormerChildren, Step)>,
+}
+
+/// The answer to a read of one object's former children.
+#[derive(Debug)]
+pub struct FormerChildren {
+    /// The last news of each.
+    pub found: Box<[FormerChild]>,
+    /// [`View::steps`](crate::View::steps) when the read began.
+    pub asked: Step,
+}
 
 impl Readings {
     pub fn insert(&mut self, id: ObjectId, reading: Reading, keep_until: Step) {
-        self.0.insert(id, (reading, keep_until));
+        self.objects.insert(id, (reading, keep_until));
+    }
+
+    pub fn insert_former_children(
+        &mut self,
+        parent: ObjectId,
+        children: FormerChildren,
+        keep_until: Step,
+    ) {
+        self.former_children.insert(parent, (children, keep_until));
     }
 
     /// A reading that began after step `since`, and so is no older than what was held then.
     pub fn after(&self, id: ObjectId, since: Step) -> Option<Reading> {
-        self.0.get(&id).map(|(reading, _)| *reading).filter(|reading| reading.asked > since)
+        self.objects.get(&id).map(|(reading, _)| *reading).filter(|reading| reading.asked > since)
+    }
+
+    /// The same for the former children of `parent`.
+    pub fn former_children_after(&self, parent: ObjectId, since: Step) -> Option<&[FormerChild]> {
+        let (children, _) = self.former_children.get(&parent)?;
+        (children.asked > since).then_some(&children.found)
     }
 
     pub fn forget_old(&mut self, now: Step) {
-        if !self.0.is_empty() {
-            self.0.retain(|_, (_, keep_until)| now <= *keep_until);
-            self.0.shrink_to_fit();
+        if !(self.objects.is_empty() && self.former_children.is_empty()) {
+            self.objects.retain(|_, (_, keep_until)| now <= *keep_until);
+            self.objects.shrink_to_fit();
+            self.former_children.retain(|_, (_, keep_until)| now <= *keep_until);
         }
     }
 }

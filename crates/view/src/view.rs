@@ -4,15 +4,16 @@ use std::collections::BTreeMap;
 
 use meridian_feed::{Observation, Scene};
 use meridian_index::{Eye, Index, Mask, prefetch};
+use meridian_region::Emitted;
 use meridian_world::{
-    Data, Emitted, Extras, Land, Layer, Layers, MAX_GROUP_DEPTH, Object, ObjectId, Place, Pose,
-    RegionId, Stamp, Threshold, Version, Viewpoint, World,
+    Data, Extras, Land, Layer, Layers, MAX_GROUP_DEPTH, Object, ObjectId, Place, Pose, RegionId,
+    Stamp, Threshold, Version, Viewpoint, World,
 };
 
 use crate::{
-    Bug, Config, DigestKey, Features, Heard, HeldSet, Key, Reading, Source, Step, Viewer,
+    Bug, Config, DigestKey, Features, FormerChildren, Heard, HeldSet, Key, Reading, Source, Step,
+    Viewer,
     admission::{Admission, Feeds},
-    earshot,
     event_log::{EventLog, Logged},
     groups::Groups,
     hearing::Hearing,
@@ -21,6 +22,8 @@ use crate::{
     ration::{Delays, Ration},
     readings::Readings,
     records::Records,
+    resumption::StillSets,
+    sent_versions::SentVersions,
     stagger::Stagger,
 };
 
@@ -44,7 +47,7 @@ const LOOKAHEAD: usize = 16;
 #[derive(Debug)]
 pub struct View {
     pub(crate) config: Config,
-    land: Land,
+    pub(crate) land: Land,
     pub(crate) threshold: Threshold,
     pub(crate) digest_key: DigestKey,
     pub(crate) index: Index,
@@ -59,6 +62,7 @@ pub struct View {
     /// For each region, the stamp at which its newest snapshot began.
     snapshots: Vec<Stamp>,
     pub(crate) readings: Readings,
+    pub(crate) still_sets: StillSets,
     /// Parents that are gone, with the news of it. They stay until the next step, for their children's news to come.
     leaving: BTreeMap<Key, (Observation, Stamp)>,
     /// Parents that another region or a snapshot has told of since the last step. Their children should have come too.
@@ -92,6 +96,7 @@ impl View {
             horizon: Stamp(0),
             snapshots: vec![Stamp(0); world.land.region_count()],
             readings: Readings::default(),
+            still_sets: StillSets::default(),
             leaving: BTreeMap::new(),
             arrived_parents: Vec::new(),
             staggers: (1..=config.tick()).map(Stagger::new).collect(),
@@ -128,6 +133,12 @@ impl View {
     /// asked for.
     pub fn handle_reading(&mut self, id: ObjectId, reading: Reading) {
         self.readings.insert(id, reading, self.now + 2 * self.config.tick());
+    }
+
+    /// Takes the answer to a read that [`Scratch::drain_parents`](crate::Scratch::drain_parents)
+    /// asked for.
+    pub fn handle_former_children(&mut self, parent: ObjectId, children: FormerChildren) {
+        self.readings.insert_former_children(parent, children, self.now + 2 * self.config.tick());
     }
 
     /// Nobody sees from an avatar that is gone, even before the next step takes it out.
@@ -251,6 +262,8 @@ impl View {
                 self.heard_by(held),
                 self.now.saturating_sub(self.config.steps_in(MIRRORS_DIFFER_MS)),
             ),
+            sent_versions: SentVersions::new(&held.versions),
+            corrected: Box::default(),
             has_layers: false,
             digest: self.digest_key.digest(held),
             eye: Eye::default(),
@@ -264,6 +277,7 @@ impl View {
             riding_until: 0,
             aimed: 0,
             looked: 0,
+            bookmark: None,
             must_reopen: false,
         }
     }
@@ -320,6 +334,7 @@ impl View {
         self.index.prepare(&mut Vec::from_iter(aimed.map(|viewer| &mut viewer.eye)));
         self.objects.free_old_keys(self.now);
         self.readings.forget_old(self.now);
+        self.still_sets.forget_old(self.now);
         self.groups.forget_old(self.now);
         self.events.forget_before(self.now.saturating_sub(self.config.steps_in(EVENTS_KEPT_MS)));
         self.records.begin(self.now + 1);
@@ -340,6 +355,7 @@ impl View {
     fn aim(&mut self, viewer: &mut Viewer) {
         viewer.avatar_key = self.find_avatar(viewer.avatar, viewer.avatar_key);
         viewer.avatar_key.into_iter().for_each(|key| self.objects.mark_avatar(key));
+        self.still_sets.note(viewer);
         let tick = viewer.ration.tick();
         viewer.due = self.now + tick;
         let Some(place) = self.place_of(viewer) else { return };
@@ -422,49 +438,6 @@ impl View {
             self.groups.note_changed_parent(self.objects.entry(key).object.id, self.now + 1);
             self.take_out(key, end);
         }
-    }
-
-    /// Keeps an event, with what must be known of this moment in order to judge it at a later one.
-    fn log_event(
-        &mut self,
-        (id, state): (ObjectId, Option<Object>),
-        event: Emitted,
-        is_repeat: bool,
-    ) {
-        let pose = self.observe(id).and_then(|it| it.pose);
-        let is_in_step =
-            pose.is_some_and(|it| (it.place, it.size_mm) == (event.pose.place, event.pose.size_mm));
-        let riders = match is_repeat {
-            true => Vec::new(),
-            false => self.riders_in_range((id, state.as_ref()), &event),
-        };
-        let states = self.last_states(id, state, event.order.stamp);
-        let came = self.now + 1;
-        self.events.push(Logged { id, event, came, is_repeat, is_in_step, riders, states });
-    }
-
-    /// The avatars in an emitter's group that are near enough for its event. A feed tells of a group's
-    /// changes and events in order, so as an event comes the group is as it was at the emission. Only
-    /// a root's own `state` may have yet to be told of.
-    fn riders_in_range(
-        &self,
-        (id, state): (ObjectId, Option<&Object>),
-        event: &Emitted,
-    ) -> Vec<ObjectId> {
-        let is_placed = self.objects.find(id, None).is_some_and(|key| self.has_true_place(key));
-        let root = self.root_of(id).filter(|root| is_placed && self.groups.includes(root));
-        let is_in_range = |&member: &ObjectId| {
-            let Some(key) = self.objects.find(member, None) else { return false };
-            let Extras { is_avatar, settings, .. } = self.objects.entry(key).object.data.extras();
-            let range_mm =
-                || earshot::range_mm(event, settings.threshold.unwrap_or(self.threshold));
-            let is_near = |it: Place| it.distance_squared(event.pose.place) <= range_mm().pow(2);
-            *is_avatar
-                && self.has_true_place(key)
-                && self.groups.place_under(member, state, &self.objects).is_some_and(is_near)
-        };
-        let members = root.map(|it| self.groups.descendants_of(it.id).chain([it.id]));
-        members.into_iter().flatten().filter(is_in_range).collect()
     }
 
     fn note_arrival(&mut self, id: ObjectId) {
@@ -619,10 +592,6 @@ impl Scene for View {
                 let steps = [entry.history.data_changed, self.now + 1];
                 self.property_changes.note(key, [&entry.object.data, new], steps);
             }
-            // A version that was skipped may have had it anywhere.
-            let is_hung_anew = parent.is_some()
-                && (to.0, pose, parent)
-                    != (entry.object.version.0 + 1, &entry.object.pose, old_parent);
             let change = entry.change(to, pose, data);
             self.records.change(key, entry, change, self.now + 1);
             #[cfg(feature = "planted-bugs")]
@@ -632,9 +601,6 @@ impl Scene for View {
                 self.index_layer(key);
             }
             self.has_an_avatar_jumped |= is_jump && self.objects.is_avatar(key);
-            if is_hung_anew {
-                self.objects.note_hung(key, source.stamp);
-            }
             if parent != old_parent {
                 self.reparent(key, old_parent);
             }
@@ -676,11 +642,13 @@ impl Scene for View {
     }
 
     fn hear(&mut self, id: ObjectId, event: Emitted, is_repeat: bool) {
-        self.log_event((id, None), event, is_repeat);
-    }
-
-    fn hear_from(&mut self, object: Object, event: Emitted) {
-        self.log_event((object.id, Some(object)), event, false);
+        let pose = self.observe(id).and_then(|it| it.pose);
+        let is_in_step =
+            pose.is_some_and(|it| (it.place, it.size_mm) == (event.pose.place, event.pose.size_mm));
+        let is_newest =
+            |it: &Object| self.observe(it.id).is_none_or(|own| own.version <= it.version);
+        let (is_fresh, came) = (event.origin.line.0.iter().all(is_newest), self.now + 1);
+        self.events.push(Logged { id, event, came, is_repeat, is_in_step, is_fresh });
     }
 
     fn begin_snapshot(&mut self, region: RegionId, stamp: Stamp) {

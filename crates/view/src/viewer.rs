@@ -4,7 +4,8 @@ use meridian_index::{Eye, Mask, Slot};
 use meridian_world::{ObjectId, Place, Stamp};
 
 use crate::{
-    Features, Key, Step, admission::Admission, hearing::Hearing, ration::Ration, stagger::Turn,
+    Features, Key, Standpoint, Step, admission::Admission, corrections::Corrected,
+    hearing::Hearing, ration::Ration, sent_versions::SentVersions, stagger::Turn,
 };
 
 /// One client's set. Made by [`View::add_viewer`](crate::View::add_viewer).
@@ -18,6 +19,9 @@ pub struct Viewer {
     pub(crate) admission: Admission,
     pub(crate) ration: Ration,
     pub(crate) hearing: Hearing,
+    pub(crate) sent_versions: SentVersions,
+    /// What its last frame has sent beside the mirror. It has no more frames after that.
+    pub(crate) corrected: Box<[Corrected]>,
     /// Whether the settings in its last frame had any private layer.
     pub(crate) has_layers: bool,
     /// Of the set that the client holds.
@@ -36,10 +40,12 @@ pub struct Viewer {
     pub(crate) stood: Option<Place>,
     pub(crate) riding_until: Step,
     /// Where it was at its last two looks, in this view or an earlier one.
-    pub(crate) trail: [Option<Place>; 2],
+    pub(crate) trail: [Option<Standpoint>; 2],
     /// The last steps that aimed its eye, and in which it looked. They are 0 before the first.
     pub(crate) aimed: Step,
     pub(crate) looked: Step,
+    /// The step of its last frame, if its whole set was from the mirror after that.
+    pub(crate) bookmark: Option<Step>,
     /// Its set has an object that must wait as it is. One with a handle can't, so there are no more frames.
     pub(crate) must_reopen: bool,
 }
@@ -127,6 +133,11 @@ impl Viewer {
     /// The last step in which its set was worked out, unless that has yet to happen.
     pub fn looked(&self) -> Option<Step> {
         (self.looked > 0).then_some(self.looked)
+    }
+
+    /// The step of its last frame, if [`View::resume`](crate::View::resume) can carry on from that.
+    pub fn bookmark(&self) -> Option<Step> {
+        self.bookmark
     }
 
     /// Whether its client holds this object, of which the view has had no news yet.

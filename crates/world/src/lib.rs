@@ -33,7 +33,7 @@ pub use change::{Change, Edit, Outcome, Patch, Refusal};
 pub use config::{ConfigError, World};
 pub use control::{Control, ControlChange, Tenure};
 pub use data::{Blob, Data, MAX_DATA_BYTES};
-pub use event::{Emission, Emitted, EventOrder};
+pub use event::{Emission, EventOrder};
 pub use extras::{Extras, ExtrasPatch};
 pub use group::{
     Attachment, Bounds, MAX_GROUP_DEPTH, MAX_GROUP_OBJECTS, MAX_GROUP_RADIUS_MM, world_pose,

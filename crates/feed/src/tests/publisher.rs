@@ -3,8 +3,8 @@
 use std::iter;
 
 use meridian_region::{
-    Batch, Command, Emitter, Entry, Operation, Region, Request, Submission, Transition, Unheard,
-    WriterId,
+    Batch, Command, Emitted, Emitter, Entry, Operation, Region, Request, Submission, Transition,
+    Unheard, WriterId,
 };
 use meridian_world::*;
 
@@ -158,8 +158,15 @@ fn an_object_that_comes_into_reach_brings_its_recent_events() {
     let (small, data) = (Pose { size_mm: 1, ..Pose::default() }, Data::default());
     let order = EventOrder { stamp: Stamp(1), index: 0 };
     let payload = Blob::default();
-    let event =
-        Emitted { order, pose: small, layer: Layer::PUBLIC, group: None, payload, radius_mm: None };
+    let event = Emitted {
+        order,
+        pose: small,
+        layer: Layer::PUBLIC,
+        group: None,
+        payload,
+        radius_mm: None,
+        origin: <_>::default(),
+    };
     let mut edition = publisher.edition(region.id());
     edition.add(&Transition {
         former_children: &[],
@@ -189,12 +196,19 @@ fn a_small_riders_event_goes_to_every_mirror_that_has_its_group() {
         sent(&mut publisher);
         let (order, payload) = (EventOrder { stamp: Stamp(1), index: 0 }, Blob::default());
         let layer = Layer::PUBLIC;
-        let event = Emitted { order, pose: small, layer, group: None, payload, radius_mm: None };
+        let event = Emitted {
+            order,
+            pose: small,
+            layer,
+            group: None,
+            payload,
+            radius_mm: None,
+            origin: <_>::default(),
+        };
         let mut edition = publisher.edition(region.id());
         let bounds = Pose { size_mm, ..small }.into();
         let (id, published) = (ObjectId(7), Some(bounds));
-        edition
-            .add_event(Emitter { id, unpublished: None, published, bounds, earlier: &[] }, &event);
+        edition.add_event(Emitter { id, published, bounds, earlier: &[] }, &event);
         let reached = edition.finish();
         publisher.publish(&region, reached);
         let pages = pages(&mut publisher);

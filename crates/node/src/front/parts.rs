@@ -10,6 +10,7 @@ use meridian_placement::Map;
 use meridian_region::{Answer, Operation, WriterId};
 use meridian_relay::{Body, FromView, Message, Received, Relay, ViewId};
 use meridian_session::{Context, Outlet, Sessions, Signer};
+use meridian_view_server::Query;
 use meridian_world::{Moment, ObjectId, RegionId, ServerId, Stamp, TimeoutClock, World};
 
 use super::mirror_digest::MirrorDigest;
@@ -181,8 +182,12 @@ impl<O: Outlet> Parts<O> {
     }
 
     /// Has the gateway read an object that the views need news of.
-    pub fn look_up(&mut self, now: Moment, id: ObjectId) {
-        let pending = Pending::new(Operation::Read(id), 0, false);
+    pub fn look_up(&mut self, now: Moment, query: Query) {
+        let (id, operation) = match query {
+            Query::State(id) => (id, Operation::Read(id)),
+            Query::FormerChildren(id) => (id, Operation::ReadFormerChildren(id)),
+        };
+        let pending = Pending::new(operation, 0, false);
         let seen_in = |id| self.mirror.locate(id);
         self.gateway.submit(now, (ConnectionId::SERVER, Subject::Object(id)), pending, seen_in);
     }
@@ -201,11 +206,12 @@ pub(super) struct Recipients<'a, O> {
 
 impl<O: Outlet> Clients for Recipients<'_, O> {
     fn reply(&mut self, to: ConnectionId, pending: Pending, answer: Option<Answer>) -> u64 {
-        let (ConnectionId::SERVER, &Operation::Read(id)) = (to, &pending.operation) else {
-            return self.sessions.handle_answer((self.now, self.world), to, (pending, answer));
+        let query = match (to, &pending.operation) {
+            (ConnectionId::SERVER, &Operation::Read(id)) => Query::State(id),
+            (ConnectionId::SERVER, &Operation::ReadFormerChildren(id)) => Query::FormerChildren(id),
+            _ => return self.sessions.handle_answer((self.now, self.world), to, (pending, answer)),
         };
-        let found = if let Some(Answer::Read(found)) = answer { Some(found) } else { None };
-        self.to_views.push_back(Request::Reading(id, found, self.clock));
+        self.to_views.push_back(Request::Reading(query, answer, self.clock));
         0
     }
 

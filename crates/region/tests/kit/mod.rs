@@ -5,12 +5,13 @@
 pub mod stage;
 
 use meridian_region::{
-    Admission, Answer, Attendance, Batch, COLLECTION_INTERVAL, Command, Contents, Effects, Emitter,
-    Entry, Lead, Operation, Region, Request, Roll, Submission, Transition, Unheard, WriterId,
+    Admission, Answer, Attendance, Batch, COLLECTION_INTERVAL, Command, Contents, Effects, Emitted,
+    Emitter, Entry, Lead, Operation, Region, Request, Roll, Submission, Transition, Unheard,
+    WriterId,
 };
 use meridian_world::{
-    Blob, Change, Data, Edit, Emitted, Land, ObjectId, Patch, Place, Pose, RegionId, ServerId,
-    Stamp, Version,
+    Blob, Change, Data, Edit, Land, ObjectId, Patch, Place, Pose, RegionId, ServerId, Stamp,
+    Version,
 };
 
 pub const LAND: Land = Land { columns: 3, rows: 1, region_side_mm: 1000 };

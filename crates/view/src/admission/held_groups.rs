@@ -25,6 +25,16 @@ impl HeldGroups {
         self.parents.iter().map(|(&child, &parent)| (child, parent))
     }
 
+    pub fn parent_of(&self, child: ObjectId) -> Option<ObjectId> {
+        self.parents.get(&child).copied()
+    }
+
+    /// The child of `ancestor` that `id` is or hangs from.
+    pub fn branch_of(&self, ancestor: ObjectId, id: ObjectId) -> Option<ObjectId> {
+        let mut line = successors(Some(id), |&it| self.parent_of(it)).take(MAX_GROUP_DEPTH);
+        line.find(|&it| self.parent_of(it) == Some(ancestor))
+    }
+
     /// All that the `waiting` children hang from. The line ends at a parent that `is_rebound`, since
     /// the index keeps the ancestors of that one.
     pub fn pinned_by(

@@ -2,8 +2,9 @@
 
 use meridian_feed::{Observation, Scene};
 use meridian_protocol::frame::{Event, Set};
+use meridian_region::Emitted;
 use meridian_view::{Features, HeldSet};
-use meridian_world::{Emitted, EventOrder, Layer, ObjectId, Offset, Place, RegionId, Stamp};
+use meridian_world::{Layer, ObjectId, Offset, Place, RegionId, Stamp};
 
 use crate::{
     stage::{AVATAR, Client, Stage, digest_of, east},
@@ -28,14 +29,7 @@ fn furnish(stage: &mut Stage) {
 
 /// An event of `id` as it is now, whose payload is `bytes` times its stamp's lowest byte.
 fn event(stage: &Stage, id: u64, stamp: u64, bytes: usize) -> Emitted {
-    Emitted {
-        order: EventOrder { stamp: Stamp(stamp), index: 0 },
-        pose: stage.live[&id].1.pose,
-        layer: Layer::PUBLIC,
-        group: None,
-        payload: vec![stamp as u8; bytes][..].into(),
-        radius_mm: None,
-    }
+    Emitted { payload: vec![stamp as u8; bytes][..].into(), ..stage.emission(id, stamp, None) }
 }
 
 fn ring(stage: &mut Stage, stamp: u64) {
@@ -334,7 +328,6 @@ fn and_so_it_has_just_after_its_view_has_moved() {
 }
 
 #[test]
-#[should_panic(expected = "known issue W9")]
 fn and_so_it_has_of_a_child_just_after_its_view_has_moved() {
     const CLAPPER: u64 = 3;
     let (mut stage, mut client) = scene();
@@ -346,13 +339,13 @@ fn and_so_it_has_of_a_child_just_after_its_view_has_moved() {
     story_of_a_step(&mut stage, &mut client);
     stage.tick_clock();
     stage.edit(CLAPPER, |it| it.pose.size_mm += 1);
-    stage.view.hear(ObjectId(CLAPPER), event(&stage, BELL, 10, 1), false);
+    stage.view.hear(ObjectId(CLAPPER), event(&stage, CLAPPER, 10, 1), false);
     stage.remove(CLAPPER);
     let held = stage.export(&client);
     stage.open(&mut client, &held);
     let story = story_of_a_step(&mut stage, &mut client);
     assert!(story.contains(&(CLAPPER, Some(0))));
-    assert!(story.contains(&(CLAPPER, Some(2))), "known issue W9");
+    assert!(story.contains(&(CLAPPER, Some(2))));
 }
 
 #[test]
@@ -368,7 +361,7 @@ fn and_the_state_of_a_child_comes_with_that_of_its_parent() {
         story_of_a_step(&mut stage, &mut client);
         stage.put(BELL, east(20));
         stage.edit(CLAPPER, |it| it.pose.size_mm += 1);
-        stage.view.hear(ObjectId(CLAPPER), event(&stage, BELL, 10, 1), false);
+        stage.view.hear(ObjectId(CLAPPER), event(&stage, CLAPPER, 10, 1), false);
         stage.remove(CLAPPER);
         moves_on.then(|| stage.put(BELL, east(30)));
         let mut expected = vec![(CLAPPER, Some(2)), (BELL, Some(2)), (CLAPPER, None)];
@@ -393,7 +386,7 @@ fn a_subscriber_has_the_state_of_what_is_hung_or_taken_off_and_emits_just_before
         hang(&mut stage, hangs_at_first);
         story_of_a_step(&mut stage, &mut client);
         hang(&mut stage, !hangs_at_first);
-        stage.view.hear(ObjectId(CLAPPER), event(&stage, BELL, 10, 1), false);
+        stage.view.hear(ObjectId(CLAPPER), event(&stage, CLAPPER, 10, 1), false);
         [CLAPPER, BELL].into_iter().for_each(|id| stage.remove(id));
         let story = story_of_a_step(&mut stage, &mut client);
         assert_eq!((story[0], story[3]), ((CLAPPER, Some(2)), (CLAPPER, Some(0))));
@@ -421,12 +414,11 @@ fn story_of_a_child_that_comes_off() -> (Vec<(u64, Option<u64>)>, usize) {
 #[test]
 fn a_parent_from_outside_the_area_is_never_left_in_a_subscribers_set_without_its_child() {
     let (story, frames) = story_of_a_child_that_comes_off();
-    assert!(story.contains(&(BELL, None)));
-    assert_eq!(frames, 1);
+    // The parent leaves in the first of two frames, which has the child's new state too.
+    assert_eq!((&story[..2], frames), (&[(BELL, None), (3, Some(2))][..], 2));
 }
 
 #[test]
-#[should_panic(expected = "known issue W9")]
-fn and_yet_the_subscriber_has_the_state_in_which_that_child_came_off() {
-    assert_eq!(story_of_a_child_that_comes_off().0[0], (3, Some(2)), "known issue W9");
+fn and_the_subscriber_has_the_state_in_which_that_child_came_off() {
+    assert_eq!(story_of_a_child_that_comes_off().0[1..], [(3, Some(2)), (3, None), (3, Some(0))]);
 }

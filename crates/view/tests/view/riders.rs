@@ -2,10 +2,9 @@
 
 use meridian_feed::Scene;
 use meridian_protocol::frame::{Event, Set};
+use meridian_region::Emitted;
 use meridian_view::{HeldSet, Observation, Reading, Source, Viewer};
-use meridian_world::{
-    Emitted, EventOrder, Layer, Object, ObjectId, Offset, Place, RegionId, Stamp, Version,
-};
+use meridian_world::{Layer, Object, ObjectId, Offset, Place, RegionId, Stamp, Version};
 
 use crate::stage::{AVATAR, Client, Stage, digest_of, east};
 
@@ -47,14 +46,7 @@ pub fn step(stage: &mut Stage, viewer: &mut Viewer, set: &mut Set) -> (Vec<Objec
 }
 
 fn whisper_of(stage: &Stage, id: u64) -> Emitted {
-    Emitted {
-        order: EventOrder { stamp: Stamp(5), index: 0 },
-        pose: stage.view.observe(ObjectId(id)).unwrap().pose.unwrap(),
-        layer: Layer::PUBLIC,
-        group: None,
-        payload: b"psst"[..].into(),
-        radius_mm: Some(3000),
-    }
+    stage.emission(id, 5, Some(3000))
 }
 
 #[test]

@@ -3,15 +3,20 @@
 use std::{
     cell::RefCell,
     collections::{BTreeMap, BTreeSet},
+    iter::successors,
     rc::Rc,
 };
 
 use meridian_feed::Scene;
 use meridian_protocol::frame::{Event, Set};
+use meridian_region::{Emitted, Line, Origin};
 use meridian_view::{
     Config, DigestKey, HeldSet, Key, Observation, Reading, Scratch, Source, View, Viewer, Written,
 };
-use meridian_world::{HashMap, Object, ObjectId, Place, Pose, RegionId, Stamp, Version, World};
+use meridian_world::{
+    EventOrder, HashMap, Layer, Object, ObjectId, Place, Pose, RegionId, Stamp, Version, World,
+    world_pose,
+};
 
 pub const AVATAR: u64 = 1;
 pub const DIGEST_KEY: DigestKey = DigestKey([0x243F_6A88_85A3_08D3, 0x1319_8A2E_0370_7344]);
@@ -142,6 +147,28 @@ impl Stage {
         let Some((key, object)) = self.live.remove(&id) else { return };
         self.view.remove(key, Observation::of(Some(&object)), self.source.stamp);
         self.insert(object);
+    }
+
+    /// What a region would commit if `id` emitted now, with a radius if there is one.
+    pub fn emission(&self, id: u64, stamp: u64, radius_mm: Option<u32>) -> Emitted {
+        let get = |id: ObjectId| self.live.get(&id.0).map(|(_, object)| object);
+        let line_of = |id| successors(get(id), move |below| get(below.data.parent()?));
+        let pose_of = |object| world_pose(object, &self.world.land, get).unwrap();
+        let (object, line) = (&self.live[&id].1, Vec::from_iter(line_of(ObjectId(id)).cloned()));
+        let mut event = Emitted {
+            order: EventOrder { stamp: Stamp(stamp), index: 0 },
+            pose: pose_of(object),
+            layer: Layer::PUBLIC,
+            group: None,
+            payload: [stamp as u8][..].into(),
+            radius_mm,
+            origin: Origin::default(),
+        };
+        let others = self.live.values().map(|(_, other)| other).filter(|it| it.id != object.id);
+        let fellows = others.filter(|it| line_of(it.id).last() == line.last());
+        let riders = fellows.filter_map(|it| event.rider(it, pose_of(it).place)).collect();
+        event.origin = Origin { version: object.version, line: Line(line), riders };
+        event
     }
 
     /// What a read of `id` would find now, for a view that has taken so many steps.

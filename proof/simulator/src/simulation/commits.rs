@@ -6,11 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_checker::StateLog;
-use meridian_region::{Admission, Answer, Effects, Emitter, Region, Transition, Unheard};
+use meridian_region::{Admission, Answer, Effects, Emitted, Emitter, Region, Transition, Unheard};
 use meridian_replication::Event;
-use meridian_world::{
-    Emitted, HashMap, Hashing, Moment, Object, ObjectId, RegionId, ServerId, Version,
-};
+use meridian_world::{HashMap, Hashing, Moment, Object, ObjectId, RegionId, ServerId, Version};
 
 /// Real servers list their tables in different orders, and must still agree.
 const FOLLOWERS_SECRET: u64 = 0x5EED;
@@ -126,8 +124,8 @@ impl Effects for Listener<'_> {
     }
 
     /// A subscriber may be sent this state, though the entry goes on to another.
-    fn emitted(&mut self, emitter: Emitter<'_>, _: &Emitted) {
-        if let Some(object) = emitter.unpublished {
+    fn emitted(&mut self, _: Emitter<'_>, event: &Emitted) {
+        if let Some(object) = event.origin.line.0.first() {
             self.stock.note(self.now, (object.id, object.version), Some(object.clone()));
         }
     }

@@ -1,0 +1,60 @@
+//! News of a brought child by way of its parent, for when the child's own region can't be reached.
+//!
+//! Each object keeps the last news of all that has left it. That may be older than what the client has,
+//! if the child has come back since. It is known to be newer in three cases:
+//!
+//! - It is from after the client's floor.
+//! - The client has the child on that very parent, and the parent was read after the view began.
+//!   The child is not back, so its last leaving came after any version in which it hung there.
+//! - The same holds for one of the child's ancestors, and the child's news is no older than that one's.
+
+use meridian_region::FormerChild;
+use meridian_world::{HashMap, HashSet, ObjectId};
+
+use super::{Admission, Gate};
+use crate::Step;
+
+/// By then a child's own read has been answered, unless something has failed.
+const PATIENCE_STEPS: Step = 25;
+
+impl Admission {
+    /// Asks the ancestors of the children that still wait, and takes what they have answered.
+    pub(super) fn ask_former_parents(&mut self, gate: &mut Gate) {
+        if gate.now < self.began + PATIENCE_STEPS {
+            return;
+        }
+        for parent in HashSet::from_iter(self.unnamed_parents().map(|(_, parent)| parent)) {
+            match gate.readings.former_children_after(parent, self.began) {
+                Some(children) => self.take_former_children(parent, children),
+                None => gate.awaited.parents.push(parent),
+            }
+        }
+    }
+
+    fn take_former_children(&mut self, parent: ObjectId, children: &[FormerChild]) {
+        let stamps = HashMap::from_iter(children.iter().map(|it| (it.id, it.stamp)));
+        for child in children {
+            let Some((at, groups)) = self.position_of(child.id).zip(self.groups.as_ref()) else {
+                continue;
+            };
+            let left_at = groups.branch_of(parent, child.id).and_then(|top| stamps.get(&top));
+            let is_news =
+                child.stamp > self.first_floor || left_at.is_some_and(|&it| it <= child.stamp);
+            let brought = &mut self.brought[at];
+            if is_news
+                && child.version >= brought.known(&self.held).least_version()
+                && brought.news.as_ref().is_none_or(|old| old.stamp < child.stamp)
+            {
+                brought.news = Some(Box::new(child.clone()));
+            }
+        }
+    }
+
+    /// The news of each waiting child that no longer hangs where the client has it.
+    pub fn children_with_new_parents(&self) -> impl Iterator<Item = &FormerChild> {
+        self.unnamed_parents().filter_map(|(child, parent)| {
+            let news = self.brought[self.position_of(child)?].news.as_deref()?;
+            (news.line.whole()?[0].data.parent() != Some(parent)).then_some(news)
+        })
+    }
+}

@@ -1,0 +1,153 @@
+//! Takes a brought child off a parent that it has left, when only that parent has the news.
+//!
+//! The child's region has stopped, so the news may be long out of date, and is not for the mirror or for any
+//! other viewer. It goes to this client in an extra frame. The view then ends, since what has a handle must be
+//! in the mirror. In the next view the child waits as it now is, and its former parent is free to leave.
+
+use std::ops::Range;
+
+use meridian_protocol::frame::Handle;
+use meridian_region::FormerChild;
+use meridian_world::{
+    HashMap, MAX_GROUP_DEPTH, Object, ObjectId, Stamp, Version, Viewpoint, world_pose,
+};
+
+use crate::{
+    Key, Known, View, Viewer,
+    extra_frame::{ExtraFrame, Member, Name},
+};
+
+/// An object that a client has otherwise than its view says.
+#[derive(Debug)]
+pub(crate) struct Corrected {
+    pub id: ObjectId,
+    pub version: Version,
+    pub parent: Option<ObjectId>,
+}
+
+/// One viewer's corrections, while they are worked out.
+struct Corrections<'a> {
+    view: &'a View,
+    viewer: &'a Viewer,
+    from: &'a Viewpoint,
+    /// What has a handle, and whether the client has the mirror's state of it.
+    handles: HashMap<ObjectId, (Key, bool)>,
+    states: Vec<&'a Object>,
+}
+
+impl View {
+    /// Appends the frame, if there is anything to correct, and returns where it is. The main frame must come first.
+    #[cold]
+    pub(crate) fn write_corrections(
+        &self,
+        viewer: &mut Viewer,
+        from: &Viewpoint,
+        out: &mut Vec<u8>,
+    ) -> Option<Range<usize>> {
+        let mut news = Vec::from_iter(viewer.admission.children_with_new_parents().cloned());
+        // Two children may have gone to one parent, of which the later state must be sent.
+        news.sort_by_key(|it| std::cmp::Reverse(it.stamp));
+        let mut corrections = news.first().map(|_| Corrections::new(self, viewer, from))?;
+        let shown = news.iter().filter(|child| corrections.add(child).is_some());
+        let stamp: Stamp = shown.map(|it| it.stamp).max()?;
+
+        let (mut frame, mut digest) = (ExtraFrame::default(), viewer.digest);
+        for (state, spare) in corrections.states.iter().zip(self.objects.key_count() as Handle..) {
+            frame.send(state, corrections.member(state.id), spare, self.digest_key);
+        }
+        let range = frame.write(self.get(viewer.avatar)?, viewer.features, &mut digest, out);
+        let corrected = corrections.states.iter();
+        viewer.corrected = corrected
+            .map(|it| Corrected { id: it.id, version: it.version, parent: it.data.parent() })
+            .collect();
+        viewer.corrected.iter().for_each(|it| viewer.sent_versions.forget(it.id));
+        viewer.digest = digest;
+        viewer.admission.raise_floor(stamp);
+        viewer.reopen();
+        Some(range)
+    }
+}
+
+impl<'a> Corrections<'a> {
+    fn new(view: &'a View, viewer: &'a Viewer, from: &'a Viewpoint) -> Self {
+        let handle = |slot| {
+            let key = viewer.eye.key(slot);
+            (view.objects.entry(key).object.id, (key, !viewer.owed.contains(slot)))
+        };
+        let handles = viewer.eye.seen().iter().map(handle).collect();
+        Self { view, viewer, from, handles, states: Vec::new() }
+    }
+
+    fn member(&self, id: ObjectId) -> Option<Member> {
+        let Some(&(key, _)) = self.handles.get(&id) else {
+            return self.viewer.admission.member(id);
+        };
+        Some(Member {
+            name: Name::Handle(key),
+            parent: self.view.objects.entry(key).object.data.parent(),
+        })
+    }
+
+    fn sent(&self, id: ObjectId) -> Option<&'a Object> {
+        self.states.iter().copied().find(|it| it.id == id)
+    }
+
+    /// Adds a child's state, and what the client lacks of its new ancestors', if all that may be shown.
+    fn add(&mut self, child: &'a FormerChild) -> Option<()> {
+        let (line, (_, layer)) =
+            child.line.whole().zip(child.seen).filter(|_| self.sent(child.id).is_none())?;
+        let (mut upward, mut lacking) = (vec![&line[0]], vec![&line[0]]);
+        while let Some(id) =
+            upward.last()?.data.parent().filter(|_| upward.len() <= MAX_GROUP_DEPTH)
+        {
+            let told = line.iter().find(|it| it.id == id);
+            upward.push(match self.held_state(id)? {
+                Some(held) if told.is_none_or(|it| it.version <= held.version) => held,
+                _ => told
+                    .filter(|it| self.may_send(it, child.stamp))
+                    .inspect(|it| lacking.push(it))?,
+            });
+        }
+        let pose = world_pose(&line[0], &self.view.land, |id| {
+            upward.iter().copied().find(|it| it.id == id)
+        })?;
+        let has_children = self.viewer.admission.unnamed_parents().any(|(_, it)| it == child.id);
+        let is_seen = self.from.allows(layer) && (self.from.reaches(&pose) || has_children);
+        is_seen.then(|| self.states.extend(lacking))
+    }
+
+    /// The state that the client has of an object, if that is at hand. Fails while an update is owed.
+    fn held_state(&self, id: ObjectId) -> Option<Option<&'a Object>> {
+        match (self.sent(id), self.handles.get(&id)) {
+            (None, Some(&(key, is_current))) => {
+                is_current.then(|| Some(&self.view.objects.entry(key).object))
+            }
+            (sent, _) => Some(sent),
+        }
+    }
+
+    /// Whether the client has never had a later version of an ancestor than this, which it was at `stamp`.
+    fn may_send(&self, state: &Object, stamp: Stamp) -> bool {
+        let (View { objects, index, .. }, admission) = (self.view, &self.viewer.admission);
+        if let Some(&(key, _)) = self.handles.get(&state.id) {
+            // The frame is seen from where the mirror has the avatar.
+            let mut ridden = self.viewer.avatar_key.into_iter().flat_map(|it| index.upward(it));
+            return self.sent(state.id).is_none() && ridden.all(|it| it != key);
+        }
+        let is_after_floor = stamp > admission.first_floor();
+        self.sent(state.id).is_none()
+            && match admission.brought_as(state.id) {
+                Some(_) if !admission.has_unnamed(state.id) => false,
+                Some(Known::Observed { last, .. }) if last.pose.is_some() => {
+                    last.version <= state.version
+                }
+                Some(_) => is_after_floor,
+                None => {
+                    is_after_floor
+                        && objects
+                            .observe(state.id, index)
+                            .is_none_or(|it| it.version <= state.version)
+                }
+            }
+    }
+}

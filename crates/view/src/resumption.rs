@@ -1,0 +1,80 @@
+//! A `Watch` that comes soon after its last frame is as good as a set that a view has handed on.
+//!
+//! A client may replay a `Watch`, so its objects are dropped only after a fixed wait, which hides whether each
+//! was hidden or deleted. But the floor says which mirror wrote the frame, and when. For a few seconds that
+//! mirror has or remembers *every* object of the set, whatever has become of it, at a version no older than
+//! the client's. So it can say what it knows of them all, and nothing need be read or waited for.
+
+use meridian_protocol::frame::Carry;
+use meridian_world::{HashMap, ObjectId, ServerId, Stamp};
+use serde::{Deserialize, Serialize};
+
+use crate::{Heard, HeldSet, Known, Step, View, Viewer, admission::lack, objects::LINGER};
+
+/// So long after a look, all that it saw still lingers.
+const YOUNG_STEPS: Step = LINGER / 2;
+/// A viewer that has had no frame notes this often that its set still stands.
+const NOTE_STEPS: Step = 25;
+
+/// Names a frame after which a client's whole set was from one mirror.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bookmark {
+    /// The mirror's.
+    pub server: ServerId,
+    /// The frame's step, counted from a number that is random for each process.
+    pub step: u32,
+}
+
+/// The sets that have stood still. By the avatar and the step of its last frame: a later step in which it looked.
+#[derive(Debug, Default)]
+pub(crate) struct StillSets(HashMap<(ObjectId, Step), Step>);
+
+impl StillSets {
+    #[inline]
+    pub fn note(&mut self, viewer: &Viewer) {
+        let Some(frame) = viewer.bookmark.filter(|it| viewer.looked >= it + NOTE_STEPS) else {
+            return;
+        };
+        self.0.insert((viewer.avatar, frame), viewer.looked);
+    }
+
+    pub fn forget_old(&mut self, now: Step) {
+        if now.is_multiple_of(NOTE_STEPS) {
+            self.0.retain(|_, looked| now - *looked < YOUNG_STEPS);
+        }
+    }
+}
+
+impl View {
+    /// What the mirror knows of a set that came in a `Watch`, if it is as this avatar's frame left it in
+    /// the step `frame`, and that is recent. The mirror has had nothing above `horizon`.
+    pub fn resume(
+        &self,
+        avatar: ObjectId,
+        held: &HeldSet,
+        frame: Step,
+        horizon: Stamp,
+    ) -> Option<HeldSet> {
+        let looked = self.still_sets.0.get(&(avatar, frame)).copied().unwrap_or(frame);
+        self.now.checked_sub(looked).filter(|&age| age < YOUNG_STEPS)?;
+        let observed = |(id, claimed)| (id, self.observed(id, claimed).unwrap_or(claimed));
+        Some(HeldSet {
+            // The next view may drop an object for this news, and must then not show it as it was before.
+            floor: held.floor.max(horizon),
+            objects: held.objects.iter().map(observed).collect(),
+            heard: Some(Heard::below(held.floor)),
+            bookmark: None,
+            ..held.clone()
+        })
+    }
+
+    fn observed(&self, id: ObjectId, claimed: Known) -> Option<Known> {
+        let key = self.objects.last_key(id)?;
+        let last = self.objects.observe_key(key, &self.index);
+        if self.objects.is_removed(key) {
+            return Some(Known::Observed { last, lacks: Carry::StateAndData });
+        }
+        // One whose parent the mirror lacks may be anywhere.
+        last.pose.map(|_| Known::Observed { last, lacks: lack(claimed, self.objects.entry(key)) })
+    }
+}
