@@ -229,6 +229,20 @@ impl Effects for Edition<'_> {
         self.add(&transition);
     }
 
+    /// Tells each subscriber that the object reached before its handoff, and no longer does.
+    fn arrived_from(&mut self, bounds: Bounds, arrival: Transition<'_>) {
+        let [before, after] =
+            [Some(bounds), arrival.bounds_after()].map(|it| it.map(|it| self.ruler.reach(it)));
+        for (rank, at) in self.audience.within(0, u64::MAX) {
+            let interest = self.subscribers[at].interest();
+            if interest.is_reached_by(before) && !interest.is_reached_by(after) {
+                self.shared.hand_out(self.audience, self.subscribers);
+                Event::restate(&arrival, false, self.subscribers[at].events());
+                self.reached = self.reached.max(rank + 1);
+            }
+        }
+    }
+
     fn has_other_audience(&mut self, before: Option<Bounds>, after: Option<Bounds>) -> bool {
         Edition::has_other_audience(self, before, after)
     }

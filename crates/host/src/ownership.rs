@@ -152,6 +152,10 @@ impl Effects for Consequences<'_> {
         self.edition.add(&transition);
     }
 
+    fn arrived_from(&mut self, bounds: Bounds, arrival: Transition<'_>) {
+        self.edition.arrived_from(bounds, arrival);
+    }
+
     fn has_other_audience(&mut self, before: Option<Bounds>, after: Option<Bounds>) -> bool {
         self.edition.has_other_audience(before, after)
     }

@@ -59,6 +59,7 @@ impl<E: Effects> Arrivals<'_, '_, E> {
                     login.silence.arrive(uptime, transit_ms, unbroken_ms);
                 }
             }
+            self.tell_former_audience(&handoff);
             match handoff {
                 Handoff::Record { id, record, .. } if self.commit.forest.has(id) => {
                     self.meet_duplicates(Group::of_one(id, *record));
@@ -98,6 +99,16 @@ impl<E: Effects> Arrivals<'_, '_, E> {
             } else {
                 self.meet_duplicates(group);
             }
+        }
+    }
+
+    /// The source has told its mirrors that these objects have left. But it may stop before one of them
+    /// has heard that, which would then keep the objects where they were, even once they are deleted.
+    fn tell_former_audience(&mut self, handoff: &Handoff) {
+        let Commit { forest, effects, land, .. } = &mut *self.commit;
+        let Some(bounds) = handoff.came_from().filter(|_| E::HEARD) else { return };
+        if !handoff.records().any(|(id, _)| forest.has(id)) {
+            handoff.arrivals(*land).for_each(|it| effects.arrived_from(bounds, it));
         }
     }
 

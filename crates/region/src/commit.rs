@@ -203,12 +203,15 @@ impl<E: Effects> Commit<'_, E> {
         let departure = self.exchange.departure_to(residence, self.stamp);
         let step = || Transition { before: *before, sets_data, ..record.arrival(id, departure) };
         if let Some(layer) = root_layer {
-            let old = Shape { root: id, bounds: before.map(|pose| record.bounds_at(pose)), layer };
+            let bounds = before.map(|pose| record.bounds_at(pose));
+            let old = Shape { root: id, bounds, layer };
             tell_of_group(self.forest, self.land, old, step(), self.effects);
-            departure.into_iter().for_each(|it| self.send_group(id, it.target, None));
+            departure.into_iter().for_each(|it| self.send_group(id, bounds, it.target, None));
         } else {
             self.effects.changed(step());
-            departure.into_iter().for_each(|it| self.send_record(id, it.target));
+            departure
+                .into_iter()
+                .for_each(|it| self.send_record(id, before.map(Bounds::from), it.target));
         }
     }
 
@@ -226,18 +229,24 @@ impl<E: Effects> Commit<'_, E> {
 
     /// Has each object carry the news of all that no longer hangs from it, directly or not.
     fn note_former_children(&mut self, Before(before): &Before, roots: &[ObjectId]) {
-        let (forest, mut news) = (&*self.forest, BTreeMap::<_, Vec<_>>::new());
+        let (forest, mut news, mut returns) =
+            (&*self.forest, BTreeMap::<_, Vec<_>>::new(), Vec::new());
         for id in roots.iter().flat_map(|&root| forest.downward(root)).map(|it| it.id) {
             let parent = before[&id].parent;
-            for former in successors(parent, |it| before[it].parent) {
-                if forest.upward(id).all(|it| it.id != former) {
-                    let child = FormerChild::new(id, parent, self.stamp, forest, &self.land);
-                    news.entry(former).or_default().push(child);
-                }
+            let former = Vec::from_iter(successors(parent, |it| before[it].parent));
+            let present = Vec::from_iter(forest.upward(id).skip(1).map(|it| it.id));
+            for &ancestor in former.iter().filter(|it| !present.contains(it)) {
+                let child = FormerChild::new(id, parent, self.stamp, forest, &self.land);
+                news.entry(ancestor).or_default().push(child);
             }
+            returns
+                .extend(present.into_iter().filter(|it| !former.contains(it)).map(|it| (it, id)));
         }
-        for (former, news) in news {
-            self.forest[former].links_mut().former_children.extend(news);
+        for (ancestor, id) in returns {
+            self.forest[ancestor].links_mut().former_children.forget(id);
+        }
+        for (ancestor, news) in news {
+            self.forest[ancestor].links_mut().former_children.extend(news);
         }
     }
 
@@ -266,16 +275,23 @@ impl<E: Effects> Commit<'_, E> {
             self.effects.changed(Transition { before: pose, sets_data, group, ..step });
         }
         if departure.is_some() {
-            self.send_group(root, target, visit);
+            self.send_group(root, before[&root].bounds, target, visit);
         }
     }
 
-    fn send_record(&mut self, id: ObjectId, target: RegionId) {
+    fn send_record(&mut self, id: ObjectId, came_from: Option<Bounds>, target: RegionId) {
         let record = Box::new(self.forest.take(id));
-        self.hand_off(target, Handoff::Record { id, record, departed: self.stamp });
+        let came_from = came_from.filter(|_| self.rules.are_since_5());
+        self.hand_off(target, Handoff::Record { id, record, departed: self.stamp, came_from });
     }
 
-    fn send_group(&mut self, root: ObjectId, target: RegionId, visit: Option<Box<Visit>>) {
+    fn send_group(
+        &mut self,
+        root: ObjectId,
+        came_from: Option<Bounds>,
+        target: RegionId,
+        visit: Option<Box<Visit>>,
+    ) {
         let mut group = self.forest.take_group(root);
         group.limit_receipts();
         FormerChildren::limit_group(group.0.iter_mut().map(|(_, record)| record));
@@ -286,7 +302,8 @@ impl<E: Effects> Commit<'_, E> {
                 record.links_mut().handoffs = 0;
             }
         }
-        self.hand_off(target, Handoff::Group { group, departed: self.stamp, visit });
+        let came_from = came_from.filter(|_| self.rules.are_since_5());
+        self.hand_off(target, Handoff::Group { group, departed: self.stamp, visit, came_from });
     }
 
     fn hand_off(&mut self, target: RegionId, mut handoff: Handoff) {

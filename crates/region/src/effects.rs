@@ -14,6 +14,8 @@ pub trait Effects {
 
     /// An object changed, arrived or was deleted.
     fn changed(&mut self, transition: Transition<'_>);
+    /// An object has just been admitted, whose group had these bounds before it was sent.
+    fn arrived_from(&mut self, _bounds: Bounds, _arrival: Transition<'_>) {}
     /// Whether anybody who hears of a group with one of these bounds would not with the other.
     fn has_other_audience(&mut self, _before: Option<Bounds>, _after: Option<Bounds>) -> bool {
         true

@@ -55,7 +55,7 @@ impl FormerChild {
     }
 }
 
-/// The last leaving of each object, oldest first. Within one entry, parents precede their children.
+/// The last leaving of each object that has not come back since, oldest first. Within one entry, parents precede their children.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct FormerChildren(Vec<FormerChild>);
 
@@ -66,9 +66,14 @@ impl FormerChildren {
 
     /// Keeps the `news` of one entry.
     pub fn extend(&mut self, news: Vec<FormerChild>) {
-        self.0.retain(|old| news.iter().all(|new| new.id != old.id));
+        news.iter().for_each(|it| self.forget(it.id));
         self.0.extend(news);
         Self::limit(&mut [self]);
+    }
+
+    /// The object hangs here again. A client may then have later states of it than its news.
+    pub fn forget(&mut self, id: ObjectId) {
+        self.0.retain(|it| it.id != id);
     }
 
     /// Drops the news from before `horizon`.
@@ -102,11 +107,4 @@ impl FormerChildren {
             lists.iter_mut().for_each(|it| it.forget_before(last_to_go.next().min(newest)));
         }
     }
-}
-
-/// The news that `parent` has of all that has left it, and has not come back.
-pub(crate) fn read(forest: &Forest, parent: ObjectId) -> Vec<FormerChild> {
-    let is_back = |id| forest.has(id) && forest.upward(id).any(|it| it.id == parent);
-    let all = forest.get(parent).map_or(&[][..], Record::former_children);
-    all.iter().filter(|it| !is_back(it.id)).cloned().collect()
 }

@@ -125,7 +125,7 @@ impl Outbox {
             queue.iter().zip(self.confirmed(target)..).flat_map(move |(handoff, sequence)| {
                 let departure = |stamp: &Stamp| Departure { target, sequence, stamp: *stamp };
                 let (one, many) = match handoff {
-                    Handoff::Record { id, record, departed } => {
+                    Handoff::Record { id, record, departed, .. } => {
                         (Some(record.arrival(*id, Some(departure(departed)))), None)
                     }
                     Handoff::Group { group, departed, .. } => {

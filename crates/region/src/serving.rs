@@ -7,7 +7,6 @@ use crate::{
     Submission, WriterId, attaching,
     batch_reader::{BatchReader, Heading},
     commit::{Commit, Unpublished},
-    former_children,
     record::Record,
     request::Attempt,
     rights,
@@ -110,9 +109,9 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
                 let object = record.and_then(|it| it.object(*id));
                 Answer::ReadWithRevocations(Box::new((object, revoked.unwrap_or_default())))
             }
-            Operation::ReadFormerChildren(id) => {
-                Answer::FormerChildren(former_children::read(forest, *id).into())
-            }
+            Operation::ReadFormerChildren(id) => Answer::FormerChildren(
+                forest.get(*id).map_or(&[][..], Record::former_children).into(),
+            ),
             // A follower's answer goes nowhere, and this one would be costly.
             Operation::Scan if !E::HEARD || exchange.is_missing_records() => Answer::Unavailable,
             Operation::ContinueScan(cursor) => Answer::ScanNotKept(*cursor),

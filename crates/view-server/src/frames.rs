@@ -66,6 +66,7 @@ impl FrameWriter {
         };
         workers.share(due, &mut self.jobs, piece, |job, due| job.write(mirror, due));
 
+        due.iter().for_each(|it| state.view.note_turn(it.view.viewer()));
         let mut written = Written::default();
         for job in &mut self.jobs {
             written.frames.append(&mut job.frames);

@@ -22,6 +22,7 @@ use crate::{
     objects::Entry,
     ration::{LARGEST, NEAREST, Share},
     records::Age,
+    resumption::MAX_UNNAMED,
     sent_versions::SentVersions,
 };
 
@@ -169,7 +170,9 @@ impl View {
             scratch.frames.extend(corrections.map(|range| (range, viewer.digest)));
         }
         if out.len() > start {
-            viewer.bookmark = (viewer.admission.unnamed_count() == 0).then_some(self.now);
+            let is_mirrored =
+                viewer.admission.unnamed_count() <= MAX_UNNAMED && viewer.corrected.is_empty();
+            viewer.bookmark = is_mirrored.then_some(self.now);
         }
         viewer.ration.spend(out.len() - start);
         Written { bytes: out.len() - start, ..written }

@@ -15,8 +15,10 @@ use crate::{Heard, HeldSet, Known, Step, View, Viewer, admission::lack, objects:
 const YOUNG_STEPS: Step = LINGER / 2;
 /// A viewer that has had no frame notes this often that its set still stands.
 const NOTE_STEPS: Step = 25;
+/// A frame that leaves more of a brought set unnamed gets no bookmark.
+pub(crate) const MAX_UNNAMED: usize = 64;
 
-/// Names a frame after which a client's whole set was from one mirror.
+/// Names a frame, for the mirror that wrote it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bookmark {
     /// The mirror's.
@@ -25,27 +27,41 @@ pub struct Bookmark {
     pub step: u32,
 }
 
-/// The sets that have stood still. By the avatar and the step of its last frame: a later step in which it looked.
+/// What more there is to say of some frames, by the avatar and the frame's step.
 #[derive(Debug, Default)]
-pub(crate) struct StillSets(HashMap<(ObjectId, Step), Step>);
+pub(crate) struct FrameNotes(HashMap<(ObjectId, Step), Note>);
 
-impl StillSets {
-    #[inline]
-    pub fn note(&mut self, viewer: &Viewer) {
-        let Some(frame) = viewer.bookmark.filter(|it| viewer.looked >= it + NOTE_STEPS) else {
-            return;
-        };
-        self.0.insert((viewer.avatar, frame), viewer.looked);
-    }
+#[derive(Debug, Default)]
+struct Note {
+    /// The set still stood so in this step.
+    looked: Step,
+    /// The objects that the client had from an earlier view, of which this mirror may have older news.
+    unnamed: Vec<ObjectId>,
+}
 
+impl FrameNotes {
     pub fn forget_old(&mut self, now: Step) {
         if now.is_multiple_of(NOTE_STEPS) {
-            self.0.retain(|_, looked| now - *looked < YOUNG_STEPS);
+            self.0.retain(|_, note| now - note.looked < YOUNG_STEPS);
         }
     }
 }
 
 impl View {
+    /// Call it after each of a viewer's turns, before its bookmark can come back in a `Watch`.
+    #[inline]
+    pub fn note_turn(&mut self, viewer: &Viewer) {
+        let Some(frame) = viewer.bookmark else { return };
+        if viewer.looked >= frame + NOTE_STEPS || viewer.admission.unnamed_count() > 0 {
+            // Two sessions may share an avatar, and have had frames in the same step.
+            let note = self.frame_notes.0.entry((viewer.avatar, frame)).or_default();
+            note.looked = note.looked.max(viewer.looked);
+            for (id, _) in viewer.admission.unnamed() {
+                (!note.unnamed.contains(&id)).then(|| note.unnamed.push(id));
+            }
+        }
+    }
+
     /// What the mirror knows of a set that came in a `Watch`, if it is as this avatar's frame left it in
     /// the step `frame`, and that is recent. The mirror has had nothing above `horizon`.
     pub fn resume(
@@ -55,9 +71,12 @@ impl View {
         frame: Step,
         horizon: Stamp,
     ) -> Option<HeldSet> {
-        let looked = self.still_sets.0.get(&(avatar, frame)).copied().unwrap_or(frame);
-        self.now.checked_sub(looked).filter(|&age| age < YOUNG_STEPS)?;
-        let observed = |(id, claimed)| (id, self.observed(id, claimed).unwrap_or(claimed));
+        let plain = Note { looked: frame, unnamed: Vec::new() };
+        let Note { looked, unnamed } = self.frame_notes.0.get(&(avatar, frame)).unwrap_or(&plain);
+        self.now.checked_sub(*looked).filter(|&age| age < YOUNG_STEPS)?;
+        let observed = |(id, claimed)| {
+            (id, self.observed(id, claimed).filter(|_| !unnamed.contains(&id)).unwrap_or(claimed))
+        };
         Some(HeldSet {
             // The next view may drop an object for this news, and must then not show it as it was before.
             floor: held.floor.max(horizon),

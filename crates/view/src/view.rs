@@ -22,7 +22,7 @@ use crate::{
     ration::{Delays, Ration},
     readings::Readings,
     records::Records,
-    resumption::StillSets,
+    resumption::FrameNotes,
     sent_versions::SentVersions,
     stagger::Stagger,
 };
@@ -62,7 +62,7 @@ pub struct View {
     /// For each region, the stamp at which its newest snapshot began.
     snapshots: Vec<Stamp>,
     pub(crate) readings: Readings,
-    pub(crate) still_sets: StillSets,
+    pub(crate) frame_notes: FrameNotes,
     /// Parents that are gone, with the news of it. They stay until the next step, for their children's news to come.
     leaving: BTreeMap<Key, (Observation, Stamp)>,
     /// Parents that another region or a snapshot has told of since the last step. Their children should have come too.
@@ -96,7 +96,7 @@ impl View {
             horizon: Stamp(0),
             snapshots: vec![Stamp(0); world.land.region_count()],
             readings: Readings::default(),
-            still_sets: StillSets::default(),
+            frame_notes: FrameNotes::default(),
             leaving: BTreeMap::new(),
             arrived_parents: Vec::new(),
             staggers: (1..=config.tick()).map(Stagger::new).collect(),
@@ -334,7 +334,7 @@ impl View {
         self.index.prepare(&mut Vec::from_iter(aimed.map(|viewer| &mut viewer.eye)));
         self.objects.free_old_keys(self.now);
         self.readings.forget_old(self.now);
-        self.still_sets.forget_old(self.now);
+        self.frame_notes.forget_old(self.now);
         self.groups.forget_old(self.now);
         self.events.forget_before(self.now.saturating_sub(self.config.steps_in(EVENTS_KEPT_MS)));
         self.records.begin(self.now + 1);
@@ -355,7 +355,6 @@ impl View {
     fn aim(&mut self, viewer: &mut Viewer) {
         viewer.avatar_key = self.find_avatar(viewer.avatar, viewer.avatar_key);
         viewer.avatar_key.into_iter().for_each(|key| self.objects.mark_avatar(key));
-        self.still_sets.note(viewer);
         let tick = viewer.ration.tick();
         viewer.due = self.now + tick;
         let Some(place) = self.place_of(viewer) else { return };

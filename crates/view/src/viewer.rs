@@ -44,7 +44,7 @@ pub struct Viewer {
     /// The last steps that aimed its eye, and in which it looked. They are 0 before the first.
     pub(crate) aimed: Step,
     pub(crate) looked: Step,
-    /// The step of its last frame, if its whole set was from the mirror after that.
+    /// The step of its last frame, if nearly all of its set was from the mirror after that.
     pub(crate) bookmark: Option<Step>,
     /// Its set has an object that must wait as it is. One with a handle can't, so there are no more frames.
     pub(crate) must_reopen: bool,

@@ -1,7 +1,7 @@
 //! News of a brought child by way of its parent, for when the child's own region can't be reached.
 //!
-//! Each object keeps the last news of all that has left it. That may be older than what the client has,
-//! if the child has come back since. It is known to be newer in three cases:
+//! Each object keeps the last news of all that has left it, until that comes back. The client may have
+//! later news of a child all the same. The parent's is known to be no older in three cases:
 //!
 //! - It is from after the client's floor.
 //! - The client has the child on that very parent, and the parent was read after the view began.

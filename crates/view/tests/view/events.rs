@@ -349,6 +349,46 @@ fn and_so_it_has_of_a_child_just_after_its_view_has_moved() {
 }
 
 #[test]
+fn and_of_what_is_hung_on_a_parent_that_it_never_held_or_is_heard_of_only_as_a_repeat() {
+    const CART: u64 = 3;
+    for (has_moved, is_repeat) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (mut stage, mut client) = scene();
+        subscribe(&mut stage, [0, 200]);
+        stage.step([&mut client]);
+        stage.tick_clock();
+        stage.put(CART, east(20));
+        stage.edit(BELL, |it| {
+            (it.pose.place, it.data) =
+                (Offset::default().into(), it.data.clone().with_parent(Some(ObjectId(CART))));
+        });
+        let ringing = event(&stage, BELL, 10, 1);
+        (!is_repeat).then(|| stage.view.hear(ObjectId(BELL), ringing.clone(), false));
+        stage.put(CART, east(300));
+        if has_moved {
+            let held = stage.export(&client);
+            stage.open(&mut client, &held);
+        }
+        is_repeat.then(|| stage.view.hear(ObjectId(BELL), ringing, true));
+        let story = story_of_a_step(&mut stage, &mut client);
+        let of_bell = Vec::from_iter(story.iter().filter(|it| it.0 == BELL).map(|it| it.1));
+        assert_eq!((of_bell, client.ids()), (vec![Some(2), None, Some(0)], vec![AVATAR]));
+    }
+}
+
+#[test]
+fn an_event_waits_for_a_state_that_the_mirror_has_yet_to_get() {
+    let (mut stage, mut client) = scene();
+    subscribe(&mut stage, [0, 200]);
+    stage.step([&mut client]);
+    let mut early = event(&stage, BELL, 10, 1);
+    early.origin.version = early.origin.version.next();
+    stage.view.hear(ObjectId(BELL), early, false);
+    assert_eq!(story_of_a_step(&mut stage, &mut client), []);
+    stage.put(BELL, east(11));
+    assert_eq!(story_of_a_step(&mut stage, &mut client), [(BELL, Some(2)), (BELL, Some(0))]);
+}
+
+#[test]
 fn and_the_state_of_a_child_comes_with_that_of_its_parent() {
     const CLAPPER: u64 = 3;
     for moves_on in [false, true] {

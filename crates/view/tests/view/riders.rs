@@ -130,6 +130,25 @@ fn and_though_it_takes_a_threshold_by_which_it_would_not_have_seen_the_speaker()
 }
 
 #[test]
+fn a_viewer_that_was_in_range_hears_a_whisper_though_it_boards_and_squints_as_the_van_jumps() {
+    for (metres, heard) in [(60, 1), (95, 0)] {
+        let ((mut stage, _), mut set) = (ride(Layer::PUBLIC), Set::default());
+        stage.edit(VAN, |van| van.pose.size_mm = 20_000);
+        stage.put(4, east(metres));
+        let mut viewer = stage.connect(4, 0, Set::default()).viewer;
+        (0..3).for_each(|_| _ = step(&mut stage, &mut viewer, &mut set));
+        stage.view.hear(ObjectId(FRIEND), stage.emission(FRIEND, 5, None), false);
+        stage.put(VAN, east(metres + 5));
+        stage.edit(4, |it| {
+            (it.pose.place, it.data) =
+                (Offset::default().into(), it.data.clone().with_parent(Some(ObjectId(VAN))));
+            it.data.edit_extras(|it| it.settings.threshold = Some("1.0".parse().unwrap()));
+        });
+        assert_eq!(step(&mut stage, &mut viewer, &mut set).1, heard, "from {metres} m");
+    }
+}
+
+#[test]
 fn a_rider_whose_view_has_followed_the_van_hears_what_was_said_on_the_way() {
     let (mut old, _) = ride(Layer::PUBLIC);
     let mut client = old.connect(AVATAR, 0, Set::default());

@@ -7,6 +7,7 @@ mod crowds;
 mod distance;
 mod drafts;
 mod failover;
+mod former_children;
 mod forwarders;
 mod handoff;
 mod journey;
