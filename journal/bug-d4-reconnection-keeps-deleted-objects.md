@@ -1,13 +1,17 @@
 # D4. A reconnection kept a deleted object for 360 ms, and two for 480
 
-State: partly fixed.
+State: fixed.
 
 **Cause.** Each new view waited 160 ms before it dropped anything that a Watch had brought, so that [the moment of a drop](hidden-objects.md#the-time-of-a-drop) wouldn't tell a hidden object from a deleted one.
+The wait hides how long a read by id takes. A view needs that read if its mirror lacks the object, or can't tell that its news is later than the client's.
 
-**Fix.** The mirror notes when each object stopped being public, whether it was hidden, deleted or taken out of reach. If that was after the client's floor, and in the last 2.5 s, the object is dropped in the first frame.
-Nothing that becomes of the object afterwards alters that note, so the moment still tells nothing.
+**Fix.** Each floor now has a *bookmark*, which names the server and the step that wrote the frame. For 2.5 s that server's mirror has or remembers every object of the set, at a version no older than the client's, whatever has become of it.
+So a session that gets a Watch goes to that server first, which adds what it knows of all the objects, just as a view does that hands a set on (`view/src/resumption.rs`). If the viewer has gone elsewhere, the server hands the set back at once.
+Nothing is then read or waited for. The moment of a drop still tells nothing, since whether the mirror remembers a set doesn't depend on any object in it. For a set that has stood still, the 2.5 s count from the last time that its view looked.
 
-**Tests.** `what_has_gone_just_before_a_reconnection_is_dropped_in_the_first_frame` in `node/src/front/hostile_tests.rs`. The test before it compares hidden and deleted objects at four ages of the Watch.
+If that server has failed, the new mirror still drops at once what it has just seen stop being public. That was our first fix. It left out objects on private layers, those that went just below the client's floor, and those that the new mirror never had.
+All else waits as before, but only after a fault, after an absence of over 2.5 s, or if the client's last frame left over 64 objects of an earlier view unnamed.
 
-**What is left.** The wait remains for an object that was on a private layer, that went just below the client's floor, or that the new view's mirror never had. For a private object, the note would have to be kept for each layer, or it would tell a player who has lost the layer of a later deletion.
-`so_is_what_was_on_a_private_layer` in `view/tests/view/late_children.rs` shows it, and is expected to fail.
+**Tests.** `node/src/front/reconnection_tests.rs` has a private object, a teleport and a revocation, and compares hidden and deleted objects at five ages of the Watch. The independent check's `reconnects` had 15 misses with the seed 25619, and now has none.
+
+**Cost.** A floor is 8 bytes longer, on every frame. A viewer that has teleported while it was away waits for one more trip between servers, or for up to 200 ms if the link to its last server is broken.

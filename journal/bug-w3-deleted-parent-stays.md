@@ -1,21 +1,40 @@
 # W3. A deleted parent stayed in sets, and entered newcomers' sets
 
-State: partly fixed.
+State: partly fixed. What is left is mostly impossible.
 
 **How it showed.** A crate came off a cart, and its region stopped before a neighbouring mirror had heard of that. The cart went on, and was deleted in a running region. It stayed in its viewers' sets, and was sent to players who logged in later.
 A viewer that was reconnecting also kept a deleted bus, if a crate had been thrown from the bus into a stopped region.
 
-**Causes and fixes.**
+**Cause.** A client may never hold a child without its parent, and the child may not leave without a cause. So whoever holds both needs the child's news, and only the stopped region had that. Meanwhile the mirror kept the parent in its index, for everyone.
 
-1. The mirror kept a deleted parent in the index for as long as any child's news was late. Now it takes the parent out at the next step, and the children count as unplaced. So nobody new is sent either.
-2. A client may never hold a child without its parent, and the child may not leave without a cause. So whoever holds both needs the child's news, which only the stopped region had. Now a parent's record carries the states of the children that left it in the
-   last 5 s, and each region that takes the parent over repeats them (`region/src/former_children.rs`). A mirror that lacks that news takes it, and treats the child as an orphan until its own feed speaks.
-3. A new view read every missing object by id, although its own mirror had seen the object leave after the client's floor. That now counts as evidence, so no stopped region is needed.
+**Fix.** The mirror takes a deleted parent out at the next step, so nobody new is sent it. For those who hold it, the child's news now goes wherever the parent's does.
 
-**Tests.** `view/tests/view/late_children.rs`, and `a_deleted_parent_leaves_though_the_region_in_which_its_child_came_off_has_stopped` in the simulator's `stories/drafts.rs`.
+1. The commit that takes an object off leaves its new state with each of its former ancestors (`region/src/former_children.rs`). If it has gone to another parent, the states of its new ancestors are there too.
+   The ancestor keeps that for as long as a deletion is remembered, which is ten minutes of running time. It goes along in handoffs, and stays in the record of the ancestor's own deletion.
+2. Each handoff and each snapshot repeats the news to mirrors. A mirror that lacks it takes it, and treats the child as an orphan until the child's own feed speaks.
+3. A view whose child has waited for half a second reads the former children of the child's ancestors, by their ids (`view/src/admission/former_parents.rs`). If the child was deleted or went out of sight, it is dropped.
+   Otherwise that one client is sent the child's new state (`view/src/corrections.rs`). Either way the parent is free to leave.
 
-**Cost.** Records and handoffs have a new field, of up to 8 kB for a parent that has just lost children. A detachment sends the data of the whole detached group to mirrors again.
+Our first fix had only the second step, for 5 s and 8 kB, and only for a child that was put on the ground. It did nothing for a viewer that came back later, or to another mirror.
 
-**What is left.** A viewer that already holds both still keeps a deleted parent while the child's region is stopped, if no news of the child has reached its mirror. That is so if the child went straight to another parent, if its state is over 8 kB with all that hangs from it,
-if the parent came into the mirror's reach over 5 s later, or if the viewer comes back over 5 s later or to another mirror. Nobody who can be reached then knows where the child is. Dropping it would be a leave with no cause, and keeping it without its parent would break the set,
-and both of those are promised whatever fails. `a_deleted_parent_leaves_though_nothing_is_known_of_its_child` shows it, and is expected to fail.
+**Tests.** The simulator's `stories/former_children.rs` has a child of over 8 kB that is put down, moved to another parent, put out of sight or deleted. Its parent comes to the viewer at once, late or never, or the viewer is away for 7 s.
+`view/tests/view/late_children.rs` has the rest. The stories also found [W15](bug-w15-departed-object-stays.md).
+
+**Cost.** A group's handoff, and its repeat to each mirror, grows by about 30 bytes and one state for each object that has left it in the last ten minutes. That is at most 1,024 objects and 64 kB of states, beyond those of the newest commit.
+
+## What is left
+
+A viewer that holds both keeps the deleted parent while the child's region is stopped, if no running server has a state of the child that the viewer can be sent. That is so if:
+
+- the child was on its way to a parent in the region that stopped, so that nobody knows whether it came off;
+- the parent's record is in a stopped region too, and the viewer's mirror didn't get the news with a handoff;
+- the news is beyond the limits above; or
+- the child went to a parent that the viewer doesn't hold, before the viewer's floor. The viewer may have seen that parent deleted since, and must not be sent it again.
+
+**No server can drop the parent then.** Take two runs that differ only inside the stopped region. In the first, the child has been deleted there. In the second, it stands beside the viewer and always has. Every running server has had the same messages in both, so the viewer is sent the same frames.
+The first run wants both objects gone. In the second, the child may not leave, since nothing has put it out of sight. It may be held only in a state that was accepted, and the only such states that can be sent name the parent. So the parent may not leave either.
+
+The first case is always of this kind. For the other three we could copy the news to more places, or keep more of it. But any number of regions can stop, and a parent can have any number of former children, so some such run remains.
+
+Of the promises that conflict, we break the one about time. The other choices are a leave with no cause, or a child without its parent, and clients are promised that neither happens whatever fails. The parent stays as it was last seen, only for viewers that held it, and goes as soon as the region is back.
+`a_deleted_parent_leaves_though_nothing_is_known_of_its_child` shows it, and is expected to fail.

@@ -36,6 +36,8 @@ In `crates/node/src/front/hostile_tests.rs` that was step 1 against step 4.
 
 The wait first began when the view opened, so a client could use it up by logging in late. And a reading was forgotten before the wait was over, so a quick read was made twice. The second reader found both.
 
+The wait is now skipped for a Watch that [the mirror of its last frame still remembers](bug-d4-reconnection-keeps-deleted-objects.md), since that mirror knows of every object in it alike.
+
 A Watch's list of parents was not signed, so a client could reach the same quick path by claiming that the object had a parent. That was closed too, and the list [is now signed](bug-s1-forged-parents.md).
 
 ## What else we looked at

@@ -150,23 +150,34 @@ impl View {
         }
         let Gate { from: viewpoint, .. } = gate;
 
+        self.write_changes(viewer, (avatar, &viewpoint), scratch, out)
+    }
+
+    /// Writes the frames of a viewer whose enters and leaves are decided.
+    fn write_changes(
+        &self,
+        viewer: &mut Viewer,
+        (avatar, from): (Key, &Viewpoint),
+        scratch: &mut Scratch,
+        out: &mut Vec<u8>,
+    ) -> Written {
         let since = [viewer.looked, viewer.ration.oldest()];
         self.choose_updates(viewer, avatar, scratch);
         self.list_updates(viewer, since, scratch);
-        self.choose_events(viewer, &viewpoint, scratch);
+        self.choose_events(viewer, from, scratch);
         let (start, sent) = (out.len(), SentParents::new(self, viewer.looked));
         let mut digest = viewer.digest.wrapping_add(self.digest_of_moves(&scratch.moves, &sent));
-        match viewpoint.area {
+        match from.area {
             Some(_) => {
-                digest =
-                    digest.wrapping_add(self.write_prelude(viewer, &viewpoint, &sent, scratch, out))
+                digest = digest.wrapping_add(self.write_prelude(viewer, from, &sent, scratch, out))
             }
             None => viewer.sent_versions = SentVersions::default(),
         }
         (viewer.looked, viewer.digest) = (self.now, digest);
-        let written = self.write(viewer, (avatar, from), since, scratch, out);
+        viewer.hearing.listened = viewer.hearing.listened.max(self.horizon);
+        let written = self.write(viewer, (avatar, from.place), since, scratch, out);
         if viewer.admission.has_unnamed_children() {
-            let corrections = self.write_corrections(viewer, &viewpoint, out);
+            let corrections = self.write_corrections(viewer, from, out);
             scratch.frames.extend(corrections.map(|range| (range, viewer.digest)));
         }
         if out.len() > start {
@@ -347,7 +358,6 @@ impl View {
         };
         let must_wait =
             |it: &Logged| from.area.is_some() && (admission.has_unnamed(it.id) || is_ahead(it));
-        hearing.listened = hearing.listened.max(self.horizon);
         hearing.listen(&self.events, audible, distance_to, must_wait);
         if let Some(budget) = ration.budget_bytes_per_s().filter(|_| audible.len() > 0) {
             let clock = (self.now, self.config.step_ms);

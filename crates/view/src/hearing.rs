@@ -50,7 +50,7 @@ pub(crate) struct Hearing {
     waiting: Vec<u64>,
     /// What events may take, as of a step. One event may overdraw it, so that none is too long.
     credit_bytes: (f32, Step),
-    /// How far the mirror had come at the last call of [`Self::listen`].
+    /// How far the mirror had come at the viewer's last look.
     pub listened: Stamp,
     earlier: Box<Earlier>,
 }

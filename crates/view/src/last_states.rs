@@ -126,7 +126,9 @@ impl<'a> Prelude<'a> {
             (None, Some(Name::Handle(_))) => false,
             (None, Some(Name::Position(_))) => stamp > hearing.listened_before(),
             (None, None) => {
-                logged.is_fresh && stamp > admission.floor() && !admission.has_unnamed(state.id)
+                (logged.is_fresh || stamp > hearing.listened)
+                    && stamp > admission.floor()
+                    && !admission.has_unnamed(state.id)
             }
         }
     }

@@ -167,7 +167,7 @@ fn a_deleted_parent_leaves_once_it_has_said_where_its_children_went() {
     let mut client = watch(&mut stage, BYSTANDER);
     let [walker, sailor, barge] =
         [(AVATAR, None), (FRIEND, Some(BARGE)), (BARGE, None)].map(|it| moved(&stage, it.0, it.1));
-    let stamp = stage.source.stamp;
+    let stamp = stage.source.stamp.next();
     let news =
         [leaving(stamp, vec![walker.clone()]), leaving(stamp, vec![sailor.clone(), barge.clone()])];
     stage.remove(VAN);
