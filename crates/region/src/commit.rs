@@ -293,6 +293,9 @@ impl<E: Effects> Commit<'_, E> {
         visit: Option<Box<Visit>>,
     ) {
         let mut group = self.forest.take_group(root);
+        if self.rules.are_since_5() {
+            group.limit_strangers();
+        }
         group.limit_receipts();
         FormerChildren::limit_group(group.0.iter_mut().map(|(_, record)| record));
         for (_, record) in &mut group.0 {

@@ -80,6 +80,7 @@ mod tests {
             digest: 0,
             set_size: 0,
             bookmark: None,
+            seen: 0,
             is_throttled,
             has_layers,
             is_replayable: false,
