@@ -92,6 +92,7 @@ mod tests {
     /// What is vouched for while some of the objects that a Watch has `brought` have no news.
     fn vouched(brought: u32, seen: u32, earlier: Option<u32>) -> Option<u32> {
         let header = FrameHeader {
+            bookmark: None,
             number: 0,
             floor: Stamp(0),
             digest: 0,

@@ -88,6 +88,12 @@ impl<'a> Corrections<'a> {
         })
     }
 
+    /// Whether a waiting child has no news of another parent, so that it hangs as before after the frame.
+    fn is_left_as_it_is(&self, id: ObjectId) -> bool {
+        self.sent(id).is_none()
+            && self.viewer.admission.children_with_new_parents().all(|it| it.id != id)
+    }
+
     fn sent(&self, id: ObjectId) -> Option<&'a Object> {
         self.states.iter().copied().find(|it| it.id == id)
     }
@@ -111,8 +117,13 @@ impl<'a> Corrections<'a> {
         let pose = world_pose(&line[0], &self.view.land, |id| {
             upward.iter().copied().find(|it| it.id == id)
         })?;
-        let has_children = self.viewer.admission.unnamed_parents().any(|(_, it)| it == child.id);
-        let is_seen = self.from.allows(layer) && (self.from.reaches(&pose) || has_children);
+        let has_children = || {
+            self.viewer
+                .admission
+                .unnamed_parents()
+                .any(|(below, it)| it == child.id && self.is_left_as_it_is(below))
+        };
+        let is_seen = self.from.allows(layer) && (self.from.reaches(&pose) || has_children());
         is_seen.then(|| self.states.extend(lacking))
     }
 

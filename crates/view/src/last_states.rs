@@ -92,6 +92,10 @@ impl<'a> Prelude<'a> {
             let former_parents =
                 Vec::from_iter(line.iter().filter_map(|it| self.members.get(&it.id)?.parent));
             self.send_line(line);
+            if !self.from.reaches(&logged.event.pose) {
+                // The emitter is shown only for what hangs from it, which must still do so after the frame.
+                self.hold_in_frame(Vec::from_iter(self.children_of(logged.id)));
+            }
             let is_needed = |id| {
                 emitters.contains(&id)
                     || lines[at..].iter().any(|(_, line)| line.iter().any(|it| it.id == id))
@@ -105,12 +109,18 @@ impl<'a> Prelude<'a> {
         self.sent.get(&id).copied().or_else(before).filter(|_| self.members.contains_key(&id))
     }
 
+    fn children_of(&self, id: ObjectId) -> impl Iterator<Item = ObjectId> {
+        self.members.iter().filter(move |(_, it)| it.parent == Some(id)).map(|(&child, _)| child)
+    }
+
     fn has_children(&self, id: ObjectId) -> bool {
-        self.members.values().any(|it| it.parent == Some(id))
+        self.children_of(id).next().is_some()
     }
 
     fn may_show(&self, logged: &Logged, line: &[Object]) -> bool {
-        (self.from.reaches(&logged.event.pose) || self.has_children(logged.id))
+        // A child of the emitter's may have become its parent.
+        let stays_below = |child| line.iter().all(|it| it.id != child);
+        (self.from.reaches(&logged.event.pose) || self.children_of(logged.id).any(stays_below))
             && line.iter().all(|it| {
                 self.version_held(it.id) == Some(it.version)
                     || self.is_news(it, logged) && self.is_followed_up(it)
@@ -156,10 +166,13 @@ impl<'a> Prelude<'a> {
         // Every frame is seen from the camera as it is now.
         let camera = self.view.get(self.viewer.avatar).filter(|it| self.lacks_camera(it));
         lacking.into_iter().chain(camera).for_each(|it| self.send(it));
-        self.frames
-            .last_mut()
-            .into_iter()
-            .for_each(|(_, placed)| placed.extend(line.iter().map(|it| it.id)));
+        self.hold_in_frame(line.iter().map(|it| it.id));
+    }
+
+    fn hold_in_frame(&mut self, ids: impl IntoIterator<Item = ObjectId>) {
+        if let Some((_, placed)) = self.frames.last_mut() {
+            placed.extend(ids);
+        }
     }
 
     fn lacks_camera(&self, camera: &Object) -> bool {

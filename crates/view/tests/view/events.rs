@@ -376,6 +376,27 @@ fn and_of_what_is_hung_on_a_parent_that_it_never_held_or_is_heard_of_only_as_a_r
 }
 
 #[test]
+fn a_state_from_outside_the_area_is_not_shown_for_the_sake_of_a_child_that_has_become_its_parent() {
+    const CLAPPER: u64 = 3;
+    let (mut stage, mut client) = scene();
+    subscribe(&mut stage, [0, 200]);
+    let hang = |stage: &mut Stage, id, parent: Option<u64>| {
+        stage.edit(id, |it| {
+            it.pose.place = if parent.is_some() { Offset::default().into() } else { east(201) };
+            it.data = it.data.clone().with_parent(parent.map(ObjectId));
+        });
+    };
+    hang(&mut stage, CLAPPER, Some(BELL));
+    story_of_a_step(&mut stage, &mut client);
+    hang(&mut stage, CLAPPER, None);
+    hang(&mut stage, BELL, Some(CLAPPER));
+    let ringing = event(&stage, BELL, 10, 1);
+    let ringing = Emitted { group: Some(ringing.pose.into()), ..ringing };
+    stage.view.hear(ObjectId(BELL), ringing, false);
+    assert!(story_of_a_step(&mut stage, &mut client).iter().all(|(_, version)| version.is_none()));
+}
+
+#[test]
 fn an_event_waits_for_a_state_that_the_mirror_has_yet_to_get() {
     let (mut stage, mut client) = scene();
     subscribe(&mut stage, [0, 200]);
