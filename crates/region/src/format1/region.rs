@@ -18,6 +18,7 @@ pub(crate) struct Region {
     pub id: RegionId,
     pub land: Land,
     pub stamp: Stamp,
+    #[serde(deserialize_with = "crate::encoding::bounded_map")]
     pub records: HashMap<ObjectId, Record>,
     pub outbox: Outbox,
     /// How many handoffs have been admitted from each source.

@@ -12,7 +12,9 @@ use super::{
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Table(pub HashMap<ObjectId, Record>);
+pub(super) struct Table(
+    #[serde(deserialize_with = "crate::encoding::bounded_map")] pub HashMap<ObjectId, Record>,
+);
 
 /// One object of a group, and how it hangs from the one at which a walk began.
 #[derive(Clone, Copy)]
