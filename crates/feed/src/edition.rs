@@ -7,8 +7,8 @@
 use std::{borrow::Cow, ops::Range};
 
 use bytes::Bytes;
-use meridian_region::{Admission, Answer, Effects, Emitter, InGroup, Transition};
-use meridian_world::{Area, Bounds, Emitted, Land, RegionId, ServerId};
+use meridian_region::{Admission, Answer, Effects, Emitted, Emitter, InGroup, Transition};
+use meridian_world::{Area, Bounds, Land, RegionId, ServerId};
 
 use crate::{
     cohort::Cohort,
@@ -164,14 +164,11 @@ impl<'a> Edition<'a> {
     /// would turn them away once it had this one. So it is sent those first.
     pub fn add_event(
         &mut self,
-        Emitter { id, unpublished, published, bounds, earlier }: Emitter<'_>,
+        Emitter { id, published, bounds, earlier }: Emitter<'_>,
         event: &Emitted,
     ) {
         let reaches = [published, Some(bounds)].map(|it| it.map(|it| self.ruler.reach(it)));
-        let event = match unpublished {
-            Some(object) => Event::EmittedFrom(Cow::Borrowed(object), Cow::Borrowed(event)),
-            None => Event::Emitted(id, Cow::Borrowed(event)),
-        };
+        let event = Event::Emitted(id, Cow::Borrowed(event));
         // If the object is outside the region, the audience's order is no help.
         let limit =
             |it: &Reach| if it.starts_in(self.audience.area) { it.squared } else { u64::MAX };
@@ -230,6 +227,20 @@ impl<'a> Edition<'a> {
 impl Effects for Edition<'_> {
     fn changed(&mut self, transition: Transition<'_>) {
         self.add(&transition);
+    }
+
+    /// Tells each subscriber that the object reached before its handoff, and no longer does.
+    fn arrived_from(&mut self, bounds: Bounds, arrival: Transition<'_>) {
+        let [before, after] =
+            [Some(bounds), arrival.bounds_after()].map(|it| it.map(|it| self.ruler.reach(it)));
+        for (rank, at) in self.audience.within(0, u64::MAX) {
+            let interest = self.subscribers[at].interest();
+            if interest.is_reached_by(before) && !interest.is_reached_by(after) {
+                self.shared.hand_out(self.audience, self.subscribers);
+                Event::restate(&arrival, false, self.subscribers[at].events());
+                self.reached = self.reached.max(rank + 1);
+            }
+        }
     }
 
     fn has_other_audience(&mut self, before: Option<Bounds>, after: Option<Bounds>) -> bool {
