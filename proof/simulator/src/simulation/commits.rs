@@ -9,10 +9,12 @@ use std::{
 };
 
 use meridian_checker::StateLog;
-use meridian_region::{Admission, Affected, Answer, Effects, Emitter, Region, Transition, Unheard};
+use meridian_region::{
+    Admission, Affected, Answer, Effects, Emitted, Emitter, Region, Transition, Unheard,
+};
 use meridian_replication::Event;
 use meridian_world::{
-    Emitted, HashMap, Hashing, Land, Moment, Object, ObjectId, RegionId, ServerId, Version,
+    HashMap, Hashing, Land, Moment, Object, ObjectId, RegionId, ServerId, Version,
 };
 
 /// Real servers list their tables in different orders, and must still agree.
@@ -204,8 +206,8 @@ impl Effects for Listener<'_> {
     }
 
     /// A subscriber may be sent this state, though the entry goes on to another.
-    fn emitted(&mut self, emitter: Emitter<'_>, _: &Emitted) {
-        if let Some(object) = emitter.unpublished {
+    fn emitted(&mut self, _: Emitter<'_>, event: &Emitted) {
+        if let Some(object) = event.origin.line.0.first() {
             self.stock.note(self.now, (object.id, object.version), Some(object.clone()));
         }
     }
