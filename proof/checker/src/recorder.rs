@@ -251,7 +251,12 @@ impl StateLog {
         self.0.word("restored").number(at.0).number(id.0).number(version.0).end_line();
     }
 
-    /// That census has found no record of `id`.
+    /// A recovery has committed changes to an old record of `id`, so this `version` has been made twice.
+    pub fn forked(&mut self, at: Moment, id: ObjectId, version: Version) {
+        self.0.word("forked").number(at.0).number(id.0).number(version.0).end_line();
+    }
+
+    /// A census has found no record of `id`.
     pub fn lost(&mut self, at: Moment, id: ObjectId) {
         self.0.word("lost").number(at.0).number(id.0).end_line();
     }

@@ -51,10 +51,11 @@ pub(super) fn trace(
     findings: &mut Findings,
 ) -> Track {
     let terms = evidence.terms;
-    let is_rolled_back = evidence.rollbacks_of(id).is_some();
     // What a recovery may lose has a check of its own.
-    let loss = survival::loss(id, changes, evidence).filter(|_| !is_rolled_back);
-    let Numbering { track, reports, record, attempts } = Numbering::new(id, changes, evidence);
+    let loss =
+        survival::loss(id, changes, evidence).filter(|_| evidence.rollbacks_of(id).is_none());
+    let Numbering { track, reports, record, attempts, fork } =
+        Numbering::new(id, changes, evidence);
     findings.untraced_objects += u64::from(track.untraced_from != u64::MAX);
     let is_legal = |change| flaws(id, change, terms).next().is_none();
     let last_rollback = reports.iter().rfind(|(_, it)| it.origin != Origin::Usual);
@@ -64,7 +65,8 @@ pub(super) fn trace(
     let mut chain = Chain {
         track,
         guesses: vec![Guess::default()],
-        past: is_rolled_back.then(Vec::new),
+        past: Vec::new(),
+        fork,
         allowances: Vec::new(),
         changes,
         open,
@@ -169,7 +171,9 @@ struct Chain<'a> {
     /// All that the last version may be. Never empty.
     guesses: Vec<Guess>,
     /// If a recovery may bring one back: the same for each earlier version, with its lower half.
-    past: Option<Vec<(u32, Guess)>>,
+    past: Vec<(u32, Guess)>,
+    /// Nothing can be traced from this version on.
+    fork: Option<u64>,
     /// The versions that get extra time because their writers are far away.
     allowances: Vec<(usize, Allowance)>,
     changes: &'a [Submission],
@@ -198,6 +202,18 @@ impl Chain<'_> {
 
     fn is_traced(&self) -> bool {
         self.track.untraced_from == u64::MAX
+    }
+
+    fn is_at_fork(&self) -> bool {
+        self.fork.is_some_and(|it| it <= self.version() + 1)
+    }
+
+    /// Leaves the next version untraced, and all after it.
+    fn give_up_if(&mut self, is_hopeless: bool) {
+        if is_hopeless && self.is_traced() {
+            self.findings.untraced_objects += 1;
+            self.track.untraced_from = self.version() + 1;
+        }
     }
 
     fn broke(&mut self, promise: Promise, at: Time, what: String) {
@@ -241,6 +257,7 @@ impl Chain<'_> {
 
     fn accept(&mut self, change: &Submission) {
         let version = self.version();
+        self.give_up_if(self.is_at_fork());
         if let Some(flaw) = flaws(self.track.id, change, self.terms).next() {
             self.broke(
                 Promise::WrongState,
@@ -322,10 +339,7 @@ impl Chain<'_> {
     /// Moves the guesses on by one unanswered change, an expiry or a parent's deletion, if there is any that fits.
     fn guess_next(&mut self) -> bool {
         let version = self.version();
-        if self.is_traced() && self.guesses.len() * self.open.len() > MAX_STORIES {
-            self.findings.untraced_objects += 1;
-            self.track.untraced_from = version + 1;
-        }
+        self.give_up_if(self.is_at_fork() || self.guesses.len() * self.open.len() > MAX_STORIES);
         if !self.is_traced() {
             return false;
         } else if let Some(report) = self.reports.get(&(version + 1))
@@ -378,7 +392,7 @@ impl Chain<'_> {
         // What one recovery undid, another may bring back.
         let is_alone = self.reports.values().filter(|it| it.origin != Origin::Usual).count() == 1;
         let (count, mut next) = (self.track.skips.open(version) as u32, Vec::new());
-        for (its, guess) in self.past.iter().flatten().filter(|it| !(is_alone && it.1.is_undone)) {
+        for (its, guess) in self.past.iter().filter(|it| !(is_alone && it.1.is_undone)) {
             next.extend((*its == count).then(|| guess.restored(at)));
             // An object whose parent was not restored with it is detached.
             let orphans = if its + 1 == count { guess.orphaned() } else { Vec::new() };
@@ -449,9 +463,9 @@ impl Chain<'_> {
             self.guesses.retain(|guess| seen.insert(guess.clone()));
         }
         self.note_ways(version);
-        if let Some(past) = &mut self.past {
+        if self.track.is_rolled_back {
             let count = self.track.skips.open(version) as u32;
-            past.extend(self.guesses.iter().map(|it| (count, it.clone())));
+            self.past.extend(self.guesses.iter().map(|it| (count, it.clone())));
         }
         if let ([only], true) = (&self.guesses[..], is_answered && self.is_traced())
             && let state = with_ties(&mut self.track, only, Guess::state)

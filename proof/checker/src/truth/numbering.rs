@@ -21,6 +21,8 @@ pub(super) struct Numbering {
     pub record: Option<Record>,
     /// Those that a forced recovery may have undone.
     pub attempts: Vec<Submission>,
+    /// The first version that a forced recovery made again.
+    pub fork: Option<u64>,
 }
 
 impl Numbering {
@@ -54,9 +56,9 @@ impl Numbering {
         track.events = Events::among(changes.iter().chain(&attempts));
         if track.skips.is_in_doubt {
             track.untraced_from = 1;
-        } else if let Some(version) = rollbacks.and_then(|(_, it)| it.forked_from) {
-            track.untraced_from = track.skips.close(version);
         }
-        Self { track, reports, record, attempts }
+        track.is_rolled_back = rollbacks.is_some();
+        let fork = rollbacks.and_then(|(_, it)| it.forked_from).map(|it| track.skips.close(it));
+        Self { track, reports, record, attempts, fork }
     }
 }

@@ -267,7 +267,9 @@ pub(super) fn may_be_superseded(
     let own_version = logins().find(|it| it.writer == writer).and_then(Submission::version);
     let is_later = |other: &Submission| {
         other.writer != writer
-            && other.version().map_or(other.is_open(), |version| Some(version) > own_version)
+            && other.version().map_or(other.is_open(), |version| {
+                Some(version) > own_version || track.is_rolled_back
+            })
             && other.scheduled <= by + truth.clock_error
     };
     // If not all its versions are known, any such login may have been made.

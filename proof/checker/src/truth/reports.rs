@@ -73,7 +73,7 @@ impl Reports {
                 let committed = match word {
                     b"commit" => Some(line.time()?),
                     b"state" => None,
-                    b"restored" | b"lost" => return reports.take_rollback(word, line),
+                    b"restored" | b"lost" | b"forked" => return reports.take_rollback(word, line),
                     _ => return Err(UNKNOWN_WORD),
                 };
                 reports.is_complete |= committed.is_some();
@@ -84,8 +84,7 @@ impl Reports {
                 let versions = reports.objects.entry(id).or_default();
                 let report = Reported { committed, body, settings, origin: Origin::Usual };
                 if versions.entry(version).or_insert(report).body != body {
-                    let forked_from = &mut reports.rollbacks.entry(id).or_default().forked_from;
-                    *forked_from = Some(forked_from.map_or(version, |it| it.min(version)));
+                    reports.rollbacks.entry(id).or_default().note_fork(version);
                     let describe = || format!("version {version} of {id} has two contents");
                     findings.broke(Promise::TwoOwners, committed.unwrap_or(NEVER), describe);
                 }
@@ -100,6 +99,7 @@ impl Reports {
         let rollbacks = self.rollbacks.entry(id).or_default();
         match word {
             b"restored" => _ = rollbacks.restored.insert(line.number()?),
+            b"forked" => rollbacks.note_fork(line.number()?),
             _ => rollbacks.lost_at.push(at),
         }
         Ok(())

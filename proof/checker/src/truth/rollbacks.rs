@@ -40,26 +40,26 @@ impl Rollbacks {
     /// `commits` with each restoration marked, and with a version that has no object for each loss.
     pub fn woven_into(&self, commits: &Versions) -> Versions {
         let mut woven = commits.clone();
-        // A server that returns may learn that a lost entry was committed, long after its successors were.
-        let mut next = NEVER;
-        for (version, report) in woven.iter_mut().rev() {
-            next = next.min(report.committed.unwrap_or(NEVER));
-            report.committed = Some(next);
-            // A record that no change has reached is no earlier version, but a new beginning.
-            if self.restored.contains(version) && *version as u32 > 0 {
-                report.origin = Origin::Restoration;
-            }
+        date_in_order(&mut woven);
+        // A record that no change has reached is no earlier version, but a new beginning.
+        for version in self.restored.iter().filter(|&&it| it as u32 > 0) {
+            woven.entry(*version).and_modify(|it| it.origin = Origin::Restoration);
         }
         let commits = Vec::from_iter(woven.iter());
         let epochs = Vec::from_iter(commits.chunk_by(|one, next| epoch(*one.0) == epoch(*next.0)));
         let losses = Vec::from_iter(epochs.iter().enumerate().filter_map(|(index, own)| {
-            let ((_, first), (&version, last)) = (own[0], own[own.len() - 1]);
+            let ((_, first), (&version, _)) = (own[0], own[own.len() - 1]);
             let at = self.loss_between(first, epochs.get(index + 1).map(|next| next[0].1))?;
-            let (committed, origin) = (last.committed.max(Some(at)), Origin::Loss);
+            let (committed, origin) = (Some(at), Origin::Loss);
             Some((version + 1, Reported { committed, origin, body: None, settings: None }))
         }));
         woven.extend(losses);
+        date_in_order(&mut woven);
         woven
+    }
+
+    pub fn note_fork(&mut self, version: u64) {
+        self.forked_from = Some(self.forked_from.map_or(version, |it| it.min(version)));
     }
 
     /// When the id was lost, if it was, between its `first` commits in one epoch and in the `next`.
@@ -69,6 +69,15 @@ impl Rollbacks {
         // The very entry that ends the census may use the id again.
         let is_used_again = next.is_some_and(|it| it.origin != Origin::Restoration);
         found.copied().or(is_used_again.then_some(until))
+    }
+}
+
+/// A server that returns may learn that a lost entry was committed, long after its successors were.
+fn date_in_order(commits: &mut Versions) {
+    let mut next = NEVER;
+    for report in commits.values_mut().rev() {
+        next = next.min(report.committed.unwrap_or(NEVER));
+        report.committed = Some(next);
     }
 }
 

@@ -195,6 +195,8 @@ pub(crate) struct Track {
     pub(super) sessions: Vec<(Writer, Range<u64>)>,
     /// Each absence during which unanswered changes may have made and deleted it in one entry, and when.
     pub(super) unseen_lives: Vec<(u64, Time)>,
+    /// Whether a forced recovery lost it, or brought an earlier version back.
+    pub(super) is_rolled_back: bool,
     /// Whether any login was left unanswered.
     pub has_open_login: bool,
     /// That of its farthest writer. It helps to explain a miss, and no verdict depends on it.
@@ -237,6 +239,7 @@ impl Track {
             births: Vec::new(),
             sessions: Vec::new(),
             unseen_lives: Vec::new(),
+            is_rolled_back: false,
             has_open_login: false,
             round_trip: RoundTrip::default(),
             parents: Vec::new(),

@@ -24,6 +24,8 @@ pub(super) struct Commits {
     /// By server and region. The first applies entries as an owner does, and the second as a follower.
     shadows: BTreeMap<(usize, RegionId), [Region; 2]>,
     pub stock: Stock,
+    /// A recovery has been forced.
+    pub is_recovering: bool,
     #[cfg(feature = "planted-bugs")]
     pub bug: Option<meridian_region::Bug>,
 }
@@ -59,6 +61,7 @@ impl Commits {
             Default::default();
         Self {
             shadows: BTreeMap::new(),
+            is_recovering: false,
             stock: Stock {
                 log,
                 land,
@@ -96,8 +99,9 @@ impl Commits {
                 let shadow = self.shadows.get_mut(&(server, region));
                 let [owner, follower] = shadow.expect("a region is restored before its entries");
                 Hashing::with_stand_in(FOLLOWERS_SECRET, || follower.apply(&entry, &mut Unheard));
-                let mut listener =
-                    Listener { now, region, stock: &mut self.stock, has_ended_census: false };
+                let outdated = self.stock.outdated_in(self.is_recovering.then_some(owner));
+                let (stock, has_ended_census) = (&mut self.stock, false);
+                let mut listener = Listener { now, region, stock, outdated, has_ended_census };
                 owner.apply(&entry, &mut listener);
                 if listener.has_ended_census {
                     self.stock.note_census(now, owner);
@@ -115,6 +119,12 @@ impl Stock {
             self.versions.insert((id, version), object);
             self.changed_at = now;
         }
+    }
+
+    /// The versions of those records in a `region` that are known to have had later ones.
+    fn outdated_in(&self, region: Option<&Region>) -> HashMap<ObjectId, Version> {
+        let records = region.into_iter().flat_map(Region::owned).map(|it| (it.id, it.version));
+        records.filter(|(id, own)| self.newest.get(id).is_some_and(|it| it.0 > *own)).collect()
     }
 
     /// Records the ids that are lost, as a census ends in their `home`.
@@ -175,6 +185,8 @@ struct Listener<'a> {
     now: Moment,
     region: RegionId,
     stock: &'a mut Stock,
+    /// The versions, before this entry, of those records that are known to have had later ones.
+    outdated: HashMap<ObjectId, Version>,
     has_ended_census: bool,
 }
 
@@ -189,6 +201,13 @@ impl Effects for Listener<'_> {
         }
         if version == Version(0) {
             return;
+        }
+        // A replica that lags only repeats what is known.
+        let is_behind = stock.newest.get(&id).is_some_and(|newest| version < newest.0);
+        if let Some(before) = self.outdated.get(&id).or(is_behind.then_some(&Version(0)))
+            && !stock.versions.contains_key(&(id, version))
+        {
+            stock.log.forked(self.now, id, before.next());
         }
         stock.note(self.now, (id, version), object);
         // A group changes its region with no new version, when its root moves.
