@@ -552,12 +552,14 @@ impl Chain<'_> {
         }
         if self.track.alternatives.contains_key(&version) {
             let sights = self.guesses.iter().map(|it| with_ties(&mut self.track, it, Guess::sight));
-            // The stored state doesn't tell who attached the object, nor whether its term has leapt,
+            // The stored state doesn't tell who attached the object, nor how its term has leapt,
             // so each such story stays open.
             let mut earliest = Vec::from_iter(sights);
             earliest.sort_by_key(|it| it.from);
             let (track, mut seen) = (&self.track, HashSet::default());
-            let untold = |Ties { hung_by, tenure, .. }| (hung_by, is_leapt_term(tenure.term));
+            let untold = |Ties { hung_by, tenure, .. }| {
+                (hung_by, is_leapt_term(tenure.term).then_some(tenure.term))
+            };
             earliest.retain(|it| seen.insert(untold(track.ties(it.ties))));
             self.track.alternatives.insert(version, earliest);
             self.track.surely_present.insert(version);

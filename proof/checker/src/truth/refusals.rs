@@ -274,5 +274,10 @@ pub(super) fn may_be_superseded(
     };
     // If not all its versions are known, any such login may have been made.
     let is_traced = track.untraced_from == u64::MAX && track.end != End::Unknown;
-    track.may_be_taken_from(writer, by, truth.clock_error) || !is_traced && logins().any(is_later)
+    let has_taken_over = |(other, versions): &(Writer, Range<u64>)| {
+        *other != writer
+            && Some(versions.start) > own_version
+            && track.era(versions.start, truth.clock_error).start <= by
+    };
+    track.sessions.iter().any(has_taken_over) || !is_traced && logins().any(is_later)
 }

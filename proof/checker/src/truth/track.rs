@@ -444,14 +444,6 @@ impl Track {
         }
     }
 
-    /// Whether another session may have had this avatar `by` some time, and after `writer` logged in.
-    pub(super) fn may_be_taken_from(&self, writer: Writer, by: Time, error: Time) -> bool {
-        let own = self.births.iter().find(|it| it.0 == writer).map_or(0, |it| it.2);
-        self.sessions.iter().any(|(other, versions)| {
-            *other != writer && versions.start > own && self.era(versions.start, error).start <= by
-        })
-    }
-
     /// When the login that was scheduled for `login_at` was taken over, if it ever was.
     pub fn takeover_of(&self, login_at: Time) -> Option<Time> {
         let own = self.logins.iter().position(|&login| login == login_at)?;

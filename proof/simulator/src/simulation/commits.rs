@@ -236,7 +236,10 @@ impl Effects for Listener<'_> {
     }
 
     fn restored(&mut self, id: ObjectId, version: Version) {
-        if self.stock.restored.insert((id, version)) {
+        // A record that has lost nothing may already be above the floor, and then it doesn't leap.
+        if !self.stock.versions.contains_key(&(id, version))
+            && self.stock.restored.insert((id, version))
+        {
             self.stock.log.restored(self.now, id, version);
         }
     }
