@@ -62,7 +62,7 @@ pub(crate) struct Receipts {
     #[serde(with = "since_4")]
     #[expect(clippy::box_collection, reason = "nearly every record has none")]
     forgotten_of_named: Option<Box<BTreeMap<ObjectId, Stamp>>>,
-    /// For each player whose refusals for want of control have been folded into one: the newest's stamp.
+    /// For each player whose refusals as a stranger have been folded into one: the newest's stamp.
     #[serde(with = "since_5")]
     #[expect(clippy::box_collection, reason = "nearly every record has none")]
     shut_out: Option<Box<BTreeMap<ObjectId, Stamp>>>,
@@ -115,9 +115,9 @@ impl Receipt {
         self.writer.is_player().then_some(self.player)
     }
 
-    /// The player, if it was refused for want of control. Any player can leave such a one anywhere.
+    /// The player, if it was refused for want of control or of a view. Any player can leave such a one anywhere.
     fn stranger(&self) -> Option<ObjectId> {
-        let is_refused = self.refusal == Some(Refusal::NotInControl);
+        let is_refused = matches!(self.refusal, Some(Refusal::NotInControl | Refusal::Unavailable));
         self.player().filter(|&player| is_refused && player != Author::UNNAMED)
     }
 
@@ -199,6 +199,8 @@ impl Receipts {
             Some(outcome)
         } else if born < self.forgotten_of(author) {
             Some(Err(Refusal::Forgotten))
+        } else if self.shuts_out(author, born) {
+            Some(Err(Refusal::Unavailable))
         } else {
             // A later change got here and this one never did, so a gateway refused it for want of
             // this region. Or its writer has read its answer, and nobody is waiting for this one.
@@ -340,12 +342,13 @@ impl Receipts {
         self.kept.iter().filter_map(|it| Some((it.player()?, it.stamp)))
     }
 
-    /// The player of each refusal for want of control.
+    /// The player of each refusal for want of control or of a view.
     pub fn strangers(&self) -> impl Iterator<Item = ObjectId> {
         self.kept.iter().filter_map(Receipt::stranger)
     }
 
-    /// Folds those refusals of each of these `players` into one, which [shuts it out](Self::shuts_out).
+    /// Folds those refusals of each of these `players` into one, which stands for all its
+    /// changes until then that have no receipt.
     pub fn fold_strangers(&mut self, players: &BTreeSet<ObjectId>) {
         let is_folded = |it: &Receipt| it.stranger().is_some_and(|it| players.contains(&it));
         for folded in self.kept.iter().filter(|it| is_folded(it)) {
@@ -355,9 +358,9 @@ impl Receipts {
         self.kept.retain(|it| !is_folded(it));
     }
 
-    /// Whether a change that names a term may have been refused for want of control, with no
-    /// receipt of its own to say so. Unless it has one, it must be refused so again.
-    pub fn shuts_out(&self, author: Author, born: Stamp) -> bool {
+    /// Whether a change may have been refused, with no receipt of its own to say so.
+    #[inline]
+    fn shuts_out(&self, author: Author, born: Stamp) -> bool {
         let until = self.shut_out.as_ref().and_then(|it| it.get(&author.player));
         author.writer.is_player() && until.is_some_and(|&until| born < until)
     }

@@ -188,10 +188,7 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
         let Commit { forest, land, rules, .. } = &*self.commit;
         let control = forest.get(attempt.id()).map(Record::control).unwrap_or_default();
         if change.is_allowed_by(&control) {
-            let is_shut_out = |it: &Record| it.receipts.shuts_out(attempt.author(), attempt.born);
-            if !rights::is_unseen_claim(attempt, forest, land, *rules)
-                && !forest.get(attempt.id()).is_some_and(is_shut_out)
-            {
+            if !rights::is_unseen_claim(attempt, forest, land, *rules) {
                 return None;
             }
         } else if !rules.are_since_4() {

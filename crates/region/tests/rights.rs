@@ -763,14 +763,15 @@ fn many_strangers_refusals_on_every_part_of_a_bus_do_not_travel_with_it() {
         let mut attempt = change_to(ObjectId(bus + part), 1, edit, Lead::Unknown);
         let Operation::Change(it) = &mut attempt else { unreachable!() };
         it.player = player(stranger).map(Box::new);
+        // So it is for a session that has no view.
+        it.veto = (session % 2 == 1).then_some(Refusal::Unavailable);
         serve(&mut stage.regions, 2 * (stranger + session) + 1, attempt).outcome().unwrap().0
     };
     let sessions = (1..=5).flat_map(|n| (0..20).map(move |session| (10_000 * n, session)));
     for session in sessions.chain([(BOB, 0)]) {
         let parts = if session.0 == BOB { 1..=3 } else { 1..=100 };
-        parts.for_each(|part| {
-            assert_eq!(try_part(stage, session, part), Err(Refusal::NotInControl))
-        });
+        let why = [Refusal::NotInControl, Refusal::Unavailable][session.1 as usize % 2];
+        parts.for_each(|part| assert_eq!(try_part(stage, session, part), Err(why)));
     }
     let drive = change_to(ObjectId(bus), 1, move_to(A), Lead::Unknown);
     serve_now(&mut stage.regions[B.index()], 4, drive);
@@ -779,13 +780,15 @@ fn many_strangers_refusals_on_every_part_of_a_bus_do_not_travel_with_it() {
     deliver(&mut stage.regions, B.index());
 
     // No late copy is made, even if the term that it names has begun since.
-    for (stranger, part) in [(10_000, 1), (BOB, 2)] {
+    for (stranger, part, why) in
+        [(10_000, 1, Refusal::Unavailable), (BOB, 2, Refusal::NotInControl)]
+    {
         let holder = Some(ObjectId(stranger));
         let give =
             extras(|it| it.control = Some(ControlChange::Set { holder, is_claimable: false }));
         stage.update(bus + part, give).unwrap();
         assert_eq!(stage.find(bus + part).unwrap().1.data.extras().control.term, Version(2));
-        assert_eq!(try_part(stage, (stranger, 0), part), Err(Refusal::NotInControl));
+        assert_eq!(try_part(stage, (stranger, 0), part), Err(why));
     }
 }
 
