@@ -126,6 +126,8 @@ pub struct Fault {
     pub(crate) victims: Vec<String>,
     /// A drain lets its server send clients away, and excuses nothing else.
     pub(crate) is_drain: bool,
+    /// Whether recovery was forced, after which versions may leap. It must lose nothing.
+    pub(crate) has_recovery: bool,
 }
 
 impl FromStr for Fault {
@@ -140,7 +142,8 @@ impl FromStr for Fault {
         let words: Vec<_> = words.collect();
         let victims = words.iter().filter(|it| it.contains("://")).map(|it| it.to_string());
         let (what, is_drain) = (words.join(" "), words.first() == Some(&"drain"));
-        Ok(Self { start_us, end_us, what, victims: victims.collect(), is_drain })
+        let has_recovery = words.first() == Some(&"recovery");
+        Ok(Self { start_us, end_us, what, victims: victims.collect(), is_drain, has_recovery })
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use meridian_audit::check::{Scope, check};
+use meridian_audit::check::{Report, Scope, check};
 use meridian_audit::client::Links;
 use meridian_audit::cluster::{self, Mishap, Plan};
 use meridian_audit::workload::Load;
@@ -26,7 +26,13 @@ async fn nor_when_it_has_grown_from_one_server_and_old_things_come_back() {
     check_faults(Some(1), vec![Mishap::Relic, Mishap::Woken, Mishap::LostDirectory]).await;
 }
 
-async fn check_faults(founders: Option<u8>, faults: Vec<Mishap>) {
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nor_when_an_operator_recovers_its_regions() {
+    let report = check_faults(None, vec![Mishap::SafeRecovery]).await;
+    assert!(report.count_of("leaps of versions") > 0, "{report}");
+}
+
+async fn check_faults(founders: Option<u8>, faults: Vec<Mishap>) -> Report {
     let plan = Plan {
         meridian: meridian(),
         servers: 4,
@@ -70,4 +76,5 @@ async fn check_faults(founders: Option<u8>, faults: Vec<Mishap>) {
     ] {
         assert!(report.count_of(what) > 0, "there were no {what}: {report}");
     }
+    report
 }

@@ -136,9 +136,10 @@ impl Answers<'_> {
             }),
             (Some(Refusal::DuplicateId), Verb::Create) => met(&|it| it.content != Content::Absent),
             (Some(Refusal::Superseded), _) => met(&|it| it.author != Some(self.transcript.session)),
-            (Some(Refusal::WrongVersion), _) => change
-                .expected_version
-                .is_some_and(|expected| possible.clone().any(|version| version != expected)),
+            (Some(Refusal::WrongVersion), _) => change.expected_version.is_some_and(|expected| {
+                possible.clone().any(|version| version != expected)
+                    || self.report.leaps.are_possible(submission.answered_us)
+            }),
             _ => false,
         }
     }

@@ -9,6 +9,7 @@ mod deadlines;
 mod events;
 mod groups;
 mod history;
+mod leaps;
 mod report;
 mod scene;
 mod sieve;

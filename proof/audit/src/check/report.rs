@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use super::Scope;
+use super::{Scope, leaps::Leaps};
 use crate::record::{Fault, MS, Record, SECOND};
 
 const EXCUSED_US: u64 = 5 * SECOND;
@@ -81,6 +81,7 @@ struct Findings {
 
 /// The result for each promise.
 pub struct Report {
+    pub(super) leaps: Leaps,
     scope: Scope,
     started_us: u64,
     faults: Vec<Fault>,
@@ -93,6 +94,7 @@ impl Report {
         let ticks: u64 = record.sessions.iter().map(|log| log.ticks).sum();
         let late_ticks: u64 = record.sessions.iter().map(|log| log.late_ticks).sum();
         Self {
+            leaps: Leaps::new(&record.faults),
             scope,
             started_us: record.started_us,
             faults: record.faults.clone(),

@@ -97,13 +97,15 @@ impl<'a> Transcript<'a> {
         };
         for &(at_us, ref entry) in &log.entries {
             match entry {
-                Entry::Scheduled(request) => transcript.schedule(at_us, request),
+                Entry::Scheduled(request) => transcript.schedule(at_us, request, report),
                 Entry::Greeted { message, .. }
                 | Entry::Transferred { message, .. }
                 | Entry::Received(message) => match wire::split(message.clone()) {
-                    Ok((notice, frame)) => {
+                    Ok((mut notice, frame)) => {
+                        report.leaps.undo_in_notice(&mut notice, at_us);
                         if log.token_layers.is_some() && !frame.is_empty() {
-                            transcript.eyes.extend(eye_version(&frame).map(|it| (at_us, it)));
+                            let eye = eye_version(&frame).map(|it| report.leaps.count(it, at_us));
+                            transcript.eyes.extend(eye.map(|it| (at_us, it)));
                         }
                         transcript.hear(at_us, notice, report);
                     }
@@ -137,10 +139,11 @@ impl<'a> Transcript<'a> {
         self.changes.first().filter(|first| first.question.verb() == Verb::Login)
     }
 
-    fn schedule(&mut self, at_us: u64, request: &[u8]) {
+    fn schedule(&mut self, at_us: u64, request: &[u8], report: &Report) {
         let log = self.log;
         match Request::decode(request).unwrap_or_default().kind {
-            Some(Kind::Submit(submit)) => {
+            Some(Kind::Submit(mut submit)) => {
+                submit.changes.iter_mut().for_each(|it| report.leaps.undo_in_change(it, at_us));
                 let changes = submit.changes.into_iter();
                 self.changes.extend(changes.map(|change| Exchange::new(change, at_us, log)));
             }

@@ -5,6 +5,7 @@ use foldhash::{HashMap, HashSet};
 use super::deadlines::Deadlines;
 use super::events::Hearing;
 use super::history::{Content, History, Version};
+use super::leaps::CountedSet;
 use super::report::{Promise, Report};
 use super::scene::Look;
 use super::transcript::Transcript;
@@ -67,6 +68,7 @@ impl<'a> Viewing<'a> {
     pub fn check(mut self, mut deadlines: Option<Deadlines>) {
         let log = self.transcript.log;
         let mut sight = Sight::default();
+        let mut set = CountedSet::new(self.report.leaps);
         let mut lie = None;
         for &(at_us, ref entry) in &log.entries {
             match entry {
@@ -88,12 +90,12 @@ impl<'a> Viewing<'a> {
                         return self.broken(Promise::FalseWatch, at_us, evidence);
                     }
                     if let Some(deadlines) = &mut deadlines {
-                        deadlines.check_until(at_us, &sight.set, &self.traces, self.url);
+                        deadlines.check_until(at_us, &set.states, &self.traces, self.url);
                     }
                     if notice.renumber {
                         sight.renumber();
                     }
-                    if let Err(error) = self.check_frame(&mut sight, &frame, at_us) {
+                    if let Err(error) = self.check_frame(&mut sight, &mut set, &frame, at_us) {
                         let evidence = format!("got a bad frame: {error}");
                         return self.broken(Promise::Stream, at_us, evidence);
                     }
@@ -103,28 +105,40 @@ impl<'a> Viewing<'a> {
         }
         if let Some(deadlines) = &mut deadlines {
             let until_us = log.lied_us().unwrap_or(log.ended_us);
-            deadlines.check_until(until_us, &sight.set, &self.traces, self.url);
+            deadlines.check_until(until_us, &set.states, &self.traces, self.url);
             self.hearing.check_missed(until_us);
         }
         if log.ending == Ending::Stayed && log.avatar != 0 {
-            self.check_convergence(&sight.set);
+            self.check_convergence(&set.states);
         }
         self.report.tally("enters, updates and leaves", self.events);
+        self.report.tally("leaps of versions", set.leaps_seen());
         self.report.tally("states of attached objects", self.attached_states);
         self.report.tally("states on private layers", self.private_states);
         self.report.tally("events received", self.hearing.count());
     }
 
-    fn check_frame(&mut self, sight: &mut Sight, frame: &[u8], at_us: u64) -> anyhow::Result<()> {
-        let (avatar, version) = (self.transcript.log.avatar, eye_version(frame)?);
+    fn check_frame(
+        &mut self,
+        sight: &mut Sight,
+        set: &mut CountedSet,
+        frame: &[u8],
+        at_us: u64,
+    ) -> anyhow::Result<()> {
+        let avatar = self.transcript.log.avatar;
+        let version = self.report.leaps.count(eye_version(frame)?, at_us);
         let mut told = Vec::new();
-        let news = sight.apply(frame, |event, id, state| {
+        let news = sight.apply(frame, |event, id, sent| {
+            let (event, state) = set.follow(event, id, sent, at_us);
             if !event.is_leave() {
-                self.truth.verify(id, state, Some(avatar), at_us, self.report);
+                self.truth.verify(id, &state, Some(avatar), at_us, self.report);
             }
             told.push((event, id, state.version, state.parent));
         })?;
-        let set = &sight.set;
+        for id in set.gone_back.drain(..) {
+            self.broken(Promise::Order, at_us, format!("got {id} from before its leap"));
+        }
+        let set = &set.states;
         let held = set.get(&avatar).map(|it| it.version);
         if held != Some(version) {
             let evidence = format!("got a frame seen from version {version}, but holds {held:?}");

@@ -62,6 +62,12 @@ pub enum Mishap {
     DomainInDrain,
     /// An operator's token drains one, and takes that back. It is no fault, and excuses nothing
     Drain,
+    /// A blackout that one doesn't return from until `recover --if-safe` is done
+    SafeRecovery,
+    /// Two are killed a second apart, and return once `recover --accept-loss` is done
+    ForcedRecovery,
+    /// The same, but they return to a blackout that the others are late from, and `--if-safe` is tried
+    SecondRecovery,
 }
 
 impl Mishap {
@@ -69,6 +75,11 @@ impl Mishap {
     fn is_wide(self) -> bool {
         use Mishap::*;
         matches!(self, TwoDown | Amnesia | Blackout | LostDirectory | Woken | DomainInDrain)
+            || self.has_recovery()
+    }
+
+    fn has_recovery(self) -> bool {
+        matches!(self, Self::SafeRecovery | Self::ForcedRecovery | Self::SecondRecovery)
     }
 }
 
@@ -102,6 +113,7 @@ impl Cluster {
                 what,
                 victims,
                 is_drain: false,
+                has_recovery: false,
             });
         }
         Ok(())
@@ -130,8 +142,8 @@ impl Cluster {
         };
         let victims = victims.iter().map(|&server| self.url(server)).collect();
         if mishap != Mishap::None {
-            let is_drain = mishap == Mishap::Drain;
-            self.faults.push(Fault { start_us, end_us, what, victims, is_drain });
+            let (is_drain, has_recovery) = (mishap == Mishap::Drain, mishap.has_recovery());
+            self.faults.push(Fault { start_us, end_us, what, victims, is_drain, has_recovery });
         }
         outcome?;
         self.await_ready().await
@@ -191,6 +203,9 @@ impl Cluster {
                 }
                 self.start_server(victim)?;
             }
+            Mishap::SafeRecovery => self.recover_safely_without(victim, others).await?,
+            Mishap::ForcedRecovery => self.force_recovery_without([victim, others[0]]).await?,
+            Mishap::SecondRecovery => self.recover_twice([victim, others[0]], &others[1..]).await?,
             Mishap::Woken => self.wake_the_replaced(victim, others[0]).await?,
             Mishap::DomainInDrain => return self.lose_domain_in_a_drain(victim).await,
         }

@@ -3,6 +3,7 @@
 mod disk;
 mod faults;
 mod network;
+mod recoveries;
 mod relics;
 
 use std::fs::{self, File};

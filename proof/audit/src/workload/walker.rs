@@ -120,7 +120,8 @@ pub(super) async fn play(stage: Arc<Stage>, avatar: u64, mut rng: StdRng) -> Vec
             let ending = if life.session.is_answered() { Ending::Left } else { Ending::Stuck };
             earlier_lives.spawn(std::future::ready(life.session.end(ending)));
             tokio::time::sleep(Duration::from_millis(500)).await;
-            if stage.is_stopping() && earlier_lives.len() > 100 {
+            // A login that is never answered has failed the run already, and a hundred would take hours.
+            if stage.is_stopping() && (ending == Ending::Stuck || earlier_lives.len() > 100) {
                 break Life::new(&stage, 0, fork(&mut rng));
             }
             continue;

@@ -4,6 +4,7 @@ mod connections;
 mod events;
 mod groups;
 mod layers;
+mod leaps;
 mod tale;
 
 use std::ops::Range;

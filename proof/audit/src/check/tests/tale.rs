@@ -19,6 +19,7 @@ pub(super) struct Tale {
     pub worked_out: Vec<(u64, Change)>,
     pub revoked: Vec<u32>,
     pub token_layers: Option<Vec<u32>>,
+    pub faults: Vec<Fault>,
 }
 
 #[derive(Clone, Default)]
@@ -60,6 +61,7 @@ impl Tale {
             worked_out: vec![],
             revoked: vec![],
             token_layers: None,
+            faults: vec![],
         }
     }
 
@@ -204,6 +206,9 @@ impl Tale {
         ));
         service.push((9010, received(Notice { scans, ..Notice::default() }, &[])));
         let viewer = Log { token_layers: self.token_layers, ..log(AVATAR, 0, 0..0, viewer) };
-        judge(broken, record(vec![viewer, log(0, 0, 0..0, service)]));
+        judge(
+            broken,
+            Record { faults: self.faults, ..record(vec![viewer, log(0, 0, 0..0, service)]) },
+        );
     }
 }
