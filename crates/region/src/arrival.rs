@@ -59,6 +59,7 @@ impl<E: Effects> Arrivals<'_, '_, E> {
                     login.silence.arrive(uptime, transit_ms, unbroken_ms);
                 }
             }
+            self.tell_former_audience(&handoff);
             match handoff {
                 Handoff::Record { id, record, .. } if self.commit.forest.has(id) => {
                     self.meet_duplicates(Group::of_one(id, *record));
@@ -87,6 +88,8 @@ impl<E: Effects> Arrivals<'_, '_, E> {
         for mut group in self.commit.exchange.take_restored() {
             for (_, record) in group.0.iter_mut().filter(|_| self.commit.rules.are_since_4()) {
                 record.retention.spare(self.commit.stamp);
+                // Its children may have come back and left again, in the entries that were lost.
+                record.links.iter_mut().for_each(|it| it.former_children = Default::default());
                 if let Some(login) = record.login_mut() {
                     login.silence = Silence::from(self.commit.uptime);
                 }
@@ -96,6 +99,16 @@ impl<E: Effects> Arrivals<'_, '_, E> {
             } else {
                 self.meet_duplicates(group);
             }
+        }
+    }
+
+    /// The source has told its mirrors that these objects have left. But it may stop before one of them
+    /// has heard that, which would then keep the objects where they were, even once they are deleted.
+    fn tell_former_audience(&mut self, handoff: &Handoff) {
+        let Commit { forest, effects, land, .. } = &mut *self.commit;
+        let Some(bounds) = handoff.came_from().filter(|_| E::HEARD) else { return };
+        if !handoff.records().any(|(id, _)| forest.has(id)) {
+            handoff.arrivals(*land).for_each(|it| effects.arrived_from(bounds, it));
         }
     }
 

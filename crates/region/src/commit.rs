@@ -7,11 +7,12 @@ use meridian_world::{
 };
 
 use crate::{
-    Effects, Fate, InGroup, Transition,
+    Effects, FormerChild, InGroup, Transition,
     exchange::Exchange,
     expiry::{Passers, Uptime},
     forest::Forest,
     format::Rules,
+    former_children::FormerChildren,
     handoff::{Handoff, Visit},
     horizon::Horizon,
     permit::Permit,
@@ -202,42 +203,50 @@ impl<E: Effects> Commit<'_, E> {
         let departure = self.exchange.departure_to(residence, self.stamp);
         let step = || Transition { before: *before, sets_data, ..record.arrival(id, departure) };
         if let Some(layer) = root_layer {
-            let old = Shape { root: id, bounds: before.map(|pose| record.bounds_at(pose)), layer };
+            let bounds = before.map(|pose| record.bounds_at(pose));
+            let old = Shape { root: id, bounds, layer };
             tell_of_group(self.forest, self.land, old, step(), self.effects);
-            departure.into_iter().for_each(|it| self.send_group(id, it.target, None));
+            departure.into_iter().for_each(|it| self.send_group(id, bounds, it.target, None));
         } else {
             self.effects.changed(step());
-            departure.into_iter().for_each(|it| self.send_record(id, it.target));
+            departure
+                .into_iter()
+                .for_each(|it| self.send_record(id, before.map(Bounds::from), it.target));
         }
     }
 
     /// Publishes every object in `before`, and hands off each group that now belongs elsewhere.
     pub fn publish_groups(&mut self, before: Before) {
-        if self.rules.are_since_4() {
-            self.note_former_children(&before);
-        }
         let roots = before.0.keys().copied().filter(|&id| self.forest[id].parent().is_none());
-        for root in Vec::from_iter(roots) {
+        let roots = Vec::from_iter(roots);
+        if self.rules.are_since_5() {
+            self.note_former_children(&before, &roots);
+        }
+        for root in roots {
             self.publish_group(root, &before, self.residence(root), None);
         }
     }
 
-    /// Has each object that has lost a child carry the news. If it is deleted too, its own parent does.
-    fn note_former_children(&mut self, Before(before): &Before) {
-        let mut fates = BTreeMap::<_, Vec<_>>::new();
-        for (&id, earlier) in before.iter().filter(|(id, _)| self.forest[**id].parent().is_none()) {
-            let mut ancestors = successors(earlier.parent, |it| before[it].parent);
-            let Some(keeper) = ancestors.find(|&it| self.forest[it].body.is_some()) else {
-                continue;
-            };
-            let group = self.forest.downward(id).filter_map(|it| it.record.object(it.id));
-            fates.entry(keeper).or_default().push(match self.forest[id].body {
-                Some(_) => Fate::Detached(group.collect()),
-                None => Fate::Deleted(id, self.forest[id].version),
-            });
+    /// Has each object carry the news of all that no longer hangs from it, directly or not.
+    fn note_former_children(&mut self, Before(before): &Before, roots: &[ObjectId]) {
+        let (forest, mut news, mut returns) =
+            (&*self.forest, BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        for id in roots.iter().flat_map(|&root| forest.downward(root)).map(|it| it.id) {
+            let parent = before[&id].parent;
+            let former = Vec::from_iter(successors(parent, |it| before[it].parent));
+            let present = Vec::from_iter(forest.upward(id).skip(1).map(|it| it.id));
+            for &ancestor in former.iter().filter(|it| !present.contains(it)) {
+                let child = FormerChild::new(id, parent, self.stamp, forest, &self.land);
+                news.entry(ancestor).or_default().push(child);
+            }
+            returns
+                .extend(present.into_iter().filter(|it| !former.contains(it)).map(|it| (it, id)));
         }
-        for (keeper, fates) in fates {
-            self.forest[keeper].links_mut().former_children.extend(self.stamp, fates);
+        for (ancestor, id) in returns {
+            self.forest[ancestor].links_mut().former_children.forget(id);
+        }
+        for (ancestor, news) in news {
+            self.forest[ancestor].links_mut().former_children.extend(news);
         }
     }
 
@@ -266,18 +275,29 @@ impl<E: Effects> Commit<'_, E> {
             self.effects.changed(Transition { before: pose, sets_data, group, ..step });
         }
         if departure.is_some() {
-            self.send_group(root, target, visit);
+            self.send_group(root, before[&root].bounds, target, visit);
         }
     }
 
-    fn send_record(&mut self, id: ObjectId, target: RegionId) {
+    fn send_record(&mut self, id: ObjectId, came_from: Option<Bounds>, target: RegionId) {
         let record = Box::new(self.forest.take(id));
-        self.hand_off(target, Handoff::Record { id, record, departed: self.stamp });
+        let came_from = came_from.filter(|_| self.rules.are_since_5());
+        self.hand_off(target, Handoff::Record { id, record, departed: self.stamp, came_from });
     }
 
-    fn send_group(&mut self, root: ObjectId, target: RegionId, visit: Option<Box<Visit>>) {
+    fn send_group(
+        &mut self,
+        root: ObjectId,
+        came_from: Option<Bounds>,
+        target: RegionId,
+        visit: Option<Box<Visit>>,
+    ) {
         let mut group = self.forest.take_group(root);
+        if self.rules.are_since_5() {
+            group.limit_strangers();
+        }
         group.limit_receipts();
+        FormerChildren::limit_group(group.0.iter_mut().map(|(_, record)| record));
         for (_, record) in &mut group.0 {
             record.links_mut().handoffs += 1;
             #[cfg(feature = "planted-bugs")]
@@ -285,12 +305,13 @@ impl<E: Effects> Commit<'_, E> {
                 record.links_mut().handoffs = 0;
             }
         }
-        self.hand_off(target, Handoff::Group { group, departed: self.stamp, visit });
+        let came_from = came_from.filter(|_| self.rules.are_since_5());
+        self.hand_off(target, Handoff::Group { group, departed: self.stamp, visit, came_from });
     }
 
     fn hand_off(&mut self, target: RegionId, mut handoff: Handoff) {
         for (id, record) in handoff.records_mut() {
-            record.trim_news(self.stamp);
+            record.events.trim(self.stamp);
             if self.rules.are_since_4() {
                 self.passers.note_departure(id, record, self.uptime);
             }

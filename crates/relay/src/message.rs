@@ -151,12 +151,16 @@ pub struct FrameHeader {
     pub digest: u64,
     /// How many objects the set has, once the run of frames that this one is in has come.
     pub set_size: u32,
+    /// How many of those the view has found in sight. The client has brought the rest.
+    pub seen: u32,
     /// Whether distant objects are being slowed.
     pub is_throttled: bool,
     /// Whether the viewer may see any private layer.
     pub has_layers: bool,
     /// Whether the set still has objects from a `Watch` that no frame has named.
     pub is_replayable: bool,
+    /// The step of its [`Bookmark`](meridian_view::Bookmark), if it has one.
+    pub bookmark: Option<u32>,
 }
 
 /// A view's last word.
