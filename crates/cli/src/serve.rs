@@ -175,8 +175,8 @@ impl HistoryKeeper for Keeper {
         Ok(self.0.record(history)?)
     }
 
-    fn hear(&self, rival: &History) -> Result<()> {
-        Ok(self.0.hear(rival)?)
+    fn hear(&self, history: &History) -> Result<()> {
+        Ok(self.0.hear(history)?)
     }
 }
 

@@ -57,7 +57,7 @@ impl Side {
     fn describe(&self, rival: &History) -> String {
         let recoveries = self.history.recoveries_unknown_to(rival).iter();
         let mut deeds = Vec::from_iter(recoveries.map(|it| {
-            let regions = list(it.regions.keys().copied());
+            let regions = list(it.regions.iter().copied());
             format!("had recovery of regions {regions} forced on the server with id {}", it.server)
         }));
         if let newcomers @ 1.. = self.history.admissions_unknown_to(rival).len() {

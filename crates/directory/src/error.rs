@@ -62,10 +62,12 @@ pub enum Error {
     )]
     SecondOutdatedFolder { other: String },
     #[error(
-        "this server's history contradicts that of others. Theirs stands, since its side has \
-         acknowledged no change since they parted, or since `recover --accept-loss` gave it up. It \
-         takes no part, and keeps all its copies. Move its data folder aside, and start it with an \
-         empty one. Keep that folder until every region runs; `meridian salvage --all` reads it"
+        "this server's history contradicts that of others. Theirs stands, since no change was built \
+         on what sets this one apart, or since `recover --accept-loss` gave it up. It takes no part, \
+         and keeps all its copies. Once every region runs without it, move its data folder aside, and \
+         start it with an empty one. If regions stay stopped, it may have their only copies. To keep \
+         its side instead, stop every server, move the other side's folders aside, empty the \
+         directory, and start this side"
     )]
     Overruled,
     #[error(
@@ -73,7 +75,9 @@ pub enum Error {
          and keeps all its copies, until it is restarted. `meridian status` says what to do first"
     )]
     Disputed,
-    #[error("the data folder {0} can't keep the world's history; check the disk")]
+    #[error(
+        "the world's history can't be saved in {0}; check the disk, and start this server again"
+    )]
     HistoryUnsaved(PathBuf),
     #[error("no server has the name or id `{0}`; `meridian status` lists them")]
     UnknownServer(String),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use meridian_placement::{Admission, ForcedRecovery, History, Run};
+use meridian_placement::{Admission, ForcedRecovery, History};
 use meridian_world::{RegionId, ServerId};
 use serde::{Deserialize, Deserializer, de::Error};
 use serde_json::Value;
@@ -39,14 +39,6 @@ pub(crate) fn read_history<'de, D: Deserializer<'de>>(from: D) -> Result<History
     history.map_err(D::Error::custom)
 }
 
-/// Notes a change in every lineage of the world's `regions`, for a ledger that was in format 2.
-pub(crate) fn assume_changes(history: &mut History, regions: impl Iterator<Item = RegionId>) {
-    let lineages = regions.map(|region| (region, 0)).chain(history.recoveries());
-    for (region, lineage) in Vec::from_iter(lineages) {
-        history.note_change(region, Run { lineage, restarts: 0 });
-    }
-}
-
 impl OldHistory {
     fn upgrade(self) -> History {
         /// More than any world has had, so that a damaged count takes no time.
@@ -56,7 +48,6 @@ impl OldHistory {
             history.add_lineage(region, number);
         }
         for (OldRecovery { id, number, server, regions }, _) in self.recoveries {
-            let regions = regions.into_iter().map(|region| (region, Run::default())).collect();
             let (folder, despite) = (None, Vec::new());
             history.add_recovery(ForcedRecovery { id, number, server, folder, regions, despite });
         }

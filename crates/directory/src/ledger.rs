@@ -164,7 +164,7 @@ impl Ledger {
                 }
             }
         } else if format == Format(2) {
-            format2::assume_changes(&mut self.history, self.world.land.regions());
+            self.history.assume_changes(self.world.land.regions());
         }
         Ok(self)
     }
@@ -224,7 +224,7 @@ impl Ledger {
     /// sure to know all that the other does. What safety rests on is therefore taken from both.
     pub(crate) fn reconcile(&self, theirs: &Self) -> Result<Self, Error> {
         self.check_same_world(theirs)?;
-        let mut both = match theirs.judge(&self.history) {
+        let mut both = match self.history.compare(&theirs.history) {
             Comparison::Overruled => return Err(Error::Overruled),
             Comparison::Disputed => return Err(Error::Disputed),
             Comparison::Overruling => self.clone().put_back(),
@@ -249,20 +249,20 @@ impl Ledger {
         Ok(())
     }
 
-    /// How a `rival` history stands to this ledger's, allowing for what the operator has said.
+    /// This ledger, once it has met a `rival` history that the operator has given up in advance.
     ///
     /// A recovery that is unknown to a directory was ordered before that directory was last lost,
     /// and so before any order that it has taken since. If that order accepted the loss of just such
     /// a recovery, the operator has chosen already. But if each side has such an order, this
     /// directory may be an old one that has come back.
-    pub(crate) fn judge(&self, rival: &History) -> Comparison {
+    pub(crate) fn having_given_up(&self, rival: &History) -> Option<Self> {
         let was_given_up = self.has_last_order
             && self.history.was_forced_despite(rival)
-            && !rival.was_forced_despite(&self.history);
-        match rival.compare(&self.history) {
-            Comparison::Disputed if was_given_up => Comparison::Overruled,
-            comparison => comparison,
-        }
+            && !rival.was_forced_despite(&self.history)
+            && rival.compare(&self.history) == Comparison::Disputed;
+        let mut next = was_given_up.then(|| self.clone())?;
+        next.history.give_up(rival);
+        Some(next).filter(|next| next != self)
     }
 
     /// This ledger, for a directory that had lost it.
@@ -343,7 +343,7 @@ impl Ledger {
             number,
             server,
             folder: self.folder_of(server),
-            regions: orders.iter().map(|order| (order.stopped.region, order.stopped.run)).collect(),
+            regions: regions.clone(),
             despite: Vec::from_iter(despite),
         });
         Permit { number, regions }

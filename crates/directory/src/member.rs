@@ -217,7 +217,11 @@ impl Member {
     pub fn hear(&self, history: &History) -> Result<(), Error> {
         let saving = self.saving.lock();
         let Some(mut cache) = self.state.lock().cache.clone() else { return Ok(()) };
-        match cache.ledger.judge(history) {
+        if let Some(ledger) = cache.ledger.having_given_up(history) {
+            cache.ledger = ledger;
+            self.extend(&saving, cache.clone());
+        }
+        match history.compare(&cache.ledger.history) {
             Comparison::NothingNew | Comparison::Overruled => {}
             Comparison::Overruling => return Err(self.halt(Error::Overruled)),
             Comparison::Disputed => {
@@ -227,8 +231,7 @@ impl Member {
             }
             Comparison::Longer => {
                 cache.ledger.history = history.merged_with(&cache.ledger.history);
-                self.save(&saving, cache);
-                self.state.lock().has_more_history = true;
+                self.extend(&saving, cache);
             }
         }
         Ok(())
@@ -236,18 +239,25 @@ impl Member {
 
     /// Makes sure that the data folder has all of `history`. Unless that succeeds, the server must stop.
     pub fn record(&self, history: &History) -> Result<(), Error> {
-        self.hear(history)?;
         let saving = self.saving.lock();
-        let unsaved = {
-            let state = self.state.lock();
-            state.cache.clone().filter(|_| !state.is_saved)
-        };
-        unsaved.into_iter().for_each(|cache| self.save(&saving, cache));
+        let state = self.state.lock();
+        let lacking = state.cache.clone().filter(|_| !state.has_saved(history));
+        drop(state);
+        if let Some(mut cache) = lacking.filter(|it| !it.ledger.history.contradicts(history)) {
+            cache.ledger.history = history.merged_with(&cache.ledger.history);
+            self.extend(&saving, cache);
+        }
+        let is_saved = self.state.lock().has_saved(history);
+        is_saved.then_some(()).ok_or(Error::HistoryUnsaved(self.data.clone()))
+    }
+
+    /// Saves a `cache` whose history has grown, and has the directory told at once. A recovery
+    /// that is ordered before the directory has a note would contradict it.
+    fn extend(&self, saving: &MutexGuard<()>, cache: Cache) {
+        self.save(saving, cache);
         let mut state = self.state.lock();
-        // A recovery that is ordered before the directory has the notes would contradict them.
-        state.is_urgent = true;
+        (state.has_more_history, state.is_urgent) = (true, true);
         self.changed.notify_all();
-        state.has_saved(history).then_some(()).ok_or(Error::HistoryUnsaved(self.data.clone()))
     }
 
     /// Writes the next report if this process has the name, and otherwise tries to get it.
@@ -329,6 +339,11 @@ impl Member {
         loop {
             let found = self.directory.read_ledger()?;
             let (theirs, read_at) = (found.as_ref().map(|it| &it.0), found.as_ref().map(|it| it.1));
+            if let Some(mut next) = theirs.and_then(|it| self.ledger_that_gives_this_one_up(it)) {
+                next.revision += 1;
+                self.directory.write_ledger(&next, read_at.unwrap_or(Revision::ABSENT), None)?;
+                continue;
+            }
             let wanted = self.wanted_ledger(theirs);
             if self.is_halted() {
                 if let Some(next) = self.ledger_with_dispute(theirs) {
@@ -382,6 +397,14 @@ impl Member {
         Ok(Some(wanted))
     }
 
+    /// The operator's choice is written down for good, or it would end with this directory.
+    fn ledger_that_gives_this_one_up(&self, theirs: &Ledger) -> Option<Ledger> {
+        let state = self.state.lock();
+        let ours = &state.cache.as_ref()?.ledger;
+        ours.check_same_world(theirs).ok()?;
+        theirs.having_given_up(&ours.history)
+    }
+
     /// What a halted process wants the directory to hold instead of `theirs`: the dispute that it
     /// knows of, if any, with its own name on its side.
     fn ledger_with_dispute(&self, theirs: Option<&Ledger>) -> Option<Ledger> {
@@ -389,7 +412,7 @@ impl Member {
         let ours = &cache.as_ref()?.ledger;
         let mut next = theirs.cloned().unwrap_or_else(|| ours.clone().put_back().without_orders());
         ours.check_same_world(&next).ok()?;
-        let mut dispute = match (next.dispute.take(), next.judge(&ours.history)) {
+        let mut dispute = match (next.dispute.take(), ours.history.compare(&next.history)) {
             (Some(open), _) => open,
             (None, Comparison::Overruled) => return None,
             (None, Comparison::Disputed) => {

@@ -9,12 +9,12 @@
 //! - or one has forced a region's recovery, and the other has restarted that region's old copies,
 //!   and has acknowledged changes there.
 //!
-//! Then **a history gives way only if it has nothing to lose**: its servers have acknowledged no
-//! change that the other knows nothing of. The first such change is noted in the history on
-//! each disk *before* that disk has the change, so the lack of a note is proof. If both have something to lose, the
-//! operator must choose. No clock and no count of servers has a say.
+//! The first change after a region's restart or a recovery is noted in the history, on each disk
+//! *before* that disk has the change. **A history gives way only if it has nothing to lose**: it has
+//! no note that the other lacks, so its servers built nothing on what sets it apart. If both have
+//! something to lose, the operator must choose. No clock and no count of servers has a say.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_world::{RegionId, ServerId};
 use serde::{Deserialize, Serialize};
@@ -30,8 +30,8 @@ pub struct ForcedRecovery {
     pub server: ServerId,
     /// That server's data folder. `None` if an earlier release listed it, which noted no changes.
     pub folder: Option<u64>,
-    /// The regions that were restarted, each with the last run that the chosen copy had been in.
-    pub regions: BTreeMap<RegionId, Run>,
+    /// The regions that were restarted.
+    pub regions: Vec<RegionId>,
     /// The operator was warned that these servers might have gone on from a recovery that the
     /// directory had lost, and accepted the loss of that.
     pub despite: Vec<ServerId>,
@@ -60,6 +60,10 @@ pub struct History {
     setbacks: u32,
     /// For each region and each of its lineages, the last note of an acknowledged change.
     changes: BTreeMap<RegionId, BTreeMap<u32, Note>>,
+    /// The id of every note that was ever made.
+    note_ids: BTreeSet<u64>,
+    /// The ids of other histories' recoveries that the operator has given up.
+    given_up: BTreeSet<u64>,
     /// The number of the last recovery after which any region has acknowledged a change.
     last_built_on: u32,
 }
@@ -69,6 +73,8 @@ pub struct History {
 struct Note {
     restarts: u64,
     setbacks: u32,
+    /// Random, since a world that is put back from a backup counts the same numbers again.
+    id: u64,
 }
 
 /// How a server id was given out.
@@ -95,9 +101,9 @@ pub enum Comparison {
     NothingNew,
     /// It has something that the other lacks, and they can be merged.
     Longer,
-    /// They contradict each other, and the other has nothing to lose.
+    /// They contradict each other, and the other has nothing to lose, or was given up.
     Overruling,
-    /// They contradict each other, and this one has nothing to lose.
+    /// They contradict each other, and this one has nothing to lose, or was given up.
     Overruled,
     /// They contradict each other, and only the operator can say which is to stand.
     Disputed,
@@ -135,13 +141,33 @@ impl History {
         self.admissions.iter_mut().for_each(|it| it.has_world_run = true);
     }
 
-    /// Notes that `region` is about to acknowledge a change in this `run`.
-    pub fn note_change(&mut self, region: RegionId, run: Run) {
+    /// Notes that `region` is about to acknowledge a change in this `run`, unless that is noted
+    /// already. `id` is random, and may be shared by the notes that are made together.
+    pub fn note_change(&mut self, region: RegionId, run: Run, id: u64) {
         self.last_built_on = self.last_built_on.max(self.last_number());
-        let note = Note { restarts: run.restarts, setbacks: self.setbacks };
-        if note > self.note_of(region, run.lineage) {
+        let last = self.changes.get(&region).and_then(|it| it.get(&run.lineage));
+        let (restarts, setbacks) = (run.restarts, self.setbacks);
+        if (restarts, setbacks) > last.map_or((0, 0), |it| (it.restarts, it.setbacks)) {
+            let note = Note { restarts, setbacks, id };
             self.changes.entry(region).or_default().insert(run.lineage, note);
+            self.note_ids.insert(id);
         }
+    }
+
+    /// For a history that an earlier release wrote, which noted no changes: takes all these
+    /// `regions` to have had some after each turning point. Every server comes to the same notes.
+    pub fn assume_changes(&mut self, regions: impl Iterator<Item = RegionId>) {
+        let lineages = regions.map(|region| (region, 0)).chain(self.recoveries());
+        for (region, lineage) in Vec::from_iter(lineages) {
+            self.note_change(region, Run { lineage, restarts: 0 }, self.setbacks.into());
+        }
+        self.note_ids.extend(1..=u64::from(self.setbacks));
+    }
+
+    /// Notes that the operator has given up the recoveries that only `rival` has.
+    pub fn give_up(&mut self, rival: &Self) {
+        let ids = Vec::from_iter(rival.recoveries_unknown_to(self).iter().map(|it| it.id));
+        self.given_up.extend(ids);
     }
 
     /// Where it ends.
@@ -163,7 +189,7 @@ impl History {
     /// Each region of each recovery, with the recovery's number.
     pub fn recoveries(&self) -> impl Iterator<Item = (RegionId, u32)> {
         let listed = self.recoveries.iter();
-        let listed = listed.flat_map(|it| it.regions.keys().map(|&region| (region, it.number)));
+        let listed = listed.flat_map(|it| it.regions.iter().map(|&region| (region, it.number)));
         self.unlisted.iter().map(|(&region, &number)| (region, number)).chain(listed)
     }
 
@@ -202,7 +228,11 @@ impl History {
                 let stands = rank(self, other) > rank(other, self);
                 if stands { Comparison::Overruling } else { Comparison::Overruled }
             }
-            _ => Comparison::Disputed,
+            _ => match (self.has_given_up(other), other.has_given_up(self)) {
+                (true, false) => Comparison::Overruling,
+                (false, true) => Comparison::Overruled,
+                _ => Comparison::Disputed,
+            },
         }
     }
 
@@ -227,6 +257,8 @@ impl History {
         for (&region, notes) in &other.changes {
             raise(both.changes.entry(region).or_default(), notes);
         }
+        both.note_ids.extend(&other.note_ids);
+        both.given_up.extend(&other.given_up);
         both.setbacks = self.setbacks.max(other.setbacks);
         both.last_built_on = self.last_built_on.max(other.last_built_on);
         both
@@ -258,8 +290,10 @@ impl History {
         let is_passed_over = |region, lineage: u32| {
             other.last_recovery_of(region) > lineage.max(self.last_recovery_of(region))
         };
-        self.notes_unknown_to(other)
-            .filter_map(move |(region, lineage)| is_passed_over(region, lineage).then_some(region))
+        let unknown = self.notes().filter(|(_, _, note)| !other.note_ids.contains(&note.id));
+        unknown.filter_map(move |(region, lineage, _)| {
+            is_passed_over(region, lineage).then_some(region)
+        })
     }
 
     fn has_something_to_lose(&self, other: &Self) -> bool {
@@ -267,23 +301,17 @@ impl History {
             && self.admissions_unknown_to(other).iter().any(|it| it.has_world_run);
         has_grown
             || self.recoveries_unknown_to(other).iter().any(|it| it.number <= self.last_built_on)
-            || self.notes_unknown_to(other).next().is_some()
+            || !self.note_ids.is_subset(&other.note_ids)
+    }
+
+    fn has_given_up(&self, rival: &Self) -> bool {
+        let theirs = rival.recoveries_unknown_to(self);
+        !theirs.is_empty() && theirs.iter().all(|it| self.given_up.contains(&it.id))
     }
 
     fn differs_in_servers(&self, other: &Self) -> bool {
         !self.admissions_unknown_to(other).is_empty()
             && !other.admissions_unknown_to(self).is_empty()
-    }
-
-    /// A recovery knows of the run that its copy was in, even if the note of that run was lost.
-    fn notes_unknown_to(&self, other: &Self) -> impl Iterator<Item = (RegionId, u32)> {
-        self.notes().filter_map(|(region, lineage, note)| {
-            let runs = other.recoveries_of(region).map(|it| it.regions[&region]);
-            let mut runs = runs.filter(|run| run.lineage == lineage);
-            let is_known = note <= other.note_of(region, lineage)
-                || runs.any(|Run { restarts, .. }| note <= Note { restarts, setbacks: 0 });
-            (!is_known).then_some((region, lineage))
-        })
     }
 
     fn notes(&self) -> impl Iterator<Item = (RegionId, u32, Note)> {
@@ -292,12 +320,8 @@ impl History {
         })
     }
 
-    fn note_of(&self, region: RegionId, lineage: u32) -> Note {
-        self.changes.get(&region).and_then(|it| it.get(&lineage)).copied().unwrap_or_default()
-    }
-
     fn recoveries_of(&self, region: RegionId) -> impl Iterator<Item = &ForcedRecovery> {
-        self.recoveries.iter().filter(move |it| it.regions.contains_key(&region))
+        self.recoveries.iter().filter(move |it| it.regions.contains(&region))
     }
 
     fn last_number(&self) -> u32 {

@@ -16,16 +16,16 @@ fn grown_onto(folders: &[u64]) -> History {
     history
 }
 
-/// With a recovery of [`REGION`] from a copy that had never restarted.
+/// With a recovery of [`REGION`].
 fn recovered(id: u64) -> History {
     let mut history = grown_onto(&[1, 2, 3]);
-    let regions = [(REGION, Run::default())].into();
+    let regions = vec![REGION];
     history.add_recovery(ForcedRecovery { id, regions, ..Default::default() });
     history
 }
 
 fn with_change(mut history: History, lineage: u32, restarts: u64) -> History {
-    history.note_change(REGION, Run { lineage, restarts });
+    history.note_change(REGION, Run { lineage, restarts }, 9 + u64::from(lineage));
     history
 }
 
@@ -55,16 +55,8 @@ fn old_copies_are_passed_over_unless_they_restarted_and_took_changes() {
 #[test]
 fn a_change_in_any_region_builds_on_a_recovery() {
     let mut forced = recovered(1);
-    forced.note_change(RegionId(1), Run::default());
+    forced.note_change(RegionId(1), Run::default(), 8);
     assert_eq!(forced.compare(&with_change(grown_onto(&[1, 2, 3]), 0, 1)), Comparison::Disputed);
-}
-
-#[test]
-fn a_recovery_knows_of_the_run_that_its_copy_was_in() {
-    let mut forced = grown_onto(&[1, 2, 3]);
-    let regions = [(REGION, Run { lineage: 0, restarts: 1 })].into();
-    forced.add_recovery(ForcedRecovery { regions, ..Default::default() });
-    assert_eq!(forced.compare(&with_change(grown_onto(&[1, 2, 3]), 0, 1)), Comparison::Longer);
 }
 
 const FOLDERS: usize = 4;
@@ -80,12 +72,10 @@ struct Folder {
     /// The ids of the recoveries that it has heard of, in order, with their regions.
     recoveries: Vec<(u64, RegionId)>,
     servers: Vec<u64>,
-    /// For each lineage, the last run in which it has heard that a change was acknowledged.
-    changed_in: BTreeMap<Lineage, u64>,
-    /// For each lineage, the last run that it has a copy from.
-    copies: BTreeMap<Lineage, u64>,
-    /// The same for the copies that recoveries were forced on.
-    chosen: BTreeMap<Lineage, u64>,
+    /// The runs in which it has heard that a change was acknowledged, each by the event that began it.
+    changed_in: BTreeSet<(Lineage, u64)>,
+    /// For each lineage, the events that have restarted its copy.
+    copies: BTreeMap<Lineage, Vec<u64>>,
     /// The recoveries after which any change was acknowledged.
     built_on: BTreeSet<u64>,
 }
@@ -106,28 +96,46 @@ impl Folder {
         (region, self.recoveries.iter().rfind(|it| it.1 == region).map_or(0, |it| it.0))
     }
 
-    fn run(&self, region: RegionId) -> Run {
-        let restarts = self.copies.get(&self.lineage(region)).copied().unwrap_or(0);
-        Run { lineage: self.history.last_recovery_of(region), restarts }
+    /// The run that its copy is in, unless that is the world's first.
+    fn run(&self, region: RegionId) -> Option<(Lineage, u64)> {
+        let lineage = self.lineage(region);
+        Some((lineage, *self.copies.get(&lineage)?.last()?))
+    }
+
+    /// Whether both have restarted one lineage apart, which takes two old disks.
+    fn has_forked_from(&self, other: &Self) -> bool {
+        let mut pairs =
+            self.copies.iter().filter_map(|(of, ours)| Some((ours, other.copies.get(of)?)));
+        pairs.any(|(ours, theirs)| !ours.starts_with(theirs) && !theirs.starts_with(ours))
+            || self.has_restarted_without(other)
+            || other.has_restarted_without(self)
+    }
+
+    /// Whether it has left a run behind without hearing of the changes in it.
+    fn has_restarted_without(&self, other: &Self) -> bool {
+        other.changed_in.difference(&self.changed_in).any(|(lineage, run)| {
+            self.copies
+                .get(lineage)
+                .is_some_and(|runs| runs.contains(run) && runs.last() != Some(run))
+        })
     }
 
     /// `id` is higher than any before it.
     fn act(&mut self, event: Event, id: u64) {
         match event {
-            Event::Restart(region) => _ = self.copies.insert(self.lineage(region), id),
+            Event::Restart(region) => self.copies.entry(self.lineage(region)).or_default().push(id),
             Event::Change(region) => {
-                let run = self.run(region);
-                self.history.note_change(region, run);
-                let changed = [(self.lineage(region), run.restarts)].into();
-                raise(&mut self.changed_in, &changed);
+                let restarts = self.copies.get(&self.lineage(region)).map_or(0, Vec::len) as u64;
+                let run = Run { lineage: self.history.last_recovery_of(region), restarts };
+                self.history.note_change(region, run, id);
+                self.changed_in.extend(self.run(region));
                 self.built_on.extend(self.recoveries.iter().map(|it| it.0));
             }
             Event::Force(region) => {
-                let (regions, old) = ([(region, self.run(region))].into(), self.lineage(region));
-                self.chosen.insert(old, self.run(region).restarts);
+                let regions = vec![region];
                 self.history.add_recovery(ForcedRecovery { id, regions, ..Default::default() });
                 self.recoveries.push((id, region));
-                self.copies.insert((region, id), id);
+                self.copies.insert((region, id), vec![id]);
             }
             Event::Admit => {
                 self.history.add_server(Admission { folder: id, has_world_run: true });
@@ -141,16 +149,17 @@ impl Folder {
         self.history = self.history.merged_with(&other.history);
         self.recoveries.extend(other.recoveries.iter().skip(self.recoveries.len()));
         self.servers.extend(other.servers.iter().skip(self.servers.len()));
-        raise(&mut self.changed_in, &other.changed_in);
-        raise(&mut self.copies, &other.copies);
-        raise(&mut self.chosen, &other.chosen);
+        self.changed_in.extend(&other.changed_in);
+        for (&lineage, theirs) in &other.copies {
+            let ours = self.copies.entry(lineage).or_default();
+            ours.extend(theirs.iter().skip(ours.len()));
+        }
         self.built_on.extend(&other.built_on);
     }
 
     /// The lineages in which it took changes in a run that `other` has never heard of.
     fn surprises_for(&self, other: &Self) -> Vec<Lineage> {
-        let known = |it| other.changed_in.get(it).max(other.chosen.get(it)).copied().unwrap_or(0);
-        self.changed_in.iter().filter(|(it, run)| **run > known(it)).map(|(it, _)| *it).collect()
+        self.changed_in.difference(&other.changed_in).map(|it| it.0).collect()
     }
 
     fn has_anything_that_is_new_to(&self, other: &Self) -> bool {
@@ -161,17 +170,13 @@ impl Folder {
     }
 }
 
-fn raise(ours: &mut BTreeMap<Lineage, u64>, theirs: &BTreeMap<Lineage, u64>) {
-    for (lineage, run) in theirs {
-        ours.insert(*lineage, *run.max(ours.get(lineage).unwrap_or(run)));
-    }
-}
-
 /// Has `one` meet `other`, and returns what it becomes.
 fn meet(one: &Folder, other: &Folder) -> Folder {
     use Comparison::*;
     let mut after = one.clone();
     match (one.history.compare(&other.history), other.history.compare(&one.history)) {
+        // No rule can mend that, and it has nothing to do with recoveries.
+        (NothingNew | Longer, NothingNew | Longer) if one.has_forked_from(other) => {}
         (NothingNew | Longer, NothingNew | Longer) => {
             after.learn_from(other);
             assert_eq!(after.history, other.history.merged_with(&one.history));
@@ -207,7 +212,7 @@ fn event() -> impl Strategy<Value = Event> {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(20_000))]
+    #![proptest_config(ProptestConfig { cases: 20_000, failure_persistence: None, ..Default::default() })]
 
     /// Whatever was restored, restarted or forced, and in whatever order folders meet:
     ///
@@ -219,11 +224,15 @@ proptest! {
     fn no_change_is_lost_by_surprise_and_nothing_stops_without_need(
         events in prop::collection::vec((0..FOLDERS, event()), 1..60),
     ) {
-        let mut folders = vec![Folder::default(); FOLDERS];
+        let (mut folders, mut changed_in) = (vec![Folder::default(); FOLDERS], BTreeSet::new());
         for (id, (at, event)) in (1..).zip(events) {
             match event {
                 Event::Restore(other) => folders[at] = folders[other].clone(),
                 Event::Meet(other) => folders[at] = meet(&folders[at], &folders[other]),
+                // A run has one owner at a time, and each hears of the last one's notes.
+                Event::Change(region) if folders[at].run(region).is_some_and(|run| {
+                    !folders[at].changed_in.contains(&run) && !changed_in.insert(run)
+                }) => {}
                 _ => folders[at].act(event, id),
             }
         }

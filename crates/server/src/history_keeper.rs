@@ -9,8 +9,8 @@ pub trait HistoryKeeper: Send {
     /// Saves all that is in `history`, which is the server's own and has grown.
     fn record(&self, history: &History) -> Result<()>;
 
-    /// Decides whether the server may go on, now that a peer has told of this `rival` history.
-    fn hear(&self, rival: &History) -> Result<()>;
+    /// Decides whether the server may go on, now that a peer has told of this `history`.
+    fn hear(&self, history: &History) -> Result<()>;
 }
 
 pub(crate) struct NoKeeper;

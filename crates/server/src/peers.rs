@@ -114,6 +114,7 @@ impl Peers {
             lane: Lane::Hosts,
             folders: BTreeMap::new(),
             history: History::default(),
+            offered: None,
         };
         let tls = Authority::derive(secret, "peers")?.mutual()?;
         Ok(Self::with(inlet, (tls, greeting), routes, map, registry)?)
@@ -200,6 +201,11 @@ impl Peers {
     /// All that this server has heard of the world's history, and can agree with.
     pub fn history(&self) -> &History {
         &self.greeting.history
+    }
+
+    /// The same, with what this server has offered.
+    pub fn offered_history(&self) -> &History {
+        self.greeting.offered.as_ref().unwrap_or(&self.greeting.history)
     }
 
     /// A peer's history, if it is longer than this server's, or contradicts it and doesn't give way.
@@ -441,7 +447,7 @@ impl Peers {
         packet: &[u8],
         expected: Option<ServerId>,
     ) -> Result<(ServerId, Lane), Mismatch> {
-        let Greeting { from, lane, folders, history, .. } =
+        let Greeting { from, lane, folders, history, offered, .. } =
             self.greeting.check(packet, expected)?;
         let me = &self.greeting.from;
         if let (Some(own), Some(listed)) = (self.greeting.folders.get(me), folders.get(me)) {
@@ -456,6 +462,13 @@ impl Peers {
         {
             return Err(Mismatch::Replaced);
         }
+        // A change that is only proposed sets no servers against each other. If a recovery has
+        // passed it over, it will get no vote here.
+        let is_welcome = |offered: &History| {
+            [lane, self.greeting.lane] == [Lane::Hosts; 2]
+                && !offered.contradicts(&self.greeting.history)
+        };
+        let history = offered.filter(is_welcome).unwrap_or(history);
         match history.compare(&self.greeting.history) {
             Comparison::NothingNew => {}
             Comparison::Longer => {
@@ -498,7 +511,21 @@ impl Peers {
     /// Goes by `history`, and tells the links that are open already. A server that was paused keeps
     /// its links, and may have no way to the directory when it wakes.
     pub fn spread_history(&mut self, history: History) {
+        let offered = self.greeting.offered.take();
+        let unanswered = offered.filter(|it| it.compare(&history) == Comparison::Longer);
+        self.greeting.offered = unanswered.map(|it| it.merged_with(&history));
         self.greeting.history = history;
+        self.greet_again();
+    }
+
+    /// Tells the peers of a `history` that becomes this server's own only once one of them has taken
+    /// it. So a server that is cut off keeps no note of a change that can never be acknowledged.
+    pub fn offer_history(&mut self, history: History) {
+        self.greeting.offered = Some(history);
+        self.greet_again();
+    }
+
+    fn greet_again(&mut self) {
         if self.greeting.lane == Lane::Hosts {
             let greeting = self.greeting.encode();
             self.links.iter_mut().for_each(|(_, link)| link.greet_again(&greeting));

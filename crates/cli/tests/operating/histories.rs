@@ -141,8 +141,8 @@ fn changes_on_copies_that_a_forgotten_recovery_passed_over_stay_until_the_operat
     assert_says(&fs::read_to_string(path(&stage, "given-up.jsonl")).unwrap(), r#""id":2,"#);
 }
 
-#[test]
-fn of_two_recoveries_the_one_that_gave_up_the_other_stands_until_its_directory_is_lost() {
+/// Recovery is forced on server 0, which is then lost with the directory. It is forced on the others too.
+fn recover_twice() -> Stage {
     let mut stage = Stage::new(3);
     stage.settle();
     (1..3).for_each(|server| stage.cluster.kill(server));
@@ -152,10 +152,20 @@ fn of_two_recoveries_the_one_that_gave_up_the_other_stands_until_its_directory_i
     start_with_empty_directory(&mut stage, &[1, 2]);
     force_recovery(&mut stage);
     create(&stage, 2);
+    stage
+}
+
+#[test]
+fn of_two_recoveries_the_one_that_was_ordered_despite_the_other_stands() {
+    let mut stage = recover_twice();
     stage.cluster.restart(0).unwrap();
     eventually("it to halt", || stage.run("status").unwrap().contains("server-0 has halted"));
     assert_eq!(objects(&stage), [2]);
+}
 
+#[test]
+fn if_that_order_was_lost_with_its_directory_the_operator_chooses() {
+    let mut stage = recover_twice();
     start_with_empty_directory(&mut stage, &[0, 1, 2]);
     await_dispute(&mut stage, ["server-0", "server-1"]);
     start_with_empty_directory(&mut stage, &[0]);

@@ -18,6 +18,7 @@ fn links_and_greetings() {
         lane: Lane::Hosts,
         folders: [(ServerId(1), DataFolder { id: 9, since: 1 })].into(),
         history: History::default(),
+        offered: None,
     };
     let mut batch = Batch::default();
     batch.push(Greeting { from: ServerId(1), ..ours.clone() }.encode().into());

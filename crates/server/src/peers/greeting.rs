@@ -22,6 +22,8 @@ pub struct Greeting {
     pub folders: BTreeMap<ServerId, DataFolder>,
     /// All that it has heard of the world's history.
     pub history: History,
+    /// The same with its notes of changes that it has proposed, and that no other server has yet.
+    pub offered: Option<History>,
 }
 
 /// Why a server that holds the cluster's secret is turned away all the same.

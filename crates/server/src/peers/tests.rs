@@ -1,6 +1,7 @@
 use std::thread;
 
-use meridian_placement::{ForcedRecovery, Member, Standing};
+use meridian_placement::{ForcedRecovery, Member, Run, Standing};
+use meridian_world::RegionId;
 use meridian_world::World;
 use mio::{Events, Poll};
 
@@ -203,9 +204,9 @@ fn a_stranger_or_a_server_of_another_cluster_is_neither_heard_nor_told_anything(
 
 #[test]
 fn a_greeting_that_differs_is_refused_with_the_difference() {
-    let (folders, history) = Default::default();
+    let (folders, history, offered) = Default::default();
     let (from, lane) = (ServerId(0), Lane::Hosts);
-    let ours = Greeting { cluster: 7, world: world(), from, lane, folders, history };
+    let ours = Greeting { cluster: 7, world: world(), from, lane, folders, history, offered };
     let theirs = Greeting { from: ServerId(1), ..ours.clone() };
     let other_world = World { avatar_grace_ms: 1234, ..world() };
     for (packet, dialled, outcome) in [
@@ -262,7 +263,11 @@ fn its_replacement_is_linked_even_by_a_server_that_has_not_heard_of_it() {
 
 fn with_recovery(map: &Map, id: u64) -> Map {
     let mut map = map.clone();
-    map.history.add_recovery(ForcedRecovery { id, ..ForcedRecovery::default() });
+    map.history.add_recovery(ForcedRecovery {
+        id,
+        regions: vec![RegionId(0)],
+        ..ForcedRecovery::default()
+    });
     map
 }
 
@@ -295,6 +300,38 @@ fn servers_that_went_through_different_recoveries_are_not_linked_and_the_one_tha
         [a.peers.poll_history(), b.peers.poll_history()],
         [Some(maps[1].history.clone()), None]
     );
+}
+
+fn with_change(map: &Map) -> History {
+    let mut history = map.history.clone();
+    history.note_change(RegionId(0), Run { lineage: 0, restarts: 1 }, 9);
+    history
+}
+
+#[test]
+fn a_note_of_a_change_becomes_a_servers_own_once_a_peer_has_it() {
+    let (listeners, map) = cluster("127.0.0.1");
+    let [mut a, mut b] = [0, 1].map(|me| End::new(me, SECRET, &listeners, &map));
+    a.peers.offer_history(with_change(&map));
+    assert_eq!(*a.peers.history(), map.history);
+    exchange(&mut a, &mut b, b"the change");
+    exchange(&mut a, &mut b, b"saved");
+    assert_eq!(
+        [&mut a, &mut b].map(|it| it.peers.poll_history()),
+        [0; 2].map(|_| Some(with_change(&map)))
+    );
+}
+
+#[test]
+fn but_not_if_a_recovery_has_passed_its_region_over() {
+    let (listeners, map) = cluster("127.0.0.1");
+    let later = with_recovery(&map, 1);
+    let [mut a, mut b] =
+        [(0, &map), (1, &later)].map(|(me, it)| End::new(me, SECRET, &listeners, it));
+    a.peers.offer_history(with_change(&map));
+    exchange(&mut a, &mut b, b"the change");
+    exchange(&mut a, &mut b, b"again");
+    assert_eq!([a.peers.poll_history(), b.peers.poll_history()], [Some(later.history), None]);
 }
 
 #[test]

@@ -129,6 +129,7 @@ impl Answers<'_> {
             (Some(Refusal::NotInControl), _) if change.names_term() => {
                 change.control.is_some_and(|it| it.verb() == control_change::Verb::Claim)
                     || met(&|it| it.state().is_none_or(|it| !it.admits(change)))
+                    || self.report.leaps.are_possible(submission.answered_us)
             }
             (Some(refusal), _) if refusal.is_about_groups() && self.is_builder => true,
             (Some(Refusal::UnknownParent), _) => change.parent.is_some_and(|parent| {

@@ -223,7 +223,8 @@ impl Cluster {
     /// It tells all the others that run.
     pub fn acknowledge(&mut self, machine: usize, restarts: u64) {
         let mut history = self.process(machine).map.as_ref().unwrap().1.history.clone();
-        history.note_change(REGION, Run { lineage: history.last_recovery_of(REGION), restarts });
+        let run = Run { lineage: history.last_recovery_of(REGION), restarts };
+        history.note_change(REGION, run, self.rng.random());
         self.processes.values().for_each(|process| process.member.record(&history).unwrap());
     }
 

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, fs};
 
+use rand::RngExt;
 use serde_json::{Value, json};
 
 use super::cluster::{Cluster, REGION, in_any_order};
@@ -66,6 +67,20 @@ fn old_servers_that_restarted_with_a_directory_from_before_a_recovery_are_not_pa
 }
 
 #[test]
+fn nor_if_the_other_side_had_noted_as_many_restarts() {
+    let cluster = &mut Cluster::found(1, 3);
+    let backups =
+        (cluster.back_directory_up(), [1, 2].map(|it| fs::read(cluster.cache_file(it)).unwrap()));
+    cluster.acknowledge(0, 1);
+    recover_on_the_first(cluster);
+    (1..).zip(backups.1).for_each(|(it, file)| fs::write(cluster.cache_file(it), file).unwrap());
+    cluster.start_over(backups.0, &[1, 2]);
+    cluster.acknowledge(1, 1);
+    cluster.start(0);
+    check_dispute(cluster);
+}
+
+#[test]
 fn nor_are_those_that_ran_on_while_the_directory_was_lost_or_a_folder_was_replaced() {
     for is_replaced in [false, true] {
         let cluster = &mut Cluster::found(1, 3);
@@ -102,16 +117,25 @@ fn a_server_that_the_operator_was_warned_of_and_gave_up_stops_nobody() {
         cluster.run(2);
         let given_up = cluster.ledger().history;
         recover_on_the_second(cluster);
+        if cluster.rng.random() {
+            cluster.process(2).member.hear(&given_up).unwrap();
+        }
         cluster.start(0);
         cluster.run(5);
-        cluster.process(2).member.hear(&given_up).unwrap();
         assert_eq!(serving(cluster, [0, 1, 2]), [false, true, true]);
         assert!(cluster.status().unwrap().problems[0].starts_with("s0 has halted"));
+
+        // The choice outlasts the directory, now that it has been put to the test.
+        cluster.restore_directory(BTreeMap::new());
+        cluster.run(5);
+        assert_eq!(serving(cluster, [0, 1, 2]), [false, true, true]);
+        cluster.start_over(BTreeMap::new(), &[0, 1, 2]);
+        assert_eq!(serving(cluster, [0, 1, 2]), [false, true, true]);
     });
 }
 
 #[test]
-fn but_that_order_counts_only_in_the_directory_that_it_was_given_to() {
+fn but_until_then_that_order_counts_only_in_the_directory_that_it_was_given_to() {
     for first in [&[0][..], &[1, 2]] {
         in_any_order(|cluster| {
             recover_on_the_first(cluster);
@@ -154,7 +178,7 @@ fn servers_that_meet_while_the_directory_is_down_halt_and_tell_it_later() {
 fn no_change_is_acknowledged_unless_its_note_is_saved() {
     let cluster = &mut Cluster::found(1, 3);
     let mut history = cluster.ledger().history;
-    history.note_change(REGION, meridian_placement::Run { lineage: 0, restarts: 1 });
+    history.note_change(REGION, meridian_placement::Run { lineage: 0, restarts: 1 }, 9);
     fs::remove_dir_all(cluster.data(0)).unwrap();
     assert!(matches!(cluster.process(0).member.record(&history), Err(Error::HistoryUnsaved(_))));
 }
