@@ -17,4 +17,4 @@ It lists that restart as a further recovery, so that it outranks the first. We d
 
 **The tests** are `a_recovery_that_was_never_saved_needs_no_operator_once_every_disk_is_back` in `cli/tests/operating/failing_disk.rs`, and the last three in `directory/src/member/tests/orders.rs`.
 
-**The cost.** Such a restart needs the directory, and versions leap as after any recovery.
+**The cost.** Such a restart needs the directory, and versions and terms of control leap as after a recovery that may have lost changes.

@@ -19,16 +19,24 @@ and [four holes](breaking-the-fixes.md) came from adjusting them.
 
 There is now one rule, in `placement/src/history.rs`: **a history gives way only if it has nothing to lose.** No clock and no count of servers has a say.
 
-- A region's life is divided into *runs*. A new one begins whenever its group restarts, as after a power cut. Before an owner proposes the first change of a run, it saves a *note* of that in its history.
-  It tells its peers ahead of the change itself, and they save the note first too. So every disk that has the change has the note, and a side with no note has acknowledged nothing.
+- A region's life is divided into *runs*. A new one begins whenever its group restarts, as after a power cut. An owner tells its peers of the first change of a run, ahead of the change itself, and they save a *note* of that in their histories.
+  So every disk that has the change has the note, and a side with no note has built nothing since it restarted. The owner keeps the note once a peer tells it back, or at once if it has the only vote.
 - The first change after a forced recovery is noted in the same way. So is the first after the directory was lost or a folder was replaced, since a recovery may have been forgotten then.
-- Two histories contradict each other if each has a recovery that the other lacks, or if they gave one server id to different folders. They now also do if one has recovered a region, and the other has a note of a run of that region which the recovery didn't know of. That is case 2.
+- Two histories contradict each other if each has a recovery that the other lacks, or if they gave one server id to different folders. They now also do if one has recovered a region, and the other has a note for that region which the first lacks. That is case 2.
 - If only one side has something to lose, the other halts. If both have, they are in *dispute*. That is written into the directory, and every server halts with all its copies. The status names both sides, and [says how to keep either](../docs/operations.md#two-histories-that-knew-nothing-of-each-other).
   No server saves the dispute, so emptying the directory ends it, and no new command is needed.
 - A side that has run with new servers of its own always has something to lose, even with no note. Those servers may hold changes from between the backup and their own arrival.
 
 In one case the operator has chosen already. After a directory has lost its ledger, `recover` warns that each silent server "may have gone on from a forced recovery that nobody else knows of", and needs `--accept-loss`.
 If that server then turns up with just such a recovery, it alone halts. The order counts only while the directory that took it has lost nothing, since that is what shows it to be the later one. It doesn't count against a side that has such an order too.
+Once the two have met, the history says for good which was given up.
+
+An attack on the first version found four holes, each on real processes.
+
+- Notes were compared by how often the region had restarted, and a restored world counts the same numbers again. Each note now has a random id.
+- An owner that was cut off saved the note of a change that was never acknowledged, and stopped the healthy world on its return. That is why it now waits for a peer.
+- The servers that gave way were told to empty their folders, though they may have the only copies of some regions. They are now told to wait until every region runs, and what to do otherwise.
+- A server that had been given up started a dispute when the directory was next lost.
 
 ## Tests
 
@@ -39,7 +47,7 @@ If that server then turns up with just such a recovery, it alone halts. The orde
 ## The cost
 
 - The directory's records are in format 3, and the links in format 14. Format 2 had no notes, so its recoveries count as built on.
-- Each new note makes every server's host thread wait for one small file to be synced. There is at most about one for each server, after a restart of regions, a recovery, a lost directory or a replaced folder. An ordinary failover has none.
+- Each new note makes every server's host thread wait for one small file to be synced. There is at most about one for each server, and the ledger keeps 20 bytes of each for good. They come after a restart of regions, a recovery, a lost directory or a replaced folder. An ordinary failover has none.
 - Where the servers used to guess, the whole world now stops, also when the guess would have been right. A restored one-server world that has taken in a new server stops the true world on meeting it, even if it took no change.
 
 ## What can't be helped

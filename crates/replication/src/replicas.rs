@@ -81,6 +81,9 @@ pub enum ProposeError {
     /// Try again shortly.
     #[error("the voters are being changed")]
     ChangingVoters,
+    /// Try again once there is a new map, unless deposed meanwhile.
+    #[error("this server's map is too old to say which servers may fail together")]
+    OldMap,
 }
 
 /// All of one server's Raft groups. The same seed and calls give the same output.

@@ -94,6 +94,7 @@ impl LeaderState {
 impl Replica {
     pub fn propose(&mut self, cx: &mut Context, entry: Bytes) -> Result<(), ProposeError> {
         let is_changing_voters = self.is_adding_voter() || self.is_replacing_slow_voter(cx);
+        let are_domains_in_doubt = self.are_domains_in_doubt(cx);
         let leader_state =
             self.leader_state.as_mut().filter(|leader_state| leader_state.is_serving);
         let leader_state = leader_state.ok_or(ProposeError::NotLeader)?;
@@ -102,6 +103,9 @@ impl Replica {
         }
         if is_changing_voters {
             return Err(ProposeError::ChangingVoters);
+        }
+        if are_domains_in_doubt {
+            return Err(ProposeError::OldMap);
         }
         if leader_state.uncommitted_bytes >= cx.config.max_uncommitted_bytes || cx.is_disk_behind()
         {
@@ -185,6 +189,13 @@ impl Replica {
         let groups: SmallVec<[_; 8]> =
             peers.map(|it| it.id).chain([self.id()]).map(group).collect();
         self.raft.assign_commit_groups(&groups);
+    }
+
+    /// Whether the map is old, and puts three voters in one domain, as no plan does. The servers
+    /// have been given other domains since, so there is no telling which two may commit.
+    fn are_domains_in_doubt(&self, cx: &Context) -> bool {
+        let servers = self.voters().iter().map(|voter| voter.server());
+        cx.roster.is_map_old() && servers.len() > 2 && !cx.roster.domains.are_spread(servers)
     }
 
     pub(super) fn establish_when_committed(&mut self, cx: &mut Context) {

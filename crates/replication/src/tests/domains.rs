@@ -296,3 +296,17 @@ fn while_two_servers_are_slow_one_that_no_commit_needs_is_spared_but_not_for_lon
         assert!(cluster.longest_pause_ms < 60, "{}", cluster.longest_pause_ms);
     }
 }
+
+#[test]
+fn a_leader_whose_old_map_has_all_its_voters_in_one_domain_commits_nothing_by_that() {
+    let mut cluster = Cluster::on_domains("abb", 3, &[1, 2, 0], USUAL);
+    let old = Map { domains: "aaa".into(), ..cluster.map() };
+    cluster.move_to(&[1, 2, 0]);
+    cluster.run(200);
+    old.give_to(cluster.replicas(1));
+    cluster.servers[0].fsync_ms = 800;
+    // The cluster checks the domains of each commit.
+    cluster.run(2_000);
+    cluster.tell_placement(1);
+    cluster.converge(5_000);
+}

@@ -29,7 +29,7 @@ const FAULTS_A_RUN: usize = 70;
 const LAYOUTS: [&str; 8] = ["abc", "abcd", "abcde", "abca", "abcab", "abcabc", "aabc", "abab"];
 /// Seeds outside the usual range that have failed before.
 const REGRESSIONS: &[u64] =
-    &[4447, 5779, 9476, 31_565, 128_643, 220_614, 242_291, 250_468, 261_985, 309_158];
+    &[4447, 5779, 9476, 31_565, 128_643, 220_614, 242_291, 250_468, 261_985, 309_158, 702_446];
 
 struct Trial {
     cluster: Cluster,
