@@ -303,10 +303,16 @@ fn a_leader_whose_old_map_has_all_its_voters_in_one_domain_commits_nothing_by_th
     let old = Map { domains: "aaa".into(), ..cluster.map() };
     cluster.move_to(&[1, 2, 0]);
     cluster.run(200);
-    old.give_to(cluster.replicas(1));
-    cluster.servers[0].fsync_ms = 800;
+    cluster.load = 0.0;
+    cluster.run(200);
+    (0..3).for_each(|server| cluster.kill(server));
+    cluster.servers[1].map = Some(old);
+    (0..3).for_each(|server| cluster.start_on_saved_map(server));
+    assert!(cluster.run_until(20_000, |cluster| cluster.role(1) == Role::Leader));
+    (cluster.load, cluster.servers[0].fsync_ms) = (1.0, 800);
     // The cluster checks the domains of each commit.
     cluster.run(2_000);
+    cluster.servers[0].fsync_ms = 3;
     cluster.tell_placement(1);
     cluster.converge(5_000);
 }
