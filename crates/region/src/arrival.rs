@@ -9,8 +9,9 @@ use crate::{
     expiry::Silence,
     forest::Forest,
     group::Group,
-    handoff::Handoff,
+    handoff::{Handoff, Visit},
     record::Record,
+    transfer,
 };
 
 /// Records that arrived when their id had one here already.
@@ -51,6 +52,7 @@ impl<E: Effects> Arrivals<'_, '_, E> {
         for mut handoff in handoffs {
             let Commit { stamp, uptime, .. } = *self.commit;
             let transit_ms = uptime.transit_ms(handoff.departed(), stamp, unbroken_ms);
+            let was_held_up = uptime.was_held_up(handoff.departed(), stamp, unbroken_ms);
             for (_, record) in handoff.records_mut() {
                 if was_stopped {
                     record.retention.spare(stamp);
@@ -68,8 +70,7 @@ impl<E: Effects> Arrivals<'_, '_, E> {
                     self.put([(id, *record)]);
                 }
                 Handoff::Group { group, visit: Some(visit), .. } if self.is_new(&group) => {
-                    self.put(group.0);
-                    attaching::receive(self.commit, &visit);
+                    self.take_visitor(group, &visit, was_held_up);
                 }
                 Handoff::Group { group, .. } => self.take_group(group),
                 Handoff::Note(note) => self.commit.exchange.hear(source, note, self.commit.forest),
@@ -115,6 +116,16 @@ impl<E: Effects> Arrivals<'_, '_, E> {
         }));
     }
 
+    /// A transfer that `was_held_up` goes back and sets out afresh. Its anchor is too old to judge by.
+    fn take_visitor(&mut self, group: Group, visit: &Visit, was_held_up: bool) {
+        let (top, is_a_transfer) = (group.root(), group.anchor().is_some());
+        self.put(group.0);
+        match is_a_transfer {
+            true => transfer::arrive(self.commit, top, Some(visit).filter(|_| !was_held_up)),
+            false => attaching::receive(self.commit, visit),
+        }
+    }
+
     fn take_group(&mut self, group: Group) {
         let (root, record) = &group.0[0];
         let root = *root;
@@ -131,9 +142,12 @@ impl<E: Effects> Arrivals<'_, '_, E> {
     /// Takes a group that may belong in any region, and sends it there. Even one object goes as a
     /// group, since that counts as progress though it takes no version.
     fn take_from_anywhere(&mut self, group: Group) {
-        let root = group.root();
+        let (top, is_a_transfer) = (group.root(), group.anchor().is_some());
         self.put(group.0);
-        self.commit.publish_groups(Before::of_visitor(self.commit.forest, root));
+        match is_a_transfer {
+            true => transfer::arrive(self.commit, top, None),
+            false => self.commit.publish_groups(Before::of_visitor(self.commit.forest, top)),
+        }
     }
 
     /// Takes a group of which some ids have records here already. For each of those ids, a live object

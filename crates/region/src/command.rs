@@ -4,7 +4,7 @@ use meridian_world::{Land, ObjectId, RegionId, ServerId, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    HolderCheck, Request, Roll, Shipment,
+    AbsenceCheck, HolderCheck, Request, Roll, Shipment,
     batch_reader::{BatchReader, Garbled},
     format::{MARK, Stored},
     format3,
@@ -92,7 +92,7 @@ pub enum Command {
     RollCall {
         /// What they have said.
         roll: Roll,
-        /// Whether to check on each holder of control too.
+        /// Whether to check on each holder of control, and each absent child, too.
         checks_holders: bool,
     },
     /// The region has run for some more time. The owner begins each entry with this, and never
@@ -103,6 +103,8 @@ pub enum Command {
         /// Whether the region may also have been stopped, at any time since the last entry.
         was_broken: bool,
     },
+    /// Find out whether a child that set out for another parent has stayed there, and tell its old parent.
+    CheckAbsence(AbsenceCheck),
 }
 
 impl Command {
@@ -147,7 +149,7 @@ impl Command {
             Self::Confirm { target, admitted } => land.has(*target) && *admitted < MAX_HANDOFFS,
             Self::Recover { lineage } => *lineage < MAX_HANDOFFS,
             Self::CheckHolder(check) => land.has(check.origin()),
-            Self::Report | Self::Collect | Self::RollCall { .. } => true,
+            Self::Report | Self::Collect | Self::RollCall { .. } | Self::CheckAbsence(_) => true,
             // No server sends these to another.
             Self::Elapse { .. } | Self::OldRollCall(_) => false,
         }

@@ -7,7 +7,7 @@ use meridian_world::{
 };
 
 use crate::{
-    Effects, Fate, InGroup, Transition,
+    Effects, Fate, InGroup, Transition, absence,
     exchange::Exchange,
     expiry::{Passers, Uptime},
     forest::Forest,
@@ -94,10 +94,10 @@ impl Before {
             return;
         }
         let root = forest.root_of(id);
-        let (bounds, layer) = (root.record.bounds(), root.record.layer());
+        let (bounds, layer) = root.record.outline();
         self.0.extend(forest.downward(root.id).map(|it| {
             let (version, pose) = (it.record.version, it.record.pose());
-            let parent = it.record.parent();
+            let parent = it.record.parent_here();
             (it.id, Earlier { version, parent, pose, bounds, layer, is_visitor: false })
         }));
     }
@@ -150,6 +150,19 @@ impl<E: Effects> Commit<'_, E> {
     /// Makes a change or refuses it, and keeps its receipt. The caller must publish it.
     pub fn make(&mut self, attempt: Attempt, permit: Result<Permit, Refusal>) -> Outcome {
         let outcome = permit.map(|permit| permit.carry_out(self.forest, &self.land, self.uptime));
+        self.keep_receipt(attempt, outcome)
+    }
+
+    /// The same, with stand-ins for the children that are absent under `tops`.
+    pub fn make_with_stand_ins(
+        &mut self,
+        attempt: Attempt,
+        permit: Result<Permit, Refusal>,
+        tops: &[ObjectId],
+    ) -> Outcome {
+        let outcome = absence::with_stand_ins(self.forest, tops, |forest| {
+            permit.map(|permit| permit.carry_out(forest, &self.land, self.uptime))
+        });
         self.keep_receipt(attempt, outcome)
     }
 
@@ -241,10 +254,16 @@ impl<E: Effects> Commit<'_, E> {
         }
     }
 
-    /// Publishes the one group in `before`, and sends it to `target` with a `visit`.
-    pub fn send_on_visit(&mut self, before: Before, target: RegionId, visit: Visit) {
-        let root = self.forest.root_of(visit.attempt().id()).id;
-        self.publish_group(root, &before, target, Some(Box::new(visit)));
+    /// Publishes the one group in `before`, which `id` is in, and sends it to `target`.
+    pub fn send_away(
+        &mut self,
+        before: Before,
+        id: ObjectId,
+        target: RegionId,
+        visit: Option<Visit>,
+    ) {
+        let root = self.forest.root_of(id).id;
+        self.publish_group(root, &before, target, visit.map(Box::new));
     }
 
     fn publish_group(

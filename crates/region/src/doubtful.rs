@@ -81,9 +81,13 @@ impl Doubtful {
         }
     }
 
+    pub fn groups(&self) -> impl Iterator<Item = &Group> {
+        self.groups.iter().map(|(group, _)| group)
+    }
+
     /// Every object in it.
     pub fn objects(&self) -> impl Iterator<Item = Object> {
-        self.groups.iter().flat_map(|(group, _)| &group.0).filter_map(|(id, it)| it.object(*id))
+        self.groups().flat_map(|group| &group.0).filter_map(|(id, it)| it.object(*id))
     }
 
     pub fn awaited(&self) -> &BTreeSet<RegionId> {

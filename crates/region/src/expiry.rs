@@ -10,11 +10,11 @@
 
 use std::collections::BTreeMap;
 
-use meridian_world::{ObjectId, RegionId, Stamp, Tenure};
+use meridian_world::{ObjectId, RegionId, Stamp, Tenure, timing};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Command, Effects, WriterId,
+    Command, Effects, WriterId, absence,
     commit::{Before, Commit, Unpublished},
     forest::Forest,
     record::Record,
@@ -49,6 +49,14 @@ impl Uptime {
     pub fn transit_ms(self, departed: Stamp, now: Stamp, source_unbroken_ms: u32) -> u32 {
         let most_ms = LONGEST_TRANSIT_MS.min(self.unbroken_ms).min(source_unbroken_ms);
         (now.0.saturating_sub(departed.0) / 1000).min(most_ms.into()) as u32
+    }
+
+    /// Whether such a handoff has waited out a fault. One that is only slow has not, or in an
+    /// overload every one might seem to have.
+    pub fn was_held_up(self, departed: Stamp, now: Stamp, source_unbroken_ms: u32) -> bool {
+        let unbroken_ms = self.unbroken_ms.min(source_unbroken_ms);
+        let longest_ms = unbroken_ms.clamp(LONGEST_TRANSIT_MS, timing::RECOVERY.as_millis() as u32);
+        now.0.saturating_sub(departed.0) / 1000 > longest_ms.into()
     }
 }
 
@@ -164,7 +172,9 @@ pub(crate) fn expire(commit: &mut Commit<impl Effects>, id: ObjectId) {
     let record = &mut commit.forest[id];
     if record.is_in_group() {
         let before = Before::of(commit.forest, id);
-        commit.forest.delete(id, &|_, _| false, &commit.land);
+        absence::with_stand_ins(commit.forest, &[id], |it| {
+            it.delete(id, &|_, _| false, &commit.land)
+        });
         commit.publish_groups(before);
     } else {
         let deletion = Unpublished::of(id, record);

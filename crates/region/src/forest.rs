@@ -1,7 +1,8 @@
 //! The records that a region owns, seen as groups.
 //!
 //! All the records of a group are always in one place: one region's table, or one handoff. So a
-//! walk from any record to its parent or its children never leaves the table.
+//! walk from any record to its parent or its children never leaves the table. An object that is on a
+//! [transfer](crate::transfer) counts as a group of its own, with what hangs from it.
 
 use std::ops::{Index, IndexMut};
 
@@ -9,7 +10,8 @@ use meridian_world::{Land, Layer, Layers, ObjectId, Place, Pose, Stamp, Transfor
 use serde::Deserialize;
 
 use crate::{
-    Departure, Found, Player, Transition,
+    Departure, Found, Player, Transition, absence,
+    anchor::Anchor,
     format::Rules,
     group::{self, Group},
     horizon::Horizon,
@@ -67,7 +69,8 @@ impl Forest {
     pub fn upward(&self, id: ObjectId) -> impl Iterator<Item = Member<'_>> {
         let first = Member { id, record: &self[id], depth: 0, path_mm: 0 };
         std::iter::successors(Some(first), move |below| {
-            let (id, path_mm) = (below.record.parent()?, below.path_mm + below.record.offset_mm());
+            let (id, path_mm) =
+                (below.record.parent_here()?, below.path_mm + below.record.offset_mm());
             Some(Member { id, record: &self[id], depth: below.depth + 1, path_mm })
         })
     }
@@ -126,18 +129,22 @@ impl Forest {
     /// Where the object is and which way it faces, unless it is deleted.
     pub fn transform(&self, id: ObjectId) -> Option<Transform> {
         let pose = self[id].pose()?;
-        match self[id].parent() {
-            None => Some(Transform::of_root(&pose)),
-            Some(parent) => Some(self.transform(parent)?.of_child(&pose)),
-        }
+        Some(
+            self.transform_above(id)
+                .map_or_else(|| Transform::of_root(&pose), |it| it.of_child(&pose)),
+        )
+    }
+
+    /// That of the object's parent, if it has one.
+    fn transform_above(&self, id: ObjectId) -> Option<Transform> {
+        let parent = self[id].parent()?;
+        self[id].anchor().map(Anchor::transform).or_else(|| self.transform(parent))
     }
 
     /// Where the object is in the world, unless it is deleted.
     pub fn world_place(&self, id: ObjectId, land: &Land) -> Option<Place> {
-        let record = &self[id];
-        let place = record.pose()?.place;
-        let Some(parent) = record.parent() else { return Some(place) };
-        Some(self.transform(parent)?.place_at(place.into(), land))
+        let place = self[id].pose()?.place;
+        Some(self.transform_above(id).map_or(place, |it| it.place_at(place.into(), land)))
     }
 
     /// The object's pose in the world, unless it is deleted.
@@ -177,13 +184,15 @@ impl Forest {
 
     /// The layer on which the object is seen, which is its root's.
     pub fn seen_layer(&self, id: ObjectId) -> Layer {
-        self.root_of(id).record.layer()
+        let top = self.root_of(id).record;
+        top.anchor().map_or(top.layer(), |it| it.seen_layer)
     }
 
     /// The layer by which rights are judged, and which the object's group would have if it stood alone.
     /// Nothing can stay on a camera's layer, so what hangs from one counts as a group of its own.
     pub fn group_layer(&self, id: ObjectId) -> Layer {
-        let layers = self.upward(id).map(|it| it.record.layer());
+        let above = self.root_of(id).record.anchor().map(|it| it.group_layer);
+        let layers = self.upward(id).map(|it| it.record.layer()).chain(above);
         layers.filter(|&it| it != Layer::CAMERA).last().unwrap_or(Layer::CAMERA)
     }
 
@@ -299,11 +308,13 @@ impl Forest {
         record
     }
 
-    /// Moves an object from one parent's list of children to another's.
+    /// Moves an object from one parent's list of children to another's. That ends any transfer.
     pub fn relink(&mut self, id: ObjectId, from: Option<ObjectId>, to: Option<ObjectId>) {
         if from == to {
             return;
         }
+        let anchor = self[id].links.as_mut().and_then(|links| links.anchor.take());
+        let from = from.filter(|_| anchor.is_none());
         from.into_iter().for_each(|it| self[it].links_mut().children.retain(|&it| it != id));
         if let Some(parent) = to {
             let children = &mut self[parent].links_mut().children;
@@ -369,15 +380,16 @@ impl Forest {
         self.detach(id, land);
     }
 
-    /// Works out afresh the bounds of a root's group.
+    /// Works out afresh the bounds of a root's group. They leave room for children that are away.
     pub fn measure(&mut self, root: ObjectId) {
         if self[root].links.is_none() {
             return;
         }
-        let below = self.downward(root).skip(1);
-        let (size_mm, radius_mm) = below.fold((0, 0), |(size_mm, radius_mm), it| {
-            let own_mm = it.record.pose().map_or(0, |pose| pose.size_mm);
-            (own_mm.max(size_mm), it.radius_mm().max(radius_mm))
+        let (size_mm, radius_mm) = absence::with_stand_ins(self, &[root], |forest| {
+            forest.downward(root).skip(1).fold((0, 0), |(size_mm, radius_mm), it| {
+                let own_mm = it.record.pose().map_or(0, |pose| pose.size_mm);
+                (own_mm.max(size_mm), it.radius_mm().max(radius_mm))
+            })
         });
         let links = self[root].links_mut();
         (links.size_mm, links.radius_mm) = (size_mm, radius_mm);
@@ -410,7 +422,7 @@ impl Forest {
 
     /// Takes out every record. The order is the same on all replicas.
     pub fn take_all(&mut self) -> Vec<Group> {
-        let roots = self.iter().filter(|(_, it)| it.parent().is_none()).map(|(id, _)| id);
+        let roots = self.iter().filter(|(_, it)| it.parent_here().is_none()).map(|(id, _)| id);
         let mut roots = Vec::from_iter(roots);
         roots.sort_unstable();
         roots.into_iter().map(|root| self.take_group(root)).collect()

@@ -88,7 +88,6 @@ pub(crate) fn before_4<T>(convert: impl FnOnce() -> T) -> T {
 /// field then has its default.
 macro_rules! fields_since {
     ($module:ident, $has_them:path) => {
-        #[allow(dead_code, reason = "no field is marked since_5 yet")]
         pub(crate) mod $module {
             use super::*;
 

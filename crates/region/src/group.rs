@@ -3,13 +3,18 @@
 use std::collections::BTreeMap;
 
 use meridian_world::{
-    Bounds, HashMap, Land, Layer, MAX_GROUP_DEPTH, MAX_GROUP_OBJECTS, ObjectId, Transform,
+    Bounds, HashMap, Land, Layer, MAX_GROUP_DEPTH, MAX_GROUP_OBJECTS, Object, ObjectId, Transform,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Departure, InGroup, MAX_PLAYER_RECEIPTS, Transition, record::Record};
+use crate::{
+    Departure, InGroup, MAX_PLAYER_RECEIPTS, Transition, anchor::Anchor, forest::Forest,
+    record::Record,
+};
 
 /// A root, and all that hangs from it. Each object is followed at once by its own descendants.
+///
+/// In a [transfer](crate::transfer), the first object is no root, and has an anchor.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Group(pub Vec<(ObjectId, Record)>);
 
@@ -27,6 +32,17 @@ impl Group {
         self.0.iter().map(|(id, _)| *id)
     }
 
+    pub fn anchor(&self) -> Option<&Anchor> {
+        self.0.first()?.1.anchor()
+    }
+
+    /// If it is on a transfer: its first object, detached where it was.
+    pub fn top_put_down(&self, land: &Land) -> Option<Object> {
+        let mut forest = Forest::from_iter(self.anchor().map(|_| self.0.clone())?);
+        forest.detach(self.root(), land);
+        forest[self.root()].object(self.root())
+    }
+
     /// Each of its objects, as it was when it departed.
     pub fn arrivals(
         &self,
@@ -38,19 +54,27 @@ impl Group {
 
     /// Whether it is one whole tree of sound records.
     pub fn fits(&self, land: &Land) -> bool {
+        self.is_tree_under(self.anchor().and_then(|_| self.0[0].1.parent()), land)
+            && self.anchor().is_none_or(|it| it.ticket.child == self.root())
+    }
+
+    /// The same for one whose first object must name this `parent`.
+    pub fn is_tree_under(&self, parent: Option<ObjectId>, land: &Land) -> bool {
         let records = HashMap::from_iter(self.0.iter().map(|(id, record)| (*id, record)));
-        let mut expected = Vec::from_iter(self.0.first().map(|(root, _)| (*root, None, 0)));
+        let mut expected = Vec::from_iter(self.0.first().map(|(root, _)| (*root, parent, 0)));
         let is_in_place = |(id, record): &(ObjectId, Record)| {
             let Some((next, parent, depth)) = expected.pop() else { return false };
             expected.extend(record.children().iter().rev().map(|&it| (it, Some(*id), depth + 1)));
             (next, parent) == (*id, record.parent())
                 && depth <= MAX_GROUP_DEPTH
+                && (depth == 0 || record.anchor().is_none())
                 && record.fits(land)
         };
         (1..=MAX_GROUP_OBJECTS).contains(&records.len())
             && records.len() == self.0.len()
             && self.0.iter().all(is_in_place)
             && expected.is_empty()
+            && parent.is_none_or(|it| !records.contains_key(&it))
     }
 
     /// Holds each object, together with all that a player has hung on it, to [`MAX_PLAYER_RECEIPTS`]
@@ -65,7 +89,8 @@ impl Group {
         let (mut carriers, mut loads) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
         for (id, record) in &mut self.0 {
             let is_carried = record.is_hung_by_player() && !record.is_avatar();
-            let carrier = record.parent().filter(|_| is_carried).map_or(*id, |it| carriers[&it]);
+            let carrier =
+                record.parent_here().filter(|_| is_carried).map_or(*id, |it| carriers[&it]);
             carriers.insert(*id, carrier);
             loads.entry(carrier).or_default().push(&mut record.receipts);
         }
@@ -94,12 +119,13 @@ pub(crate) fn arrivals<'a>(
     let mut above: Vec<(ObjectId, Transform)> = Vec::new();
     members.map(move |(id, record)| {
         while above.pop_if(|(it, _)| Some(*it) != record.parent()).is_some() {}
-        let transform = record.pose().map(|pose| match above.last() {
+        let parent = above.last().map(|it| it.1).or_else(|| record.anchor().map(Anchor::transform));
+        let transform = record.pose().map(|pose| match parent {
             None => Transform::of_root(&pose),
-            Some((_, parent)) => parent.of_child(&pose),
+            Some(parent) => parent.of_child(&pose),
         });
         above.extend(transform.map(|it| (id, it)));
-        let (bounds, layer) = *of_root.get_or_insert_with(|| (record.bounds(), record.layer()));
+        let (bounds, layer) = *of_root.get_or_insert_with(|| record.outline());
         let place = transform.map(|it| it.place(&land));
         let group = InGroup { after: place.zip(bounds), layer, ..InGroup::default() };
         Transition { group: Some(group), ..record.arrival(id, departure) }

@@ -11,7 +11,7 @@ use meridian_world::{ObjectId, RegionId, Tenure, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Command, Effects,
+    Command, Effects, absence,
     commit::{Before, Commit},
     record::Record,
 };
@@ -75,7 +75,7 @@ impl HolderCheck {
             } else if commit.forest.get(id).and_then(Record::tenure) == Some(tenure) {
                 let before = Before::of(commit.forest, id);
                 if commit.forest.comes_off_for(id, None) {
-                    commit.forest.detach(id, &commit.land);
+                    absence::with_stand_ins(commit.forest, &[id], |it| it.detach(id, &commit.land));
                 }
                 commit.forest[id].end_tenure(tenure);
                 commit.publish_groups(before);

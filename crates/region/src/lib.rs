@@ -10,6 +10,7 @@
 //!
 //! 1. `serving` finds the record, and recognises a retry.
 //! 2. `attaching` brings two groups together, if the change names a parent in another region.
+//!    An object that hangs from something already goes without its group, by a `transfer`.
 //! 3. `plan` works out what the change would do, and alters nothing.
 //! 4. `permit` allows the plan or refuses it, by `rights` if a player asks. Only a permit makes a change.
 //! 5. `commit` publishes what was done, and hands off whatever now belongs elsewhere.
@@ -19,6 +20,9 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod absence;
+mod absence_check;
+mod anchor;
 mod answer;
 mod arrival;
 mod attaching;
@@ -64,8 +68,10 @@ mod rights;
 mod serving;
 mod snapshot;
 mod toll;
+mod transfer;
 mod whereabouts;
 
+pub use absence_check::AbsenceCheck;
 pub use answer::{Answer, Contents, Found};
 #[cfg(feature = "planted-bugs")]
 pub use bug::Bug;

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Departure, Shipment, Transition,
+    group::Group,
     handoff::{Handoff, Note},
 };
 
@@ -117,6 +118,13 @@ impl Outbox {
         };
         let handoffs: Vec<_> = waiting.take_while(has_room).cloned().collect();
         (!handoffs.is_empty()).then_some((first, handoffs))
+    }
+
+    pub fn groups(&self) -> impl Iterator<Item = &Group> {
+        self.waiting.values().flatten().filter_map(|handoff| match handoff {
+            Handoff::Group { group, .. } => Some(group),
+            _ => None,
+        })
     }
 
     /// Every object in it, as it was when it departed.

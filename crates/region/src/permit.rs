@@ -1,5 +1,7 @@
 //! The proof that a change is allowed. Nothing else can make a writer's change.
 
+use std::collections::BTreeSet;
+
 use meridian_world::{Edit, Land, ObjectId, Outcome, Patch, Refusal, Version};
 
 use crate::{
@@ -61,6 +63,25 @@ impl<'a> Permit<'a> {
         body.pose = patch.applied_to(body.pose);
         (record.version, record.is_unused) = (plan::version_after(record, attempt), false);
         Some(Ok(record.version))
+    }
+
+    /// One permit for this and another, which was granted with stand-ins in `forest`, if they do the
+    /// same to the real objects. Whoever would pay under either of them pays.
+    pub fn reconcile(mut self, mut other: Self, forest: &Forest) -> Option<Self> {
+        if let (Plan::Put(own), Plan::Put(theirs)) = (&mut self.plan, &other.plan) {
+            let real = |it: &State| {
+                BTreeSet::from_iter(it.left_behind.iter().copied().filter(|&it| forest.has(it)))
+            };
+            if real(own) != real(theirs) {
+                return None;
+            }
+            own.left_behind.clone_from(&theirs.left_behind);
+            if own != theirs {
+                return None;
+            }
+        }
+        other.charges.insert_many(0, self.charges);
+        Some(other)
     }
 
     /// The parent that the object will have.

@@ -22,6 +22,7 @@ pub(crate) enum Plan {
 }
 
 /// An object as a change would leave it.
+#[derive(PartialEq)]
 pub(crate) struct State {
     pub version: Version,
     pub parent: Option<ObjectId>,

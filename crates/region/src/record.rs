@@ -1,5 +1,7 @@
 //! All that is known of one id.
 
+use std::collections::BTreeMap;
+
 use meridian_world::{
     Attachment, Bounds, Control, ControlChange, Data, Edit, Land, Layer, Object, ObjectId, Offset,
     Place, Pose, Refusal, RegionId, Rotation, Stamp, Tenure, Version,
@@ -8,8 +10,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Departure, Transition, WriterId,
+    absence::{Absence, Ticket},
+    anchor::Anchor,
     expiry::{Silence, Uptime},
-    format::{Rules, since_4},
+    format::{Rules, since_4, since_5},
     format2,
     format3::Rounds,
     former_children::{FormerChild, FormerChildren},
@@ -77,6 +81,12 @@ pub(crate) struct Links {
     pub is_hung_by_player: bool,
     #[serde(with = "since_4")]
     pub former_children: FormerChildren,
+    /// Present while it is away from its parent, on a [transfer](crate::transfer).
+    #[serde(with = "since_5")]
+    pub anchor: Option<Box<Anchor>>,
+    /// Its children that are away so. They are not among `children`.
+    #[serde(with = "since_5")]
+    pub absences: BTreeMap<Ticket, Absence>,
 }
 
 impl Record {
@@ -133,6 +143,37 @@ impl Record {
         self.body.as_ref()?.data.parent()
     }
 
+    /// Its parent, unless it is away from that.
+    #[inline]
+    pub fn parent_here(&self) -> Option<ObjectId> {
+        self.parent().filter(|_| self.anchor().is_none())
+    }
+
+    #[inline]
+    pub fn anchor(&self) -> Option<&Anchor> {
+        self.links.as_ref()?.anchor.as_deref()
+    }
+
+    pub fn absences(&self) -> impl Iterator<Item = (&Ticket, &Absence)> {
+        self.links.iter().flat_map(|links| &links.absences)
+    }
+
+    pub fn absence(&self, ticket: Ticket) -> Option<&Absence> {
+        self.links.as_ref()?.absences.get(&ticket)
+    }
+
+    pub fn absence_mut(&mut self, ticket: Ticket) -> Option<&mut Absence> {
+        self.links.as_mut()?.absences.get_mut(&ticket)
+    }
+
+    /// Whether anything hangs from it, or is away and may still do so.
+    #[inline]
+    pub fn has_load(&self) -> bool {
+        let is_loaded =
+            |it: &Links| !it.children.is_empty() || it.absences.values().any(Absence::is_hanging);
+        self.links.as_deref().is_some_and(is_loaded)
+    }
+
     /// How far it is from its parent, if it has one.
     pub fn offset_mm(&self) -> u32 {
         self.pose().map_or(0, |pose| Offset::from(pose.place).length_mm())
@@ -165,12 +206,12 @@ impl Record {
 
     #[inline]
     pub fn is_in_group(&self) -> bool {
-        self.parent().is_some() || !self.children().is_empty()
+        self.parent().is_some() || self.has_load()
     }
 
     #[inline]
     pub fn is_root(&self) -> bool {
-        !self.children().is_empty() && self.parent().is_none()
+        self.has_load() && self.parent().is_none()
     }
 
     /// Whether `edit` may alter how a group hangs together. A root's move doesn't.
@@ -178,7 +219,7 @@ impl Record {
     pub fn concerns_group(&self, edit: &Edit) -> bool {
         (self.parent().is_some() && edit.takes_a_version())
             || edit.attachment() != Attachment::default()
-            || (edit.is_deletion() && !self.children().is_empty())
+            || (edit.is_deletion() && self.has_load())
     }
 
     /// The bounds of a root's group, or of an object on its own.
@@ -186,9 +227,17 @@ impl Record {
         self.pose().map(|pose| self.bounds_at(pose))
     }
 
-    /// What they would be if it had this pose.
+    /// For the top of a group: the bounds by which the group is published, and the layer that it is seen on.
+    pub fn outline(&self) -> (Option<Bounds>, Layer) {
+        match self.anchor() {
+            Some(anchor) => (Some(anchor.bounds), anchor.seen_layer),
+            None => (self.bounds(), self.layer()),
+        }
+    }
+
+    /// What its bounds would be if it had this pose.
     pub fn bounds_at(&self, pose: Pose) -> Bounds {
-        let below = self.links.as_ref().filter(|it| !it.children.is_empty());
+        let below = self.links.as_ref().filter(|_| self.has_load());
         let (size_mm, radius_mm) = below.map_or((0, 0), |it| (it.size_mm, it.radius_mm));
         Bounds { place: pose.place, size_mm: size_mm.max(pose.size_mm), radius_mm }
     }
@@ -196,7 +245,10 @@ impl Record {
     /// Whether a record that has come from another server is safe to work with on `land`.
     pub fn fits(&self, land: &Land) -> bool {
         let are_sound = |links: &Links| {
-            (self.body.is_some() || links.children.is_empty()) && links.handoffs < 1 << 62
+            (self.body.is_some() || !self.has_load())
+                && links.handoffs < 1 << 62
+                && links.anchor.iter().all(|it| self.parent().is_some() && it.fits(land))
+                && links.absences.values().all(|it| it.fits(land))
         };
         self.body.iter().all(|body| body.pose.fits_with(&body.data, land))
             && self.links.as_deref().is_none_or(are_sound)
@@ -233,6 +285,8 @@ impl Record {
         if let (Some(gait), Some(body)) = (&mut self.gait, self.body.take()) {
             gait.last_place = Some(body.pose.place);
         }
+        // Stand-ins come off as children do. So any that still hang here are known to be out of date.
+        self.links.iter_mut().for_each(|links| links.absences.retain(|_, it| !it.is_hanging()));
         self.retention.note_deletion();
         self.take_version()
     }
@@ -288,6 +342,7 @@ impl Record {
         self.body.is_none()
             && self.retention.is_deletion_behind(horizon)
             && self.revocations.layers().is_none()
+            && self.absences().next().is_none()
             && self.receipts.are_covered_by(horizon)
     }
 }
@@ -310,7 +365,7 @@ impl From<format2::Record> for Record {
             radius_mm: it.radius_mm,
             handoffs: it.handoffs,
             is_hung_by_player,
-            former_children: FormerChildren::default(),
+            ..Links::default()
         });
         Self {
             version: old.version,

@@ -4,8 +4,8 @@ use meridian_world::{Bounds, Land, Object, ObjectId, RegionId, Stamp, Version};
 use serde::Deserialize;
 
 use crate::{
-    Affected, Command, Contents, Effects, Entry, HolderCheck, Shipment, Transition, WriterId,
-    append,
+    AbsenceCheck, Affected, Command, Contents, Effects, Entry, HolderCheck, Shipment, Transition,
+    WriterId, append,
     arrival::{Arrivals, Duplicates},
     batch_reader::BatchReader,
     commit::Commit,
@@ -15,6 +15,7 @@ use crate::{
     format::{MARK, OldRegion, Rules, Stored, before_4, since_4},
     format1, format2,
     horizon::Horizon,
+    record::Record,
     serving,
 };
 
@@ -204,6 +205,12 @@ impl Region {
             contents.avatars.extend(object.data.extras().is_avatar.then_some(object.id));
             contents.departed.push(object);
         }
+        // One that is on a transfer comes without its parent.
+        let groups = self.exchange.outbox().groups().chain(self.exchange.doubtful().groups());
+        for top in groups.filter_map(|it| it.top_put_down(&self.land)) {
+            contents.departed.retain(|it| (it.id, it.version) != (top.id, top.version));
+            contents.departed.push(top);
+        }
         contents
     }
 
@@ -235,9 +242,11 @@ fn carry_out(command: Command, commit: &mut Commit<impl Effects>, duplicates: &m
             roll.count(commit);
             if checks_holders {
                 HolderCheck::start_all(commit);
+                AbsenceCheck::start_all(commit);
             }
         }
         Command::CheckHolder(check) => check.step(commit),
+        Command::CheckAbsence(check) => check.step(commit),
         // An old record of a deleted id may yet be offered, and only its deletion would overrule it.
         Command::Collect if commit.exchange.census().is_incomplete() => {}
         Command::Collect if commit.rules.are_since_4() && commit.exchange.is_missing_records() => {}
@@ -350,8 +359,9 @@ impl Region {
 
     /// Whether a [`Command::RollCall`] would do anything.
     pub fn wants_roll_call(&self) -> bool {
-        !self.passers.is_empty()
-            || self.forest.iter().any(|(_, record)| record.is_avatar() || record.tenure().is_some())
+        let is_watched =
+            |it: &Record| it.is_avatar() || it.tenure().is_some() || it.absences().next().is_some();
+        !self.passers.is_empty() || self.forest.iter().any(|(_, record)| is_watched(record))
     }
 
     /// The lineage in which this region was last recovered by force, or 0.

@@ -8,7 +8,7 @@
 //!   that right passes to someone else, the object [comes off](Forest::comes_off_for).
 //! - **Hiding and revealing** need the right to change [each object's layer](Forest::may_follow).
 //! - **Deleting** [spares](may_delete) whatever the player could not delete directly.
-//! - **Sending a group to another region**, to find a parent, needs [the right to drive it](may_send).
+//! - **Sending a part of a group to another region**, to find a parent, needs [the right to drive it](may_send).
 //!
 //! Any player may board what it sees. So where only such a [guest](Forest::downward_with_guests) stands
 //! in the way of a change, the change is made and the guest is left behind.
@@ -32,12 +32,18 @@ pub(crate) fn may_delete(player: &Player, id: ObjectId, record: &Record) -> bool
     player.owns(id) && record.tenure().is_none()
 }
 
-/// Whether a player's change to `id` may send that object's whole group to another region.
-/// Otherwise any passenger could hold a vehicle up, or strand it in a region that has stopped.
+/// Whether a player's change to `id` may send that object to another region while it hangs where it does.
+/// Some changes to its group wait until it is known whether it comes back, and no passenger may cause that.
 pub(crate) fn may_send(player: &Player, id: ObjectId, forest: &Forest) -> bool {
     let root = forest.root_of(id);
     let holder = root.record.control().holder;
     root.id == id || if holder.is_some() { holder == player.avatar } else { player.owns(root.id) }
+}
+
+/// The private layers that a change's player may see, as far as this region knows.
+pub(crate) fn layers_of(attempt: Attempt, forest: &Forest, land: &Land, rules: Rules) -> Layers {
+    let rights = attempt.player().map(|player| Rights { player, attempt, forest, land, rules });
+    rights.map(|it| it.layers().into_owned()).unwrap_or_default()
 }
 
 /// Whether it is a claim of an object that the player's view didn't see, or that is hidden from it now.

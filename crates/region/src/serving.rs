@@ -4,7 +4,7 @@ use meridian_world::{Edit, Emission, Emitted, ObjectId, Outcome, Refusal};
 
 use crate::{
     Answer, Batch, Command, Effects, Emitter, Found, Merged, Operation, Request, Submission,
-    WriterId, attaching,
+    WriterId, absence, attaching,
     batch_reader::{BatchReader, Heading},
     commit::{Commit, Unpublished},
     record::Record,
@@ -47,21 +47,21 @@ struct Serving<'a, 'b, E> {
     /// Changes to one object that follow each other are published as one. So an object that
     /// crosses borders faster than it can be handed off goes straight to where it ends up.
     unpublished: Option<Unpublished>,
-    seeker: Option<Seeker>,
+    deferred: Option<Deferred>,
 }
 
-/// A change that waits for its parent to be found. Its writer's later requests may not overtake it.
-#[derive(Clone, Copy)]
-struct Seeker {
+/// A change that must be sent again, such as once its parent has been found. Its writer's later
+/// requests for the same object may not overtake it, so they get the same answer.
+struct Deferred {
     writer: WriterId,
-    child: ObjectId,
-    parent: ObjectId,
+    id: ObjectId,
+    answer: Answer,
 }
 
 impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
     fn new(commit: &'a mut Commit<'b, E>, heading: Heading, requests: usize) -> Self {
         let answers = Vec::with_capacity(if E::HEARD { requests } else { 0 });
-        Self { commit, heading, answers, unpublished: None, seeker: None }
+        Self { commit, heading, answers, unpublished: None, deferred: None }
     }
 
     /// Each record is cold, and sending for several in a row lets their cache misses overlap.
@@ -93,8 +93,10 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
             self.publish();
         }
         id.into_iter().for_each(|id| self.commit.forest.focus_on(id));
-        if let Some(seeker) = self.seeker.filter(|it| (it.writer, Some(it.child)) == (writer, id)) {
-            return Answer::Seek(seeker.parent);
+        if let Some(first) =
+            self.deferred.as_ref().filter(|it| (it.writer, Some(it.id)) == (writer, id))
+        {
+            return first.answer.clone();
         } else if let Some(next) = id.and_then(|id| self.commit.whereto(id)) {
             return Answer::Elsewhere(next);
         }
@@ -153,12 +155,14 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
             return Answer::Changed(outcome, self.commit.residence(id));
         }
         let record = &self.commit.forest[id];
-        let (first, is_alone) = (Unpublished::of(id, record), !record.concerns_group(edit));
+        let is_alone = !record.concerns_group(edit) && !self.may_reach_the_absent(attempt, record);
+        let first = Unpublished::of(id, record);
         let Some(outcome) = is_alone.then(|| self.commit.make_alone(attempt)).flatten() else {
             self.publish();
             let answer = attaching::serve(self.commit, attempt);
-            if let Answer::Seek(parent) = answer {
-                self.seeker = Some(Seeker { writer: attempt.writer, child: id, parent });
+            if matches!(answer, Answer::Seek(_)) || answer == Answer::Elsewhere(self.commit.here) {
+                self.deferred =
+                    Some(Deferred { writer: attempt.writer, id, answer: answer.clone() });
             }
             return answer;
         };
@@ -171,6 +175,15 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
             }
         }
         Answer::Changed(outcome, self.commit.residence(id))
+    }
+
+    /// A player's change is judged by all that hangs from its object, including what is away just now.
+    #[inline]
+    fn may_reach_the_absent(&self, attempt: Attempt, record: &Record) -> bool {
+        record.has_load()
+            && attempt.player().is_some()
+            && attempt.edit().takes_a_version()
+            && !absence::under(self.commit.forest, &[attempt.id()]).is_empty()
     }
 
     /// The answer to a change that names a term in which its player has no control, or that claims
@@ -213,7 +226,7 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
             Some(run) => run.before.map(|pose| record.bounds_at(pose)),
             None => Some(bounds),
         };
-        let group = (!record.children().is_empty()).then_some(bounds);
+        let group = record.has_load().then_some(bounds);
         let (payload, radius_mm) = (emission.payload.clone(), emission.radius_mm);
         let order = record.events.next_order(*stamp);
         let event = Emitted { order, pose: world, layer, group, payload, radius_mm };

@@ -98,7 +98,17 @@ pub fn serve_now(region: &mut Region, writer: u64, operation: Operation) -> Answ
 /// Has one region admit all that another has waiting for it. The source doesn't hear of that.
 pub fn ship(world: &mut [Region], from: RegionId, to: RegionId) {
     let shipment = world[from.index()].ship(to, 0).unwrap();
-    commit(&mut world[to.index()], &Command::Admit(shipment));
+    let passed_on = commit(&mut world[to.index()], &Command::Admit(shipment)).passed_on;
+    check_absences(world, passed_on);
+}
+
+/// Carries those of some commands that are checks on absent children, to their ends.
+pub fn check_absences(world: &mut [Region], mut commands: Vec<(RegionId, Command)>) {
+    while let Some((to, command)) = commands.pop() {
+        if let Command::CheckAbsence(_) = command {
+            commands.extend(commit(&mut world[to.index()], &command).passed_on);
+        }
+    }
 }
 
 /// Tells the source how much a target has admitted.
