@@ -4,6 +4,8 @@
 //! no answer. A region serves a batch back to back, so any copy of one, however late, can only do a
 //! prefix of the track. That is the whole of how a writer's changes stay in order.
 
+use std::time::Duration;
+
 use meridian_region::{Answer, Batch, Lead, Operation, Replaced, Request};
 use meridian_world::{Edit, Land, Moment, ObjectId, Place, RegionId, Stamp, Version, timing};
 use smallvec::SmallVec;
@@ -16,6 +18,9 @@ use crate::{
 
 /// Each look takes a commit, and a visit takes about this many.
 const LOOKS_PER_VISIT: u8 = 2;
+/// A visit is over within so many of a gateway's round trips to a region, with room to spare.
+const ROUND_TRIPS_PER_VISIT: u32 = 6;
+const SHORTEST_SUMMONS: Duration = Duration::from_millis(100);
 
 /// What a track is about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -47,6 +52,10 @@ pub struct Pending {
     visits: u8,
     /// How often it has found that parent since, and not yet gone there.
     looks: u8,
+    /// How often it has gone where the parent was said to be, in vain.
+    misses: u8,
+    /// How long the parent is to wait for it once it is found, or 0.
+    summons_ms: u32,
 }
 
 impl Pending {
@@ -63,6 +72,8 @@ impl Pending {
             visited: RegionId(0),
             visits: 0,
             looks: 0,
+            misses: 0,
+            summons_ms: 0,
         }
     }
 
@@ -78,6 +89,20 @@ impl Pending {
     pub(crate) fn note_visit(&mut self, region: RegionId) {
         let is_again = std::mem::replace(&mut self.visited, region) == region;
         self.visits = if is_again { self.visits.saturating_add(1) } else { 1 };
+    }
+
+    /// Its parent must be looked for, as a region has said in a `round_trip`.
+    ///
+    /// A parent that changes regions faster than its child can get there would never be caught. So once
+    /// it has been missed, it is asked to wait for as long as that should take, and longer each time.
+    pub(crate) fn note_search(&mut self, round_trip: Duration) {
+        let had_lead = self.parent().is_some_and(|(_, lead)| *lead != Lead::Unknown);
+        if had_lead || self.visits > 0 {
+            let wait = (ROUND_TRIPS_PER_VISIT * round_trip).max(SHORTEST_SUMMONS);
+            self.misses = self.misses.saturating_add(1);
+            self.summons_ms =
+                (wait * self.misses.into()).min(timing::TRANSFER_HOLD).as_millis() as u32;
+        }
     }
 
     /// The lowest number that it stands for.
@@ -238,8 +263,12 @@ impl Track {
         writer: &Writer,
         clock: Stamp,
     ) -> usize {
-        if let Some(parent) = self.sought() {
-            requests.push(Request::new(writer.id, Operation::Read(parent)));
+        if let Some(id) = self.sought() {
+            let search = match self.queue[0].summons_ms {
+                0 => Operation::Read(id),
+                for_ms => Operation::Summon { id, for_ms },
+            };
+            requests.push(Request::new(writer.id, search));
             return 1;
         }
         self.unread.drain(..self.unread.partition_point(|it| it.0 < writer.answers_read));

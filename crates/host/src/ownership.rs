@@ -5,7 +5,8 @@ use std::{collections::VecDeque, time::Duration};
 use meridian_feed::Edition;
 use meridian_region::{Admission, Affected, Answer, Command, Effects, Emitter, Region, Transition};
 use meridian_world::{
-    Bounds, Emitted, Moment, Object, ObjectId, RegionId, ServerId, TimeoutClock, World, limits,
+    Bounds, Emitted, Moment, Object, ObjectId, RegionId, ServerId, Stamp, TimeoutClock, World,
+    limits,
 };
 
 use crate::{
@@ -141,6 +142,8 @@ pub(crate) struct Consequences<'a> {
     pub answers: Vec<(ServerId, u64, Vec<Answer>)>,
     pub sources: Vec<RegionId>,
     pub pursuits: Vec<(RegionId, Command)>,
+    /// The next entry's stamp must be above this.
+    pub awaited: Stamp,
     pub counters: &'a mut HostCounters,
 }
 
@@ -165,6 +168,10 @@ impl Effects for Consequences<'_> {
 
     fn passed_on(&mut self, region: RegionId, command: Command) {
         self.pursuits.push((region, command));
+    }
+
+    fn waits_for_stamp(&mut self, stamp: Stamp) {
+        self.awaited = self.awaited.max(stamp);
     }
 
     fn census_ended(&mut self, Affected { gone, restored, superseded }: &Affected) {

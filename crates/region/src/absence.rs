@@ -10,6 +10,7 @@ use meridian_world::{Data, Extras, Land, ObjectId, Properties, Stamp, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    expiry::Uptime,
     forest::Forest,
     group::Group,
     record::{Body, Record},
@@ -25,14 +26,13 @@ pub(crate) struct Ticket {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Absence {
-    /// The stamp of the entry in which the child left.
-    began: Stamp,
+    /// The stamp of the entry in which the child left, and that region's uptime then.
+    pub began: Stamp,
+    pub began_at: Uptime,
     /// The stand-ins that still hang from the parent.
     hanging: Option<Group>,
     /// Those that have been detached or deleted meanwhile.
     parted: Vec<Group>,
-    /// When a change first had to wait for it to end.
-    pub awaited_since: Option<Stamp>,
 }
 
 /// An absence whose stand-ins are in the forest.
@@ -44,10 +44,10 @@ struct Placed {
 
 impl Absence {
     /// For a `child` that is about to leave.
-    pub fn of(child: ObjectId, forest: &Forest, now: Stamp) -> Self {
+    pub fn of(child: ObjectId, forest: &Forest, began: Stamp, began_at: Uptime) -> Self {
         let stand_ins = forest.downward(child).map(|it| (it.id, stand_in_for(it.record)));
         let hanging = Some(Group(stand_ins.collect()));
-        Self { began: now, hanging, parted: Vec::new(), awaited_since: None }
+        Self { began, began_at, hanging, parted: Vec::new() }
     }
 
     /// Whether the child would still hang from its parent, if it came back now.

@@ -1,6 +1,6 @@
 //! What an object takes along of its ancestors, when it sets out on a [transfer](crate::transfer).
 
-use meridian_world::{Bounds, Land, Layer, MAX_GROUP_DEPTH, Pose, RegionId, Transform};
+use meridian_world::{Bounds, Land, Layer, MAX_GROUP_DEPTH, Pose, RegionId, Stamp, Transform};
 use serde::{Deserialize, Serialize};
 
 use crate::absence::Ticket;
@@ -10,6 +10,8 @@ use crate::absence::Ticket;
 pub(crate) struct Anchor {
     /// Names the absence that its parent keeps for it.
     pub ticket: Ticket,
+    /// Until this stamp its ancestors are sure to be as it left them, so it may be given a new parent.
+    pub good_until: Stamp,
     /// Where the group was.
     pub region: RegionId,
     pub bounds: Bounds,

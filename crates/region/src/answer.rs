@@ -22,7 +22,8 @@ pub enum Answer {
     Read(Option<Box<Found>>),
     /// All that the region holds.
     Scanned(Box<Contents>),
-    /// Nothing was done, since the record isn't here. Try this region next.
+    /// Nothing was done, since the record isn't here. Try this region next. A region names itself
+    /// if the change must wait for a moment.
     Elsewhere(RegionId),
     /// The answer to a scan, from a recovered region that doesn't know yet which ids are in use.
     Unavailable,

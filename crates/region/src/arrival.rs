@@ -52,7 +52,6 @@ impl<E: Effects> Arrivals<'_, '_, E> {
         for mut handoff in handoffs {
             let Commit { stamp, uptime, .. } = *self.commit;
             let transit_ms = uptime.transit_ms(handoff.departed(), stamp, unbroken_ms);
-            let was_held_up = uptime.was_held_up(handoff.departed(), stamp, unbroken_ms);
             for (_, record) in handoff.records_mut() {
                 if was_stopped {
                     record.retention.spare(stamp);
@@ -70,7 +69,7 @@ impl<E: Effects> Arrivals<'_, '_, E> {
                     self.put([(id, *record)]);
                 }
                 Handoff::Group { group, visit: Some(visit), .. } if self.is_new(&group) => {
-                    self.take_visitor(group, &visit, was_held_up);
+                    self.take_visitor(group, &visit);
                 }
                 Handoff::Group { group, .. } => self.take_group(group),
                 Handoff::Note(note) => self.commit.exchange.hear(source, note, self.commit.forest),
@@ -116,12 +115,11 @@ impl<E: Effects> Arrivals<'_, '_, E> {
         }));
     }
 
-    /// A transfer that `was_held_up` goes back and sets out afresh. Its anchor is too old to judge by.
-    fn take_visitor(&mut self, group: Group, visit: &Visit, was_held_up: bool) {
+    fn take_visitor(&mut self, group: Group, visit: &Visit) {
         let (top, is_a_transfer) = (group.root(), group.anchor().is_some());
         self.put(group.0);
         match is_a_transfer {
-            true => transfer::arrive(self.commit, top, Some(visit).filter(|_| !was_held_up)),
+            true => transfer::arrive(self.commit, top, Some(visit)),
             false => attaching::receive(self.commit, visit),
         }
     }

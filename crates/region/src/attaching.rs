@@ -5,16 +5,14 @@
 //! a *visit*. The change is made or refused as that is admitted, and in the same entry each group is
 //! sent on to where it belongs. If the child has a parent already, its visit is a [`transfer`].
 
-use std::collections::BTreeSet;
-
-use meridian_world::{ObjectId, Outcome, Refusal, RegionId, timing};
+use meridian_world::{ObjectId, Outcome, Refusal, RegionId};
 
 use crate::{
-    AbsenceCheck, Answer, Effects, Lead,
-    absence::{self, Ticket},
+    Answer, Effects, Lead, absence,
     commit::{Before, Commit, Unpublished},
     forest::Forest,
     handoff::Visit,
+    hold,
     permit::Permit,
     plan,
     request::Attempt,
@@ -36,15 +34,14 @@ pub(crate) fn serve(commit: &mut Commit<impl Effects>, attempt: Attempt) -> Answ
         },
         (Some(_), Lead::Refused(why)) => Err(why),
         (Some(parent), Lead::Unknown | Lead::SoughtFor(_)) => return Answer::Seek(parent),
-        (Some(parent), Lead::In(region)) => {
+        (Some(parent), Lead::In(region) | Lead::InOrBeyond(region)) => {
             let target = Some(region).filter(|&it| it != commit.here);
-            let goes_alone = commit.rules.are_since_5();
-            let Some(target) = target.or_else(|| follow(commit, id, parent, goes_alone)) else {
+            let Some(target) = target.or_else(|| follow(commit, attempt, parent)) else {
                 return Answer::Seek(parent);
             };
             if attempt.player().is_none_or(|it| rights::may_send(it, id, commit.forest)) {
                 let mut visit = Visit::new(attempt);
-                if goes_alone && commit.forest[id].parent().is_some() {
+                if commit.rules.are_since_5() && commit.forest[id].parent().is_some() {
                     // The player's avatar may be in the group that stays.
                     visit.set_layers(rights::layers_of(
                         attempt,
@@ -86,7 +83,7 @@ pub(crate) fn try_visit(
 ) -> Option<(RegionId, Visit)> {
     let attempt = visit.attempt();
     if let Some(parent) = missing_parent(commit, attempt) {
-        return follow(commit, attempt.id(), parent, false).zip(visit.next_hop());
+        return follow(commit, attempt, parent).zip(visit.next_hop());
     } else if commit.recall(attempt).is_none() {
         let permit = judge(commit, attempt)?;
         _ = make(commit, attempt, permit, before);
@@ -117,20 +114,7 @@ fn judge<'a>(
         (Err(why), Err(_)) => Some(Err(why)),
         _ => None,
     };
-    either_way.or_else(|| (!wait_for(commit, absent)).then_some(Err(Refusal::Unavailable)))
-}
-
-/// Asks after some absent children, and returns whether it is still worth waiting for them.
-fn wait_for(commit: &mut Commit<impl Effects>, absent: BTreeSet<(ObjectId, Ticket)>) -> bool {
-    let (now, mut least_waited_us) = (commit.stamp, u64::MAX);
-    for (parent, ticket) in absent {
-        let Some(absence) = commit.forest[parent].absence_mut(ticket) else { continue };
-        let since = *absence.awaited_since.get_or_insert(now);
-        least_waited_us = least_waited_us.min(now.0.saturating_sub(since.0));
-        let next = commit.whereto(ticket.child).unwrap_or(commit.here);
-        AbsenceCheck::question(parent, ticket).pass_on(next, commit.effects);
-    }
-    u128::from(least_waited_us) < timing::REGION_STOPPED_AFTER.as_micros()
+    either_way.or_else(|| (!hold::wait_for(commit, absent)).then_some(Err(Refusal::Unavailable)))
 }
 
 /// The parent that a change needs and this region lacks, unless the change is refused anyway.
@@ -140,18 +124,15 @@ fn missing_parent(commit: &Commit<impl Effects>, attempt: Attempt) -> Option<Obj
     (is_missing && plan::admits(&commit.forest[attempt.id()], attempt).is_ok()).then_some(parent)
 }
 
-/// Where `child` can follow a parent that has just left this region.
+/// Where a change's object can follow a `parent` that has just left this region.
 ///
-/// Nobody has checked that the region there is running. So a child follows only if all that goes
-/// with it is meant to end up with the parent anyway. Before format 5 it took its ancestors along.
-fn follow(
-    commit: &Commit<impl Effects>,
-    child: ObjectId,
-    parent: ObjectId,
-    goes_alone: bool,
-) -> Option<RegionId> {
-    let goes_alone = goes_alone || commit.forest[child].parent_here().is_none();
-    commit.exchange.recent_departure(parent).filter(|_| goes_alone)
+/// Nobody has checked that the region there is running. A root goes all the same, since its whole group
+/// is meant to end up with the parent. Any other would hold up its ancestors, so it goes only if its
+/// gateway knew of no region that had stopped.
+fn follow(commit: &Commit<impl Effects>, attempt: Attempt, parent: ObjectId) -> Option<RegionId> {
+    let is_calm = matches!(attempt.submission.lead, Lead::InOrBeyond(_));
+    let may_go = is_calm || commit.forest[attempt.id()].parent().is_none();
+    commit.exchange.recent_departure(parent).filter(|_| may_go)
 }
 
 /// Makes a change or refuses it. Groups that it alters are added to `before`, to be published.
@@ -162,6 +143,9 @@ fn make(
     before: &mut Before,
 ) -> Outcome {
     let (id, mut alone) = (attempt.id(), None);
+    if let Some(parent) = attempt.edit().parent().filter(|&it| commit.forest.has(it)) {
+        hold::dismiss(commit.forest, parent);
+    }
     if let Ok(permit) = &permit {
         let record = &commit.forest[id];
         let stays = permit.parent().is_some() && permit.parent() == record.parent();

@@ -310,6 +310,7 @@ impl<E: Effects> Commit<'_, E> {
     fn hand_off(&mut self, target: RegionId, mut handoff: Handoff) {
         for (id, record) in handoff.records_mut() {
             record.trim_news(self.stamp);
+            record.links.iter_mut().for_each(|links| links.stay = None);
             if self.rules.are_since_4() {
                 self.passers.note_departure(id, record, self.uptime);
             }

@@ -24,6 +24,8 @@ pub trait Effects {
     fn answered(&mut self, gateway: ServerId, batch: u64, answers: Vec<Answer>);
     /// `command` is for `region`. Like any command, it may be dropped.
     fn passed_on(&mut self, _region: RegionId, _command: Command) {}
+    /// Changes wait for an entry with a higher stamp than this, and have waited long enough.
+    fn waits_for_stamp(&mut self, _stamp: Stamp) {}
     /// A shipment came from `source`.
     fn received(&mut self, source: RegionId, admission: Admission);
     /// This home has heard from every region since a forced recovery, and has settled its ids.

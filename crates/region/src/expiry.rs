@@ -10,13 +10,14 @@
 
 use std::collections::BTreeMap;
 
-use meridian_world::{ObjectId, RegionId, Stamp, Tenure, timing};
+use meridian_world::{ObjectId, RegionId, Stamp, Tenure};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Command, Effects, WriterId, absence,
     commit::{Before, Commit, Unpublished},
     forest::Forest,
+    hold,
     record::Record,
 };
 
@@ -26,7 +27,7 @@ const HOPS: u8 = 16;
 const LONGEST_TRANSIT_MS: u32 = 250;
 
 /// How long a region has run, as its owners have counted by their steady clocks.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Uptime {
     /// It wraps round, so only differences mean anything.
     total_ms: u32,
@@ -40,6 +41,10 @@ impl Uptime {
         self.unbroken_ms = if was_broken { 0 } else { self.unbroken_ms.saturating_add(ms) };
     }
 
+    pub fn ms_since(self, then: Self) -> u32 {
+        self.total_ms.wrapping_sub(then.total_ms)
+    }
+
     pub fn unbroken_ms(self) -> u32 {
         self.unbroken_ms
     }
@@ -49,14 +54,6 @@ impl Uptime {
     pub fn transit_ms(self, departed: Stamp, now: Stamp, source_unbroken_ms: u32) -> u32 {
         let most_ms = LONGEST_TRANSIT_MS.min(self.unbroken_ms).min(source_unbroken_ms);
         (now.0.saturating_sub(departed.0) / 1000).min(most_ms.into()) as u32
-    }
-
-    /// Whether such a handoff has waited out a fault. One that is only slow has not, or in an
-    /// overload every one might seem to have.
-    pub fn was_held_up(self, departed: Stamp, now: Stamp, source_unbroken_ms: u32) -> bool {
-        let unbroken_ms = self.unbroken_ms.min(source_unbroken_ms);
-        let longest_ms = unbroken_ms.clamp(LONGEST_TRANSIT_MS, timing::RECOVERY.as_millis() as u32);
-        now.0.saturating_sub(departed.0) / 1000 > longest_ms.into()
     }
 }
 
@@ -155,6 +152,7 @@ impl Roll {
                 elsewhere.entry(next).or_default().push((id, attendance));
             } else if let Some(login) = commit.forest.get_mut(id).and_then(Record::login_mut)
                 && login.silence.count(attendance, commit.uptime) >= self.grace_ms
+                && !hold::is_anchored(commit, id)
             {
                 expire(commit, id);
             }

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Command, Effects, absence,
     commit::{Before, Commit},
+    hold,
     record::Record,
 };
 
@@ -72,7 +73,9 @@ impl HolderCheck {
             let tenure = Tenure { avatar: self.avatar, term };
             if let Some(next) = commit.whereto(id) {
                 Self { held: vec![(id, term)], ..self }.pass_on(next, commit.effects);
-            } else if commit.forest.get(id).and_then(Record::tenure) == Some(tenure) {
+            } else if commit.forest.get(id).and_then(Record::tenure) == Some(tenure)
+                && !hold::is_anchored(commit, id)
+            {
                 let before = Before::of(commit.forest, id);
                 if commit.forest.comes_off_for(id, None) {
                     absence::with_stand_ins(commit.forest, &[id], |it| it.detach(id, &commit.land));

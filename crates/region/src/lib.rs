@@ -46,6 +46,7 @@ mod former_children;
 mod gait;
 mod group;
 mod handoff;
+mod hold;
 mod holder_check;
 mod horizon;
 mod id_table;

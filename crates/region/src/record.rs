@@ -18,6 +18,7 @@ use crate::{
     format3::Rounds,
     former_children::{FormerChild, FormerChildren},
     gait::Gait,
+    hold::Stay,
     horizon::Retention,
     receipts::Receipts,
     recent_events::RecentEvents,
@@ -87,6 +88,11 @@ pub(crate) struct Links {
     /// Its children that are away so. They are not among `children`.
     #[serde(with = "since_5")]
     pub absences: BTreeMap<Ticket, Absence>,
+    /// False if it surely isn't [anchored](crate::hold::is_anchored), which spares a walk at each move.
+    #[serde(with = "since_5")]
+    pub may_be_anchored: bool,
+    #[serde(with = "since_5")]
+    pub stay: Option<Stay>,
 }
 
 impl Record {

@@ -64,6 +64,13 @@ pub enum Operation {
     ReadWithRevocations(ObjectId),
     /// Read the next page of a scan.
     ContinueScan(Cursor),
+    /// Read a parent that an attachment keeps missing, and have its group wait in the region for that.
+    Summon {
+        /// The parent.
+        id: ObjectId,
+        /// How long it waits at most.
+        for_ms: u32,
+    },
 }
 
 impl Operation {
@@ -72,6 +79,7 @@ impl Operation {
         match self {
             Self::Change(it) => Some(it.change.id),
             Self::Touch(id) | Self::Read(id) | Self::ReadWithRevocations(id) => Some(*id),
+            Self::Summon { id, .. } => Some(*id),
             Self::Scan | Self::ContinueScan(_) => None,
         }
     }
@@ -116,7 +124,8 @@ impl Submission {
     }
 
     pub(crate) fn fits(&self, land: &Land) -> bool {
-        let is_astray = matches!(self.lead, Lead::In(region) if !land.has(region));
+        let is_astray =
+            matches!(self.lead, Lead::In(region) | Lead::InOrBeyond(region) if !land.has(region));
         self.change.validate(land).is_ok() && !is_astray
     }
 }
@@ -133,6 +142,8 @@ pub enum Lead {
     In(RegionId),
     /// There was none, or its region had stopped.
     Refused(Refusal),
+    /// It was there a moment ago, and every region was running. So any object may follow it from there.
+    InOrBeyond(RegionId),
 }
 
 /// What a region needs to know of a player, to judge all that one of its changes would do.

@@ -7,6 +7,7 @@ use crate::{
     WriterId, absence, attaching,
     batch_reader::{BatchReader, Heading},
     commit::{Commit, Unpublished},
+    hold,
     record::Record,
     request::Attempt,
     rights,
@@ -100,11 +101,21 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
         } else if let Some(next) = id.and_then(|id| self.commit.whereto(id)) {
             return Answer::Elsewhere(next);
         }
+        if let Operation::Summon { id, for_ms } = request.operation {
+            // Its last moves may be about to take it away.
+            self.publish();
+            if let Some(next) = self.commit.whereto(id) {
+                return Answer::Elsewhere(next);
+            }
+            hold::summon(self.commit, id, for_ms);
+        }
         let Commit { forest, exchange, land, .. } = &*self.commit;
         match &request.operation {
             Operation::Change(submission) => self.change_with_replaced(request, submission),
             Operation::Touch(id) => self.touch(writer, *id),
-            Operation::Read(id) => Answer::Read(forest.read(*id, land).map(Box::new)),
+            Operation::Read(id) | Operation::Summon { id, .. } => {
+                Answer::Read(forest.read(*id, land).map(Box::new))
+            }
             Operation::ReadWithRevocations(id) => {
                 let record = forest.get(*id);
                 let revoked = record.and_then(|it| it.revocations.layers().cloned());
@@ -153,18 +164,16 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
             return Answer::Changed(outcome, residence.unwrap_or(self.commit.here));
         } else if let Some(outcome) = self.commit.recall(attempt) {
             return Answer::Changed(outcome, self.commit.residence(id));
+        } else if hold::delays(self.commit, id, edit) {
+            return self.note_if_deferred(attempt, Answer::Elsewhere(self.commit.here));
         }
         let record = &self.commit.forest[id];
-        let is_alone = !record.concerns_group(edit) && !self.may_reach_the_absent(attempt, record);
         let first = Unpublished::of(id, record);
+        let is_alone = !record.concerns_group(edit) && !self.may_reach_the_absent(attempt, record);
         let Some(outcome) = is_alone.then(|| self.commit.make_alone(attempt)).flatten() else {
             self.publish();
             let answer = attaching::serve(self.commit, attempt);
-            if matches!(answer, Answer::Seek(_)) || answer == Answer::Elsewhere(self.commit.here) {
-                self.deferred =
-                    Some(Deferred { writer: attempt.writer, id, answer: answer.clone() });
-            }
-            return answer;
+            return self.note_if_deferred(attempt, answer);
         };
         match (outcome, edit) {
             (Err(_), _) => {}
@@ -175,6 +184,14 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
             }
         }
         Answer::Changed(outcome, self.commit.residence(id))
+    }
+
+    fn note_if_deferred(&mut self, attempt: Attempt, answer: Answer) -> Answer {
+        if matches!(answer, Answer::Seek(_)) || answer == Answer::Elsewhere(self.commit.here) {
+            let (writer, id) = (attempt.writer, attempt.id());
+            self.deferred = Some(Deferred { writer, id, answer: answer.clone() });
+        }
+        answer
     }
 
     /// A player's change is judged by all that hangs from its object, including what is away just now.

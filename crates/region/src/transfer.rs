@@ -6,10 +6,14 @@
 //! wherever that has gone, and catches up with whatever befell its stand-in.
 //!
 //! In between, the records are only ever in a handoff. So each has one owner, nothing can change them
-//! or be hung on them, and no group in any table lacks its root. The old group may take any change
-//! that has the same outcome whether or not they come back.
+//! or be hung on them, and no group in any table lacks its root.
+//!
+//! The anchor must be true when the change is made. So changes to the old ancestors [wait](crate::hold)
+//! for the outcome, which usually takes two commits. If a region stops, they wait only until the anchor
+//! is too old to be used. From then on the old group takes any change that has the same outcome
+//! whether or not the object comes back.
 
-use meridian_world::{MAX_GROUP_DEPTH, MAX_GROUP_OBJECTS, MAX_GROUP_RADIUS_MM, ObjectId};
+use meridian_world::{MAX_GROUP_DEPTH, MAX_GROUP_OBJECTS, MAX_GROUP_RADIUS_MM, ObjectId, timing};
 
 use crate::{
     AbsenceCheck, Effects,
@@ -19,6 +23,7 @@ use crate::{
     commit::{Before, Commit},
     forest::Forest,
     handoff::Visit,
+    hold,
 };
 
 /// Takes an attached object out of its group. The caller must send it away in the same step.
@@ -30,6 +35,7 @@ pub(crate) fn begin(commit: &mut Commit<impl Effects>, id: ObjectId) {
     below_root.reverse();
     let anchor = Anchor {
         ticket: Ticket { child: id, progress: forest[id].progress() },
+        good_until: hold::after(commit.stamp, timing::TRANSFER_TIME),
         region: commit.here,
         bounds: forest.root_of(id).record.bounds_at(root),
         root,
@@ -37,7 +43,10 @@ pub(crate) fn begin(commit: &mut Commit<impl Effects>, id: ObjectId) {
         seen_layer: forest.seen_layer(parent),
         group_layer: forest.group_layer(parent),
     };
-    let absence = Absence::of(id, forest, commit.stamp);
+    let absence = Absence::of(id, forest, commit.stamp, commit.uptime);
+    for ancestor in Vec::from_iter(forest.upward(parent).map(|it| it.id)) {
+        forest[ancestor].links_mut().may_be_anchored = true;
+    }
     forest.relink(id, Some(parent), None);
     forest[parent].links_mut().absences.insert(anchor.ticket, absence);
     forest[id].links_mut().anchor = Some(Box::new(anchor));
@@ -47,7 +56,8 @@ pub(crate) fn begin(commit: &mut Commit<impl Effects>, id: ObjectId) {
 /// its way back. It leaves again at once, unless it has a parent here by then.
 pub(crate) fn arrive(commit: &mut Commit<impl Effects>, id: ObjectId, visit: Option<&Visit>) {
     let record = &commit.forest[id];
-    let (Some(parent), Some(&Anchor { ticket, region, .. })) = (record.parent(), record.anchor())
+    let (Some(parent), Some(&Anchor { ticket, region, good_until, .. })) =
+        (record.parent(), record.anchor())
     else {
         return;
     };
@@ -58,6 +68,7 @@ pub(crate) fn arrive(commit: &mut Commit<impl Effects>, id: ObjectId, visit: Opt
     };
     // From here, the way to the parent is through its home. That is longer, and may have stopped.
     let back = Some(region).filter(|&it| visit.is_some() && it != commit.here).unwrap_or(next);
+    let visit = visit.filter(|_| commit.stamp <= good_until);
     if let Some((target, visit)) =
         visit.and_then(|it| attaching::try_visit(commit, it, &mut before))
     {

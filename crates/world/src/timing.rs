@@ -75,6 +75,11 @@ pub const SEARCH_ROUND: Duration = ms(3000);
 pub const SEARCH_AGAIN_AFTER: Duration = ms(500);
 /// A region with no owner for longer than any failover takes has lost its majority.
 pub const REGION_STOPPED_AFTER: Duration = RECOVERY;
+/// An attached object that has set out for a parent in another region is given that parent only by
+/// an entry that is stamped within this time. It outlasts a failover.
+pub const TRANSFER_TIME: Duration = ms(2000);
+/// Changes to the object's old ancestors wait for the outcome, but no longer than this.
+pub const TRANSFER_HOLD: Duration = ms(3000);
 
 // Coming back, and taking on work.
 
@@ -181,6 +186,8 @@ const _: () = {
     // Running regions are searched before a request is refused.
     rising(&[SEARCH_AGAIN_AFTER, SEARCH_AFTER, SEARCH_ROUND, REGION_STOPPED_AFTER]);
     rising(&[FIRST_HANDOFF_PATIENCE, LAST_HANDOFF_PATIENCE, RECOVERY]);
+    // No transfer is judged by ancestors that have moved on, and no wait for one outlasts its fault.
+    rising(&[TRANSFER_TIME, TRANSFER_HOLD, RECOVERY]);
     // A server that is back has heard from all the others before it stands in for any, and is back
     // at work within the time for recovery.
     rising(&[

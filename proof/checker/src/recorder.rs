@@ -254,6 +254,11 @@ impl StateLog {
         }
         line.end_line();
     }
+
+    /// A version whose commit has been recorded was held up by a fault, and may count `since` earlier.
+    pub fn stuck(&mut self, since: Moment, id: ObjectId, version: Version) {
+        self.0.word("stuck").number(since.0).number(id.0).number(version.0).end_line();
+    }
 }
 
 /// What one witness was sent, on all the connections of one session.

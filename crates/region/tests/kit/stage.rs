@@ -11,6 +11,7 @@ pub const CART: u64 = 1000;
 pub const NORTH: Rotation = Rotation { yaw: 16_384, pitch: 0, roll: 0 };
 
 /// Three regions, and a gateway that looks for each parent that it is asked for.
+#[derive(Clone)]
 pub struct Stage {
     pub regions: Vec<Region>,
     pub sequence: u64,
@@ -31,12 +32,7 @@ impl Stage {
         self.sequence += 1;
         let mut lead = Lead::Unknown;
         loop {
-            let mut operation = change_to(ObjectId(id), self.sequence, edit.clone(), lead);
-            let Operation::Change(it) = &mut operation else { unreachable!() };
-            let avatar = self.player.as_ref().and_then(|player| player.avatar);
-            it.as_avatar |= avatar == Some(ObjectId(id));
-            it.player = self.player.clone().map(Box::new);
-            let writer = avatar.map_or(2, |avatar| 2 * avatar.0 + 1);
+            let (writer, operation) = self.request(id, edit.clone(), lead);
             match serve(&mut self.regions, writer, operation) {
                 Answer::Changed(outcome, _) => return outcome.map(drop),
                 Answer::Seek(parent) => {
@@ -46,6 +42,16 @@ impl Stage {
                 answer => assert!(matches!(answer, Answer::Forwarded(_)), "{answer:?}"),
             }
         }
+    }
+
+    /// The writer and the operation of the change that has the present sequence number.
+    pub fn request(&self, id: u64, edit: Edit, lead: Lead) -> (u64, Operation) {
+        let mut operation = change_to(ObjectId(id), self.sequence, edit, lead);
+        let Operation::Change(it) = &mut operation else { unreachable!() };
+        let avatar = self.player.as_ref().and_then(|player| player.avatar);
+        it.as_avatar |= avatar == Some(ObjectId(id));
+        it.player = self.player.clone().map(Box::new);
+        (avatar.map_or(2, |avatar| 2 * avatar.0 + 1), operation)
     }
 
     pub fn update(&mut self, id: u64, patch: Patch) -> Result<(), Refusal> {

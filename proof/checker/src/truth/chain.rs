@@ -109,6 +109,7 @@ pub(super) fn trace(
             [-NEVER].into_iter().chain((1..track.states.len() as u64).map(commit)).collect();
     }
     track.replaced = replacement_times(&track, changes);
+    backdate_stuck_versions(&mut track, &reports);
     track.round_trip = changes.iter().map(|it| it.round_trip).max().unwrap_or_default();
     track.parents = parents(&track, changes);
     track
@@ -117,6 +118,17 @@ pub(super) fn trace(
 /// When `version` was committed, if that is known. One that was not reported shares an entry with the next.
 fn committed(reports: &Versions, version: u64) -> Option<Time> {
     reports.range(version..).next()?.1.committed
+}
+
+/// Such a version may have been in effect before its commit, though not before the one that it follows.
+fn backdate_stuck_versions(track: &mut Track, reports: &Versions) {
+    for version in 1..track.committed.len() {
+        let report = reports.range(version as u64..).next();
+        if let Some(since) = report.and_then(|(_, it)| it.stuck_since) {
+            track.committed[version] =
+                since.max(track.committed[version - 1]).min(track.committed[version]);
+        }
+    }
 }
 
 /// For each version, when the next was committed, or else when a writer first heard of a later one.

@@ -21,6 +21,8 @@ use crate::{
 pub(super) struct Reported {
     /// When a replica first knew it to be committed. Only the simulator can tell.
     pub committed: Option<Time>,
+    /// If it was stuck on its way to that: the time from which it may have been in effect.
+    pub stuck_since: Option<Time>,
     /// Absent if the id has no object at this version.
     pub body: Option<Body>,
     /// In the commit of an avatar, what it sees by.
@@ -57,6 +59,7 @@ impl Reports {
                 let committed = match word {
                     b"commit" => Some(line.time()?),
                     b"state" => None,
+                    b"stuck" => return reports.read_stuck(line),
                     _ => return Err(UNKNOWN_WORD),
                 };
                 reports.is_complete |= committed.is_some();
@@ -64,10 +67,9 @@ impl Reports {
                 let body = (!line.is_empty()).then(|| Body::read(line)).transpose()?;
                 let settings = (line.word() == b"avatar").then(|| Settings::read(line, true));
                 let settings = settings.transpose()?.map(Box::new);
+                let reported = Reported { committed, stuck_since: None, body, settings };
                 let versions = reports.objects.entry(id).or_default();
-                if versions.entry(version).or_insert(Reported { committed, body, settings }).body
-                    != body
-                {
+                if versions.entry(version).or_insert(reported).body != body {
                     let describe = || format!("version {version} of {id} has two contents");
                     findings.broke(Promise::TwoOwners, committed.unwrap_or(NEVER), describe);
                 }
@@ -75,6 +77,13 @@ impl Reports {
             })?;
         }
         Ok(reports)
+    }
+
+    fn read_stuck(&mut self, line: &mut Line) -> Result<(), Problem> {
+        let (since, id, version) = (line.time()?, ObjectId(line.number()?), line.number()?);
+        let reported = self.objects.get_mut(&id).and_then(|it| it.get_mut(&version));
+        reported.into_iter().for_each(|it| it.stuck_since = Some(since));
+        Ok(())
     }
 
     pub fn of(&self, id: ObjectId) -> &Versions {

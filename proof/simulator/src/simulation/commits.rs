@@ -6,11 +6,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_checker::StateLog;
-use meridian_region::{Admission, Answer, Effects, Emitter, Region, Transition, Unheard};
+use meridian_region::{Admission, Answer, Effects, Emitter, Entry, Region, Transition, Unheard};
 use meridian_replication::Event;
 use meridian_world::{
     Emitted, HashMap, Hashing, Moment, Object, ObjectId, RegionId, ServerId, Version,
 };
+
+use super::transfers::Transfers;
 
 /// Real servers list their tables in different orders, and must still agree.
 const FOLLOWERS_SECRET: u64 = 0x5EED;
@@ -33,14 +35,15 @@ pub(super) struct Stock {
     arrived: HashMap<ObjectId, Moment>,
     /// When the last of them was.
     pub changed_at: Moment,
+    transfers: Transfers,
 }
 
 impl Commits {
     pub fn new(log: StateLog) -> Self {
-        let (versions, newest, arrived, changed_at) = Default::default();
+        let (versions, newest, arrived, changed_at, transfers) = Default::default();
         Self {
             shadows: BTreeMap::new(),
-            stock: Stock { log, versions, newest, arrived, changed_at },
+            stock: Stock { log, versions, newest, arrived, changed_at, transfers },
             #[cfg(feature = "planted-bugs")]
             bug: None,
         }
@@ -67,7 +70,10 @@ impl Commits {
                 let shadow = self.shadows.get_mut(&(server, region));
                 let [owner, follower] = shadow.expect("a region is restored before its entries");
                 Hashing::with_stand_in(FOLLOWERS_SECRET, || follower.apply(&entry, &mut Unheard));
+                let stamp = Entry::stamp_after(owner.stamp(), &entry);
+                self.stock.transfers.begin_entry(now, region, stamp);
                 owner.apply(&entry, &mut Listener { now, region, stock: &mut self.stock });
+                self.stock.transfers.end_entry();
             }
             _ => {}
         }
@@ -78,6 +84,10 @@ impl Stock {
     fn note(&mut self, now: Moment, (id, version): (ObjectId, Version), object: Option<Object>) {
         if self.versions.get(&(id, version)) != Some(&object) {
             self.log.commit(now, id, version, object.as_ref());
+            self.transfers
+                .stuck_since(id)
+                .into_iter()
+                .for_each(|it| self.log.stuck(it, id, version));
             self.versions.insert((id, version), object);
             self.changed_at = now;
         }
@@ -104,13 +114,15 @@ struct Listener<'a> {
 }
 
 impl Effects for Listener<'_> {
-    fn changed(&mut self, Transition { id, version, after, departure, .. }: Transition<'_>) {
+    fn changed(&mut self, step: Transition<'_>) {
+        let Transition { id, version, after, departure, .. } = step;
         let (stock, region) = (&mut *self.stock, departure.map_or(self.region, |it| it.target));
         let object = after.map(|(pose, data)| Object { id, version, pose, data: data.clone() });
         if version == Version(0) {
             return;
         }
         stock.note(self.now, (id, version), object);
+        stock.transfers.note(&step);
         // A group changes its region with no new version, when its root moves.
         let newest = stock.newest.entry(id).or_insert((version, region));
         if version >= newest.0 {

@@ -18,6 +18,7 @@ mod servers;
 #[cfg(test)]
 mod stories;
 mod threads;
+mod transfers;
 
 use std::{
     hash::{DefaultHasher, Hash, Hasher},

@@ -1,0 +1,259 @@
+//! An attached object sets out for a parent in a region that has stopped, and its old group goes on.
+
+mod kit;
+
+use std::time::Duration;
+
+use kit::{stage::*, *};
+use meridian_region::{Answer, Command, Entry, Lead, Operation, Player, Region, Unheard};
+use meridian_world::{
+    ControlChange, Data, Edit, ExtrasPatch, Layer, MAX_GROUP_DEPTH, Object, ObjectId, Offset,
+    Patch, Place, Refusal, RegionId, Rotation, Stamp, timing,
+};
+use rand::{RngExt, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
+
+/// The ship's region, which stops. The cart starts in [`B`].
+const PORT: RegionId = A;
+const ROOM: Layer = Layer(7);
+
+/// Ids whose homes go on running.
+fn ids<const N: usize>() -> [u64; N] {
+    let mut ids = (1..).filter(|&it| LAND.home_of(ObjectId(it)) != PORT);
+    [(); N].map(|()| ids.next().unwrap())
+}
+
+fn attach(parent: u64) -> Edit {
+    Edit::Update(Patch::attach(ObjectId(parent)))
+}
+
+fn extras(edit: impl FnOnce(&mut ExtrasPatch)) -> Edit {
+    let mut extras = ExtrasPatch::default();
+    edit(&mut extras);
+    Edit::Update(extras.into())
+}
+
+/// A bus in [`B`] with a crate on it, and a ship in the port.
+fn harbour() -> (Stage, [u64; 3]) {
+    let (mut stage, [bus, cargo, ship]) = (Stage::new(), ids());
+    stage.edit(bus, create_in(B)).and(stage.edit(ship, create_in(PORT))).unwrap();
+    stage.hang(cargo, bus, 10).unwrap();
+    (stage, [bus, cargo, ship])
+}
+
+/// Serves a new change while nothing gets to the port. Its parent, if any, must be in the same region
+/// or in the port.
+fn without_port(stage: &mut Stage, id: u64, edit: Edit) -> Answer {
+    stage.sequence += 1;
+    let (writer, operation) = stage.request(id, edit, Lead::In(PORT));
+    let at = stage.find(id).map_or(LAND.home_of(ObjectId(id)), |(region, _)| region);
+    let answer =
+        commit(&mut stage.regions[at.index()], &batch(writer, [operation])).answers.remove(0);
+    for (from, to) in [(B, HOME), (HOME, B)].repeat(2) {
+        if stage.regions[from.index()].ship(to, 0).is_some() {
+            ship(&mut stage.regions, from, to);
+            confirm(&mut stage.regions, from, to);
+        }
+    }
+    answer
+}
+
+fn outcome(answer: Answer) -> Result<(), Refusal> {
+    answer.outcome().unwrap_or_else(|| panic!("{answer:?}")).0.map(drop)
+}
+
+fn pass_time(regions: &mut [Region], time: Duration) {
+    let newest = regions.iter().map(Region::stamp).max().unwrap();
+    let entry = Entry::encode(Stamp(newest.0 + time.as_micros() as u64), &[]);
+    regions.iter_mut().for_each(|it| it.apply(&entry, &mut Unheard));
+}
+
+/// The crate sets out for the ship, and the port stays stopped until the bus has stopped waiting.
+fn stranded(stage: &mut Stage, cargo: u64, ship: u64) {
+    assert_eq!(without_port(stage, cargo, attach(ship)), Answer::Forwarded(PORT));
+    pass_time(&mut stage.regions, timing::TRANSFER_HOLD);
+}
+
+#[test]
+fn a_bus_waits_for_its_crates_transfer_and_no_longer() {
+    let (mut stage, [bus, cargo, ship]) = harbour();
+    let [.., rider] = ids::<4>();
+    stage.hang(rider, bus, 0).unwrap();
+    without_port(&mut stage, cargo, attach(ship));
+    assert_eq!(without_port(&mut stage, bus, move_to(HOME)), Answer::Elsewhere(B));
+    let step = Edit::Update(Patch::move_to_offset(Offset::new(5, 0, 0)));
+    assert_eq!(outcome(without_port(&mut stage, rider, step)), Ok(()));
+    settle(&mut stage.regions);
+    assert_eq!(outcome(without_port(&mut stage, bus, move_to(HOME))), Ok(()));
+    assert_eq!(stage.at(cargo), Some((PORT, ship, [1010, 0])));
+}
+
+#[test]
+fn a_crate_that_comes_too_late_finds_its_bus_again_wherever_that_has_gone() {
+    let (mut stage, [bus, cargo, ship]) = harbour();
+    let before = stage.find(cargo).unwrap().1;
+    stranded(&mut stage, cargo, ship);
+    assert_eq!(outcome(without_port(&mut stage, bus, move_to(HOME))), Ok(()));
+    settle(&mut stage.regions);
+    assert_eq!(stage.find(cargo), Some((HOME, before)));
+}
+
+#[test]
+fn it_shares_the_fate_of_its_bus_even_if_that_id_is_in_use_again() {
+    for (deletion, fate) in
+        [(Edit::Delete, Some((B, 0, [1010, 0]))), (Edit::DeleteWithChildren, None)]
+    {
+        let (mut stage, [bus, cargo, ship]) = harbour();
+        stranded(&mut stage, cargo, ship);
+        assert_eq!(outcome(without_port(&mut stage, bus, deletion)), Ok(()));
+        [B, HOME].into_iter().for_each(|it| wait(&mut stage.regions[it.index()], 30));
+        let (writer, creation) = (4, change_to(ObjectId(bus), 1, create_in(HOME), Lead::Unknown));
+        serve_now(&mut stage.regions[LAND.home_of(ObjectId(bus)).index()], writer, creation);
+        settle(&mut stage.regions);
+        assert_eq!((stage.at(cargo), stage.at(bus).is_some()), (fate, true));
+    }
+}
+
+#[test]
+fn a_change_that_fits_only_without_the_crate_is_made_once_that_is_known_to_have_gone() {
+    let (mut stage, [bus, cargo, ship]) = harbour();
+    let mast = &ids::<{ 3 + MAX_GROUP_DEPTH }>()[3..];
+    stage.edit(mast[0], create_in(B)).unwrap();
+    mast.windows(2).for_each(|it| stage.hang(it[1], it[0], 0).unwrap());
+    let top = mast[MAX_GROUP_DEPTH - 1];
+    without_port(&mut stage, cargo, attach(ship));
+    // The port makes the change, and its word of that is lost.
+    let shipment = stage.regions[B.index()].ship(PORT, 0).unwrap();
+    commit(&mut stage.regions[PORT.index()], &Command::Admit(shipment));
+    pass_time(&mut stage.regions, timing::TRANSFER_HOLD);
+    assert_eq!(outcome(without_port(&mut stage, bus, attach(top))), Err(Refusal::Unavailable));
+
+    assert!(stage.regions[B.index()].wants_roll_call());
+    let checks = commit(&mut stage.regions[B.index()], &absence_of(ObjectId(ship))).passed_on;
+    check_absences(&mut stage.regions, checks);
+    assert_eq!(outcome(without_port(&mut stage, bus, attach(top))), Ok(()));
+    assert!(!stage.regions[B.index()].wants_roll_call());
+}
+
+#[test]
+fn a_copy_that_is_salvaged_has_the_crate_where_it_was() {
+    let (mut stage, [_, cargo, ship]) = harbour();
+    without_port(&mut stage, cargo, attach(ship));
+    let departed = stage.regions[B.index()].clone().into_contents().departed;
+    let found =
+        Vec::from_iter(departed.iter().map(|it| (it.id.0, it.data.parent(), it.pose.place)));
+    assert_eq!(found, [(cargo, None, Place::new(1010, 0, 0))]);
+}
+
+#[test]
+fn a_summoned_parent_stays_in_its_region_until_its_child_has_come_or_the_time_is_up() {
+    for does_child_come in [true, false] {
+        let (mut stage, [bus, .., ship]) = harbour();
+        serve(&mut stage.regions, 2, Operation::Summon { id: ObjectId(bus), for_ms: 100 });
+        assert_eq!(outcome(without_port(&mut stage, bus, move_to(B))), Ok(()));
+        assert_eq!(without_port(&mut stage, bus, move_to(HOME)), Answer::Elsewhere(B));
+        match does_child_come {
+            true => stage.edit(ship, attach(bus)).unwrap(),
+            false => elapse(&mut stage.regions[B.index()], 100),
+        }
+        assert_eq!(outcome(without_port(&mut stage, bus, move_to(HOME))), Ok(()));
+    }
+}
+
+/// Random changes by a service and by two players, who own every id between them.
+struct Writers {
+    rng: SmallRng,
+    ids: [u64; 12],
+}
+
+impl Writers {
+    fn next(&mut self, stage: &Stage, away: &[u64]) -> (Option<Player>, u64, Edit) {
+        let (rng, avatars) = (&mut self.rng, [self.ids[0], self.ids[6]]);
+        let here = Vec::from_iter(self.ids.into_iter().filter(|it| !away.contains(it)));
+        let id = *here.choose(rng).unwrap();
+        let region = |id| stage.find(id).map(|(region, _)| region);
+        let parent = *here.choose(rng).filter(|&&it| region(it) == region(id)).unwrap_or(&id);
+        let far = [B, HOME][usize::from(rng.random_ratio(1, 8))];
+        let offset =
+            Offset::new(*[0, 100, 150_000].choose(rng).unwrap(), 0, -rng.random_range(0..2));
+        let holder = avatars.choose(rng).filter(|_| rng.random()).map(|&it| ObjectId(it));
+        let edit = match rng.random_range(0..30) {
+            _ if region(id).is_none() && avatars.contains(&id) => {
+                let mut data = Data::default();
+                data.edit_extras(|it| it.settings.layers = [ROOM].into_iter().collect());
+                Edit::Login(pose_in(B), data)
+            }
+            _ if region(id).is_none() => create_in(B),
+            0 => Edit::Delete,
+            1 => Edit::DeleteWithChildren,
+            2 => Edit::Update(Patch::detach()),
+            3 => extras(|it| it.control = Some(ControlChange::Set { holder, is_claimable: false })),
+            4..9 => extras(|it| it.layer = Some([ROOM, Layer::PUBLIC][rng.random_range(0..2)])),
+            9..12 => move_to(far),
+            12 => Edit::Update(Patch { rotation: Some(NORTH), ..Patch::default() }),
+            13..16 => Edit::Update(Patch::move_to_offset(offset)),
+            _ => Edit::Update(Patch::attach_at(ObjectId(parent), offset, Rotation::default())),
+        };
+        let avatar = avatars[usize::from(id >= avatars[1])];
+        let objects =
+            Some((ObjectId(avatar), ObjectId(self.ids[if id < avatars[1] { 5 } else { 11 }])));
+        let player = Player {
+            avatar: Some(ObjectId(avatar)),
+            objects,
+            most_carried: Some(4),
+            layers: [ROOM].into_iter().collect(),
+            pace: None,
+        };
+        (Some(player).filter(|_| matches!(edit, Edit::Login(..)) || rng.random()), id, edit)
+    }
+}
+
+fn with_descendants(objects: &[Object], top: u64) -> Vec<u64> {
+    let children = objects.iter().filter(|it| it.data.parent() == Some(ObjectId(top)));
+    children.flat_map(|it| with_descendants(objects, it.id.0)).chain([top]).collect()
+}
+
+/// A twin world has the same changes, but for the transfers, which all come to nothing. `WALKS` sets
+/// how many worlds to try.
+#[test]
+fn transfers_that_are_not_made_leave_no_trace_whatever_happens_meanwhile() {
+    let (mut transfers, mut undecided) = (0, 0);
+    for seed in 0..std::env::var("WALKS").map_or(300, |walks| walks.parse().unwrap()) {
+        let mut writers = Writers { rng: SmallRng::seed_from_u64(seed), ids: ids() };
+        let (mut stage, mut away, ship) = (Stage::new(), Vec::new(), 2000);
+        stage.edit(ship, create_in(PORT)).unwrap();
+        let mut twin = stage.clone();
+        for turn in 0..120 {
+            let (player, id, edit) = writers.next(&stage, &away);
+            let is_attached = stage.at(id).is_some_and(|(_, parent, _)| parent != 0);
+            if turn > 60 && is_attached && away.len() < 6 && writers.rng.random_ratio(1, 4) {
+                let owned = Vec::from_iter(stage.regions.iter().flat_map(|it| scan(it).owned));
+                away.extend(with_descendants(&owned, id));
+                stage.player = None;
+                stranded(&mut stage, id, ship);
+                transfers += 1;
+                continue;
+            }
+            (stage.player, twin.player) = (player.clone(), player);
+            // An object may have been dropped over the port's border.
+            let Some((answer, _)) = without_port(&mut stage, id, edit.clone()).outcome() else {
+                continue;
+            };
+            if answer == Err(Refusal::Unavailable) {
+                undecided += 1;
+                continue;
+            }
+            let theirs = outcome(without_port(&mut twin, id, edit.clone()));
+            assert_eq!(
+                answer.is_ok(),
+                theirs.is_ok(),
+                "seed {seed}: {edit:?} of {id}: {answer:?}, {theirs:?}"
+            );
+        }
+        settle(&mut stage.regions);
+        settle(&mut twin.regions);
+        for id in writers.ids {
+            assert_eq!(stage.find(id), twin.find(id), "seed {seed}");
+        }
+    }
+    assert!(transfers > 100 && undecided < transfers, "{transfers}, {undecided}");
+}

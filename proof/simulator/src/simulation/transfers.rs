@@ -1,0 +1,78 @@
+//! Which versions a fault has held up while an attached object was on its way to another parent.
+//!
+//! The checker holds each version to the world as it was at the moment of its commit. But the object's
+//! old ancestors wait for a transfer only so long, and its outcome may be stuck in a stopped region by
+//! then. That outcome then counts from when they went on. So do the entries that were stuck with it, and
+//! whatever the object catches up with if it comes back. Nothing else is ever backdated.
+
+use std::collections::BTreeMap;
+
+use meridian_region::{Departure, Transition};
+use meridian_world::{Moment, ObjectId, RegionId, Stamp, timing};
+
+#[derive(Default)]
+pub(super) struct Transfers {
+    /// The highest stamp of each region so far. Every replica commits each entry, and only the first counts.
+    newest: BTreeMap<RegionId, Stamp>,
+    /// The stamp of the entry that is being applied, unless that is a repeat.
+    entry: Option<Stamp>,
+    /// The objects that this entry has sent away with their roots.
+    with_roots: BTreeMap<ObjectId, Departure>,
+    away: BTreeMap<ObjectId, Transfer>,
+    /// Those whose transfers this entry has ended, if they were on any.
+    landed: Vec<ObjectId>,
+}
+
+#[derive(Clone, Copy)]
+struct Transfer {
+    began: Stamp,
+    /// When its ancestors could first go on without it.
+    lapsed_at: Option<Moment>,
+}
+
+impl Transfers {
+    pub fn begin_entry(&mut self, now: Moment, region: RegionId, stamp: Stamp) {
+        let newest = self.newest.entry(region).or_default();
+        self.entry = Some(stamp).filter(|it| it > newest);
+        *newest = stamp.max(*newest);
+        self.with_roots.clear();
+        let has_lapsed = |it: &&mut Transfer| age_us(it, stamp) > timing::TRANSFER_HOLD.as_micros();
+        self.away
+            .values_mut()
+            .filter(has_lapsed)
+            .for_each(|it| _ = it.lapsed_at.get_or_insert(now));
+    }
+
+    /// The time from which this entry's version of `id` may count, if that is before its commit.
+    pub fn stuck_since(&self, id: ObjectId) -> Option<Moment> {
+        let stamp = self.entry?;
+        let was_in_time = |it: &&Transfer| age_us(it, stamp) <= timing::TRANSFER_TIME.as_micros();
+        let own = self.away.get(&id);
+        self.away.values().filter(was_in_time).chain(own).filter_map(|it| it.lapsed_at).min()
+    }
+
+    pub fn note(&mut self, step: &Transition<'_>) {
+        let Some(began) = self.entry else { return };
+        let parent = step.after.and_then(|(_, data)| data.parent());
+        match step.departure {
+            Some(it) if parent.is_some_and(|id| self.with_roots.get(&id) != Some(&it)) => {
+                if self.landed.extract_if(.., |id| *id == step.id).count() > 0 {
+                    self.away.remove(&step.id);
+                }
+                self.away.entry(step.id).or_insert(Transfer { began, lapsed_at: None });
+            }
+            departure => {
+                self.with_roots.extend(departure.map(|it| (step.id, it)));
+                self.landed.push(step.id);
+            }
+        }
+    }
+
+    pub fn end_entry(&mut self) {
+        self.landed.drain(..).for_each(|id| _ = self.away.remove(&id));
+    }
+}
+
+fn age_us(transfer: &Transfer, now: Stamp) -> u128 {
+    now.0.saturating_sub(transfer.began.0).into()
+}
