@@ -17,9 +17,10 @@ a fact about two ids, which may be in two regions, and either may be moving, del
 
 The group goes through the ordinary outbox, with the request beside it. The entry that admits it has both groups, so it makes or refuses the change as if the two had always been neighbours, keeps
 the receipt in the child's record, and sends each group on to where it belongs. Cycles, sizes and permissions are all judged in that one entry. Nothing is locked and nothing is undone, so failover needed no new rule.
-The price is that a rider who steps from one ship to another, over a border, sends the first ship there and back, which takes two more commits. That is why it counts as 20 messages for a player.
+The price was that a rider who stepped from one ship to another, over a border, sent the first ship there and back. That is why it counts as 20 messages for a player.
+It also stranded the first ship if the other region stopped, so an object that already has a parent [now takes the third way](bug-h9-bus-frozen-by-stopped-region.md).
 
-None of the three rivals was built. The choice is model-checked in `region/tests/group_model.rs`: two writers, lost and repeated messages, and a parent that moves, is deleted, or is being attached to its own child.
+The first two rivals were not built. The choice is model-checked in `region/tests/group_model.rs`: two writers, lost and repeated messages, and a parent that moves, is deleted, or is being attached to its own child.
 
 ## Where a child is
 

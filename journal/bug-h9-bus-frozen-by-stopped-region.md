@@ -1,34 +1,47 @@
 # H9. Objects in running regions stood still while another region was stopped
 
-State: partly fixed.
+State: fixed.
 
-## A change waited at its id's stopped home: fixed
+## A change waited at its id's stopped home
 
 A change that was resent went to the id's home, and stayed there while that was stopped, with all later ones behind it. It now [searches the running regions](bug-w4-stale-route-refuses-healthy-object.md), like any other.
-The test is `an_object_whose_home_has_stopped_is_found_in_whichever_running_region_has_it`, in the same file as the one below.
+The test is `an_object_whose_home_has_stopped_is_found_in_whichever_running_region_has_it`, in `proof/simulator/src/simulation/stories/stopped_regions.rs`.
 
-`refused` fell from 8,773 to about 5,000 in `churn --scale 0.15 --servers 5 --seconds 60 --faults long-stop --seed 26`, and from 6,716 to 4,313 with `long-split` and seed 16.
-Of the rest, those that we read were creations of ids whose home was stopped, changes to objects in a stopped region or on their way to one, or changes to attached objects, which the next part may explain.
+## A bus froze if its crate was sent to a region that was just stopping
 
-## A vehicle freezes if its cargo is sent to a region that is just stopping: open
+**How it showed.** A service moved a crate from a bus to a ship in another region, at about the moment when the ship's region lost its majority. Changes to the bus were then refused as `UNAVAILABLE` until that region was back.
 
-**How it shows.** A service moves a crate from a bus to a ship in another region, at about the moment when the ship's region loses its majority. Changes to the bus are then refused as `UNAVAILABLE` until that region is back, though the bus's region and its home are running. Nothing is lost.
-A player can do this only to a group that it may drive.
+**Cause.** An attachment is made or refused at one commit, by a region that has both groups. So the crate's whole group went to the ship's region with the request, and a handoff can't be called back.
 
-**Cause.** An attachment is made or refused at one commit, by a region that has both groups. So the crate's whole group goes to the ship's region with the request, and a handoff can't be called back.
+**Fix.** The crate now goes alone, with what hangs from it. We call that an *excursion* (`region/src/excursion.rs`).
 
-**Why it isn't fixed.** These were weighed on paper, and none was built.
+1. The bus's region hands the crate off, unchanged and still naming the bus. It takes along an *anchor*: its ancestors' poses and layer. The bus keeps an *absence*: stand-ins for all that has left.
+2. The ship's region makes the change or refuses it, by the anchor, as it does for a root. It does so only in an entry that is stamped within 2 s of the departure.
+3. If the change is made, the bus is told, and forgets the absence. If not, the crate travels back to the bus, wherever that is, and catches up with whatever befell its stand-in.
 
-| design | what is wrong with it |
-| --- | --- |
-| Detach the crate, and send it alone | If the attachment is refused, the crate is off the bus, though a refused change must have no effect. |
-| Send the crate alone, still naming the bus, and hang it back after a refusal | Meanwhile the bus may be deleted with its children, hidden or attached without it. Feeds, scans and the census all rely on a group being in one place. |
-| Leave the crate on the bus, locked, and send a copy | One id then has two records, of which the stale one goes on being published. The bus's deletion still has to wait. |
-| Bring the ship to the bus | The ship freezes instead, if the bus's region stops. |
-| Ask the ship's region for a sign of life first | That only narrows the moment, and adds a commit to each such attachment. |
+Changes to the crate's ancestors wait for the outcome, as they did when the whole group travelled. But they wait only until their own region's stamps are 3 s past the departure. The other riders and the ship never wait.
 
-The second or the third could be made to work. Either changes the rule on which all of [attachments](attachments.md) rest, and so risks wrong answers in order to shorten a wait.
+**Why it is right.**
 
-**What to do meanwhile.** Send a detachment and the attachment together, as a passenger must. Then only the crate travels.
+- *One owner.* The crate's records move by ordinary handoffs. Stand-ins are never served, published, scanned or offered in a census.
+- *One instant.* The ancestors don't change until 3 s after the departure, and the verdict is stamped within 2 s. So the anchor is true at the verdict's stamp, and the change has the outcome that it would have had with both groups in one region.
+- *No cycles.* Until its excursion ends the crate is in no region's table, so nothing can be hung on it.
+- *A refusal has no effect.* After the 3 s, a change to the old group is judged twice, with the stand-ins and without them. It is made only if both agree, and with the stand-ins in place. So the crate still fits if it comes back,
+  no player's right was exceeded, and the crate is deleted or detached exactly as if it had never left.
+- *Viewers.* Feeds tell of the crate's departure, on the bus, and next of the crate on the ship or back on the bus. There is no other state.
+- *A lost word does no harm.* An absence that outlives its excursion only keeps room. A region looks for its absent children at roll calls, and whenever a change waits for one.
+- *Forced recovery.* A crate that a census restores from an outbox goes back to its bus. If the bus or the absence was lost, it is detached where it was.
 
-**Test.** `a_bus_drives_on_although_its_crate_was_sent_to_a_region_that_was_just_stopping`, in `proof/simulator/src/simulation/stories/stopped_regions.rs`, is expected to fail.
+**What still needs the stopped region.** The crate itself does. So does a change whose outcome depends on whether the crate is on the bus, such as hanging the bus where the crate would be a ninth level. That is refused as `UNAVAILABLE`.
+No design can answer it: the ship's region may have acknowledged the attachment just before it stopped, or may be about to refuse it, and both look the same from outside.
+
+**Failed attempt.** In the first version the ancestors didn't wait at all. Then the crate's new offset came from the bus at one moment and the ship at a later one, and the checker found such a version in 12 of 300 hostile seeds.
+A reservation in the ship's region was not built. It leaves the same doubt with the ship instead, and adds two commits to each such attachment.
+
+**A change to the simulator.** It tells the checker when each version was committed, and the checker holds a kept offset to the world at that very moment. But an entry that was proposed in time can be stuck in a stopped region, and commit after the bus has gone on.
+No fix could avoid that, since an entry is fixed when it is proposed. So in that one case the history now says from when the version may count (`stuck` in [the history](../docs/history.md)). Clients can't tell, since the change was unanswered all that time.
+
+**Tests.** `a_bus_drives_on_although_its_crate_was_sent_to_a_region_that_was_just_stopping` and the two after it, in the same file as above. `region/tests/excursions.rs` has stories, and plays random changes of services and players in two worlds, of which only one has
+excursions that come to nothing. The two must end alike.
+
+**Cost.** Regions are in format 5. The ancestors' changes are sent again and again while they wait. If a handoff takes over 2 s, such an attachment starts afresh.

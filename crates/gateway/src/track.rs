@@ -101,7 +101,7 @@ impl Pending {
             let wait = (ROUND_TRIPS_PER_VISIT * round_trip).max(SHORTEST_SUMMONS);
             self.misses = self.misses.saturating_add(1);
             self.summons_ms =
-                (wait * self.misses.into()).min(timing::TRANSFER_HOLD).as_millis() as u32;
+                (wait * self.misses.into()).min(timing::EXCURSION_HOLD).as_millis() as u32;
         }
     }
 

@@ -1,4 +1,4 @@
-//! What a parent keeps of a child that is away on a [transfer](crate::transfer), and may come back.
+//! What a parent keeps of a child that is away on an [excursion](crate::excursion), and may come back.
 //!
 //! It keeps *stand-ins* for the child and for all that hangs from it. A stand-in is a record with only
 //! the fields that the rules of groups look at. Stand-ins are put in the forest for the length of one
@@ -129,7 +129,7 @@ pub(crate) fn with_stand_ins<T>(
 }
 
 /// An absence is passed over if one of its ids is here, or in a newer absence. That object has been in
-/// a forest since it left, so its transfer was made, and word of that is on its way.
+/// a forest since it left, so its excursion was made, and word of that is on its way.
 fn place(forest: &mut Forest, tops: &[ObjectId]) -> Vec<Placed> {
     let dated = |forest: &Forest, tops: &[ObjectId]| {
         let date = |(parent, ticket)| Some((forest[parent].absence(ticket)?.began, parent, ticket));

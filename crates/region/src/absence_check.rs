@@ -1,7 +1,7 @@
 //! Telling a parent that an [absent](crate::absence) child won't come back.
 //!
-//! A child that is away on a transfer is in no region's table. So wherever the child is found, its
-//! transfer is over, and a parent that still keeps an absence for it may forget that. The region that
+//! A child that is away on an excursion is in no region's table. So wherever the child is found, its
+//! excursion is over, and a parent that still keeps an absence for it may forget that. The region that
 //! gives the child its new parent says so at once. That word may be lost, so a parent's region also
 //! looks for its absent children now and then. A lost check only makes an absence last longer.
 
@@ -17,7 +17,7 @@ use crate::{
 /// Either object may be on the move.
 const HOPS: u8 = 16;
 
-/// The question whether a child's transfer is over, or the answer that it is.
+/// The question whether a child's excursion is over, or the answer that it is.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct AbsenceCheck {
     parent: ObjectId,

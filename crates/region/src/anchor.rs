@@ -1,4 +1,4 @@
-//! What an object takes along of its ancestors, when it sets out on a [transfer](crate::transfer).
+//! What an object takes along of its ancestors, when it sets out on an [excursion](crate::excursion).
 
 use meridian_world::{Bounds, Land, Layer, MAX_GROUP_DEPTH, Pose, RegionId, Stamp, Transform};
 use serde::{Deserialize, Serialize};

@@ -6,12 +6,12 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Effects, Shipment, attaching,
     commit::{Before, Commit},
+    excursion,
     expiry::Silence,
     forest::Forest,
     group::Group,
     handoff::{Handoff, Visit},
     record::Record,
-    transfer,
 };
 
 /// Records that arrived when their id had one here already.
@@ -116,10 +116,10 @@ impl<E: Effects> Arrivals<'_, '_, E> {
     }
 
     fn take_visitor(&mut self, group: Group, visit: &Visit) {
-        let (top, is_a_transfer) = (group.root(), group.anchor().is_some());
+        let (top, is_an_excursion) = (group.root(), group.anchor().is_some());
         self.put(group.0);
-        match is_a_transfer {
-            true => transfer::arrive(self.commit, top, Some(visit)),
+        match is_an_excursion {
+            true => excursion::arrive(self.commit, top, Some(visit)),
             false => attaching::receive(self.commit, visit),
         }
     }
@@ -140,10 +140,10 @@ impl<E: Effects> Arrivals<'_, '_, E> {
     /// Takes a group that may belong in any region, and sends it there. Even one object goes as a
     /// group, since that counts as progress though it takes no version.
     fn take_from_anywhere(&mut self, group: Group) {
-        let (top, is_a_transfer) = (group.root(), group.anchor().is_some());
+        let (top, is_an_excursion) = (group.root(), group.anchor().is_some());
         self.put(group.0);
-        match is_a_transfer {
-            true => transfer::arrive(self.commit, top, None),
+        match is_an_excursion {
+            true => excursion::arrive(self.commit, top, None),
             false => self.commit.publish_groups(Before::of_visitor(self.commit.forest, top)),
         }
     }

@@ -3,20 +3,21 @@
 //! An attachment is made by one entry of one region, which must have both groups. If the parent is
 //! elsewhere, the child is handed off to it with the request, and with all that hangs from it. That is
 //! a *visit*. The change is made or refused as that is admitted, and in the same entry each group is
-//! sent on to where it belongs. If the child has a parent already, its visit is a [`transfer`].
+//! sent on to where it belongs. If the child has a parent already, its visit is an [`excursion`].
 
 use meridian_world::{ObjectId, Outcome, Refusal, RegionId};
 
 use crate::{
     Answer, Effects, Lead, absence,
     commit::{Before, Commit, Unpublished},
+    excursion,
     forest::Forest,
     handoff::Visit,
     hold,
     permit::Permit,
     plan,
     request::Attempt,
-    rights, transfer,
+    rights,
 };
 
 /// Serves a new change that [concerns a group](crate::record::Record::concerns_group), or that may
@@ -49,7 +50,7 @@ pub(crate) fn serve(commit: &mut Commit<impl Effects>, attempt: Attempt) -> Answ
                         &commit.land,
                         commit.rules,
                     ));
-                    transfer::begin(commit, id);
+                    excursion::begin(commit, id);
                 }
                 commit.send_away(Before::of(commit.forest, id), id, target, Some(visit));
                 return Answer::Forwarded(target);

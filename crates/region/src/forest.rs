@@ -2,7 +2,7 @@
 //!
 //! All the records of a group are always in one place: one region's table, or one handoff. So a
 //! walk from any record to its parent or its children never leaves the table. An object that is on a
-//! [transfer](crate::transfer) counts as a group of its own, with what hangs from it.
+//! [excursion](crate::excursion) counts as a group of its own, with what hangs from it.
 
 use std::ops::{Index, IndexMut};
 
@@ -308,7 +308,7 @@ impl Forest {
         record
     }
 
-    /// Moves an object from one parent's list of children to another's. That ends any transfer.
+    /// Moves an object from one parent's list of children to another's. That ends any excursion.
     pub fn relink(&mut self, id: ObjectId, from: Option<ObjectId>, to: Option<ObjectId>) {
         if from == to {
             return;

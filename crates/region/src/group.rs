@@ -14,7 +14,7 @@ use crate::{
 
 /// A root, and all that hangs from it. Each object is followed at once by its own descendants.
 ///
-/// In a [transfer](crate::transfer), the first object is no root, and has an anchor.
+/// In an [excursion](crate::excursion), the first object is no root, and has an anchor.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Group(pub Vec<(ObjectId, Record)>);
 
@@ -36,7 +36,7 @@ impl Group {
         self.0.first()?.1.anchor()
     }
 
-    /// If it is on a transfer: its first object, detached where it was.
+    /// If it is on an excursion: its first object, detached where it was.
     pub fn top_put_down(&self, land: &Land) -> Option<Object> {
         let mut forest = Forest::from_iter(self.anchor().map(|_| self.0.clone())?);
         forest.detach(self.root(), land);

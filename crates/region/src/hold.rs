@@ -26,7 +26,7 @@ pub(crate) struct Stay {
 /// Has the group of `parent` stay in this region until something is attached to it, or for so long.
 pub(crate) fn summon(commit: &mut Commit<impl Effects>, parent: ObjectId, for_ms: u32) {
     if commit.forest.get(parent).is_some_and(|it| it.body.is_some()) {
-        let for_ms = for_ms.min(timing::TRANSFER_HOLD.as_millis() as u32);
+        let for_ms = for_ms.min(timing::EXCURSION_HOLD.as_millis() as u32);
         let root = commit.forest.root_of(parent).id;
         commit.forest[root].links_mut().stay = Some(Stay { since: commit.uptime, for_ms });
     }
@@ -49,7 +49,7 @@ pub(crate) fn delays(commit: &mut Commit<impl Effects>, id: ObjectId, edit: &Edi
     links.stay.is_some_and(is_kept) || (edit.takes_a_version() && is_anchored(commit, id))
 }
 
-/// Whether something under the object is on a transfer, and may yet be judged by where the object is.
+/// Whether something under the object is on an excursion, and may yet be judged by where the object is.
 #[inline]
 pub(crate) fn is_anchored(commit: &mut Commit<impl Effects>, id: ObjectId) -> bool {
     if !commit.forest[id].links.as_ref().is_some_and(|links| links.may_be_anchored) {
@@ -69,11 +69,11 @@ pub(crate) fn wait_for(
     let mut waits = false;
     for (parent, ticket) in absent {
         let Some(absence) = commit.forest[parent].absence(ticket) else { continue };
-        let ends = after(absence.began, timing::TRANSFER_HOLD);
+        let ends = after(absence.began, timing::EXCURSION_HOLD);
         let waited = Duration::from_millis(commit.uptime.ms_since(absence.began_at).into());
         waits |= commit.stamp <= ends;
         // Stamps stand still for as long as they are ahead of every wall clock.
-        if commit.stamp <= ends && waited > timing::TRANSFER_HOLD {
+        if commit.stamp <= ends && waited > timing::EXCURSION_HOLD {
             commit.effects.waits_for_stamp(ends);
         }
         let next = commit.whereto(ticket.child).unwrap_or(commit.here);

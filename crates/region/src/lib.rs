@@ -10,7 +10,7 @@
 //!
 //! 1. `serving` finds the record, and recognises a retry.
 //! 2. `attaching` brings two groups together, if the change names a parent in another region.
-//!    An object that hangs from something already goes without its group, by a `transfer`.
+//!    An object that hangs from something already goes without its group, by an `excursion`.
 //! 3. `plan` works out what the change would do, and alters nothing.
 //! 4. `permit` allows the plan or refuses it, by `rights` if a player asks. Only a permit makes a change.
 //! 5. `commit` publishes what was done, and hands off whatever now belongs elsewhere.
@@ -36,6 +36,7 @@ mod doubtful;
 mod effects;
 mod encoding;
 mod exchange;
+mod excursion;
 mod expiry;
 mod forest;
 mod format;
@@ -69,7 +70,6 @@ mod rights;
 mod serving;
 mod snapshot;
 mod toll;
-mod transfer;
 mod whereabouts;
 
 pub use absence_check::AbsenceCheck;

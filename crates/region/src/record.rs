@@ -82,7 +82,7 @@ pub(crate) struct Links {
     pub is_hung_by_player: bool,
     #[serde(with = "since_4")]
     pub former_children: FormerChildren,
-    /// Present while it is away from its parent, on a [transfer](crate::transfer).
+    /// Present while it is away from its parent, on an [excursion](crate::excursion).
     #[serde(with = "since_5")]
     pub anchor: Option<Box<Anchor>>,
     /// Its children that are away so. They are not among `children`.

@@ -205,7 +205,7 @@ impl Region {
             contents.avatars.extend(object.data.extras().is_avatar.then_some(object.id));
             contents.departed.push(object);
         }
-        // One that is on a transfer comes without its parent.
+        // One that is on an excursion comes without its parent.
         let groups = self.exchange.outbox().groups().chain(self.exchange.doubtful().groups());
         for top in groups.filter_map(|it| it.top_put_down(&self.land)) {
             contents.departed.retain(|it| (it.id, it.version) != (top.id, top.version));

@@ -29,6 +29,15 @@ impl Walk {
         RegionId(self.rng.random_range(0..3))
     }
 
+    /// Half of the checks on absent children are lost.
+    fn commit(&mut self, at: RegionId, command: &Command) -> Vec<Answer> {
+        let Heard { answers, passed_on, .. } = commit(&mut self.regions[at.index()], command);
+        if self.rng.random() {
+            check_absences(&mut self.regions, passed_on);
+        }
+        answers
+    }
+
     fn stir(&mut self) {
         let (source, target) = (self.region(), self.region());
         match self.rng.random_range(0..100) {
@@ -44,7 +53,7 @@ impl Walk {
             }
             _ => {
                 if let Some(shipment) = self.regions[source.index()].ship(target, 0) {
-                    commit(&mut self.regions[target.index()], &Command::Admit(shipment));
+                    self.commit(target, &Command::Admit(shipment));
                 }
             }
         }
@@ -56,7 +65,7 @@ impl Walk {
         for _ in 0..10_000 {
             self.stir();
             let request = batch(2, [operation(Lead::In(self.region()))]);
-            match commit(&mut self.regions[at.index()], &request).answers.remove(0) {
+            match self.commit(at, &request).remove(0) {
                 Answer::Elsewhere(next) | Answer::Forwarded(next) => at = next,
                 Answer::Seek(_) => {}
                 answer => return answer,

@@ -77,9 +77,9 @@ pub const SEARCH_AGAIN_AFTER: Duration = ms(500);
 pub const REGION_STOPPED_AFTER: Duration = RECOVERY;
 /// An attached object that has set out for a parent in another region is given that parent only by
 /// an entry that is stamped within this time. It outlasts a failover.
-pub const TRANSFER_TIME: Duration = ms(2000);
+pub const EXCURSION_TIME: Duration = ms(2000);
 /// Changes to the object's old ancestors wait for the outcome, but no longer than this.
-pub const TRANSFER_HOLD: Duration = ms(3000);
+pub const EXCURSION_HOLD: Duration = ms(3000);
 
 // Coming back, and taking on work.
 
@@ -186,8 +186,8 @@ const _: () = {
     // Running regions are searched before a request is refused.
     rising(&[SEARCH_AGAIN_AFTER, SEARCH_AFTER, SEARCH_ROUND, REGION_STOPPED_AFTER]);
     rising(&[FIRST_HANDOFF_PATIENCE, LAST_HANDOFF_PATIENCE, RECOVERY]);
-    // No transfer is judged by ancestors that have moved on, and no wait for one outlasts its fault.
-    rising(&[TRANSFER_TIME, TRANSFER_HOLD, RECOVERY]);
+    // No excursion is judged by ancestors that have moved on, and no wait for one outlasts its fault.
+    rising(&[EXCURSION_TIME, EXCURSION_HOLD, RECOVERY]);
     // A server that is back has heard from all the others before it stands in for any, and is back
     // at work within the time for recovery.
     rising(&[

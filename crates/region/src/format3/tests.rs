@@ -6,7 +6,17 @@ use crate::{Region, Unheard};
 
 #[test]
 fn each_recorded_entry_does_what_it_did_in_its_day() {
-    let recorded: Vec<[Vec<u8>; 3]> = postcard::from_bytes(include_bytes!("recorded.bin")).unwrap();
+    replay(include_bytes!("recorded.bin"));
+}
+
+/// These are from b494d73, in which an attached object took its whole group to its new parent.
+#[test]
+fn and_so_does_each_of_format_4() {
+    replay(include_bytes!("recorded_in_format_4.bin"));
+}
+
+fn replay(recorded: &[u8]) {
+    let recorded: Vec<[Vec<u8>; 3]> = postcard::from_bytes(recorded).unwrap();
     for (number, [before, entry, after]) in recorded.iter().enumerate() {
         // A replica may have taken a snapshot in today's format, in the midst of the old entries.
         let mut region = Region::restore(&Region::restore(before).snapshot());

@@ -12,7 +12,7 @@ use meridian_world::{
     Emitted, HashMap, Hashing, Moment, Object, ObjectId, RegionId, ServerId, Version,
 };
 
-use super::transfers::Transfers;
+use super::excursions::Excursions;
 
 /// Real servers list their tables in different orders, and must still agree.
 const FOLLOWERS_SECRET: u64 = 0x5EED;
@@ -35,15 +35,15 @@ pub(super) struct Stock {
     arrived: HashMap<ObjectId, Moment>,
     /// When the last of them was.
     pub changed_at: Moment,
-    transfers: Transfers,
+    excursions: Excursions,
 }
 
 impl Commits {
     pub fn new(log: StateLog) -> Self {
-        let (versions, newest, arrived, changed_at, transfers) = Default::default();
+        let (versions, newest, arrived, changed_at, excursions) = Default::default();
         Self {
             shadows: BTreeMap::new(),
-            stock: Stock { log, versions, newest, arrived, changed_at, transfers },
+            stock: Stock { log, versions, newest, arrived, changed_at, excursions },
             #[cfg(feature = "planted-bugs")]
             bug: None,
         }
@@ -71,9 +71,9 @@ impl Commits {
                 let [owner, follower] = shadow.expect("a region is restored before its entries");
                 Hashing::with_stand_in(FOLLOWERS_SECRET, || follower.apply(&entry, &mut Unheard));
                 let stamp = Entry::stamp_after(owner.stamp(), &entry);
-                self.stock.transfers.begin_entry(now, region, stamp);
+                self.stock.excursions.begin_entry(now, region, stamp);
                 owner.apply(&entry, &mut Listener { now, region, stock: &mut self.stock });
-                self.stock.transfers.end_entry();
+                self.stock.excursions.end_entry();
             }
             _ => {}
         }
@@ -84,7 +84,7 @@ impl Stock {
     fn note(&mut self, now: Moment, (id, version): (ObjectId, Version), object: Option<Object>) {
         if self.versions.get(&(id, version)) != Some(&object) {
             self.log.commit(now, id, version, object.as_ref());
-            self.transfers
+            self.excursions
                 .stuck_since(id)
                 .into_iter()
                 .for_each(|it| self.log.stuck(it, id, version));
@@ -122,7 +122,7 @@ impl Effects for Listener<'_> {
             return;
         }
         stock.note(self.now, (id, version), object);
-        stock.transfers.note(&step);
+        stock.excursions.note(&step);
         // A group changes its region with no new version, when its root moves.
         let newest = stock.newest.entry(id).or_insert((version, region));
         if version >= newest.0 {

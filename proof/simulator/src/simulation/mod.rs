@@ -8,6 +8,7 @@ mod contacts;
 mod costs;
 mod cpu;
 mod ending;
+mod excursions;
 mod mischief;
 mod network;
 mod operator;
@@ -18,7 +19,6 @@ mod servers;
 #[cfg(test)]
 mod stories;
 mod threads;
-mod transfers;
 
 use std::{
     hash::{DefaultHasher, Hash, Hasher},

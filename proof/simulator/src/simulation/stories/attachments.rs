@@ -92,10 +92,8 @@ fn roots_that_are_attached_to_each_other_in_a_ring_are_answered_in_time() {
     }
 }
 
-/// The cargo takes its bus along, so it goes back after each miss, and the drone goes on meanwhile.
-#[test]
-#[should_panic(expected = "known issue D2")]
-fn an_attached_object_catches_a_new_parent_that_keeps_changing_regions_in_time() {
+/// A drone changes regions every 20 ms, and a bus's cargo is hung on it.
+fn chase_of_a_drone() -> Role {
     let (mut service, [bus, cargo, drone]) = (Role::default(), [1, 2, 3].map(ObjectId));
     [bus, cargo, drone]
         .into_iter()
@@ -106,8 +104,16 @@ fn an_attached_object_catches_a_new_parent_that_keeps_changing_regions_in_time()
     }
     service.submit(after_opening(BEGINS_MS), cargo, hang_from(drone));
     service.cues.sort_by_key(|(at, _)| *at);
-    let verdict = Scenario { most_latency_us: 2000, most_fsync_us: 8000, ..calm(service, 0) }.run();
-    assert!(verdict.harms().iter().all(|it| *it == crate::Harm::MissedDeadline), "{verdict}");
-    let slowest_ms = verdict.report.unwrap().ack_ms.max;
-    assert!(slowest_ms < 250.0, "known issue D2: an answer took {slowest_ms} ms");
+    service
+}
+
+#[test]
+fn an_attached_object_catches_a_new_parent_that_keeps_changing_regions_in_time() {
+    journey::with_luck(vec![(); 40], |luck, ()| {
+        let calm = calm(chase_of_a_drone(), luck);
+        let verdict = Scenario { most_latency_us: 2000, most_fsync_us: 8000, ..calm }.run();
+        assert!(verdict.harms().iter().all(|it| *it == crate::Harm::MissedDeadline), "{verdict}");
+        let slowest_ms = verdict.report.unwrap().ack_ms.max;
+        assert!(slowest_ms < 250.0, "with luck {luck}, an answer took {slowest_ms} ms");
+    });
 }

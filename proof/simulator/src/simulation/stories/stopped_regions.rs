@@ -38,6 +38,7 @@ impl Outage {
         let waiting =
             self.survivors.iter().map(|&it| simulation.counters(it).gateway.waiting).sum();
         let verdict = simulation.finish();
+        assert!(verdict.harms().iter().all(|it| *it == crate::Harm::MissedDeadline), "{verdict}");
         let report = judge(&verdict.history.unwrap());
         assert!(verdict.complaints.is_empty() && report.false_refusals == 0, "{report}");
         (verdict.coverage.get(REFUSALS).copied().unwrap_or(0), waiting)
@@ -103,11 +104,9 @@ fn a_new_move_of_an_object_in_a_stopped_region_is_refused() {
     assert_eq!(outage.play(roles), (count, 0));
 }
 
-/// The crate's whole group goes with the attachment, and no handoff can be called back.
-#[test]
-#[should_panic(expected = "known issue H9")]
-fn a_bus_drives_on_although_its_crate_was_sent_to_a_region_that_was_just_stopping() {
-    let outage = Outage::new();
+/// A service that sends a crate from a bus to a ship, `early_ms` before the ship's region stops.
+/// The bus is returned too.
+fn crate_in_doubt(outage: &Outage, early_ms: u64) -> (Role, ObjectId) {
     let [ship, bus, cargo] =
         [0, 1, 2].map(|n| outage.scenario.ids_of(outage.running[0]).nth(n).unwrap());
     let mut writer = through(outage.survivors[0]);
@@ -118,8 +117,53 @@ fn a_bus_drives_on_although_its_crate_was_sent_to_a_region_that_was_just_stoppin
     }
     writer.submit(after_opening(1000), cargo, Edit::Update(Patch::attach(bus)));
     writer.submit(after_opening(STOPS_MS - 100), ship, resize());
-    writer.submit(after_opening(STOPS_MS), cargo, Edit::Update(Patch::attach(ship)));
+    writer.submit(after_opening(STOPS_MS - early_ms), cargo, Edit::Update(Patch::attach(ship)));
+    (writer, bus)
+}
+
+#[test]
+fn a_bus_drives_on_although_its_crate_was_sent_to_a_region_that_was_just_stopping() {
+    let outage = Outage::new();
+    let (mut writer, bus) = crate_in_doubt(&outage, 0);
     writer.move_to(after_opening(LATER_MS), bus, spot(outage.running[0], 5000));
     let (refused, _) = outage.play(vec![writer]);
-    assert_eq!(refused, 0, "known issue H9: the bus has gone with the crate");
+    assert_eq!(refused, 0, "the bus has gone with the crate");
+}
+
+/// The ship's region stops before it has the crate, while it commits the attachment, or just after.
+#[test]
+fn and_it_may_cross_borders_and_be_deleted_whichever_step_the_crate_had_got_to() {
+    let cases =
+        (0..60).step_by(4).flat_map(|ms| [(ms, Edit::Delete), (ms, Edit::DeleteWithChildren)]);
+    journey::with_luck(cases.collect(), |_, (early_ms, deletion)| {
+        let outage = Outage::new();
+        let (mut writer, bus) = crate_in_doubt(&outage, early_ms);
+        for (ms, region) in [(0, 0), (500, 1), (1000, 0)] {
+            writer.move_to(after_opening(LATER_MS + ms), bus, spot(outage.running[region], 5000));
+        }
+        writer.submit(after_opening(LATER_MS + 2000), bus, deletion);
+        let viewer = Role::viewer(after_opening(0), ObjectId(1000), spot(outage.running[0], 1000));
+        assert_eq!(outage.play(vec![writer, viewer]).0, 0);
+    });
+}
+
+/// The ship's region is the one that runs, and the crate comes from the one that stops.
+#[test]
+fn a_ship_sails_on_although_a_crate_was_sent_to_it_from_a_region_that_was_just_stopping() {
+    journey::with_luck((0..60).step_by(4).collect(), |_, early_ms| {
+        let outage = Outage::new();
+        let (port, mut writer) = (outage.running[0], through(outage.survivors[0]));
+        let [ship, bus, cargo] = [0, 1, 2].map(|n| outage.scenario.ids_of(port).nth(n).unwrap());
+        for (id, region) in [(ship, port), (bus, outage.stopped), (cargo, outage.stopped)] {
+            writer.create(after_opening(0), id, spot(region, 0), 100);
+        }
+        writer.submit(after_opening(1000), cargo, Edit::Update(Patch::attach(bus)));
+        writer.submit(after_opening(STOPS_MS - early_ms), cargo, Edit::Update(Patch::attach(ship)));
+        let mut pilot = through(outage.survivors[1]);
+        pilot.move_to(after_opening(LATER_MS), ship, spot(outage.running[1], 0));
+        pilot.submit(after_opening(LATER_MS + 500), ship, resize());
+        // Only the crate's change may be refused, or left waiting.
+        let (refused, waiting) = outage.play(vec![writer, pilot]);
+        assert!(refused + waiting as u64 <= 1, "{refused} were refused, and {waiting} wait");
+    });
 }

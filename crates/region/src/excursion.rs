@@ -35,7 +35,7 @@ pub(crate) fn begin(commit: &mut Commit<impl Effects>, id: ObjectId) {
     below_root.reverse();
     let anchor = Anchor {
         ticket: Ticket { child: id, progress: forest[id].progress() },
-        good_until: hold::after(commit.stamp, timing::TRANSFER_TIME),
+        good_until: hold::after(commit.stamp, timing::EXCURSION_TIME),
         region: commit.here,
         bounds: forest.root_of(id).record.bounds_at(root),
         root,

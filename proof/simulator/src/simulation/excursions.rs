@@ -1,7 +1,7 @@
 //! Which versions a fault has held up while an attached object was on its way to another parent.
 //!
 //! The checker holds each version to the world as it was at the moment of its commit. But the object's
-//! old ancestors wait for a transfer only so long, and its outcome may be stuck in a stopped region by
+//! old ancestors wait for an excursion only so long, and its outcome may be stuck in a stopped region by
 //! then. That outcome then counts from when they went on. So do the entries that were stuck with it, and
 //! whatever the object catches up with if it comes back. Nothing else is ever backdated.
 
@@ -11,32 +11,33 @@ use meridian_region::{Departure, Transition};
 use meridian_world::{Moment, ObjectId, RegionId, Stamp, timing};
 
 #[derive(Default)]
-pub(super) struct Transfers {
+pub(super) struct Excursions {
     /// The highest stamp of each region so far. Every replica commits each entry, and only the first counts.
     newest: BTreeMap<RegionId, Stamp>,
     /// The stamp of the entry that is being applied, unless that is a repeat.
     entry: Option<Stamp>,
     /// The objects that this entry has sent away with their roots.
     with_roots: BTreeMap<ObjectId, Departure>,
-    away: BTreeMap<ObjectId, Transfer>,
-    /// Those whose transfers this entry has ended, if they were on any.
+    away: BTreeMap<ObjectId, Excursion>,
+    /// Those whose excursions this entry has ended, if they were on any.
     landed: Vec<ObjectId>,
 }
 
 #[derive(Clone, Copy)]
-struct Transfer {
+struct Excursion {
     began: Stamp,
     /// When its ancestors could first go on without it.
     lapsed_at: Option<Moment>,
 }
 
-impl Transfers {
+impl Excursions {
     pub fn begin_entry(&mut self, now: Moment, region: RegionId, stamp: Stamp) {
         let newest = self.newest.entry(region).or_default();
         self.entry = Some(stamp).filter(|it| it > newest);
         *newest = stamp.max(*newest);
         self.with_roots.clear();
-        let has_lapsed = |it: &&mut Transfer| age_us(it, stamp) > timing::TRANSFER_HOLD.as_micros();
+        let has_lapsed =
+            |it: &&mut Excursion| age_us(it, stamp) > timing::EXCURSION_HOLD.as_micros();
         self.away
             .values_mut()
             .filter(has_lapsed)
@@ -46,7 +47,7 @@ impl Transfers {
     /// The time from which this entry's version of `id` may count, if that is before its commit.
     pub fn stuck_since(&self, id: ObjectId) -> Option<Moment> {
         let stamp = self.entry?;
-        let was_in_time = |it: &&Transfer| age_us(it, stamp) <= timing::TRANSFER_TIME.as_micros();
+        let was_in_time = |it: &&Excursion| age_us(it, stamp) <= timing::EXCURSION_TIME.as_micros();
         let own = self.away.get(&id);
         self.away.values().filter(was_in_time).chain(own).filter_map(|it| it.lapsed_at).min()
     }
@@ -59,7 +60,7 @@ impl Transfers {
                 if self.landed.extract_if(.., |id| *id == step.id).count() > 0 {
                     self.away.remove(&step.id);
                 }
-                self.away.entry(step.id).or_insert(Transfer { began, lapsed_at: None });
+                self.away.entry(step.id).or_insert(Excursion { began, lapsed_at: None });
             }
             departure => {
                 self.with_roots.extend(departure.map(|it| (step.id, it)));
@@ -73,6 +74,6 @@ impl Transfers {
     }
 }
 
-fn age_us(transfer: &Transfer, now: Stamp) -> u128 {
-    now.0.saturating_sub(transfer.began.0).into()
+fn age_us(excursion: &Excursion, now: Stamp) -> u128 {
+    now.0.saturating_sub(excursion.began.0).into()
 }

@@ -70,11 +70,11 @@ fn pass_time(regions: &mut [Region], time: Duration) {
 /// The crate sets out for the ship, and the port stays stopped until the bus has stopped waiting.
 fn stranded(stage: &mut Stage, cargo: u64, ship: u64) {
     assert_eq!(without_port(stage, cargo, attach(ship)), Answer::Forwarded(PORT));
-    pass_time(&mut stage.regions, timing::TRANSFER_HOLD);
+    pass_time(&mut stage.regions, timing::EXCURSION_HOLD);
 }
 
 #[test]
-fn a_bus_waits_for_its_crates_transfer_and_no_longer() {
+fn a_bus_waits_for_its_crates_excursion_and_no_longer() {
     let (mut stage, [bus, cargo, ship]) = harbour();
     let [.., rider] = ids::<4>();
     stage.hang(rider, bus, 0).unwrap();
@@ -124,7 +124,7 @@ fn a_change_that_fits_only_without_the_crate_is_made_once_that_is_known_to_have_
     // The port makes the change, and its word of that is lost.
     let shipment = stage.regions[B.index()].ship(PORT, 0).unwrap();
     commit(&mut stage.regions[PORT.index()], &Command::Admit(shipment));
-    pass_time(&mut stage.regions, timing::TRANSFER_HOLD);
+    pass_time(&mut stage.regions, timing::EXCURSION_HOLD);
     assert_eq!(outcome(without_port(&mut stage, bus, attach(top))), Err(Refusal::Unavailable));
 
     assert!(stage.regions[B.index()].wants_roll_call());
@@ -212,11 +212,11 @@ fn with_descendants(objects: &[Object], top: u64) -> Vec<u64> {
     children.flat_map(|it| with_descendants(objects, it.id.0)).chain([top]).collect()
 }
 
-/// A twin world has the same changes, but for the transfers, which all come to nothing. `WALKS` sets
+/// A twin world has the same changes, but for the excursions, which all come to nothing. `WALKS` sets
 /// how many worlds to try.
 #[test]
-fn transfers_that_are_not_made_leave_no_trace_whatever_happens_meanwhile() {
-    let (mut transfers, mut undecided) = (0, 0);
+fn excursions_that_are_not_made_leave_no_trace_whatever_happens_meanwhile() {
+    let (mut excursions, mut undecided) = (0, 0);
     for seed in 0..std::env::var("WALKS").map_or(300, |walks| walks.parse().unwrap()) {
         let mut writers = Writers { rng: SmallRng::seed_from_u64(seed), ids: ids() };
         let (mut stage, mut away, ship) = (Stage::new(), Vec::new(), 2000);
@@ -230,7 +230,7 @@ fn transfers_that_are_not_made_leave_no_trace_whatever_happens_meanwhile() {
                 away.extend(with_descendants(&owned, id));
                 stage.player = None;
                 stranded(&mut stage, id, ship);
-                transfers += 1;
+                excursions += 1;
                 continue;
             }
             (stage.player, twin.player) = (player.clone(), player);
@@ -255,5 +255,5 @@ fn transfers_that_are_not_made_leave_no_trace_whatever_happens_meanwhile() {
             assert_eq!(stage.find(id), twin.find(id), "seed {seed}");
         }
     }
-    assert!(transfers > 100 && undecided < transfers, "{transfers}, {undecided}");
+    assert!(excursions > 100 && undecided < excursions, "{excursions}, {undecided}");
 }
