@@ -97,9 +97,10 @@ impl Pending {
     /// it has been missed, it is asked to wait for as long as that should take, and longer each time.
     pub(crate) fn note_search(&mut self, round_trip: Duration) {
         let had_lead = self.parent().is_some_and(|(_, lead)| *lead != Lead::Unknown);
-        if had_lead || self.visits > 0 {
+        self.misses = self.misses.saturating_add((had_lead || self.visits > 0).into());
+        // A first lead may just have been old, and has cost nothing unless it led to a visit.
+        if self.misses > 1 || self.visits > 0 {
             let wait = (ROUND_TRIPS_PER_VISIT * round_trip).max(SHORTEST_SUMMONS);
-            self.misses = self.misses.saturating_add(1);
             self.summons_ms =
                 (wait * self.misses.into()).min(timing::EXCURSION_HOLD).as_millis() as u32;
         }
