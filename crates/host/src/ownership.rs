@@ -4,10 +4,11 @@ use std::{collections::VecDeque, time::Duration};
 
 use meridian_feed::Edition;
 use meridian_placement::Run;
-use meridian_region::{Admission, Affected, Answer, Command, Effects, Emitter, Region, Transition};
+use meridian_region::{
+    Admission, Affected, Answer, Command, Effects, Emitted, Emitter, Region, Transition,
+};
 use meridian_world::{
-    Bounds, Emitted, Moment, Object, ObjectId, RegionId, ServerId, Stamp, TimeoutClock, World,
-    limits,
+    Bounds, Moment, Object, ObjectId, RegionId, ServerId, Stamp, TimeoutClock, World, limits,
 };
 
 use crate::{
@@ -155,6 +156,10 @@ impl Effects for Consequences<'_> {
     fn changed(&mut self, transition: Transition<'_>) {
         self.counters.handoffs += u64::from(transition.departure.is_some());
         self.edition.add(&transition);
+    }
+
+    fn arrived_from(&mut self, bounds: Bounds, arrival: Transition<'_>) {
+        self.edition.arrived_from(bounds, arrival);
     }
 
     fn has_other_audience(&mut self, before: Option<Bounds>, after: Option<Bounds>) -> bool {

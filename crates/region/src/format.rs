@@ -113,6 +113,11 @@ macro_rules! fields_since {
 fields_since!(since_4, Rules::are_since_4);
 fields_since!(since_5, Rules::are_since_5);
 
+/// The rules of the bytes that are being read or written.
+pub(crate) fn converting() -> Rules {
+    CONVERTING.get()
+}
+
 /// Stands where earlier formats than 4 have a number that is no longer needed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct RetiredNumber;

@@ -2,10 +2,9 @@
 
 use meridian_feed::Scene;
 use meridian_protocol::frame::{Event, Set};
+use meridian_region::Emitted;
 use meridian_view::{HeldSet, Observation, Reading, Source, Viewer};
-use meridian_world::{
-    Emitted, EventOrder, Layer, Object, ObjectId, Offset, Place, RegionId, Stamp, Version,
-};
+use meridian_world::{Layer, Object, ObjectId, Offset, Place, RegionId, Stamp, Version};
 
 use crate::stage::{AVATAR, Client, Stage, digest_of, east};
 
@@ -47,14 +46,7 @@ pub fn step(stage: &mut Stage, viewer: &mut Viewer, set: &mut Set) -> (Vec<Objec
 }
 
 fn whisper_of(stage: &Stage, id: u64) -> Emitted {
-    Emitted {
-        order: EventOrder { stamp: Stamp(5), index: 0 },
-        pose: stage.view.observe(ObjectId(id)).unwrap().pose.unwrap(),
-        layer: Layer::PUBLIC,
-        group: None,
-        payload: b"psst"[..].into(),
-        radius_mm: Some(3000),
-    }
+    stage.emission(id, 5, Some(3000))
 }
 
 #[test]
@@ -135,6 +127,25 @@ fn and_though_it_takes_a_threshold_by_which_it_would_not_have_seen_the_speaker()
         stage.put(FRIEND, Offset::new(300, 0, 0).into());
     };
     assert_eq!(heard_in_spite_of(2900, squint_and_lean_in), 1);
+}
+
+#[test]
+fn a_viewer_that_was_in_range_hears_a_whisper_though_it_boards_and_squints_as_the_van_jumps() {
+    for (metres, heard) in [(60, 1), (95, 0)] {
+        let ((mut stage, _), mut set) = (ride(Layer::PUBLIC), Set::default());
+        stage.edit(VAN, |van| van.pose.size_mm = 20_000);
+        stage.put(4, east(metres));
+        let mut viewer = stage.connect(4, 0, Set::default()).viewer;
+        (0..3).for_each(|_| _ = step(&mut stage, &mut viewer, &mut set));
+        stage.view.hear(ObjectId(FRIEND), stage.emission(FRIEND, 5, None), false);
+        stage.put(VAN, east(metres + 5));
+        stage.edit(4, |it| {
+            (it.pose.place, it.data) =
+                (Offset::default().into(), it.data.clone().with_parent(Some(ObjectId(VAN))));
+            it.data.edit_extras(|it| it.settings.threshold = Some("1.0".parse().unwrap()));
+        });
+        assert_eq!(step(&mut stage, &mut viewer, &mut set).1, heard, "from {metres} m");
+    }
 }
 
 #[test]

@@ -6,11 +6,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_checker::StateLog;
-use meridian_region::{Admission, Answer, Effects, Emitter, Entry, Region, Transition, Unheard};
-use meridian_replication::Event;
-use meridian_world::{
-    Emitted, HashMap, Hashing, Moment, Object, ObjectId, RegionId, ServerId, Version,
+use meridian_region::{
+    Admission, Answer, Effects, Emitted, Emitter, Entry, Region, Transition, Unheard,
 };
+use meridian_replication::Event;
+use meridian_world::{HashMap, Hashing, Moment, Object, ObjectId, RegionId, ServerId, Version};
 
 use super::excursions::Excursions;
 
@@ -138,8 +138,8 @@ impl Effects for Listener<'_> {
     }
 
     /// A subscriber may be sent this state, though the entry goes on to another.
-    fn emitted(&mut self, emitter: Emitter<'_>, _: &Emitted) {
-        if let Some(object) = emitter.unpublished {
+    fn emitted(&mut self, _: Emitter<'_>, event: &Emitted) {
+        if let Some(object) = event.origin.line.0.first() {
             self.stock.note(self.now, (object.id, object.version), Some(object.clone()));
         }
     }
