@@ -55,6 +55,11 @@ impl Absence {
         self.hanging.is_some()
     }
 
+    /// Whether `id` would hang from its parent again, directly or not.
+    pub fn includes(&self, id: ObjectId) -> bool {
+        self.hanging.iter().flat_map(Group::ids).any(|it| it == id)
+    }
+
     /// Whether it has stand-ins for just these ids. Only a forced recovery can make that false.
     pub fn stands_for(&self, ids: impl Iterator<Item = ObjectId>) -> bool {
         let own = self.hanging.iter().chain(&self.parted).flat_map(Group::ids);

@@ -5,13 +5,14 @@
 //! gives the child its new parent says so at once. That word may be lost, so a parent's region also
 //! looks for its absent children now and then. A lost check only makes an absence last longer.
 
-use meridian_world::{ObjectId, RegionId};
+use meridian_world::{Land, ObjectId, RegionId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Command, Effects,
     absence::Ticket,
     commit::{Before, Commit},
+    former_children::FormerChildren,
 };
 
 /// Either object may be on the move.
@@ -23,16 +24,22 @@ pub struct AbsenceCheck {
     parent: ObjectId,
     ticket: Ticket,
     is_over: bool,
+    /// What has become of the child and its descendants, if the answer is from the region that made the change.
+    news: FormerChildren,
     hops_left: u8,
 }
 
 impl AbsenceCheck {
     pub(crate) fn question(parent: ObjectId, ticket: Ticket) -> Self {
-        Self { parent, ticket, is_over: false, hops_left: HOPS }
+        Self { parent, ticket, is_over: false, news: FormerChildren::default(), hops_left: HOPS }
     }
 
-    pub(crate) fn answer(parent: ObjectId, ticket: Ticket) -> Self {
-        Self { parent, ticket, is_over: true, hops_left: HOPS }
+    pub(crate) fn answer(parent: ObjectId, ticket: Ticket, news: FormerChildren) -> Self {
+        Self { parent, ticket, is_over: true, news, hops_left: HOPS }
+    }
+
+    pub(crate) fn fits(&self, land: &Land) -> bool {
+        self.news.all().iter().all(|it| it.fits(land))
     }
 
     /// Starts a check on each absent child of this region's objects.
@@ -52,8 +59,16 @@ impl AbsenceCheck {
         if let Some(next) = commit.whereto(if is_over { parent } else { ticket.child }) {
             self.pass_on(next, commit.effects);
         } else if !is_over {
-            Self::answer(parent, ticket).step(commit);
-        } else if commit.forest.get(parent).is_some_and(|it| it.absence(ticket).is_some()) {
+            Self::answer(parent, ticket, FormerChildren::default()).step(commit);
+        } else if commit.forest.has(parent) {
+            self.news.leave_with(parent, commit.forest);
+            self.end_absence(commit);
+        }
+    }
+
+    fn end_absence(&self, commit: &mut Commit<impl Effects>) {
+        let Self { parent, ticket, .. } = *self;
+        if commit.forest[parent].absence(ticket).is_some() {
             // Its group's bounds may shrink.
             let before =
                 commit.forest[parent].has_load().then(|| Before::of(commit.forest, parent));

@@ -54,6 +54,8 @@ pub(crate) fn serve(commit: &mut Commit<impl Effects>, attempt: Attempt) -> Answ
                 }
                 commit.send_away(Before::of(commit.forest, id), id, target, Some(visit));
                 return Answer::Forwarded(target);
+            } else if may_come_back_to_group(commit, parent, id) {
+                return Answer::Elsewhere(commit.here);
             }
             Err(Refusal::Forbidden)
         }
@@ -63,6 +65,18 @@ pub(crate) fn serve(commit: &mut Commit<impl Effects>, attempt: Attempt) -> Answ
     let residence = commit.residence(commit.forest.root_of(id).id);
     commit.publish_groups(before);
     Answer::Changed(outcome, residence)
+}
+
+/// Whether an object is away from the group of `member`, and is worth waiting for.
+fn may_come_back_to_group(
+    commit: &mut Commit<impl Effects>,
+    id: ObjectId,
+    member: ObjectId,
+) -> bool {
+    let forest = &*commit.forest;
+    let mut absent = absence::under(forest, &[forest.root_of(member).id]);
+    absent.retain(|&(parent, it)| forest[parent].absence(it).is_some_and(|it| it.includes(id)));
+    hold::wait_for(commit, absent)
 }
 
 /// Serves the request that a group has just come with.

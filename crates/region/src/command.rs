@@ -172,7 +172,8 @@ impl Command {
             Self::Confirm { target, admitted } => land.has(*target) && *admitted < MAX_HANDOFFS,
             Self::Recover { lineage } => *lineage < MAX_HANDOFFS,
             Self::CheckHolder(check) => land.has(check.origin()),
-            Self::Report | Self::Collect | Self::RollCall { .. } | Self::CheckAbsence(_) => true,
+            Self::Report | Self::Collect | Self::RollCall { .. } => true,
+            Self::CheckAbsence(check) => check.fits(land),
             // No server sends these to another.
             Self::Elapse { .. } | Self::OldRollCall(_) => false,
         }

@@ -71,7 +71,7 @@ impl Emitted {
             order: forest[id].events.next_order(stamp),
             pose: world,
             layer,
-            group: (!forest[id].children().is_empty()).then_some(bounds),
+            group: forest[id].has_load().then_some(bounds),
             payload: emission.payload.clone(),
             radius_mm: emission.radius_mm,
             origin: Origin {

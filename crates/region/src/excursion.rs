@@ -22,6 +22,7 @@ use crate::{
     attaching,
     commit::{Before, Commit},
     forest::Forest,
+    former_children::FormerChildren,
     handoff::Visit,
     hold,
 };
@@ -62,8 +63,13 @@ pub(crate) fn arrive(commit: &mut Commit<impl Effects>, id: ObjectId, visit: Opt
         return;
     };
     let mut before = Before::of_visitor(commit.forest, id);
+    let members = Vec::from_iter(commit.forest.downward(id).map(|it| (it.id, it.record.parent())));
+    let news = |it: &Commit<_>| FormerChildren::of(&members, it.stamp, it.forest, &it.land);
     let Some(next) = commit.whereto(parent) else {
         come_back(commit, parent, ticket, &mut before);
+        if commit.forest[id].parent().is_none() && commit.forest.has(parent) {
+            news(commit).leave_with(parent, commit.forest);
+        }
         return commit.publish_groups(before);
     };
     // From here, the way to the parent is through its home. That is longer, and may have stopped.
@@ -76,8 +82,8 @@ pub(crate) fn arrive(commit: &mut Commit<impl Effects>, id: ObjectId, visit: Opt
     } else if commit.forest[id].anchor().is_some() {
         commit.send_away(before, id, back, None);
     } else {
+        AbsenceCheck::answer(parent, ticket, news(commit)).pass_on(back, commit.effects);
         commit.publish_groups(before);
-        AbsenceCheck::answer(parent, ticket).pass_on(back, commit.effects);
     }
 }
 

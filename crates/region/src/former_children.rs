@@ -71,6 +71,37 @@ impl FormerChildren {
         Self::limit(&mut [self]);
     }
 
+    /// The news of objects that were on an [excursion](crate::excursion), each with the parent that it had.
+    pub fn of(
+        members: &[(ObjectId, Option<ObjectId>)],
+        stamp: Stamp,
+        forest: &Forest,
+        land: &Land,
+    ) -> Self {
+        let mut news = Self::default();
+        news.extend(
+            members.iter().map(|&(id, it)| FormerChild::new(id, it, stamp, forest, land)).collect(),
+        );
+        news
+    }
+
+    /// Gives such news to their former `parent` and its ancestors. It may come late, when an object has
+    /// been back, so it never takes the place of newer news.
+    pub fn leave_with(&self, parent: ObjectId, forest: &mut Forest) {
+        for ancestor in Vec::from_iter(forest.upward(parent).map(|it| it.id)) {
+            let is_back = |id| forest.has(id) && forest.upward(id).any(|it| it.id == ancestor);
+            let known = forest[ancestor].former_children();
+            let is_known =
+                |new: &FormerChild| known.iter().any(|it| it.id == new.id && it.stamp >= new.stamp);
+            let news = Vec::from_iter(
+                self.0.iter().filter(|it| !is_back(it.id) && !is_known(it)).cloned(),
+            );
+            if !news.is_empty() {
+                forest[ancestor].links_mut().former_children.extend(news);
+            }
+        }
+    }
+
     /// The object hangs here again. A client may then have later states of it than its news.
     pub fn forget(&mut self, id: ObjectId) {
         self.0.retain(|it| it.id != id);

@@ -135,6 +135,32 @@ fn a_change_that_fits_only_without_the_crate_is_made_once_that_is_known_to_have_
 }
 
 #[test]
+fn a_passenger_may_step_onto_a_crate_that_turns_out_to_stay_on_its_bus() {
+    let (mut stage, [bus, cargo, ship]) = harbour();
+    let [.., rider] = ids::<4>();
+    let player = Some(Player { avatar: Some(ObjectId(rider)), ..Player::default() });
+    stage.player.clone_from(&player);
+    stage.board(rider, bus).unwrap();
+    stage.player = None;
+    let no_such_ship = ship + 2000;
+    without_port(&mut stage, cargo, attach(no_such_ship));
+    stage.player = player;
+    assert_eq!(without_port(&mut stage, rider, attach(cargo)), Answer::Elsewhere(B));
+    settle(&mut stage.regions);
+    assert_eq!(outcome(without_port(&mut stage, rider, attach(cargo))), Ok(()));
+}
+
+#[test]
+fn a_bus_keeps_the_news_of_a_crate_that_has_stayed_on_the_ship() {
+    let (mut stage, [bus, cargo, ship]) = harbour();
+    stage.edit(cargo, attach(ship)).and(stage.edit(bus, Edit::Delete)).unwrap();
+    let answer = serve(&mut stage.regions, 2, Operation::ReadFormerChildren(ObjectId(bus)));
+    let Answer::FormerChildren(news) = answer else { panic!("{answer:?}") };
+    let lines = Vec::from_iter(news.iter().flat_map(|it| &it.line.0).map(|it| it.id.0));
+    assert_eq!(lines, [cargo, ship]);
+}
+
+#[test]
 fn a_copy_that_is_salvaged_has_the_crate_where_it_was() {
     let (mut stage, [_, cargo, ship]) = harbour();
     without_port(&mut stage, cargo, attach(ship));
