@@ -8,7 +8,7 @@ use meridian_region::{
     Admission, Affected, Answer, Command, Effects, Emitted, Emitter, Region, Transition,
 };
 use meridian_world::{
-    Bounds, Moment, Object, ObjectId, RegionId, ServerId, TimeoutClock, World, limits,
+    Bounds, Moment, Object, ObjectId, RegionId, ServerId, Stamp, TimeoutClock, World, limits,
 };
 
 use crate::{
@@ -147,6 +147,8 @@ pub(crate) struct Consequences<'a> {
     pub answers: Vec<(ServerId, u64, Vec<Answer>)>,
     pub sources: Vec<RegionId>,
     pub pursuits: Vec<(RegionId, Command)>,
+    /// The next entry's stamp must be above this.
+    pub awaited: Stamp,
     pub counters: &'a mut HostCounters,
 }
 
@@ -175,6 +177,10 @@ impl Effects for Consequences<'_> {
 
     fn passed_on(&mut self, region: RegionId, command: Command) {
         self.pursuits.push((region, command));
+    }
+
+    fn waits_for_stamp(&mut self, stamp: Stamp) {
+        self.awaited = self.awaited.max(stamp);
     }
 
     fn census_ended(&mut self, Affected { gone, restored, superseded }: &Affected) {
