@@ -1,10 +1,20 @@
 # T5. Some tests can fail by chance
 
-State: partly fixed.
+State: fixed, as far as any cause is known.
 
-**How it showed.** It was found by reading. The bench's tests draw their seeds at random, the property tests draw their cases, and some tests have thresholds in real time. `exactness.rs` had failed once.
+**How it showed.** It was found by reading. The bench's tests draw their seeds at random, the property tests draw their cases, and some tests depended on how much a machine gets done in a few seconds. The tests of real processes had never been run on two cores.
 
-**What was done.** A random test that fails has found a bug, so we kept the seeds random and looked for such bugs instead. Every property test, `exactness.rs` among them, passed with `PROPTEST_CASES=12800`, which is 50 times the usual number. The one that fixes its own number ran as usual.
-The tests of real processes all passed while other work kept over twice as many threads runnable as there were cores.
+**What was tried.** All the Rust tests that use real time passed on two cores. The tests of real processes passed again with six busy loops on those two cores.
+Every property test passed with `PROPTEST_CASES=12800`, which is 50 times the usual number.
 
-**What is left.** The thresholds are as they were, since none has been seen to fail and loosening them would prove less. `dials > 100` asks for a twentieth of the attack's rate. Some tokens and graces last only 4 or 5 s, so a machine that stalls for that long would fail their tests.
+**Fix.** Each test that a slow machine could fail now waits for what it needs.
+
+| test | what it assumed | now |
+| --- | --- | --- |
+| `every_attack_is_played_and_breaks_nothing` | 4 s are enough for 100 dials, and for each attack to get going | It plays for longer if the same counts weren't reached. No run may let an attack through. |
+| Three tests of tokens in `forbidden.rs`, and one in the TypeScript SDK | A client connects and renews within its token's 5 s | They begin again with a longer token, but only if the first had run out before they were set up. |
+| The Rust SDK's tests | No client is out of touch for a grace of 4 s | Only the tests of the grace and of faults have that one. |
+| `a_cluster_that_stays_away…`, `only_a_trusted_server_is_spoken_to` | A running server answers within 1 or 2 s | They wait for it. |
+
+**What stays as it is.** A random seed or case that fails has found a bug, so they stay random. A property test saves such a case in a `proptest-regressions` file, which [is to be committed](../CONTRIBUTING.md#testing).
+The Rust SDK's tests of faults keep their grace of 4 s, since a failover that used it up would be a bug. `pauses_are_survived` failed once on an overloaded machine, and its output was lost. It has not failed since.

@@ -1,4 +1,4 @@
-# W13. A recovery was forced on an old copy that was only cut off from the running servers
+# W13. A recovery that was forced on a cut-off copy lost changes acknowledged after it
 
 State: fixed.
 
@@ -15,7 +15,8 @@ Two things were wrong.
 - The simulator's operator didn't list its recoveries in the map's history, as the directory does. Real servers would have stopped as soon as they read that list, so only the simulated ones went on until the cut healed.
 
 **Fix.** A server that offers a copy now says which of the servers that it asked don't answer. If one of those reports to the directory, `recover` waits 5 s for the two to meet. Then it refuses, and names the server.
-The simulator's operator follows the same rule, and lists each recovery in the history. The checker is unchanged.
+The simulator's operator follows the same rule, and lists each recovery in the history. The checker needed no change.
+A server that is cut off from the directory as well still looks as if it were off, so the guide's warning stands. The simulator has no such server, and so no longer forces a recovery over one.
 
 **Tests.** `no_recovery_is_forced_on_a_copy_that_cannot_hear_the_running_servers`, in the simulator's `stories/recoveries.rs`, scripts the seed's case. With the old operator it lost an object that was created over 2 s after the order.
 `no_copy_is_chosen_while_its_server_is_cut_off_from_one_that_runs`, in `cli/tests/operating/recovery.rs`, holds the real command to the rule. The seed is among those that every change must pass.

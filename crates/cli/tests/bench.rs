@@ -435,6 +435,7 @@ fn every_attack_is_played_and_breaks_nothing() {
         let tallies = attacks.as_object().unwrap();
         assert_eq!(tallies.len(), 34);
         assert!(tallies.values().all(|tally| tally["verdict"] != "succeeded"), "{attacks}");
+        assert!(tallies.values().filter(|tally| tally["welcomed"] != 0).count() <= 24, "{attacks}");
         were_played_in_full(&attacks) && figures["views_opened_per_s"] != 0.0
     };
     assert!([4, 16, 64].into_iter().any(is_enough), "{attacks}");

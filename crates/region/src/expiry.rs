@@ -14,9 +14,10 @@ use meridian_world::{ObjectId, RegionId, Stamp, Tenure};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Command, Effects, WriterId,
+    Command, Effects, WriterId, absence,
     commit::{Before, Commit, Unpublished},
     forest::Forest,
+    hold,
     record::Record,
 };
 
@@ -26,7 +27,7 @@ const HOPS: u8 = 16;
 const LONGEST_TRANSIT_MS: u32 = 250;
 
 /// How long a region has run, as its owners have counted by their steady clocks.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Uptime {
     /// It wraps round, so only differences mean anything.
     total_ms: u32,
@@ -38,6 +39,10 @@ impl Uptime {
     pub fn advance(&mut self, ms: u32, was_broken: bool) {
         self.total_ms = self.total_ms.wrapping_add(ms);
         self.unbroken_ms = if was_broken { 0 } else { self.unbroken_ms.saturating_add(ms) };
+    }
+
+    pub fn ms_since(self, then: Self) -> u32 {
+        self.total_ms.wrapping_sub(then.total_ms)
     }
 
     pub fn unbroken_ms(self) -> u32 {
@@ -147,6 +152,7 @@ impl Roll {
                 elsewhere.entry(next).or_default().push((id, attendance));
             } else if let Some(login) = commit.forest.get_mut(id).and_then(Record::login_mut)
                 && login.silence.count(attendance, commit.uptime) >= self.grace_ms
+                && !hold::is_anchored(commit, id)
             {
                 expire(commit, id);
             }
@@ -164,7 +170,9 @@ pub(crate) fn expire(commit: &mut Commit<impl Effects>, id: ObjectId) {
     let record = &mut commit.forest[id];
     if record.is_in_group() {
         let before = Before::of(commit.forest, id);
-        commit.forest.delete(id, &|_, _| false, &commit.land);
+        absence::with_stand_ins(commit.forest, &[id], |it| {
+            it.delete(id, &|_, _| false, &commit.land)
+        });
         commit.publish_groups(before);
     } else {
         let deletion = Unpublished::of(id, record);

@@ -10,6 +10,7 @@
 //!
 //! 1. `serving` finds the record, and recognises a retry.
 //! 2. `attaching` brings two groups together, if the change names a parent in another region.
+//!    An object that hangs from something already goes without its group, by an `excursion`.
 //! 3. `plan` works out what the change would do, and alters nothing.
 //! 4. `permit` allows the plan or refuses it, by `rights` if a player asks. Only a permit makes a change.
 //! 5. `commit` publishes what was done, and hands off whatever now belongs elsewhere.
@@ -19,6 +20,9 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod absence;
+mod absence_check;
+mod anchor;
 mod answer;
 mod arrival;
 mod attaching;
@@ -33,6 +37,7 @@ mod effects;
 mod emitted;
 mod encoding;
 mod exchange;
+mod excursion;
 mod expiry;
 mod forest;
 mod format;
@@ -44,6 +49,7 @@ mod former_children;
 mod gait;
 mod group;
 mod handoff;
+mod hold;
 mod holder_check;
 mod horizon;
 mod id_table;
@@ -69,6 +75,7 @@ mod snapshot;
 mod toll;
 mod whereabouts;
 
+pub use absence_check::AbsenceCheck;
 pub use answer::{Answer, Contents, Found};
 #[cfg(feature = "planted-bugs")]
 pub use bug::Bug;

@@ -8,7 +8,7 @@ use meridian_client::{
 use meridian_launcher::{ClusterPlan, LocalCluster};
 use tempfile::TempDir;
 
-/// For the tests that wait for an avatar to expire. A slow failover could outlast it in any other.
+/// For the tests that wait for an avatar to expire, and those in which a fault must not use the grace up.
 pub const GRACE: Duration = Duration::from_secs(4);
 /// The middles of the first and the last region. No person sees from one to the other.
 pub const HERE: Place = Place::new(128_000, 128_000, 0);

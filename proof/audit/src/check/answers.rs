@@ -129,6 +129,7 @@ impl Answers<'_> {
             (Some(Refusal::NotInControl), _) if change.names_term() => {
                 change.control.is_some_and(|it| it.verb() == control_change::Verb::Claim)
                     || met(&|it| it.state().is_none_or(|it| !it.admits(change)))
+                    || self.report.leaps.are_possible(submission.answered_us)
             }
             (Some(refusal), _) if refusal.is_about_groups() && self.is_builder => true,
             (Some(Refusal::UnknownParent), _) => change.parent.is_some_and(|parent| {
@@ -136,9 +137,10 @@ impl Answers<'_> {
             }),
             (Some(Refusal::DuplicateId), Verb::Create) => met(&|it| it.content != Content::Absent),
             (Some(Refusal::Superseded), _) => met(&|it| it.author != Some(self.transcript.session)),
-            (Some(Refusal::WrongVersion), _) => change
-                .expected_version
-                .is_some_and(|expected| possible.clone().any(|version| version != expected)),
+            (Some(Refusal::WrongVersion), _) => change.expected_version.is_some_and(|expected| {
+                possible.clone().any(|version| version != expected)
+                    || self.report.leaps.are_possible(submission.answered_us)
+            }),
             _ => false,
         }
     }

@@ -24,6 +24,8 @@ use crate::{
 pub(super) struct Reported {
     /// When a replica first knew it to be committed. Only the simulator can tell.
     pub committed: Option<Time>,
+    /// If it was stuck on its way to that: the time from which it may have been in effect.
+    pub stuck_since: Option<Time>,
     /// Absent if the id has no object at this version.
     pub body: Option<Body>,
     /// In the commit of an avatar, what it sees by.
@@ -74,6 +76,7 @@ impl Reports {
                     b"commit" => Some(line.time()?),
                     b"state" => None,
                     b"restored" | b"lost" | b"forked" => return reports.take_rollback(word, line),
+                    b"stuck" => return reports.read_stuck(line),
                     _ => return Err(UNKNOWN_WORD),
                 };
                 reports.is_complete |= committed.is_some();
@@ -81,9 +84,15 @@ impl Reports {
                 let body = (!line.is_empty()).then(|| Body::read(line)).transpose()?;
                 let settings = (line.word() == b"avatar").then(|| Settings::read(line, true));
                 let settings = settings.transpose()?.map(Box::new);
+                let reported = Reported {
+                    committed,
+                    stuck_since: None,
+                    body,
+                    settings,
+                    origin: Origin::Usual,
+                };
                 let versions = reports.objects.entry(id).or_default();
-                let report = Reported { committed, body, settings, origin: Origin::Usual };
-                if versions.entry(version).or_insert(report).body != body {
+                if versions.entry(version).or_insert(reported).body != body {
                     reports.rollbacks.entry(id).or_default().note_fork(version);
                     let describe = || format!("version {version} of {id} has two contents");
                     findings.broke(Promise::TwoOwners, committed.unwrap_or(NEVER), describe);
@@ -109,6 +118,13 @@ impl Reports {
     pub fn rollbacks_of(&self, id: ObjectId) -> Option<&Rollbacks> {
         static NONE: Rollbacks = Rollbacks::NONE;
         self.rollbacks.get(&id).or(has_leapt(self.of(id)).then_some(&NONE))
+    }
+
+    fn read_stuck(&mut self, line: &mut Line) -> Result<(), Problem> {
+        let (since, id, version) = (line.time()?, ObjectId(line.number()?), line.number()?);
+        let reported = self.objects.get_mut(&id).and_then(|it| it.get_mut(&version));
+        reported.into_iter().for_each(|it| it.stuck_since = Some(since));
+        Ok(())
     }
 
     pub fn of(&self, id: ObjectId) -> &Versions {

@@ -51,7 +51,10 @@ impl Rollbacks {
             let ((_, first), (&version, _)) = (own[0], own[own.len() - 1]);
             let at = self.loss_between(first, epochs.get(index + 1).map(|next| next[0].1))?;
             let (committed, origin) = (Some(at), Origin::Loss);
-            Some((version + 1, Reported { committed, origin, body: None, settings: None }))
+            Some((
+                version + 1,
+                Reported { committed, origin, stuck_since: None, body: None, settings: None },
+            ))
         }));
         woven.extend(losses);
         date_in_order(&mut woven);

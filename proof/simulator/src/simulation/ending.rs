@@ -19,6 +19,8 @@ const PATIENCE: Duration = Duration::from_secs(30);
 /// session that has lost its avatar. A server can't tell that from a login that is on its way, and
 /// gives a new connection this long before it closes it.
 const LOGIN_PATIENCE: Duration = Duration::from_secs(10);
+/// A census ends within this time, once every region can run.
+const CENSUS_TIME: Duration = Duration::from_secs(10);
 const GLANCE: Duration = Duration::from_millis(250);
 
 impl Simulation<'_> {
@@ -109,6 +111,14 @@ impl Simulation<'_> {
         self.scenario.world.land.regions().filter(|region| !is_settled(region)).collect()
     }
 
+    /// A recovered region's objects wait for the census, so that counts too, unless it takes too long.
+    fn end_of_storm(&self) -> Moment {
+        let healed = self.scenario.healed;
+        let Some(forced) = &self.operator.forced else { return healed };
+        let ended = self.commits.stock.censuses.last_end().unwrap_or(healed);
+        ended.clamp(healed, healed.max(*forced.end()) + CENSUS_TIME)
+    }
+
     /// What the checker is told of the faults.
     pub(super) fn account(&self) -> Run {
         let mut run = Run::new(self.scenario.world.clone(), OPENING, self.agenda.now);
@@ -137,13 +147,7 @@ impl Simulation<'_> {
         if let (Weather::Storm, Some(first)) = (self.scenario.weather, run.faults.first()) {
             run.excuses.push(Excuse {
                 from: first.at,
-                // A recovered region's objects wait for the census.
-                until: self
-                    .commits
-                    .stock
-                    .reconciled_at()
-                    .unwrap_or_default()
-                    .max(self.scenario.healed),
+                until: self.end_of_storm(),
                 scope: Scope::Everything,
             });
         }

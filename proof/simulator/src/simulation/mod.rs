@@ -2,12 +2,14 @@
 
 mod agenda;
 mod allowances;
+mod censuses;
 mod clients;
 mod commits;
 mod contacts;
 mod costs;
 mod cpu;
 mod ending;
+mod excursions;
 mod mischief;
 mod network;
 mod operator;
@@ -18,6 +20,7 @@ mod servers;
 #[cfg(test)]
 mod stories;
 mod threads;
+mod visits;
 
 use std::{
     hash::{DefaultHasher, Hash, Hasher},

@@ -108,7 +108,7 @@ impl Simulation<'_> {
     fn regions_needed(&self, refused: &Submitted, earlier: &[Submitted]) -> BTreeSet<RegionId> {
         let land = self.scenario.world.land;
         if let Some(forced) = &self.operator.forced
-            && !self.commits.stock.was_reconciled_in(*forced.end()..refused.at)
+            && !self.commits.stock.censuses.have_ended_in(*forced.end()..refused.at)
         {
             // It may wait for the census, which needs them all.
             return land.regions().collect();
@@ -122,7 +122,7 @@ impl Simulation<'_> {
                 regions.extend(change.edit.place().map(|place| land.region_at(place)));
             }
         }
-        let visited = |id: &ObjectId| self.commits.stock.regions_since(*id, Moment(since));
+        let visited = |id: &ObjectId| self.commits.stock.visits.regions_since(*id, Moment(since));
         regions.extend(ids.iter().flat_map(visited).chain(ids.iter().map(|&it| land.home_of(it))));
         regions
     }
