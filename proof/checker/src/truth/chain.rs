@@ -563,19 +563,7 @@ impl Chain<'_> {
             );
         }
         if self.track.alternatives.contains_key(&version) {
-            let sights = self.guesses.iter().map(|it| with_ties(&mut self.track, it, Guess::sight));
-            // The stored state doesn't tell who attached the object, nor how its term has leapt,
-            // so each such story stays open.
-            let mut earliest = Vec::from_iter(sights);
-            earliest.sort_by_key(|it| it.from);
-            let (track, mut seen) = (&self.track, HashSet::default());
-            let untold = |Ties { hung_by, tenure, .. }| {
-                (hung_by, is_leapt_term(tenure.term).then_some(tenure.term))
-            };
-            earliest.retain(|it| seen.insert(untold(track.ties(it.ties))));
-            self.track.alternatives.insert(version, earliest);
-            self.track.surely_present.insert(version);
-            self.note_ways(version);
+            self.narrow_to_stored(version);
         }
         // An unanswered change that was stored is owed on time, unless a fault may have held it up.
         let excused = self.terms.normal.excused(&[&self.track]);
@@ -605,6 +593,23 @@ impl Chain<'_> {
         }
         self.track.end =
             End::Stored { version, state, may_expire: expiry.is_some(), may_be_released };
+    }
+
+    /// Keeps only those alternatives for the last `version` that the guesses now allow.
+    fn narrow_to_stored(&mut self, version: u64) {
+        let sights = self.guesses.iter().map(|it| with_ties(&mut self.track, it, Guess::sight));
+        // The stored state doesn't tell who attached the object, nor how its term has leapt,
+        // so each such story stays open.
+        let mut earliest = Vec::from_iter(sights);
+        earliest.sort_by_key(|it| it.from);
+        let (track, mut seen) = (&self.track, HashSet::default());
+        let untold = |Ties { hung_by, tenure, .. }| {
+            (hung_by, is_leapt_term(tenure.term).then_some(tenure.term))
+        };
+        earliest.retain(|it| seen.insert(untold(track.ties(it.ties))));
+        self.track.alternatives.insert(version, earliest);
+        self.track.surely_present.insert(version);
+        self.note_ways(version);
     }
 
     /// An avatar that was still stored may yet expire before the witnesses stop reading.
