@@ -11,7 +11,8 @@ It follows the mirror, the id's home and the places that the waiting changes nam
 
 **Failed attempt.** The first version believed a running home's pointer, and refused on the strength of a search up to a second old. The simulator's new [check of this refusal](bug-t3-excuses-too-wide.md) caught both, in 29 of 1,200 hostile seeds.
 The second let one player with a thousand searches use up all the tours, so that others were refused again. Tours are now shared out by connection, and are repeated ever more rarely.
+A creation still made no tour, even if its running home had sent it on to a stopped region. It was refused together with all its writer's later changes, though the object was in a running one (`simulate 33002446 --hostile`). Now it tours too.
 
-**Tests.** `an_object_is_changed_although_its_writer_last_met_it_in_a_region_that_has_stopped`, in `proof/simulator/src/simulation/stories/stopped_regions.rs`, that check in every seed, and `one_writers_many_searches_do_not_hold_up_anothers_and_die_down` in `gateway/src/tests.rs`.
+**Tests.** `an_object_is_changed_although_its_writer_last_met_it_in_a_region_that_has_stopped`, in `proof/simulator/src/simulation/stories/stopped_regions.rs`, that check in every seed, and the tests of many searches and of a creation in `gateway/src/tests.rs`.
 
 **Cost.** While a region is stopped, each gateway makes about 256 more requests a step for tours. A refusal can take up to 3.5 s longer. One round of a tour covers about 150 regions, so in a larger world an object that no clue points to may be refused a few times before it is found.

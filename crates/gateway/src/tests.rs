@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use meridian_region::{Answer, Batch, Command, Operation, Pace, Player, Submission, WriterId};
 use meridian_world::{
-    Change, Data, Edit, Land, Moment, ObjectId, Patch, Pose, RegionId, ServerId, Stamp, Version,
-    limits, timing,
+    Change, Data, Edit, Land, Moment, ObjectId, Patch, Pose, Refusal, RegionId, ServerId, Stamp,
+    Version, limits, timing,
 };
 
 use crate::{Clients, ConnectionId, Gateway, Pending, Sighting, Subject};
@@ -111,6 +111,28 @@ impl Stage {
             self.answer(&batch, answers);
         }
     }
+}
+
+#[test]
+fn a_creation_finds_its_id_in_use_although_the_homes_pointer_leads_to_a_stopped_region() {
+    let home = LAND.home_of(PARENT);
+    let mut others = LAND.regions().filter(|&it| it != home);
+    let (stopped, holder) = (others.next().unwrap(), others.last().unwrap());
+    let mut stage = Stage::new(Some(stopped));
+    while stage.front.replies.is_empty() {
+        stage.now = stage.now + timing::STEP;
+        for (.., region, command) in stage.gateway.flush((stage.now, Stamp(0)), &mut stage.front) {
+            let (Command::Serve(batch) | Command::Pursue { batch, .. }) = command else { panic!() };
+            let answer = match region {
+                _ if region == holder => Answer::Changed(Err(Refusal::DuplicateId), holder),
+                _ if region == home => Answer::Elsewhere(stopped),
+                _ => Answer::Elsewhere(home),
+            };
+            let Stage { gateway, front, now, .. } = &mut stage;
+            gateway.handle_answers(*now, region, batch.number, vec![answer], front);
+        }
+    }
+    assert_eq!(stage.front.replies, [(1, true)]);
 }
 
 #[test]

@@ -211,8 +211,10 @@ impl Track {
             (_, Subject::Region(_)) => return Stop::Nowhere,
             (Some(id), _) => Clues { id, places: SmallVec::new(), may_be_anywhere: true },
             // A new creation expects to find nothing, and only the id's home can confirm that.
+            // But if the home runs and has sent it on, the id is in use.
             (None, Subject::Object(id))
-                if self.queue.first().is_some_and(|it| it.is_creation() && !it.is_in_doubt) =>
+                if self.queue.first().is_some_and(|it| it.is_creation() && !it.is_in_doubt)
+                    && clients.owner(land.home_of(id)).is_none() =>
             {
                 Clues { id, places: SmallVec::new(), may_be_anywhere: false }
             }
