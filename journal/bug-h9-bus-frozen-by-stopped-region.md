@@ -32,6 +32,7 @@ Changes to the crate's ancestors wait for the outcome, as they did when the whol
   If a mirror hears of a change to the bus before it hears of the crate, it counts the crate as [a late child](bug-w3-deleted-parent-stays.md). The bus is kept up to date, but doesn't leave a set that has the crate.
 - *A lost word does no harm.* An absence that outlives its excursion only keeps room. A region looks for its absent children at roll calls, and whenever a change waits for one.
 - *Forced recovery.* A crate that a census restores from an outbox goes back to its bus. If the bus or the absence was lost, it is detached where it was.
+  At first the crate could be restored, or arrive, a moment before its bus, and then took that for lost. Now a region restores all that it can before it looks for a crate's parent, and parents first.
 
 **What still needs the stopped region.** The crate itself does. So does a change whose outcome depends on whether the crate is on the bus, such as hanging the bus where the crate would be a ninth level. That is refused as `UNAVAILABLE`.
 No design can answer it: the ship's region may have acknowledged the attachment just before it stopped, or may be about to refuse it, and both look the same from outside.
@@ -46,6 +47,6 @@ A reservation in the ship's region was not built. It leaves the same doubt with 
 No fix could avoid that, since an entry is fixed when it is proposed. So in that one case the history now says from when the version may count (`stuck` in [the history](../docs/history.md)). Clients can't tell, since the change was unanswered all that time.
 
 **Tests.** `a_bus_drives_on_although_its_crate_was_sent_to_a_region_that_was_just_stopping` and the two after it, in the same file as above. `region/tests/excursions.rs` has stories, and plays random changes of services and players in two worlds, of which only one has
-excursions that come to nothing. The two must end alike.
+excursions that come to nothing. The two must end alike, also after a forced recovery of any region.
 
 **Cost.** Regions are in format 5. The ancestors' changes are sent again and again while they wait. If a handoff takes over 2 s, such an attachment starts afresh.

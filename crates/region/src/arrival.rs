@@ -1,5 +1,7 @@
 //! Taking over the records that another region has given up, or that a census has restored.
 
+use std::cmp::Reverse;
+
 use meridian_world::{Object, ObjectId};
 use serde::{Deserialize, Serialize};
 
@@ -50,6 +52,10 @@ impl<E: Effects> Arrivals<'_, '_, E> {
             return;
         };
         for mut handoff in handoffs {
+            if handoff.is_an_excursion() {
+                // An earlier note may have settled a census, in which its parent waits to be restored.
+                self.conclude_census();
+            }
             let Commit { stamp, uptime, .. } = *self.commit;
             let transit_ms = uptime.transit_ms(handoff.departed(), stamp, unbroken_ms);
             for (_, record) in handoff.records_mut() {
@@ -85,7 +91,7 @@ impl<E: Effects> Arrivals<'_, '_, E> {
         if let Some(affected) = exchange.end_census_if_due(forest, horizon) {
             effects.census_ended(affected);
         }
-        for mut group in self.commit.exchange.take_restored() {
+        for mut group in parents_first(self.commit.exchange.take_restored()) {
             for (_, record) in group.0.iter_mut().filter(|_| self.commit.rules.are_since_4()) {
                 record.retention.spare(self.commit.stamp);
                 // Its children may have come back and left again, in the entries that were lost.
@@ -187,4 +193,15 @@ impl<E: Effects> Arrivals<'_, '_, E> {
         self.commit.effects.set_aside(id, record.object(id).as_ref());
         self.duplicates.0.push((id, record));
     }
+}
+
+/// Orders restored groups so that one on an excursion comes after the one that has its parent. Until a
+/// group is put in the table nothing points to it, so the child would take its parent for lost.
+fn parents_first(groups: Vec<Group>) -> Vec<Group> {
+    let (mut away, mut ordered): (Vec<_>, Vec<_>) =
+        groups.into_iter().partition(|it| it.anchor().is_some());
+    // A child can't leave a parent that is away, so it has always set out before that.
+    away.sort_by_key(|it| Reverse(it.anchor().map(|anchor| anchor.good_until)));
+    ordered.append(&mut away);
+    ordered
 }

@@ -238,6 +238,30 @@ fn with_descendants(objects: &[Object], top: u64) -> Vec<u64> {
     children.flat_map(|it| with_descendants(objects, it.id.0)).chain([top]).collect()
 }
 
+/// The port comes back by itself, or after a forced recovery of any region that loses nothing.
+fn assert_ends_alike(stage: Stage, twin: &Stage, ids: &[u64], seed: u64) {
+    // A recovery raises the high bits of versions and of terms.
+    let state = |(region, it): (RegionId, Object)| {
+        (region, it.version.0 as u32, it.pose, it.data.parent(), it.data.extras().layer)
+    };
+    for recovered in [None, Some(PORT), Some(B), Some(HOME)] {
+        let mut stage = stage.clone();
+        if let Some(region) = recovered {
+            commit(&mut stage.regions[region.index()], &Command::Recover { lineage: 1 << 32 });
+        }
+        // By turns, since a crate goes to and fro between two regions while a third has its bus.
+        for at in (0..stage.regions.len()).cycle().take(90) {
+            commit(&mut stage.regions[at], &Command::Report);
+            deliver(&mut stage.regions, at);
+        }
+        settle(&mut stage.regions);
+        for &id in ids {
+            let [ours, theirs] = [&stage, twin].map(|it| it.find(id).map(state));
+            assert_eq!(ours, theirs, "seed {seed}: {id}, after a recovery of {recovered:?}");
+        }
+    }
+}
+
 /// A twin world has the same changes, but for the excursions, which all come to nothing. `WALKS` sets
 /// how many worlds to try.
 #[test]
@@ -275,11 +299,8 @@ fn excursions_that_are_not_made_leave_no_trace_whatever_happens_meanwhile() {
                 "seed {seed}: {edit:?} of {id}: {answer:?}, {theirs:?}"
             );
         }
-        settle(&mut stage.regions);
         settle(&mut twin.regions);
-        for id in writers.ids {
-            assert_eq!(stage.find(id), twin.find(id), "seed {seed}");
-        }
+        assert_ends_alike(stage, &twin, &writers.ids, seed);
     }
     assert!(excursions > 100 && undecided < excursions, "{excursions}, {undecided}");
 }
