@@ -8,7 +8,7 @@ use std::{borrow::Cow, ops::Range};
 
 use bytes::Bytes;
 use meridian_region::{Admission, Answer, Effects, Emitted, Emitter, InGroup, Transition};
-use meridian_world::{Area, Bounds, Land, RegionId, ServerId};
+use meridian_world::{Area, Bounds, Land, ObjectId, RegionId, ServerId};
 
 use crate::{
     cohort::Cohort,
@@ -89,6 +89,8 @@ pub struct Edition<'a> {
     large_objects: &'a mut LargeObjects,
     cohort: Option<&'a mut Cohort>,
     shared: Shared,
+    /// Where objects have emitted from since they were last published. Mirrors there must hear what came next.
+    emitted_from: Vec<(ObjectId, Bounds)>,
     reached: usize,
 }
 
@@ -98,8 +100,17 @@ impl<'a> Edition<'a> {
         (audience, subscribers): (&'a Audience, &'a mut [Subscriber]),
         (large_objects, cohort): (&'a mut LargeObjects, Option<&'a mut Cohort>),
     ) -> Self {
-        let shared = Shared::default();
-        Self { ruler, audience, subscribers, large_objects, cohort, shared, reached: 0 }
+        let (shared, emitted_from) = Default::default();
+        Self {
+            ruler,
+            audience,
+            subscribers,
+            large_objects,
+            cohort,
+            shared,
+            emitted_from,
+            reached: 0,
+        }
     }
 
     /// Sends `transition` to each subscriber that the object reaches now, or reached before.
@@ -155,6 +166,23 @@ impl<'a> Edition<'a> {
                 self.reached = self.reached.max(rank + 1);
             }
         }
+        while let Some((_, bounds)) = self.emitted_from.pop_if(|(id, _)| *id == transition.id) {
+            self.add_for_former_audience(bounds, transition);
+        }
+    }
+
+    /// Tells each subscriber that these `bounds` reach, and that the object no longer does, that it has gone.
+    pub fn add_for_former_audience(&mut self, bounds: Bounds, transition: &Transition<'_>) {
+        let [before, after] =
+            [Some(bounds), transition.bounds_after()].map(|it| it.map(|it| self.ruler.reach(it)));
+        for (rank, at) in self.audience.within(0, u64::MAX) {
+            let interest = self.subscribers[at].interest();
+            if interest.is_reached_by(before) && !interest.is_reached_by(after) {
+                self.shared.hand_out(self.audience, self.subscribers);
+                Event::restate(transition, false, self.subscribers[at].events());
+                self.reached = self.reached.max(rank + 1);
+            }
+        }
     }
 
     /// Sends an event to each subscriber that its object's group reaches, by the bounds that were last
@@ -168,6 +196,9 @@ impl<'a> Edition<'a> {
         event: &Emitted,
     ) {
         let reaches = [published, Some(bounds)].map(|it| it.map(|it| self.ruler.reach(it)));
+        if published != Some(bounds) && self.emitted_from.last() != Some(&(id, bounds)) {
+            self.emitted_from.push((id, bounds));
+        }
         let event = Event::Emitted(id, Cow::Borrowed(event));
         // If the object is outside the region, the audience's order is no help.
         let limit =
@@ -229,18 +260,8 @@ impl Effects for Edition<'_> {
         self.add(&transition);
     }
 
-    /// Tells each subscriber that the object reached before its handoff, and no longer does.
     fn arrived_from(&mut self, bounds: Bounds, arrival: Transition<'_>) {
-        let [before, after] =
-            [Some(bounds), arrival.bounds_after()].map(|it| it.map(|it| self.ruler.reach(it)));
-        for (rank, at) in self.audience.within(0, u64::MAX) {
-            let interest = self.subscribers[at].interest();
-            if interest.is_reached_by(before) && !interest.is_reached_by(after) {
-                self.shared.hand_out(self.audience, self.subscribers);
-                Event::restate(&arrival, false, self.subscribers[at].events());
-                self.reached = self.reached.max(rank + 1);
-            }
-        }
+        self.add_for_former_audience(bounds, &arrival);
     }
 
     fn has_other_audience(&mut self, before: Option<Bounds>, after: Option<Bounds>) -> bool {

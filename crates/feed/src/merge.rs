@@ -61,6 +61,10 @@ pub trait Scene {
     fn orphan(&mut self, _key: Self::Key) {}
     /// As of `stamp`, it was deleted or out of reach at the version `last`.
     fn remove(&mut self, key: Self::Key, last: Observation, stamp: Stamp);
+    /// The same for an object that has been removed already. Returns whether that is news to the scene.
+    fn remove_again(&mut self, _id: ObjectId, _last: Observation, _stamp: Stamp) -> bool {
+        false
+    }
     /// A read has found it so, at some stamp that is no higher than `by`.
     fn remove_as_read(&mut self, key: Self::Key, last: Observation, by: Stamp) {
         self.remove(key, last, by);
@@ -359,7 +363,15 @@ impl<K: Copy> Merge<K> {
         stamp: Stamp,
         scene: &mut impl Scene<Key = K>,
     ) {
-        if self.objects.get(id).is_none_or(|known| known.stamp > stamp) {
+        let Some(known) = self.objects.get(id) else {
+            // It may have come back and gone again unpublished, and an event may have shown it there.
+            let is_later = !matches!(self.graves.get(&id), Some(&Grave::At(gone)) if gone > stamp);
+            if is_later && !self.is_in_reach(bounds) && scene.remove_again(id, last, stamp) {
+                self.bury(now, (id, last), Grave::At(stamp), scene);
+            }
+            return;
+        };
+        if known.stamp > stamp {
             return;
         }
         if self.is_in_reach(bounds) {

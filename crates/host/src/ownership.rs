@@ -157,7 +157,7 @@ impl Effects for Consequences<'_> {
     }
 
     fn arrived_from(&mut self, bounds: Bounds, arrival: Transition<'_>) {
-        self.edition.arrived_from(bounds, arrival);
+        self.edition.add_for_former_audience(bounds, &arrival);
     }
 
     fn has_other_audience(&mut self, before: Option<Bounds>, after: Option<Bounds>) -> bool {

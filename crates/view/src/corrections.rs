@@ -63,6 +63,7 @@ impl View {
         viewer.corrected.iter().for_each(|it| viewer.sent_versions.forget(it.id));
         viewer.digest = digest;
         viewer.admission.raise_floor(stamp);
+        viewer.hearing.shown = viewer.hearing.shown.max(stamp);
         viewer.reopen();
         Some(range)
     }

@@ -166,6 +166,7 @@ impl View {
         self.list_updates(viewer, since, scratch);
         self.choose_events(viewer, from, scratch);
         let (start, sent) = (out.len(), SentParents::new(self, viewer.looked));
+        let has_drops = !scratch.moves.drops.is_empty();
         let mut digest = viewer.digest.wrapping_add(self.digest_of_moves(&scratch.moves, &sent));
         match from.area {
             Some(_) => {
@@ -175,6 +176,9 @@ impl View {
         }
         (viewer.looked, viewer.digest) = (self.now, digest);
         viewer.hearing.listened = viewer.hearing.listened.max(self.horizon);
+        if has_drops {
+            viewer.hearing.shown = viewer.hearing.shown.max(viewer.admission.floor());
+        }
         let written = self.write(viewer, (avatar, from.place), since, scratch, out);
         if viewer.admission.has_unnamed_children() {
             let corrections = self.write_corrections(viewer, from, out);

@@ -27,12 +27,14 @@ pub struct Heard {
     /// How far the last view's mirror had come when that view last listened. A view may end some time
     /// after that, with a higher floor.
     listened: Stamp,
+    /// The client has been shown nothing above this. It may be above `listened`, for news from a read.
+    shown: Stamp,
 }
 
 impl Heard {
     /// For a client of which only its floor is known.
     pub(crate) fn below(floor: Stamp) -> Self {
-        Self { until: floor, newest: Vec::new(), listened: floor }
+        Self { until: floor, newest: Vec::new(), listened: floor, shown: floor }
     }
 
     fn has(&self, &Logged { id, ref event, .. }: &Logged) -> bool {
@@ -52,6 +54,8 @@ pub(crate) struct Hearing {
     credit_bytes: (f32, Step),
     /// How far the mirror had come at the viewer's last look.
     pub listened: Stamp,
+    /// The client has been shown nothing above this, but for what this mirror has had.
+    pub shown: Stamp,
     earlier: Box<Earlier>,
 }
 
@@ -116,13 +120,14 @@ impl Audible {
 
 impl Hearing {
     pub fn new(heard: Heard, passed_by: Step) -> Self {
-        let (listened, earlier) = (heard.listened, Earlier { heard, passed_by }.into());
-        Self { next: 0, waiting: Vec::new(), credit_bytes: (f32::MAX, 0), listened, earlier }
+        let (listened, shown) = (heard.listened, heard.shown);
+        let earlier = Earlier { heard, passed_by }.into();
+        Self { next: 0, waiting: Vec::new(), credit_bytes: (f32::MAX, 0), listened, shown, earlier }
     }
 
-    /// How far the client's earlier views had come. They sent it no state with a higher stamp.
-    pub fn listened_before(&self) -> Stamp {
-        self.earlier.heard.listened
+    /// The client's earlier views have shown it nothing above this.
+    pub fn shown_before(&self) -> Stamp {
+        self.earlier.heard.shown
     }
 
     /// Considers the events that have come since the last call. `distance_to` says how far each is,
@@ -201,6 +206,6 @@ impl Hearing {
         let mut newest = Vec::from_iter(all.filter(|(_, order)| order.stamp > until));
         newest.sort_unstable_by_key(|&(id, order)| (id, std::cmp::Reverse(order)));
         newest.dedup_by_key(|(id, _)| *id);
-        Heard { until, newest, listened: self.listened }
+        Heard { until, newest, listened: self.listened, shown: self.shown.max(self.listened) }
     }
 }

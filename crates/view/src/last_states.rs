@@ -134,10 +134,10 @@ impl<'a> Prelude<'a> {
         match (self.version_held(state.id), self.members.get(&state.id).map(|it| it.name)) {
             (Some(held), _) => held < state.version,
             (None, Some(Name::Handle(_))) => false,
-            (None, Some(Name::Position(_))) => stamp > hearing.listened_before(),
+            (None, Some(Name::Position(_))) => stamp > hearing.shown_before(),
             (None, None) => {
                 (logged.is_fresh || stamp > hearing.listened)
-                    && stamp > admission.floor()
+                    && stamp > hearing.shown
                     && !admission.has_unnamed(state.id)
             }
         }

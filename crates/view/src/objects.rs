@@ -321,6 +321,17 @@ impl Objects {
         self.lingering.push_back((now, key));
     }
 
+    /// Takes later news of an object that lingers. Returns whether it is that.
+    pub fn remove_again(&mut self, key: Key, last: Observation, stamp: Stamp) -> bool {
+        let Some(seen) = self.last_seen.get_mut(&key).filter(|it| it.version < last.version) else {
+            return false;
+        };
+        *seen = last;
+        let source = &mut self.entries[key as usize].source;
+        source.stamp = source.stamp.max(stamp);
+        true
+    }
+
     pub fn free_old_keys(&mut self, now: Step) {
         while let Some((then, key)) = self.lingering.pop_front_if(|(then, _)| now - *then >= LINGER)
         {

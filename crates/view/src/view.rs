@@ -635,6 +635,11 @@ impl Scene for View {
         }
     }
 
+    fn remove_again(&mut self, id: ObjectId, last: Observation, stamp: Stamp) -> bool {
+        let key = self.objects.last_key(id);
+        key.is_some_and(|key| self.objects.remove_again(key, last, stamp))
+    }
+
     fn remove_as_read(&mut self, key: Key, last: Observation, by: Stamp) {
         self.remove(key, last, by);
         self.objects.set_was_read(key, true);

@@ -1,7 +1,7 @@
 //! Events of emitters that are on the move.
 
 use meridian_access::{Grant, Role};
-use meridian_world::{Area, Data, Edit, Emission, Layer, ObjectId, Offset, Patch};
+use meridian_world::{Area, Data, Edit, Emission, Land, Layer, ObjectId, Offset, Patch};
 
 use super::script::{SERVICE, create_on, grant_of, move_to, on_layer};
 use crate::town::{Town, pose};
@@ -155,6 +155,37 @@ fn a_subscriber_has_the_state_of_last_words_though_one_entry_makes_and_deletes_i
     let mut messages = town.guests[service].heard[sent_so_far..].iter();
     assert!(messages.any(|(.., message)| message.windows(3).any(|it| it == b"new")));
     assert_eq!(heard(&town, service), [1]);
+}
+
+#[test]
+fn and_of_an_object_that_leaves_and_then_comes_back_only_to_emit() {
+    let (mut town, middle) = (Town::quiet(), pose(50, 50, 1));
+    let service = town.invite(Grant { avatar: Some(LISTENER), ..Grant::new("map", Role::Service) });
+    let mut camera = on_layer(Layer::CAMERA);
+    camera.edit_extras(|it| it.area = Some(Area { min: [0; 2], max: [99_999; 2] }));
+    town.submit(service, LISTENER, Edit::Login(middle, camera));
+    // Its home is under the camera, so each of its changes is made there with no handoff.
+    let land = Land { columns: 2, rows: 2, region_side_mm: 100_000 };
+    let horn = (1000..)
+        .map(ObjectId)
+        .find(|&it| land.home_of(it) == land.region_at(middle.place))
+        .unwrap();
+    for number in 0..5 {
+        town.submit(SERVICE, horn, Edit::Create(middle, Data::default()));
+        town.run(21);
+        town.submit(SERVICE, horn, Edit::Delete);
+        town.step();
+        let sent_so_far = town.guests[service].heard.len();
+        for edit in [Edit::Create(middle, b"new"[..].into()), emit(number, None), Edit::Delete] {
+            town.submit(SERVICE, horn, edit);
+        }
+        town.run(20);
+        let mut messages = town.guests[service].heard[sent_so_far..].iter();
+        let has_state = messages.any(|(.., message)| message.windows(3).any(|it| it == b"new"));
+        assert_eq!(has_state, heard(&town, service).contains(&number));
+    }
+    // In one of the five rounds, a frame falls between the deletion and the event.
+    assert!(heard(&town, service).len() >= 3, "{:?}", heard(&town, service));
 }
 
 #[test]
