@@ -8,7 +8,7 @@ use std::{borrow::Cow, ops::Range};
 
 use bytes::Bytes;
 use meridian_region::{Admission, Answer, Effects, Emitted, Emitter, InGroup, Transition};
-use meridian_world::{Area, Bounds, Land, ObjectId, RegionId, ServerId};
+use meridian_world::{Area, Bounds, HashMap, Land, ObjectId, RegionId, ServerId};
 
 use crate::{
     cohort::Cohort,
@@ -91,6 +91,8 @@ pub struct Edition<'a> {
     shared: Shared,
     /// Where objects have emitted from since they were last published. Mirrors there must hear what came next.
     emitted_from: Vec<(ObjectId, Bounds)>,
+    /// The bounds with which each object last emitted.
+    last_emitters: HashMap<ObjectId, Bounds>,
     reached: usize,
 }
 
@@ -100,7 +102,7 @@ impl<'a> Edition<'a> {
         (audience, subscribers): (&'a Audience, &'a mut [Subscriber]),
         (large_objects, cohort): (&'a mut LargeObjects, Option<&'a mut Cohort>),
     ) -> Self {
-        let (shared, emitted_from) = Default::default();
+        let (shared, emitted_from, last_emitters) = Default::default();
         Self {
             ruler,
             audience,
@@ -109,6 +111,7 @@ impl<'a> Edition<'a> {
             cohort,
             shared,
             emitted_from,
+            last_emitters,
             reached: 0,
         }
     }
@@ -192,14 +195,19 @@ impl<'a> Edition<'a> {
     /// would turn them away once it had this one. So it is sent those first.
     pub fn add_event(
         &mut self,
-        Emitter { id, published, bounds, earlier }: Emitter<'_>,
+        Emitter { id, is_published, published, bounds, earlier }: Emitter<'_>,
         event: &Emitted,
     ) {
         let reaches = [published, Some(bounds)].map(|it| it.map(|it| self.ruler.reach(it)));
         if published != Some(bounds) && self.emitted_from.last() != Some(&(id, bounds)) {
             self.emitted_from.push((id, bounds));
         }
-        let event = Event::Emitted(id, Cow::Borrowed(event));
+        let event = match is_published.then(|| event.without_states()) {
+            Some((bare, versions)) => Event::Emitted(id, Cow::Owned(bare), versions),
+            None => Event::Emitted(id, Cow::Borrowed(event), Vec::new()),
+        };
+        // Whoever was sent the object's last event of this entry has the earlier ones too.
+        let last = self.last_emitters.insert(id, bounds).map(|it| self.ruler.reach(it));
         // If the object is outside the region, the audience's order is no help.
         let limit =
             |it: &Reach| if it.starts_in(self.audience.area) { it.squared } else { u64::MAX };
@@ -212,11 +220,15 @@ impl<'a> Edition<'a> {
         };
         let is_new_to_cohort = self.cohort.as_ref().is_some_and(|it| it.rest().has(id));
         let first = if self.audience.shares(reaches) {
+            let is_first = last.is_none() || !self.audience.shares([last, None]);
             if !self.audience.sharing.is_empty() {
-                tell(published.is_none(), &mut self.shared.up_to_date);
+                tell(is_first && published.is_none(), &mut self.shared.up_to_date);
             }
             if self.audience.has_cohort() {
-                tell(published.is_none() || is_new_to_cohort, &mut self.shared.cohort);
+                tell(
+                    is_first && (published.is_none() || is_new_to_cohort),
+                    &mut self.shared.cohort,
+                );
             }
             self.audience.cohort.end
         } else {
@@ -229,7 +241,8 @@ impl<'a> Edition<'a> {
             if reached || reaches {
                 let is_waiting = is_new_to_cohort && self.audience.cohort.contains(&rank)
                     || self.audience.has_backfills && them.is_untold(self.audience.region, id);
-                tell(!reached || is_waiting, them.events());
+                let is_first = !them.interest().is_reached_by(last);
+                tell(is_first && (!reached || is_waiting), them.events());
                 self.reached = self.reached.max(rank + 1);
             }
         }

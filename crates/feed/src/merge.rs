@@ -72,6 +72,11 @@ pub trait Scene {
     /// It emitted `event`, which the scene may have heard of. A repeat came with a handoff or
     /// a snapshot.
     fn hear(&mut self, _id: ObjectId, _event: Emitted, _is_repeat: bool) {}
+    /// It has just emitted `event`, which may lack the states that it came from. The scene has then been given
+    /// those, at these `versions`, from the object's own up to its root's.
+    fn hear_from_versions(&mut self, id: ObjectId, event: Emitted, _versions: &[Version]) {
+        self.hear(id, event, false);
+    }
     /// A snapshot of `region` begins at `stamp`. Whatever has a lower stamp may have missed changes.
     fn begin_snapshot(&mut self, _region: RegionId, _stamp: Stamp) {}
     /// The scene has everything that `region` did up to `stamp`.
@@ -274,7 +279,9 @@ impl<K: Copy> Merge<K> {
             Event::Gone(id, last, bounds) => {
                 self.take_gone(now, (id, last, bounds), page.stamp, scene)
             }
-            Event::Emitted(id, ref event) => scene.hear(id, Emitted::clone(event), false),
+            Event::Emitted(id, ref event, ref versions) => {
+                scene.hear_from_versions(id, Emitted::clone(event), versions)
+            }
             Event::Left(_, ref child) => self.take_former_child(now, child, scene),
             Event::Repeated(_, ref event) if event.has_expired(page.stamp) => {}
             Event::Repeated(id, ref event) => scene.hear(id, Emitted::clone(event), true),

@@ -154,8 +154,9 @@ pub(crate) enum Event<'a> {
     },
     /// Deleted, or out of reach, as of this version. Unless it is deleted, it comes with its group's bounds.
     Gone(ObjectId, Observation, Option<Bounds>),
-    /// The object has just emitted this.
-    Emitted(ObjectId, Cow<'a, Emitted>),
+    /// The object has just emitted this. If this feed has carried the states that it came from, it has only
+    /// their versions. An event may be a few bytes, and those states many kilobytes.
+    Emitted(ObjectId, Cow<'a, Emitted>, Vec<Version>),
     /// It did so before a handoff or a snapshot. The mirror may have heard of that already.
     Repeated(ObjectId, Cow<'a, Emitted>),
     /// A child left the object before a handoff or a snapshot. The mirror has most likely heard of that.
@@ -207,7 +208,7 @@ impl<'a> Event<'a> {
         match self {
             Self::Present { id, .. }
             | Self::Gone(id, ..)
-            | Self::Emitted(id, _)
+            | Self::Emitted(id, ..)
             | Self::Repeated(id, _)
             | Self::Left(id, _) => *id,
         }
@@ -215,7 +216,7 @@ impl<'a> Event<'a> {
 
     fn fits(&self, land: &Land) -> bool {
         match self {
-            Self::Emitted(_, event) | Self::Repeated(_, event) => event.fits(land),
+            Self::Emitted(_, event, _) | Self::Repeated(_, event) => event.fits(land),
             Self::Left(_, child) => child.fits(land),
             Self::Gone(_, last, _) => last.pose.is_none_or(|pose| pose.fits(land)),
             Self::Present { pose, data, departure, .. } => {

@@ -52,6 +52,8 @@ impl Effects for Unheard {
 pub struct Emitter<'a> {
     /// The object.
     pub id: ObjectId,
+    /// Whether its state has been published. It never is, if the entry changes it again.
+    pub is_published: bool,
     /// The bounds of it or its group as last published, unless it is new.
     pub published: Option<Bounds>,
     /// Those bounds now.

@@ -101,6 +101,13 @@ impl Emitted {
         })
     }
 
+    /// The same event without the states of its origin, and the versions that those had.
+    pub fn without_states(&self) -> (Self, Vec<Version>) {
+        let mut bare = self.clone();
+        let Line(states) = std::mem::take(&mut bare.origin.line);
+        (bare, states.iter().map(|it| it.version).collect())
+    }
+
     /// Whether it is too old to pass on when the cluster's clock reads `now`.
     pub fn has_expired(&self, now: Stamp) -> bool {
         now.0.saturating_sub(self.order.stamp.0) > Self::LIFE_US

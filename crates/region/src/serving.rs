@@ -214,11 +214,13 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
         let Some(mut event) = Emitted::new(id, emission, *stamp, forest, land) else { return };
         let Some(bounds) = forest.root_of(id).record.bounds() else { return };
         let record = &mut forest[id];
-        let published = match self.unpublished.as_ref().filter(|_| record.parent().is_none()) {
+        let run = self.unpublished.as_ref().filter(|_| record.parent().is_none());
+        let published = match run {
             Some(run) => run.before.map(|pose| record.bounds_at(pose)),
             None => Some(bounds),
         };
-        effects.emitted(Emitter { id, published, bounds, earlier: record.events.all() }, &event);
+        let (is_published, earlier) = (run.is_none(), record.events.all());
+        effects.emitted(Emitter { id, is_published, published, bounds, earlier }, &event);
         if !rules.are_since_5() {
             event.origin = Origin::default();
         }

@@ -15,6 +15,8 @@ const MAX_BYTES: usize = 64 << 20;
 pub(crate) struct Logged {
     pub id: ObjectId,
     pub event: Emitted,
+    /// About how much memory that takes.
+    pub bytes: usize,
     /// The step in which it came.
     pub came: Step,
     /// It came by way of a handoff or a snapshot, so it is older than that.
@@ -45,7 +47,7 @@ impl EventLog {
             return;
         }
         self.newest.insert(logged.id, order);
-        self.bytes += logged.event.bytes();
+        self.bytes += logged.bytes;
         self.events.push_back(logged);
         while self.events.len() > MAX_EVENTS || self.bytes > MAX_BYTES {
             self.forget_oldest();
@@ -59,9 +61,9 @@ impl EventLog {
     }
 
     fn forget_oldest(&mut self) {
-        let Some(Logged { id, event, .. }) = self.events.pop_front() else { return };
+        let Some(Logged { id, event, bytes, .. }) = self.events.pop_front() else { return };
         self.first += 1;
-        self.bytes -= event.bytes();
+        self.bytes -= bytes;
         self.forgotten = self.forgotten.max(event.order.stamp);
         if self.newest.get(&id) == Some(&event.order) {
             self.newest.remove(&id);

@@ -131,12 +131,14 @@ impl<'a> Prelude<'a> {
     fn is_news(&self, state: &Object, logged: &Logged) -> bool {
         let Viewer { admission, hearing, .. } = self.viewer;
         let stamp = logged.event.order.stamp;
+        // While an event waits, frames go out with what has come after it.
+        let is_fresh = logged.is_fresh && logged.came > self.viewer.looked;
         match (self.version_held(state.id), self.members.get(&state.id).map(|it| it.name)) {
             (Some(held), _) => held < state.version,
             (None, Some(Name::Handle(_))) => false,
             (None, Some(Name::Position(_))) => stamp > hearing.shown_before(),
             (None, None) => {
-                (logged.is_fresh || stamp > hearing.listened)
+                (is_fresh || stamp > hearing.listened)
                     && stamp > hearing.shown
                     && !admission.has_unnamed(state.id)
             }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use meridian_feed::{Observation, Scene};
 use meridian_index::{Eye, Index, Mask, prefetch};
-use meridian_region::Emitted;
+use meridian_region::{Emitted, Line};
 use meridian_world::{
     Data, Extras, Land, Layer, Layers, MAX_GROUP_DEPTH, Object, ObjectId, Place, Pose, RegionId,
     Stamp, Threshold, Version, Viewpoint, World,
@@ -439,6 +439,18 @@ impl View {
         }
     }
 
+    /// Keeps an event that takes so many `bytes`, with what must be known of the mirror at this moment.
+    fn log_event(&mut self, id: ObjectId, bytes: usize, event: Emitted, is_repeat: bool) {
+        self.horizon = self.horizon.max(event.order.stamp);
+        let pose = self.observe(id).and_then(|it| it.pose);
+        let is_in_step =
+            pose.is_some_and(|it| (it.place, it.size_mm) == (event.pose.place, event.pose.size_mm));
+        let is_newest =
+            |it: &Object| self.observe(it.id).is_none_or(|own| own.version <= it.version);
+        let (is_fresh, came) = (event.origin.line.0.iter().all(is_newest), self.now + 1);
+        self.events.push(Logged { id, event, bytes, came, is_repeat, is_in_step, is_fresh });
+    }
+
     fn note_arrival(&mut self, id: ObjectId) {
         if self.groups.children_of(id).next().is_some() {
             self.arrived_parents.push(id);
@@ -646,13 +658,18 @@ impl Scene for View {
     }
 
     fn hear(&mut self, id: ObjectId, event: Emitted, is_repeat: bool) {
-        let pose = self.observe(id).and_then(|it| it.pose);
-        let is_in_step =
-            pose.is_some_and(|it| (it.place, it.size_mm) == (event.pose.place, event.pose.size_mm));
-        let is_newest =
-            |it: &Object| self.observe(it.id).is_none_or(|own| own.version <= it.version);
-        let (is_fresh, came) = (event.origin.line.0.iter().all(is_newest), self.now + 1);
-        self.events.push(Logged { id, event, came, is_repeat, is_in_step, is_fresh });
+        self.log_event(id, event.bytes(), event, is_repeat);
+    }
+
+    fn hear_from_versions(&mut self, id: ObjectId, mut event: Emitted, versions: &[Version]) {
+        // The states share their data with the mirror, so they don't count.
+        let bytes = event.bytes();
+        let upward = std::iter::successors(self.get(id), |below| self.get(below.data.parent()?));
+        let states = Vec::from_iter(upward.take(versions.len()));
+        if !states.is_empty() && states.iter().map(|it| &it.version).eq(versions) {
+            event.origin.line = Line(states.into_iter().cloned().collect());
+        }
+        self.log_event(id, bytes, event, false);
     }
 
     fn begin_snapshot(&mut self, region: RegionId, stamp: Stamp) {

@@ -208,7 +208,8 @@ fn a_small_riders_event_goes_to_every_mirror_that_has_its_group() {
         let mut edition = publisher.edition(region.id());
         let bounds = Pose { size_mm, ..small }.into();
         let (id, published) = (ObjectId(7), Some(bounds));
-        edition.add_event(Emitter { id, published, bounds, earlier: &[] }, &event);
+        edition
+            .add_event(Emitter { id, is_published: true, published, bounds, earlier: &[] }, &event);
         let reached = edition.finish();
         publisher.publish(&region, reached);
         let pages = pages(&mut publisher);

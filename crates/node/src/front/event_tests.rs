@@ -184,8 +184,8 @@ fn and_of_an_object_that_leaves_and_then_comes_back_only_to_emit() {
         let has_state = messages.any(|(.., message)| message.windows(3).any(|it| it == b"new"));
         assert_eq!(has_state, heard(&town, service).contains(&number));
     }
-    // In one of the five rounds, a frame falls between the deletion and the event.
-    assert!(heard(&town, service).len() >= 3, "{:?}", heard(&town, service));
+    // In some rounds, a frame falls between the deletion and the event.
+    assert!(!heard(&town, service).is_empty());
 }
 
 #[test]
@@ -202,4 +202,20 @@ fn a_rider_that_shifts_in_its_seat_hears_what_was_said_between_two_jumps_to_anot
         town.run(60);
     }
     assert_eq!(riders.map(|it| heard(&town, it)), [(); 2].map(|()| Vec::from_iter(0..10)));
+}
+
+#[test]
+fn events_do_not_each_take_their_emitters_state_to_other_servers() {
+    let mut town = Town::quiet();
+    // Both servers mirror a giant.
+    town.submit(SERVICE, BUS, Edit::Create(pose(10, 10, 100_000), [7; 1000][..].into()));
+    town.submit(SERVICE, HORN, create_on(BUS));
+    town.run(50);
+    (0..200).for_each(|number| town.submit(SERVICE, HORN, emit(number, None)));
+    let bytes_of_a_step = |_| {
+        town.step();
+        town.packets.iter().map(|(_, packet)| packet.len()).sum::<usize>()
+    };
+    let bytes: usize = (0..20).map(bytes_of_a_step).sum();
+    assert!((4000..40_000).contains(&bytes), "{bytes} bytes");
 }

@@ -397,6 +397,30 @@ fn a_state_from_outside_the_area_is_not_shown_for_the_sake_of_a_child_that_has_b
 }
 
 #[test]
+fn an_event_that_has_waited_brings_no_parent_back_that_has_come_and_gone_meanwhile() {
+    const CART: u64 = 3;
+    let (mut stage, mut client) = scene();
+    subscribe(&mut stage, [0, 200]);
+    stage.step([&mut client]);
+    // The event is from the cart, and the mirror has yet to hear that the bell has been hung on that.
+    let mut twin = stage.twin();
+    [BELL, CART].into_iter().for_each(|id| twin.put(id, east(20)));
+    twin.edit(BELL, |it| {
+        (it.pose.place, it.data) =
+            (Offset::default().into(), it.data.clone().with_parent(Some(ObjectId(CART))));
+    });
+    stage.put(CART, east(20));
+    stage.view.hear(ObjectId(BELL), event(&twin, BELL, 10, 1), false);
+    stage.source.stamp = Stamp(11);
+    stage.put(CART, east(21));
+    story_of_a_step(&mut stage, &mut client);
+    stage.remove(CART);
+    story_of_a_step(&mut stage, &mut client);
+    stage.remove(BELL);
+    assert_eq!(story_of_a_step(&mut stage, &mut client), [(BELL, None)]);
+}
+
+#[test]
 fn an_event_waits_for_a_state_that_the_mirror_has_yet_to_get() {
     let (mut stage, mut client) = scene();
     subscribe(&mut stage, [0, 200]);
