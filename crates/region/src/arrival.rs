@@ -6,10 +6,11 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Effects, Shipment, attaching,
     commit::{Before, Commit},
+    excursion,
     expiry::Silence,
     forest::Forest,
     group::Group,
-    handoff::Handoff,
+    handoff::{Handoff, Visit},
     record::Record,
 };
 
@@ -69,8 +70,7 @@ impl<E: Effects> Arrivals<'_, '_, E> {
                     self.put([(id, *record)]);
                 }
                 Handoff::Group { group, visit: Some(visit), .. } if self.is_new(&group) => {
-                    self.put(group.0);
-                    attaching::receive(self.commit, &visit);
+                    self.take_visitor(group, &visit);
                 }
                 Handoff::Group { group, .. } => self.take_group(group),
                 Handoff::Note(note) => self.commit.exchange.hear(source, note, self.commit.forest),
@@ -128,6 +128,15 @@ impl<E: Effects> Arrivals<'_, '_, E> {
         }));
     }
 
+    fn take_visitor(&mut self, group: Group, visit: &Visit) {
+        let (top, is_an_excursion) = (group.root(), group.anchor().is_some());
+        self.put(group.0);
+        match is_an_excursion {
+            true => excursion::arrive(self.commit, top, Some(visit)),
+            false => attaching::receive(self.commit, visit),
+        }
+    }
+
     fn take_group(&mut self, group: Group) {
         let (root, record) = &group.0[0];
         let root = *root;
@@ -144,9 +153,12 @@ impl<E: Effects> Arrivals<'_, '_, E> {
     /// Takes a group that may belong in any region, and sends it there. Even one object goes as a
     /// group, since that counts as progress though it takes no version.
     fn take_from_anywhere(&mut self, group: Group) {
-        let root = group.root();
+        let (top, is_an_excursion) = (group.root(), group.anchor().is_some());
         self.put(group.0);
-        self.commit.publish_groups(Before::of_visitor(self.commit.forest, root));
+        match is_an_excursion {
+            true => excursion::arrive(self.commit, top, None),
+            false => self.commit.publish_groups(Before::of_visitor(self.commit.forest, top)),
+        }
     }
 
     /// Takes a group of which some ids have records here already. For each of those ids, a live object

@@ -1,6 +1,6 @@
 //! The mirror's objects, indexed and encoded for all of a server's viewers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_feed::{Observation, Scene};
 use meridian_index::{Eye, Index, Mask, prefetch};
@@ -67,6 +67,8 @@ pub struct View {
     leaving: BTreeMap<Key, (Observation, Stamp)>,
     /// Parents that another region or a snapshot has told of since the last step. Their children should have come too.
     arrived_parents: Vec<ObjectId>,
+    /// Children that are in mid-handoff without their parents, on the way to another parent or back.
+    lone_children: BTreeSet<Key>,
     /// One for each length of tick, from 1 step up.
     staggers: Vec<Stagger>,
     has_an_avatar_jumped: bool,
@@ -99,6 +101,7 @@ impl View {
             frame_notes: FrameNotes::default(),
             leaving: BTreeMap::new(),
             arrived_parents: Vec::new(),
+            lone_children: BTreeSet::new(),
             staggers: (1..=config.tick()).map(Stagger::new).collect(),
             has_an_avatar_jumped: false,
             came_back_unchanged: 0,
@@ -469,6 +472,29 @@ impl View {
         self.note_arrival(id);
     }
 
+    /// An object has gone into a handoff, or come out of one. A parent that went with it was told of first.
+    #[cold]
+    fn note_company(&mut self, key: Key) {
+        let child = self.objects.entry(key);
+        let parent = child.object.data.parent().map(|id| self.objects.find(id, None));
+        let is_apart =
+            |it: Option<Key>| it.is_none_or(|it| self.objects.entry(it).source != child.source);
+        match child.source.region.is_none() && parent.is_some_and(is_apart) {
+            true => self.lone_children.insert(key),
+            false => self.lone_children.remove(&key),
+        };
+    }
+
+    /// Whether it set out on its own, and one of its ancestors has been told of since. Those wait for
+    /// its outcome, so by then it may have had another parent.
+    fn is_alone_and_overtaken(&self, key: Key) -> bool {
+        let stamp = |key| self.objects.entry(key).source.stamp;
+        let parent =
+            |&key: &Key| self.objects.find(self.objects.entry(key).object.data.parent()?, None);
+        let upward = std::iter::successors(Some(key), parent).take(MAX_GROUP_DEPTH + 1);
+        self.lone_children.contains(&key) && upward.skip(1).any(|it| stamp(it) > stamp(key))
+    }
+
     /// A group is handed off whole. So if another region has told of an object's parent since, the
     /// object had left that parent by then, and its own region's feed is late. A snapshot tells of
     /// a group whole too, so the same holds if one has told of the parent and not of the object.
@@ -482,6 +508,7 @@ impl View {
                 None => self.objects.is_outrun(key),
             };
             is_apart && parent.stamp > child.source.stamp
+                || self.is_alone_and_overtaken(key)
                 || self.is_snapshot_between(child.source.stamp, parent)
         })
     }
@@ -503,6 +530,10 @@ impl View {
                 self.place_on_layer(key, Layer::CAMERA);
             }
         }
+        let overtaken = self.lone_children.iter().filter(|&&key| self.is_alone_and_overtaken(key));
+        for key in Vec::from_iter(overtaken.copied()) {
+            self.place_on_layer(key, Layer::CAMERA);
+        }
     }
 
     /// Puts a child on its group's `layer`, unless it has been left behind.
@@ -523,6 +554,7 @@ impl View {
     fn take_out(&mut self, key: Key, (last, stamp): (Observation, Stamp)) {
         self.objects.entry_mut(key).source = Source { region: None, stamp };
         self.objects.remove(key, last, self.now + 1);
+        self.lone_children.remove(&key);
         let object = &self.objects.entry(key).object;
         if !self.groups.includes(object) {
             return self.index.remove(key);
@@ -562,6 +594,7 @@ impl Scene for View {
             self.records.add(key);
             self.property_changes.forget(key);
             self.groups.forget_layer(key);
+            source.region.is_none().then(|| self.note_company(key));
             key
         };
         self.index_layer(key);
@@ -620,6 +653,9 @@ impl Scene for View {
                 true => self.place(key),
                 false => self.index.set(key, pose.place, pose.size_mm),
             }
+        }
+        if old.region.is_none() || source.region.is_none() {
+            self.note_company(key);
         }
     }
 

@@ -105,6 +105,30 @@ fn a_late_child_is_not_dropped_for_where_it_was_before_its_parent_moved_on() {
 }
 
 #[test]
+fn nor_is_one_that_has_set_out_for_another_parent() {
+    let hide = |stage: &mut Stage| {
+        stage.edit(VAN, |van| van.data.edit_extras(|extras| extras.layer = ROOM));
+    };
+    let ways: [fn(&mut Stage); 2] = [hide, |it| it.put(VAN, east(400))];
+    for leave in ways {
+        let (mut stage, _) = ride(Layer::PUBLIC);
+        stage.remove(AVATAR);
+        stage.put(BYSTANDER, east(1));
+        let mut client = watch(&mut stage, BYSTANDER);
+        stage.tick_clock();
+        let (key, friend) = &stage.live[&FRIEND];
+        let away = Source { region: None, ..stage.source };
+        stage.view.update(*key, friend.version, &friend.pose, None, away);
+        assert_eq!(size_after_a_step(&mut stage, &mut client), 3);
+        assert!(!stage.view.is_overdue(&client.viewer));
+
+        stage.tick_clock();
+        leave(&mut stage);
+        (0..5).for_each(|_| assert_eq!(size_after_a_step(&mut stage, &mut client), 3));
+    }
+}
+
+#[test]
 fn a_deleted_parent_enters_no_set_for_the_sake_of_a_late_child() {
     let (mut stage, _) = ride(Layer::PUBLIC);
     stage.put(NEWCOMER, east(1));
