@@ -28,4 +28,4 @@ The narrower check of `UNAVAILABLE` found [W16](bug-w16-short-silence-counts-as-
 
 - A player's change that waits for its view is refused as `UNAVAILABLE` after 2 s, with no region stopped. So a claim, or a change that names a parent or a private layer, may still get that answer in any fault.
 - A change that was under way during a forced recovery may have been made in the lost part of the log. If it is answered with a version that has leapt, it counts as unanswered.
-- If a recovery commits a version again with another content, or several unanswered changes make an id's first version, the id is not traced from there on. That befalls about one object in each such run. The smaller checker still holds its frames and its loss to the promises.
+- If a recovery commits a version again with another content, or several unanswered changes make an id's first version, the id is not traced from there on. That befalls one or two objects in each such run. The smaller checker still holds its frames and its loss to the promises.

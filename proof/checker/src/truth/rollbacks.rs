@@ -42,8 +42,10 @@ impl Rollbacks {
         let mut woven = commits.clone();
         date_in_order(&mut woven);
         // A record that no change has reached is no earlier version, but a new beginning.
-        for version in self.restored.iter().filter(|&&it| it as u32 > 0) {
-            woven.entry(*version).and_modify(|it| it.origin = Origin::Restoration);
+        for &version in self.restored.iter().filter(|&&it| it as u32 > 0) {
+            // One that was away from its parent is first reported once it is back, or has been detached.
+            let first = woven.range_mut(version..=version + 1).next();
+            first.into_iter().for_each(|(_, it)| it.origin = Origin::Restoration);
         }
         let commits = Vec::from_iter(woven.iter());
         let epochs = Vec::from_iter(commits.chunk_by(|one, next| epoch(*one.0) == epoch(*next.0)));
