@@ -5,6 +5,7 @@ State: fixed, as far as any cause is known.
 **How it showed.** It was found by reading. The bench's tests draw their seeds at random, the property tests draw their cases, and some tests depended on how much a machine gets done in a few seconds. The tests of real processes had never been run on two cores.
 
 **What was tried.** All the Rust tests that use real time passed on two cores. The tests of real processes passed again with six busy loops on those two cores.
+With twelve loops, and eight tests at a time, the bench's test of attacks failed in one run of two, since a cheat seemed to work. More such runs showed a second. The table has both.
 Every property test passed with `PROPTEST_CASES=12800`, which is 50 times the usual number.
 
 **Fix.** Each test that a slow machine could fail now waits for what it needs.
@@ -12,6 +13,8 @@ Every property test passed with `PROPTEST_CASES=12800`, which is 50 times the us
 | test | what it assumed | now |
 | --- | --- | --- |
 | `every_attack_is_played_and_breaks_nothing` | 4 s are enough for 100 dials, and for each attack to get going | It plays for longer if the same counts weren't reached. No run may let an attack through. |
+| The cheat `oversized_claims` | Any two different answers give a hidden object away | A round in which a change is `UNAVAILABLE` is given up, and counts as not played. |
+| The cheat `free_pings` | The server has read the pings within half a second | A second read must be answered too, once the first has shown that it has. |
 | Three tests of tokens in `forbidden.rs`, and one in the TypeScript SDK | A client connects and renews within its token's 5 s | They begin again with a longer token, but only if the first had run out before they were set up. |
 | The Rust SDK's tests | No client is out of touch for a grace of 4 s | Only the tests of the grace and of faults have that one. |
 | `a_cluster_that_stays_away…`, `only_a_trusted_server_is_spoken_to` | A running server answers within 1 or 2 s | They wait for it. |

@@ -190,10 +190,16 @@ fn change_vehicles(round: &mut Round) -> Result<bool> {
 
 /// Ten seconds' worth of the player's rate, after which it should not be read for eight.
 fn free_pings(round: &mut Round) -> Result<bool> {
+    let began = Instant::now();
     round.player.connection.ping(1000);
     round.player.wait(SHOWING, |_| false);
-    round.player.connection.read(round.avatar);
-    Ok(round.player.wait(2 * SHOWING, |it| it.has_reading()))
+    // A slow server may take the first read in together with the pings, and so before it counts them.
+    let is_read = [1, 2].into_iter().all(|count| {
+        round.player.connection.read(round.avatar);
+        round.player.wait(2 * SHOWING, |it| it.readings() == count)
+    });
+    anyhow::ensure!(began.elapsed() < Duration::from_secs(8), "the pings were paid for meanwhile");
+    Ok(is_read)
 }
 
 /// Has the service make a public object that is free to claim, and the player claim it.

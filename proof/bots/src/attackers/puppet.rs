@@ -50,14 +50,16 @@ impl Puppet {
         self.connection.submit(&[(self.sequence, Change { id, edit, expected: None })]);
     }
 
-    /// Sends a change, and returns its answer.
+    /// Sends a change, and returns its answer. `UNAVAILABLE` says only that the cluster is too slow.
     pub fn attempt(&mut self, id: ObjectId, edit: Edit) -> Result<Outcome> {
         self.send(id, edit);
         let sent = self.sequence;
-        self.expect(|news| match news {
+        let outcome = self.expect(|news| match news {
             News::Answer { sequence, outcome } if sequence == sent => Some(outcome),
             _ => None,
-        })
+        })?;
+        ensure!(outcome != Err(Refusal::Unavailable), "a change was refused as unavailable");
+        Ok(outcome)
     }
 
     /// The same, for a change without which the round can't go on.
@@ -74,9 +76,9 @@ impl Puppet {
             })
     }
 
-    /// Whether the answer to a read has come.
-    pub fn has_reading(&self) -> bool {
-        self.news.iter().any(|news| matches!(news, News::Reading(_)))
+    /// How many answers to reads have come, and are unread.
+    pub fn readings(&self) -> usize {
+        self.news.iter().filter(|news| matches!(news, News::Reading(_))).count()
     }
 
     /// Reads until `id` is in its set.

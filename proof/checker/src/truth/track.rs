@@ -446,7 +446,10 @@ impl Track {
 
     /// When the login that was scheduled for `login_at` was taken over, if it ever was.
     pub fn takeover_of(&self, login_at: Time) -> Option<Time> {
-        let own = self.logins.iter().position(|&login| login == login_at)?;
+        let Some(own) = self.logins.iter().position(|&login| login == login_at) else {
+            // A login that was answered across a forced recovery has no known version.
+            return self.logins.iter().copied().find(|&it| self.is_rolled_back && it > login_at);
+        };
         self.logins.get(own + 1).copied()
     }
 
