@@ -256,7 +256,7 @@ impl<E: Effects> Commit<'_, E> {
                 .extend(present.into_iter().filter(|it| !former.contains(it)).map(|it| (it, id)));
         }
         for (ancestor, id) in returns {
-            self.forest[ancestor].links_mut().former_children.forget(id);
+            self.forest[ancestor].links_mut().former_children.note_gain(id, self.stamp);
         }
         for (ancestor, news) in news {
             self.forest[ancestor].links_mut().former_children.extend(news);

@@ -55,19 +55,24 @@ impl FormerChild {
     }
 }
 
-/// The last leaving of each object that has not come back since, oldest first. Within one entry, parents precede their children.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct FormerChildren(Vec<FormerChild>);
+pub(crate) struct FormerChildren {
+    /// The last leaving of each object that has not come back since. Within one entry's news, parents
+    /// precede their children.
+    news: Vec<FormerChild>,
+    /// When anything last came to hang from the object, directly or not.
+    last_gain: Stamp,
+}
 
 impl FormerChildren {
     pub fn all(&self) -> &[FormerChild] {
-        &self.0
+        &self.news
     }
 
     /// Keeps the `news` of one entry.
     pub fn extend(&mut self, news: Vec<FormerChild>) {
-        news.iter().for_each(|it| self.forget(it.id));
-        self.0.extend(news);
+        self.news.retain(|old| news.iter().all(|new| new.id != old.id));
+        self.news.extend(news);
         Self::limit(&mut [self]);
     }
 
@@ -85,44 +90,40 @@ impl FormerChildren {
         news
     }
 
-    /// Gives such news to their former `parent` and its ancestors. It may come late, when an object has
-    /// been back, so it never takes the place of newer news.
+    /// Gives such news to their former `parent` and its ancestors. It may come so late that an object has
+    /// been back, and a client has later states of it. So an ancestor that has gained anything since turns it down.
     pub fn leave_with(&self, parent: ObjectId, forest: &mut Forest) {
+        let Some(stamp) = self.news.first().map(|it| it.stamp) else { return };
         for ancestor in Vec::from_iter(forest.upward(parent).map(|it| it.id)) {
-            let is_back = |id| forest.has(id) && forest.upward(id).any(|it| it.id == ancestor);
-            let known = forest[ancestor].former_children();
-            let is_known =
-                |new: &FormerChild| known.iter().any(|it| it.id == new.id && it.stamp >= new.stamp);
-            let news = Vec::from_iter(
-                self.0.iter().filter(|it| !is_back(it.id) && !is_known(it)).cloned(),
-            );
-            if !news.is_empty() {
-                forest[ancestor].links_mut().former_children.extend(news);
+            let own = &mut forest[ancestor].links_mut().former_children;
+            if own.last_gain <= stamp {
+                own.extend(self.news.clone());
             }
         }
     }
 
-    /// The object hangs here again. A client may then have later states of it than its news.
-    pub fn forget(&mut self, id: ObjectId) {
-        self.0.retain(|it| it.id != id);
+    /// An object has come to hang here, perhaps again. A client may then have later states of it than its news.
+    pub fn note_gain(&mut self, id: ObjectId, now: Stamp) {
+        self.news.retain(|it| it.id != id);
+        self.last_gain = now;
     }
 
     /// Drops the news from before `horizon`.
     pub fn forget_before(&mut self, horizon: Stamp) {
-        self.0.retain(|it| it.stamp >= horizon);
-        self.0.shrink_to(2 * self.0.len());
+        self.news.retain(|it| it.stamp >= horizon);
+        self.news.shrink_to(2 * self.news.len());
     }
 
     /// Holds a group to the limits of one object, since one move hands all of it off.
     pub fn limit_group<'a>(records: impl Iterator<Item = &'a mut Record>) {
         let lists = records.filter_map(|it| Some(&mut it.links.as_mut()?.former_children));
-        Self::limit(&mut Vec::from_iter(lists.filter(|it| !it.0.is_empty())));
+        Self::limit(&mut Vec::from_iter(lists.filter(|it| !it.news.is_empty())));
     }
 
     /// The newest entry's news is spared. It weighs no more than the group did before that entry, for
     /// each ancestor.
     fn limit(lists: &mut [&mut Self]) {
-        let mut all = Vec::from_iter(lists.iter_mut().flat_map(|it| &mut it.0));
+        let mut all = Vec::from_iter(lists.iter_mut().flat_map(|it| &mut it.news));
         all.sort_by_key(|it| std::cmp::Reverse(it.stamp));
         let Some(newest) = all.first().map(|it| it.stamp) else { return };
         let last_to_go = all.get(MAX_KEPT).map(|it| it.stamp);

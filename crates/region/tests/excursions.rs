@@ -153,6 +153,8 @@ fn a_passenger_may_step_onto_a_crate_that_turns_out_to_stay_on_its_bus() {
 #[test]
 fn a_bus_keeps_the_news_of_a_crate_that_has_stayed_on_the_ship() {
     let (mut stage, [bus, cargo, ship]) = harbour();
+    // Only a real host sees to it that stamps rise from region to region.
+    pass_time(&mut stage.regions, Duration::from_millis(1));
     stage.edit(cargo, attach(ship)).and(stage.edit(bus, Edit::Delete)).unwrap();
     let answer = serve(&mut stage.regions, 2, Operation::ReadFormerChildren(ObjectId(bus)));
     let Answer::FormerChildren(news) = answer else { panic!("{answer:?}") };

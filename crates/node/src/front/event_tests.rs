@@ -1,7 +1,7 @@
 //! Events of emitters that are on the move.
 
 use meridian_access::{Grant, Role};
-use meridian_world::{Area, Data, Edit, Emission, Land, Layer, ObjectId, Offset, Patch};
+use meridian_world::{Area, Data, Edit, Emission, Land, Layer, ObjectId, Patch};
 
 use super::script::{SERVICE, create_on, grant_of, move_to, on_layer};
 use crate::town::{Town, pose};
@@ -186,22 +186,6 @@ fn and_of_an_object_that_leaves_and_then_comes_back_only_to_emit() {
     }
     // In some rounds, a frame falls between the deletion and the event.
     assert!(!heard(&town, service).is_empty());
-}
-
-#[test]
-fn a_rider_that_shifts_in_its_seat_hears_what_was_said_between_two_jumps_to_another_server() {
-    let (mut town, riders) = town_with_riders();
-    let legs = [([40, 10], [190, 190]), ([160, 190], [10, 10])];
-    for (number, ([via_x_m, via_y_m], [x_m, y_m])) in (0..10).zip(legs.into_iter().cycle()) {
-        town.submit(SERVICE, BUS, move_to(pose(via_x_m, via_y_m, 1).place));
-        town.submit(SERVICE, BUS, emit(number, Some(5000)));
-        let seat = Offset::new(100 * i32::from(number), 500, 0);
-        town.submit(SERVICE, LISTENER, Edit::Update(Patch::move_to_offset(seat)));
-        town.run(usize::from(number / 4));
-        town.submit(SERVICE, BUS, move_to(pose(x_m, y_m, 1).place));
-        town.run(60);
-    }
-    assert_eq!(riders.map(|it| heard(&town, it)), [(); 2].map(|()| Vec::from_iter(0..10)));
 }
 
 #[test]

@@ -150,11 +150,22 @@ fn a_viewer_that_was_in_range_hears_a_whisper_though_it_boards_and_squints_as_th
 
 #[test]
 fn a_rider_whose_view_has_followed_the_van_hears_what_was_said_on_the_way() {
+    assert_eq!(heard_after_following_the_van(|_| {}), 1);
+}
+
+#[test]
+fn and_so_it_does_if_it_has_shifted_in_its_seat_too() {
+    assert_eq!(heard_after_following_the_van(|it| it.put(AVATAR, Offset::new(0, 50, 0).into())), 1);
+}
+
+/// The new mirror has the whisper only as a repeat, and the riders as they are after what follows it `then`.
+fn heard_after_following_the_van(then: impl FnOnce(&mut Stage)) -> usize {
     let (mut old, _) = ride(Layer::PUBLIC);
     let mut client = old.connect(AVATAR, 0, Set::default());
     step(&mut old, &mut client.viewer, &mut client.set);
     old.put(VAN, east(-400));
     let whisper = whisper_of(&old, FRIEND);
+    then(&mut old);
     old.put(VAN, east(100));
 
     let mut new = Stage::new().fed_by(Source { region: Some(RegionId(0)), stamp: Stamp(9) });
@@ -168,7 +179,7 @@ fn a_rider_whose_view_has_followed_the_van_hears_what_was_said_on_the_way() {
     }
     let held = old.export(&client);
     new.open(&mut client, &held);
-    assert_eq!(step(&mut new, &mut client.viewer, &mut client.set).1, 1);
+    step(&mut new, &mut client.viewer, &mut client.set).1
 }
 
 /// What is carried off the land counts as being at its edge, so a turn can bring two riders nearer.

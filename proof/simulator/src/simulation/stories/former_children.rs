@@ -63,7 +63,8 @@ fn check(fate: Part, way: Cart) {
     let placement = scenario.placement();
     let depot = placement[DEPOT.index()][0];
     let (yard, start) = (&placement[YARD.index()], after_opening(0));
-    let [cart, part, label, barge, viewer] =
+    // Of the changes in one batch, those of lower ids go first.
+    let [part, label, cart, barge, viewer] =
         [0, 1, 2, 3, 4].map(|nth| scenario.ids_of(DEPOT).nth(nth).unwrap());
 
     let mut builder = Role { entrance: Some(depot), ..Role::default() };
@@ -96,7 +97,9 @@ fn check(fate: Part, way: Cart) {
         cart,
         Edit::Delete,
     );
-    scenario.roles = vec![builder, Role::viewer(start, viewer, spot(LOOKOUT, 0))];
+    let lookout = placement[LOOKOUT.index()][0];
+    let watcher = Role { entrance: Some(lookout), ..Role::viewer(start, viewer, spot(LOOKOUT, 0)) };
+    scenario.roles = vec![builder, watcher];
 
     scenario.faults.push(if way == Cart::Missed {
         let servers = (0..scenario.machines.len()).collect();
@@ -104,6 +107,10 @@ fn check(fate: Part, way: Cart) {
     } else {
         lose_the_yards_feed(&placement)
     });
+    if way == Cart::Missed {
+        // Its frames would otherwise only be held up.
+        scenario.strike(Blow::Kill, &[lookout], after_opening(2005), Duration::from_secs(14));
+    }
     scenario.strike(Blow::Kill, &yard[..2], after_opening(2200), Duration::from_secs(14));
     scenario.quiet = scenario.healed;
 
