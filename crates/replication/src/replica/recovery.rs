@@ -248,6 +248,15 @@ impl Replica {
             .then(|| survey.obstacle())?
     }
 
+    /// The servers that were asked about a stopped region, and haven't answered.
+    pub(super) fn unheard(&self, cx: &Context) -> Vec<ServerId> {
+        if self.obstacle(cx).is_none() {
+            return Vec::new();
+        }
+        let survey = self.survey(cx);
+        survey.to_ask().into_iter().filter(|server| survey.report_of(*server).is_none()).collect()
+    }
+
     /// Whether the voters that answer could commit, if they are a majority.
     pub(super) fn hears_enough_domains(&self, cx: &Context) -> bool {
         let (survey, domains) = (self.survey(cx), &cx.roster.domains);

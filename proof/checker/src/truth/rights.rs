@@ -215,7 +215,7 @@ impl Asked {
 pub(crate) struct Tenure {
     pub holder: Option<ObjectId>,
     pub is_claimable: bool,
-    term: u64,
+    pub term: u64,
     /// When the change that began the term was scheduled.
     pub since: Time,
 }

@@ -7,12 +7,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_checker::StateLog;
 use meridian_region::{
-    Admission, Answer, Effects, Emitted, Emitter, Entry, Region, Transition, Unheard,
+    Admission, Affected, Answer, Effects, Emitted, Emitter, Entry, Region, Transition, Unheard,
 };
 use meridian_replication::Event;
-use meridian_world::{HashMap, Hashing, Moment, Object, ObjectId, RegionId, ServerId, Version};
+use meridian_world::{
+    HashMap, Hashing, Land, Moment, Object, ObjectId, RegionId, ServerId, Version,
+};
 
-use super::excursions::Excursions;
+use super::{censuses::Censuses, excursions::Excursions, visits::Visits};
 
 /// Real servers list their tables in different orders, and must still agree.
 const FOLLOWERS_SECRET: u64 = 0x5EED;
@@ -21,6 +23,8 @@ pub(super) struct Commits {
     /// By server and region. The first applies entries as an owner does, and the second as a follower.
     shadows: BTreeMap<(usize, RegionId), [Region; 2]>,
     pub stock: Stock,
+    /// A recovery has been forced.
+    pub is_recovering: bool,
     #[cfg(feature = "planted-bugs")]
     pub bug: Option<meridian_region::Bug>,
 }
@@ -31,19 +35,21 @@ pub(super) struct Stock {
     versions: HashMap<(ObjectId, Version), Option<Object>>,
     /// Each id's highest version, and the region that has it or is about to.
     newest: HashMap<ObjectId, (Version, RegionId)>,
-    /// Since when each loose object has been in that region, unless it is still on its way there.
-    arrived: HashMap<ObjectId, Moment>,
     /// When the last of them was.
     pub changed_at: Moment,
+    pub visits: Visits,
+    pub censuses: Censuses,
     excursions: Excursions,
 }
 
 impl Commits {
-    pub fn new(log: StateLog) -> Self {
-        let (versions, newest, arrived, changed_at, excursions) = Default::default();
+    pub fn new(log: StateLog, land: Land) -> Self {
+        let (versions, newest, changed_at, visits, excursions) = Default::default();
+        let censuses = Censuses::new(land);
         Self {
             shadows: BTreeMap::new(),
-            stock: Stock { log, versions, newest, arrived, changed_at, excursions },
+            is_recovering: false,
+            stock: Stock { log, versions, newest, changed_at, visits, censuses, excursions },
             #[cfg(feature = "planted-bugs")]
             bug: None,
         }
@@ -70,10 +76,20 @@ impl Commits {
                 let shadow = self.shadows.get_mut(&(server, region));
                 let [owner, follower] = shadow.expect("a region is restored before its entries");
                 Hashing::with_stand_in(FOLLOWERS_SECRET, || follower.apply(&entry, &mut Unheard));
-                let stamp = Entry::stamp_after(owner.stamp(), &entry);
-                self.stock.excursions.begin_entry(now, region, stamp);
-                owner.apply(&entry, &mut Listener { now, region, stock: &mut self.stock });
-                self.stock.excursions.end_entry();
+                let stock = &mut self.stock;
+                stock.excursions.begin_entry(
+                    now,
+                    region,
+                    Entry::stamp_after(owner.stamp(), &entry),
+                );
+                let outdated = stock.outdated_in(self.is_recovering.then_some(owner));
+                let mut listener =
+                    Listener { now, region, stock, outdated, has_ended_census: false };
+                owner.apply(&entry, &mut listener);
+                if listener.has_ended_census {
+                    stock.note_census(now, owner);
+                }
+                stock.excursions.end_entry();
             }
             _ => {}
         }
@@ -93,13 +109,30 @@ impl Stock {
         }
     }
 
-    pub fn object(&self, id: ObjectId) -> Option<&Object> {
-        self.versions[&(id, self.newest.get(&id)?.0)].as_ref()
+    /// The versions of those records in a `region` that are known to have had later ones.
+    fn outdated_in(&self, region: Option<&Region>) -> HashMap<ObjectId, Version> {
+        let records = region.into_iter().flat_map(Region::owned).map(|it| (it.id, it.version));
+        records.filter(|(id, own)| self.newest.get(id).is_some_and(|it| it.0 > *own)).collect()
     }
 
-    /// The region that has a loose object, and since when it has had it.
-    pub fn at_rest(&self, id: ObjectId) -> Option<(RegionId, Moment)> {
-        self.region_of(id).zip(self.arrived.get(&id).copied())
+    /// Records the ids that are lost, as a census ends in their `home`.
+    fn note_census(&mut self, now: Moment, home: &Region) {
+        if !self.censuses.note_end(now, home) {
+            return;
+        }
+        // The same entry may have begun a new record, for a request that was waiting.
+        let is_known = |it: &Transition| self.versions.contains_key(&(it.id, it.version));
+        let owned = home.owned().filter(is_known).map(|it| it.id);
+        let kept = BTreeSet::from_iter(owned.chain(home.affected().restored.iter().copied()));
+        for id in BTreeSet::from_iter(self.newest.keys().copied()).difference(&kept) {
+            if self.censuses.land.home_of(*id) == home.id() && home.trail(*id).is_none() {
+                self.log.lost(now, *id);
+            }
+        }
+    }
+
+    pub fn object(&self, id: ObjectId) -> Option<&Object> {
+        self.versions[&(id, self.newest.get(&id)?.0)].as_ref()
     }
 
     pub fn region_of(&self, id: ObjectId) -> Option<RegionId> {
@@ -111,6 +144,9 @@ struct Listener<'a> {
     now: Moment,
     region: RegionId,
     stock: &'a mut Stock,
+    /// The versions, before this entry, of those records that are known to have had later ones.
+    outdated: HashMap<ObjectId, Version>,
+    has_ended_census: bool,
 }
 
 impl Effects for Listener<'_> {
@@ -118,22 +154,25 @@ impl Effects for Listener<'_> {
         let Transition { id, version, after, departure, .. } = step;
         let (stock, region) = (&mut *self.stock, departure.map_or(self.region, |it| it.target));
         let object = after.map(|(pose, data)| Object { id, version, pose, data: data.clone() });
+        if stock.newest.get(&id).is_none_or(|newest| version >= newest.0) {
+            stock.visits.note(self.now, self.region, &step);
+        }
         if version == Version(0) {
             return;
+        }
+        // A replica that lags only repeats what is known.
+        let is_behind = stock.newest.get(&id).is_some_and(|newest| version < newest.0);
+        if let Some(before) = self.outdated.get(&id).or(is_behind.then_some(&Version(0)))
+            && !stock.versions.contains_key(&(id, version))
+        {
+            stock.log.forked(self.now, id, before.next());
         }
         stock.note(self.now, (id, version), object);
         stock.excursions.note(&step);
         // A group changes its region with no new version, when its root moves.
         let newest = stock.newest.entry(id).or_insert((version, region));
         if version >= newest.0 {
-            let is_loose = after.is_some_and(|(_, data)| data.parent().is_none());
-            let has_moved = std::mem::replace(newest, (version, region)).1 != region;
-            if has_moved || departure.is_some() || !is_loose {
-                stock.arrived.remove(&id);
-            }
-            if departure.is_none() && is_loose {
-                stock.arrived.entry(id).or_insert(self.now);
-            }
+            *newest = (version, region);
         }
     }
 
@@ -141,6 +180,19 @@ impl Effects for Listener<'_> {
     fn emitted(&mut self, _: Emitter<'_>, event: &Emitted) {
         if let Some(object) = event.origin.line.0.first() {
             self.stock.note(self.now, (object.id, object.version), Some(object.clone()));
+        }
+    }
+
+    fn census_ended(&mut self, _: &Affected) {
+        self.has_ended_census = true;
+    }
+
+    fn restored(&mut self, id: ObjectId, version: Version) {
+        // A record that has lost nothing may already be above the floor, and then it doesn't leap.
+        if !self.stock.versions.contains_key(&(id, version))
+            && self.stock.censuses.note_restored(id, version)
+        {
+            self.stock.log.restored(self.now, id, version);
         }
     }
 
