@@ -29,7 +29,7 @@ For a while any viewer that had moved was also judged by the finest threshold of
 **Tests.** `view/tests/view/events.rs` and `riders.rs`, and `node/src/front/event_tests.rs`. The checker now holds every subscriber to having each event's state, which about one hostile seed in five failed before.
 
 **Cost.** Every event takes about 8 bytes for each rider to each mirror. It names its states by their versions if the feed has carried them, and has them whole in a repeat, or if they are unpublished.
-At first it always had them, so that one player's thousand empty events sent 18 MB to each mirror. Each replica walks the emitter's group. A record keeps up to 8 kB of older events' states for a second, beside the newest.
+At first it always had them, so that one player's thousand empty events sent 18 MB to each mirror. Each replica walks the emitter's group. A record keeps up to 8 kB of older events' states for a second, beside the newest, and a group's handoff takes 8 kB in all.
 A subscriber's view takes about 20 bytes for each object of its set.
 
 **In a fault** a state may be impossible to show. For example, the subscriber may already have a later version of the parent, which would put the child outside the area. The event is then not sent, as other events may not be in a fault.

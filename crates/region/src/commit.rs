@@ -17,6 +17,7 @@ use crate::{
     horizon::Horizon,
     permit::Permit,
     receipts::Receipt,
+    recent_events::RecentEvents,
     record::Record,
     request::Attempt,
 };
@@ -316,6 +317,7 @@ impl<E: Effects> Commit<'_, E> {
             group.limit_strangers();
         }
         group.limit_receipts();
+        RecentEvents::limit_group(group.0.iter_mut().map(|(_, record)| &mut record.events));
         FormerChildren::limit_group(group.0.iter_mut().map(|(_, record)| record));
         for (_, record) in &mut group.0 {
             record.links_mut().handoffs += 1;

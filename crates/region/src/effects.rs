@@ -83,7 +83,7 @@ pub struct Transition<'a> {
     pub session: Option<WriterId>,
     /// The events that it has emitted lately.
     pub events: &'a [Emitted],
-    /// What has become of the objects that once hung from it.
+    /// What has become of the objects that last left it.
     pub former_children: &'a [FormerChild],
     /// Where it went, if the step took it out of the region.
     pub departure: Option<Departure>,

@@ -13,6 +13,7 @@ use crate::{
     Departure, Found, Player, Transition, absence,
     anchor::Anchor,
     format::Rules,
+    former_children::COLLECTIONS_WITH_STATES,
     group::{self, Group},
     horizon::Horizon,
     record::{Body, Record},
@@ -456,7 +457,12 @@ impl Forest {
             horizon.note_stamp();
         }
         horizon.advance(now);
+        let states_since = horizon.stamp_before(COLLECTIONS_WITH_STATES);
         self.0.retain(|record| {
+            record
+                .links
+                .iter_mut()
+                .for_each(|it| it.former_children.forget_states_before(states_since));
             let is_spent = record.forget_before(horizon.stamp(), now, rules);
             if is_spent {
                 horizon.cover(record.progress());

@@ -5,15 +5,30 @@
 //! state with each of its former ancestors too, and whoever can hear of one of those can have the news.
 //! Mirrors are told with each handoff, and a view that still waits reads it by the parent's id.
 
-use meridian_world::{Land, Layer, ObjectId, Pose, Stamp, Version};
+use meridian_world::{Land, Layer, MAX_GROUP_OBJECTS, ObjectId, Pose, Stamp, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::{Line, forest::Forest, record::Record};
 
-/// One group keeps the news of so many objects, which is four times as many as it can hold.
-const MAX_KEPT: usize = 4 * meridian_world::MAX_GROUP_OBJECTS;
-/// Beyond this, older news loses its states. The rest still shows that an object is gone or out of sight.
-const MAX_STATE_BYTES: usize = 64 << 10;
+/// How much news one group keeps. Beyond `state_bytes`, older news loses its states. The rest still shows
+/// that an object is gone or out of sight.
+struct Limit {
+    count: usize,
+    state_bytes: usize,
+}
+
+/// In all. That is four times as many objects as a group can hold.
+const ALL: Limit = Limit { count: 4 * MAX_GROUP_OBJECTS, state_bytes: 64 << 10 };
+/// Of the things that players have hung or taken off. A player could otherwise weigh down its own moves, and
+/// so all others over the same border.
+const PLAYERS_THINGS: Limit = Limit { count: MAX_GROUP_OBJECTS, state_bytes: 8 << 10 };
+/// So much of the newest news is repeated to mirrors. A view reads the rest if it needs it.
+const MAX_REPEATED_BYTES: usize = 8 << 10;
+/// News keeps its states for so many collections, which is two minutes. By then a viewer that was away is
+/// back, or has lost its avatar.
+pub(crate) const COLLECTIONS_WITH_STATES: usize = 4;
+/// One object's news takes about this much, beyond its states.
+const NEWS_BYTES: usize = 40;
 
 /// An object, as the entry that took it out from under another left it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -28,6 +43,8 @@ pub struct FormerChild {
     pub seen: Option<(Pose, Layer)>,
     /// Its state, and those of its ancestors too if it has a new parent or none.
     pub line: Line,
+    /// It is no avatar, and a player has last named its parent.
+    pub is_players_thing: bool,
 }
 
 impl FormerChild {
@@ -44,7 +61,15 @@ impl FormerChild {
         if forest[id].parent() == former_parent {
             line.0.truncate(1);
         }
-        Self { id, stamp, version: forest[id].version, seen, line }
+        let record = &forest[id];
+        let is_players_thing =
+            record.links.as_ref().is_some_and(|it| it.is_hung_by_player) && !record.is_avatar();
+        Self { id, stamp, version: record.version, seen, line, is_players_thing }
+    }
+
+    /// About how much it adds to a message.
+    pub(crate) fn bytes(&self) -> usize {
+        NEWS_BYTES + self.line.bytes()
     }
 
     /// Whether it can have happened on `land`.
@@ -67,6 +92,16 @@ pub(crate) struct FormerChildren {
 impl FormerChildren {
     pub fn all(&self) -> &[FormerChild] {
         &self.news
+    }
+
+    /// Those that are repeated to mirrors.
+    pub fn newest(&self) -> &[FormerChild] {
+        let mut bytes = 0;
+        let fitting = self.news.iter().rev().take_while(|it| {
+            bytes += it.bytes();
+            bytes <= MAX_REPEATED_BYTES
+        });
+        &self.news[self.news.len() - fitting.count()..]
     }
 
     /// Keeps the `news` of one entry.
@@ -114,29 +149,45 @@ impl FormerChildren {
         self.news.shrink_to(2 * self.news.len());
     }
 
+    /// Drops the states of the news from before `stamp`.
+    pub fn forget_states_before(&mut self, stamp: Stamp) {
+        self.news.iter_mut().filter(|it| it.stamp < stamp).for_each(|it| it.line = Line::default());
+    }
+
     /// Holds a group to the limits of one object, since one move hands all of it off.
     pub fn limit_group<'a>(records: impl Iterator<Item = &'a mut Record>) {
         let lists = records.filter_map(|it| Some(&mut it.links.as_mut()?.former_children));
         Self::limit(&mut Vec::from_iter(lists.filter(|it| !it.news.is_empty())));
     }
 
-    /// The newest entry's news is spared. It weighs no more than the group did before that entry, for
-    /// each ancestor.
     fn limit(lists: &mut [&mut Self]) {
-        let mut all = Vec::from_iter(lists.iter_mut().flat_map(|it| &mut it.news));
+        PLAYERS_THINGS.apply(lists, |it| it.is_players_thing);
+        ALL.apply(lists, |_| true);
+    }
+}
+
+impl Limit {
+    /// The oldest news goes first. The newest entry's is spared, unless it is of players' things: it weighs
+    /// no more for each ancestor than the group did before that entry.
+    fn apply(&self, lists: &mut [&mut FormerChildren], counts: impl Fn(&FormerChild) -> bool) {
+        let all = lists.iter_mut().flat_map(|it| &mut it.news);
+        let mut all = Vec::from_iter(all.filter(|it| counts(it)));
         all.sort_by_key(|it| std::cmp::Reverse(it.stamp));
         let Some(newest) = all.first().map(|it| it.stamp) else { return };
-        let last_to_go = all.get(MAX_KEPT).map(|it| it.stamp);
+        let last_to_go = all.get(self.count).map(|it| it.stamp);
         let mut bytes = 0;
         for child in all {
             bytes += child.line.bytes();
-            let is_spared = child.stamp == newest && child.line.whole().is_some();
-            if bytes > MAX_STATE_BYTES && !is_spared {
+            let is_spared =
+                child.stamp == newest && child.line.whole().is_some() && !child.is_players_thing;
+            if bytes > self.state_bytes && !is_spared {
                 child.line = Line::default();
             }
         }
         if let Some(last_to_go) = last_to_go {
-            lists.iter_mut().for_each(|it| it.forget_before(last_to_go.next().min(newest)));
+            let is_kept =
+                |it: &FormerChild| !counts(it) || it.stamp > last_to_go || it.stamp == newest;
+            lists.iter_mut().for_each(|it| it.news.retain(is_kept));
         }
     }
 }

@@ -51,6 +51,20 @@ impl RecentEvents {
         self.0.as_deref().map_or(&[], Vec::as_slice)
     }
 
+    /// Holds a group's events to the states that one object's may have, since one move hands them all off.
+    pub fn limit_group<'a>(lists: impl Iterator<Item = &'a mut Self>) {
+        let mut all =
+            Vec::from_iter(lists.flat_map(|it| it.0.iter_mut().flat_map(|it| it.iter_mut())));
+        all.sort_by_key(|it| std::cmp::Reverse(it.order));
+        let mut bytes = 0;
+        for line in all.into_iter().map(|it| &mut it.origin.line) {
+            bytes += line.bytes();
+            if bytes > MAX_STATE_BYTES {
+                *line = Line::default();
+            }
+        }
+    }
+
     /// Drops those that have expired by `now`.
     pub fn trim(&mut self, now: Stamp) {
         self.0.iter_mut().for_each(|events| events.retain(|event| !event.has_expired(now)));

@@ -9,7 +9,7 @@ use meridian_world::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Departure, Transition, WriterId,
+    Departure, Emitted, Transition, WriterId,
     absence::{Absence, Ticket},
     anchor::Anchor,
     expiry::{Silence, Uptime},
@@ -198,6 +198,14 @@ impl Record {
         self.links.as_ref().map_or(&[], |links| links.former_children.all())
     }
 
+    /// The size of all that can make it large: its data and properties, its events and its former children.
+    pub fn carried_bytes(&self) -> usize {
+        let own =
+            self.body.as_ref().map_or(0, |it| it.data.len() + it.data.extras().properties.bytes());
+        let events = self.events.all().iter().map(Emitted::bytes);
+        events.chain(self.former_children().iter().map(FormerChild::bytes)).sum::<usize>() + own
+    }
+
     pub fn links_mut(&mut self) -> &mut Links {
         self.links.get_or_insert_default()
     }
@@ -272,7 +280,7 @@ impl Record {
             sets_data: true,
             session: self.login().map(|login| login.writer),
             events: self.events.all(),
-            former_children: self.former_children(),
+            former_children: self.links.as_ref().map_or(&[], |it| it.former_children.newest()),
             departure,
             group: None,
         }

@@ -34,9 +34,11 @@ fn the_news_goes_along_to_other_regions_and_outlasts_a_deletion_by_the_retry_lim
     stage.update(CRATE, Patch::detach()).unwrap();
     for edit in [move_to(A), Edit::Delete] {
         stage.edit(CART, edit).unwrap();
-        stage.regions.iter_mut().for_each(|region| wait(region, 5));
+        stage.regions.iter_mut().for_each(|region| wait(region, 1));
         assert_eq!(summary(&mut stage, CART), [(CRATE, 2, 1), (LABEL, 1, 1)]);
     }
+    stage.regions.iter_mut().for_each(|region| wait(region, 8));
+    assert_eq!(summary(&mut stage, CART), [(CRATE, 2, 0), (LABEL, 1, 0)]);
     stage.regions.iter_mut().for_each(|region| wait(region, 15));
     assert_eq!(summary(&mut stage, CART), []);
 }
@@ -61,6 +63,36 @@ fn old_news_loses_its_states_first_and_then_goes() {
     let news = summary(&mut stage, CART);
     assert_eq!((news.len(), news[0], news[1023]), (1024, (2076, 2, 0), (3099, 2, 1)));
     assert_eq!(news.iter().map(|(.., states)| states).sum::<usize>(), 63);
+}
+
+#[test]
+fn the_news_counts_towards_the_window_of_a_shipment() {
+    let mut stage = Stage::new();
+    stage.edit(CRATE, create_in(B)).unwrap();
+    stage.update(CRATE, Patch { data: Some([7; 1000][..].into()), ..Patch::default() }).unwrap();
+    for chest in 2000..2050 {
+        stage.edit(chest, create_in(B)).unwrap();
+        stage.update(CRATE, Patch::attach(ObjectId(chest))).unwrap();
+        stage.update(CRATE, Patch::detach()).unwrap();
+    }
+    let moves = (2000..2050).map(|id| change_to(ObjectId(id), 999, move_to(A), Lead::Unknown));
+    commit(&mut stage.regions[B.index()], &batch(7, moves));
+    let mut bytes = Vec::new();
+    meridian_region::append(&stage.regions[B.index()].ship_within(A, 0, 5000), &mut bytes);
+    assert!(bytes.len() < 10_000, "{} bytes", bytes.len());
+}
+
+#[test]
+fn the_events_of_a_group_take_no_more_states_over_a_border_than_those_of_one_object() {
+    let mut stage = Stage::new();
+    stage.update(CART, Patch { data: Some([7; 1000][..].into()), ..Patch::default() }).unwrap();
+    for id in 2000..2100 {
+        stage.hang(id, CART, 10).and(stage.edit(id, Edit::Emit(Box::default()))).unwrap();
+    }
+    let crossing = change_to(ObjectId(CART), 999, move_to(A), Lead::Unknown);
+    commit(&mut stage.regions[B.index()], &batch(7, [crossing]));
+    let bytes = stage.regions[B.index()].ship(A, 0).unwrap().carried_bytes();
+    assert!(bytes < 10_000, "{bytes} bytes");
 }
 
 /// Sends the crate to the ship, and returns the word of that which the ship's region has for the cart's.

@@ -162,7 +162,14 @@ const BARGE: u64 = 6;
 /// The van's news that a rider has left it at `stamp`, and is in sight in the first of these states.
 fn leaving(stamp: Stamp, line: Vec<Object>) -> FormerChild {
     let seen = Some((Pose { place: east(2), ..line[0].pose }, Layer::PUBLIC));
-    FormerChild { id: line[0].id, stamp, version: line[0].version, seen, line: Line(line) }
+    FormerChild {
+        id: line[0].id,
+        stamp,
+        version: line[0].version,
+        seen,
+        line: Line(line),
+        is_players_thing: false,
+    }
 }
 
 /// The next version of an object, on this parent or else on the ground.

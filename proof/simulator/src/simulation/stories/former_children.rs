@@ -3,7 +3,6 @@
 
 use std::{ops::Range, time::Duration};
 
-use meridian_checker::{Excuse, Scope};
 use meridian_world::{
     Data, Edit, Extras, Moment, ObjectId, Offset, Patch, Place, Properties, RegionId,
 };
@@ -63,7 +62,6 @@ fn check(fate: Part, way: Cart) {
     let placement = scenario.placement();
     let depot = placement[DEPOT.index()][0];
     let (yard, start) = (&placement[YARD.index()], after_opening(0));
-    // Of the changes in one batch, those of lower ids go first.
     let [part, label, cart, barge, viewer] =
         [0, 1, 2, 3, 4].map(|nth| scenario.ids_of(DEPOT).nth(nth).unwrap());
 
@@ -93,7 +91,7 @@ fn check(fate: Part, way: Cart) {
         Cart::Unseen | Cart::Missed => {}
     }
     builder.submit(
-        after_opening(if way == Cart::Missed { 2000 } else { 9000 }),
+        after_opening(if way == Cart::Missed { 2060 } else { 9000 }),
         cart,
         Edit::Delete,
     );
@@ -101,15 +99,12 @@ fn check(fate: Part, way: Cart) {
     let watcher = Role { entrance: Some(lookout), ..Role::viewer(start, viewer, spot(LOOKOUT, 0)) };
     scenario.roles = vec![builder, watcher];
 
-    scenario.faults.push(if way == Cart::Missed {
-        let servers = (0..scenario.machines.len()).collect();
-        (after_opening(2005)..after_opening(9000), Fault::CutFromClients { servers })
-    } else {
-        lose_the_yards_feed(&placement)
-    });
     if way == Cart::Missed {
-        // Its frames would otherwise only be held up.
-        scenario.strike(Blow::Kill, &[lookout], after_opening(2005), Duration::from_secs(14));
+        scenario.strike(Blow::PowerLoss, &[lookout], after_opening(1990), Duration::from_secs(14));
+        let cut = Fault::CutFromClients { servers: (0..scenario.machines.len()).collect() };
+        scenario.faults.push((after_opening(2190)..after_opening(9000), cut));
+    } else {
+        scenario.faults.push(lose_the_yards_feed(&placement));
     }
     scenario.strike(Blow::Kill, &yard[..2], after_opening(2200), Duration::from_secs(14));
     scenario.quiet = scenario.healed;
@@ -123,13 +118,7 @@ fn check(fate: Part, way: Cart) {
     let held = [cart, part, label].map(|id| simulation.clients.holds(1, id));
     assert_eq!(held, [false, is_kept, is_kept], "{fate:?}, {way:?}");
     let verdict = simulation.finish();
-    let mut history = verdict.history.unwrap();
-    if way == Cart::Missed {
-        // The builder was cut off too, and must ask the yard again for its answers.
-        let (from, scope) = (after_opening(2200), Scope::Regions(vec![YARD]));
-        history.run.excuses.push(Excuse { from, until: scenario.healed, scope });
-    }
-    assert_kept(&history, &verdict.complaints, &scenario.to_string());
+    assert_kept(&verdict.history.unwrap(), &verdict.complaints, &scenario.to_string());
 }
 
 const FATES: [Part; 4] = [Part::Detached, Part::Moved, Part::OutOfSight, Part::Deleted];
