@@ -17,6 +17,7 @@ use crate::{
     horizon::Horizon,
     permit::Permit,
     receipts::Receipt,
+    recent_events::RecentEvents,
     record::Record,
     request::Attempt,
 };
@@ -256,7 +257,7 @@ impl<E: Effects> Commit<'_, E> {
                 .extend(present.into_iter().filter(|it| !former.contains(it)).map(|it| (it, id)));
         }
         for (ancestor, id) in returns {
-            self.forest[ancestor].links_mut().former_children.forget(id);
+            self.forest[ancestor].links_mut().former_children.note_gain(id, self.stamp);
         }
         for (ancestor, news) in news {
             self.forest[ancestor].links_mut().former_children.extend(news);
@@ -316,6 +317,7 @@ impl<E: Effects> Commit<'_, E> {
             group.limit_strangers();
         }
         group.limit_receipts();
+        RecentEvents::limit_group(group.0.iter_mut().map(|(_, record)| &mut record.events));
         FormerChildren::limit_group(group.0.iter_mut().map(|(_, record)| record));
         for (_, record) in &mut group.0 {
             record.links_mut().handoffs += 1;
