@@ -50,7 +50,9 @@ impl Rollbacks {
         let commits = Vec::from_iter(woven.iter());
         let epochs = Vec::from_iter(commits.chunk_by(|one, next| epoch(*one.0) == epoch(*next.0)));
         let losses = Vec::from_iter(epochs.iter().enumerate().filter_map(|(index, own)| {
-            let ((_, first), (&version, _)) = (own[0], own[own.len() - 1]);
+            // A record that no change has reached has nothing to lose.
+            let (_, first) = own.iter().find(|(version, _)| **version as u32 > 0)?;
+            let (&version, _) = own[own.len() - 1];
             let at = self.loss_between(first, epochs.get(index + 1).map(|next| next[0].1))?;
             let (committed, origin) = (Some(at), Origin::Loss);
             Some((
