@@ -12,6 +12,6 @@ Nothing is then read or waited for. The moment of a drop still tells nothing, si
 If that server has failed, the new mirror still drops at once what it has just seen stop being public. That was our first fix. It left out objects on private layers, those that went just below the client's floor, and those that the new mirror never had.
 All else waits as before, but only after a fault, after an absence of over 2.5 s, or if the client's last frame left over 64 objects of an earlier view unnamed.
 
-**Tests.** `node/src/front/reconnection_tests.rs` has a private object, a teleport and a revocation, and compares hidden and deleted objects at five ages of the Watch. The independent check's `reconnects` had 15 misses with the seed 25619, and now has none.
+**Tests.** `node/src/front/reconnection_tests.rs` has a private object, a teleport and a revocation, and compares hidden and deleted objects at five ages of the Watch. The independent check's `reconnects` had 15 misses with the seed 25619, and now has none. With the seed 29497 it has none that a reconnection causes, but a few slow attachments.
 
 **Cost.** A floor is 8 bytes longer, on every frame. A viewer that has teleported while it was away waits for one more trip between servers, or for up to 200 ms if the link to its last server is broken.

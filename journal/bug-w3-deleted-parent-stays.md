@@ -1,6 +1,6 @@
 # W3. A deleted parent stayed in sets, and entered newcomers' sets
 
-State: partly fixed. What is left is mostly impossible.
+State: partly fixed. No design can fix all of what is left.
 
 **How it showed.** A crate came off a cart, and its region stopped before a neighbouring mirror had heard of that. The cart went on, and was deleted in a running region. It stayed in its viewers' sets, and was sent to players who logged in later.
 A viewer that was reconnecting also kept a deleted bus, if a crate had been thrown from the bus into a stopped region.
@@ -10,7 +10,7 @@ A viewer that was reconnecting also kept a deleted bus, if a crate had been thro
 **Fix.** The mirror takes a deleted parent out at the next step, so nobody new is sent it. For those who hold it, the child's news now goes wherever the parent's does.
 
 1. The commit that takes an object off leaves its new state with each of its former ancestors (`region/src/former_children.rs`). If it has gone to another parent, the states of its new ancestors are there too.
-   The ancestor keeps that for as long as a deletion is remembered, which is ten minutes of running time. After two it keeps only the child's place, size and layer, since a viewer that was away is back by then. It goes along in handoffs, and stays in the record of the ancestor's own deletion.
+   The ancestor keeps that for as long as a deletion is remembered, which is ten minutes of running time. After two it keeps only the child's place, size and layer, since with the usual grace a viewer that was away is back by then. It goes along in handoffs, and stays in the record of the ancestor's own deletion.
 2. Each handoff and each snapshot repeats the newest 8 kB of that news to mirrors. A mirror that lacks it takes it, and treats the child as an orphan until the child's own feed speaks.
 3. A view whose child has waited for half a second reads the former children of the child's ancestors, by their ids (`view/src/admission/former_parents.rs`). If the child was deleted or went out of sight, it is dropped.
    Otherwise that one client is sent the child's new state (`view/src/corrections.rs`). Either way the parent is free to leave.
@@ -32,10 +32,11 @@ A viewer that holds both keeps the parent, even if that is deleted, hidden or fa
 - the news is beyond the limits above; or
 - the child went to a parent that the viewer doesn't hold, before the viewer's floor. The viewer may have seen that parent deleted since, and must not be sent it again.
 
-**No server can drop the parent then.** Take two runs that differ only inside the stopped region. In the first, the child has been deleted there. In the second, it stands beside the viewer and always has. Every running server has had the same messages in both, so the viewer is sent the same frames.
+**No server can drop the parent then.** Take two runs that differ only inside the stopped region. In the first, the child has been deleted there. In the second, it stands beside the viewer and always has. Every running server holds the same in both, so the viewer is sent the same frames.
 The first run wants both objects gone. In the second, the child may not leave, since nothing has put it out of sight. It may be held only in a state that was accepted, and the only such states that can be sent name the parent. So the parent may not leave either.
 
-The first case is always of this kind. For the other three we could copy the news to more places, or keep more of it. But any number of regions can stop, and a parent can have any number of former children, so some such run remains.
+The first case is of this kind in any design in which the parent goes on while its child is away. The other three follow from limits that we chose. We could copy the news to more regions, keep more of it, or remember what each viewer has been shown.
+But any number of regions can stop, and a parent can have any number of former children, so with any limits some such run remains.
 
 Of the promises that conflict, we break the one about time. The other choices are a leave with no cause, or a child without its parent, and clients are promised that neither happens whatever fails. The parent stays as it was last seen, only for viewers that held it, and goes as soon as the region is back.
 `a_deleted_parent_leaves_though_nothing_is_known_of_its_child` shows it, and is expected to fail.

@@ -16,6 +16,7 @@ The mirror may have gone past that moment, or never have had it: a region publis
 - It lists the avatars of the emitter's group that were within the radius, each with its distance and threshold. A rider is in range if that list says so.
 - It has the states of the emitter and its ancestors. If the emitter leaves, a subscriber is sent what it lacks of those in extra frames just ahead (`view/src/last_states.rs`). Those may bring a parent in or let one go, and work just after a change of view.
   A view keeps the exact version that a subscriber has of each object, and hands that on with the set. If the emitter stays and the mirror lacks its state, the event waits.
+  A mirror that is sent an event from an unpublished place is also told where the object went next, so that the leave has a cause.
 
 A viewer that boards just after the emission is not on the list. It counts as in range if one of its last two frames was seen from within range, by that frame's threshold (`simulate 9231857 --hostile`).
 
@@ -24,7 +25,7 @@ The other three had causes of their own. Events of objects that enter late in a 
 **Failed attempts.** We first mended case after case in the mirror: it noted riders and states as each event came, and a stamp for each child's last move. Eight such rules left 76 of those 231 events, and are gone.
 For a while any viewer that had moved was also judged by the finest threshold of its last three frames. That sent it events that were out of its range.
 
-**Two reports were the checker's errors.** It placed a dropped event by a track that had skipped its version (the hostile seed 2090315 at d486b28). It also demanded an event from a viewer that had just lost the layer on which that was emitted, although sending it would have been a leak.
+**Three reports were checkers' errors.** The independent check had riders miss an event as their vehicle changed layer, but they had just lost the layer on which it was emitted. Our own checker placed a dropped event by a track that had skipped its version (the hostile seed 2090315 at d486b28). It also demanded an event from a viewer that had just lost its layer, although sending it would have been a leak.
 
 **Tests.** `view/tests/view/events.rs` and `riders.rs`, and `node/src/front/event_tests.rs`. The checker now holds every subscriber to having each event's state, which about one hostile seed in five failed before.
 

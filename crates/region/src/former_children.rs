@@ -24,8 +24,8 @@ const ALL: Limit = Limit { count: 4 * MAX_GROUP_OBJECTS, state_bytes: 64 << 10 }
 const PLAYERS_THINGS: Limit = Limit { count: MAX_GROUP_OBJECTS, state_bytes: 8 << 10 };
 /// So much of the newest news is repeated to mirrors. A view reads the rest if it needs it.
 const MAX_REPEATED_BYTES: usize = 8 << 10;
-/// News keeps its states for so many collections, which is two minutes. By then a viewer that was away is
-/// back, or has lost its avatar.
+/// News keeps its states for so many collections, which is two minutes. With the usual grace, a viewer
+/// that was away is back by then, or has lost its avatar.
 pub(crate) const COLLECTIONS_WITH_STATES: usize = 4;
 /// One object's news takes about this much, beyond its states.
 const NEWS_BYTES: usize = 40;
