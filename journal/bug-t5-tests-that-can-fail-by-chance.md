@@ -5,7 +5,7 @@ State: fixed, as far as any cause is known.
 **How it showed.** It was found by reading. The bench's tests draw their seeds at random, the property tests draw their cases, and some tests depended on how much a machine gets done in a few seconds. The tests of real processes had never been run on two cores.
 
 **What was tried.** All the Rust tests that use real time passed on two cores. The tests of real processes passed again with six busy loops on those two cores.
-With twelve loops, and eight tests at a time, the bench's test of attacks failed in one run of two, since a cheat seemed to work. More such runs showed a second. The table has both.
+With twelve loops, and eight tests at a time, the bench's test of attacks failed in one run of two, since a cheat seemed to work. More such runs showed a second. The table has both. Since those were mended, the tests of real processes have passed in that way too.
 Every property test passed with `PROPTEST_CASES=12800`, which is 50 times the usual number.
 
 **Fix.** Each test that a slow machine could fail now waits for what it needs.
