@@ -1,15 +1,18 @@
 //! Taking over the records that another region has given up, or that a census has restored.
 
+use std::cmp::Reverse;
+
 use meridian_world::{Object, ObjectId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Effects, Shipment, attaching,
     commit::{Before, Commit},
+    excursion,
     expiry::Silence,
     forest::Forest,
     group::Group,
-    handoff::Handoff,
+    handoff::{Handoff, Visit},
     record::Record,
 };
 
@@ -49,6 +52,10 @@ impl<E: Effects> Arrivals<'_, '_, E> {
             return;
         };
         for mut handoff in handoffs {
+            if handoff.is_an_excursion() {
+                // An earlier note may have settled a census, in which its parent waits to be restored.
+                self.conclude_census();
+            }
             let Commit { stamp, uptime, .. } = *self.commit;
             let transit_ms = uptime.transit_ms(handoff.departed(), stamp, unbroken_ms);
             for (_, record) in handoff.records_mut() {
@@ -69,8 +76,7 @@ impl<E: Effects> Arrivals<'_, '_, E> {
                     self.put([(id, *record)]);
                 }
                 Handoff::Group { group, visit: Some(visit), .. } if self.is_new(&group) => {
-                    self.put(group.0);
-                    attaching::receive(self.commit, &visit);
+                    self.take_visitor(group, &visit);
                 }
                 Handoff::Group { group, .. } => self.take_group(group),
                 Handoff::Note(note) => self.commit.exchange.hear(source, note, self.commit.forest),
@@ -85,7 +91,7 @@ impl<E: Effects> Arrivals<'_, '_, E> {
         if let Some(affected) = exchange.end_census_if_due(forest, horizon) {
             effects.census_ended(affected);
         }
-        for mut group in self.commit.exchange.take_restored() {
+        for mut group in parents_first(self.commit.exchange.take_restored()) {
             for (_, record) in group.0.iter_mut().filter(|_| self.commit.rules.are_since_4()) {
                 record.retention.spare(self.commit.stamp);
                 // Its children may have come back and left again, in the entries that were lost.
@@ -128,6 +134,15 @@ impl<E: Effects> Arrivals<'_, '_, E> {
         }));
     }
 
+    fn take_visitor(&mut self, group: Group, visit: &Visit) {
+        let (top, is_an_excursion) = (group.root(), group.anchor().is_some());
+        self.put(group.0);
+        match is_an_excursion {
+            true => excursion::arrive(self.commit, top, Some(visit)),
+            false => attaching::receive(self.commit, visit),
+        }
+    }
+
     fn take_group(&mut self, group: Group) {
         let (root, record) = &group.0[0];
         let root = *root;
@@ -144,9 +159,12 @@ impl<E: Effects> Arrivals<'_, '_, E> {
     /// Takes a group that may belong in any region, and sends it there. Even one object goes as a
     /// group, since that counts as progress though it takes no version.
     fn take_from_anywhere(&mut self, group: Group) {
-        let root = group.root();
+        let (top, is_an_excursion) = (group.root(), group.anchor().is_some());
         self.put(group.0);
-        self.commit.publish_groups(Before::of_visitor(self.commit.forest, root));
+        match is_an_excursion {
+            true => excursion::arrive(self.commit, top, None),
+            false => self.commit.publish_groups(Before::of_visitor(self.commit.forest, top)),
+        }
     }
 
     /// Takes a group of which some ids have records here already. For each of those ids, a live object
@@ -175,4 +193,15 @@ impl<E: Effects> Arrivals<'_, '_, E> {
         self.commit.effects.set_aside(id, record.object(id).as_ref());
         self.duplicates.0.push((id, record));
     }
+}
+
+/// Orders restored groups so that one on an excursion comes after the one that has its parent. Until a
+/// group is put in the table nothing points to it, so the child would take its parent for lost.
+fn parents_first(groups: Vec<Group>) -> Vec<Group> {
+    let (mut away, mut ordered): (Vec<_>, Vec<_>) =
+        groups.into_iter().partition(|it| it.anchor().is_some());
+    // A child can't leave a parent that is away, so it has always set out before that.
+    away.sort_by_key(|it| Reverse(it.anchor().map(|anchor| anchor.good_until)));
+    ordered.append(&mut away);
+    ordered
 }

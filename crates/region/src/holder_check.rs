@@ -11,8 +11,9 @@ use meridian_world::{ObjectId, RegionId, Tenure, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Command, Effects,
+    Command, Effects, absence,
     commit::{Before, Commit},
+    hold,
     record::Record,
 };
 
@@ -72,10 +73,12 @@ impl HolderCheck {
             let tenure = Tenure { avatar: self.avatar, term };
             if let Some(next) = commit.whereto(id) {
                 Self { held: vec![(id, term)], ..self }.pass_on(next, commit.effects);
-            } else if commit.forest.get(id).and_then(Record::tenure) == Some(tenure) {
+            } else if commit.forest.get(id).and_then(Record::tenure) == Some(tenure)
+                && !hold::is_anchored(commit, id)
+            {
                 let before = Before::of(commit.forest, id);
                 if commit.forest.comes_off_for(id, None) {
-                    commit.forest.detach(id, &commit.land);
+                    absence::with_stand_ins(commit.forest, &[id], |it| it.detach(id, &commit.land));
                 }
                 commit.forest[id].end_tenure(tenure);
                 commit.publish_groups(before);

@@ -4,9 +4,10 @@ use meridian_world::{Edit, Emission, ObjectId, Outcome, Refusal};
 
 use crate::{
     Answer, Batch, Command, Effects, Emitted, Emitter, Merged, Operation, Origin, Request,
-    Submission, WriterId, attaching,
+    Submission, WriterId, absence, attaching,
     batch_reader::{BatchReader, Heading},
     commit::{Commit, Unpublished},
+    hold,
     record::Record,
     request::Attempt,
     rights,
@@ -47,21 +48,21 @@ struct Serving<'a, 'b, E> {
     /// Changes to one object that follow each other are published as one. So an object that
     /// crosses borders faster than it can be handed off goes straight to where it ends up.
     unpublished: Option<Unpublished>,
-    seeker: Option<Seeker>,
+    deferred: Option<Deferred>,
 }
 
-/// A change that waits for its parent to be found. Its writer's later requests may not overtake it.
-#[derive(Clone, Copy)]
-struct Seeker {
+/// A change that must be sent again, such as once its parent has been found. Its writer's later
+/// requests for the same object may not overtake it, so they get the same answer.
+struct Deferred {
     writer: WriterId,
-    child: ObjectId,
-    parent: ObjectId,
+    id: ObjectId,
+    answer: Answer,
 }
 
 impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
     fn new(commit: &'a mut Commit<'b, E>, heading: Heading, requests: usize) -> Self {
         let answers = Vec::with_capacity(if E::HEARD { requests } else { 0 });
-        Self { commit, heading, answers, unpublished: None, seeker: None }
+        Self { commit, heading, answers, unpublished: None, deferred: None }
     }
 
     /// Each record is cold, and sending for several in a row lets their cache misses overlap.
@@ -93,16 +94,28 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
             self.publish();
         }
         id.into_iter().for_each(|id| self.commit.forest.focus_on(id));
-        if let Some(seeker) = self.seeker.filter(|it| (it.writer, Some(it.child)) == (writer, id)) {
-            return Answer::Seek(seeker.parent);
+        if let Some(first) =
+            self.deferred.as_ref().filter(|it| (it.writer, Some(it.id)) == (writer, id))
+        {
+            return first.answer.clone();
         } else if let Some(next) = id.and_then(|id| self.commit.whereto(id)) {
             return Answer::Elsewhere(next);
+        }
+        if let Operation::Summon { id, for_ms } = request.operation {
+            // Its last moves may be about to take it away.
+            self.publish();
+            if let Some(next) = self.commit.whereto(id) {
+                return Answer::Elsewhere(next);
+            }
+            hold::summon(self.commit, id, for_ms);
         }
         let Commit { forest, exchange, land, .. } = &*self.commit;
         match &request.operation {
             Operation::Change(submission) => self.change_with_replaced(request, submission),
             Operation::Touch(id) => self.touch(writer, *id),
-            Operation::Read(id) => Answer::Read(forest.read(*id, land).map(Box::new)),
+            Operation::Read(id) | Operation::Summon { id, .. } => {
+                Answer::Read(forest.read(*id, land).map(Box::new))
+            }
             Operation::ReadWithRevocations(id) => {
                 let record = forest.get(*id);
                 let revoked = record.and_then(|it| it.revocations.layers().cloned());
@@ -154,16 +167,16 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
             return Answer::Changed(outcome, residence.unwrap_or(self.commit.here));
         } else if let Some(outcome) = self.commit.recall(attempt) {
             return Answer::Changed(outcome, self.commit.residence(id));
+        } else if hold::delays(self.commit, id, edit) {
+            return self.note_if_deferred(attempt, Answer::Elsewhere(self.commit.here));
         }
         let record = &self.commit.forest[id];
-        let (first, is_alone) = (Unpublished::of(id, record), !record.concerns_group(edit));
+        let first = Unpublished::of(id, record);
+        let is_alone = !record.concerns_group(edit) && !self.may_reach_the_absent(attempt, record);
         let Some(outcome) = is_alone.then(|| self.commit.make_alone(attempt)).flatten() else {
             self.publish();
             let answer = attaching::serve(self.commit, attempt);
-            if let Answer::Seek(parent) = answer {
-                self.seeker = Some(Seeker { writer: attempt.writer, child: id, parent });
-            }
-            return answer;
+            return self.note_if_deferred(attempt, answer);
         };
         match (outcome, edit) {
             (Err(_), _) => {}
@@ -174,6 +187,23 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
             }
         }
         Answer::Changed(outcome, self.commit.residence(id))
+    }
+
+    fn note_if_deferred(&mut self, attempt: Attempt, answer: Answer) -> Answer {
+        if matches!(answer, Answer::Seek(_)) || answer == Answer::Elsewhere(self.commit.here) {
+            let (writer, id) = (attempt.writer, attempt.id());
+            self.deferred = Some(Deferred { writer, id, answer: answer.clone() });
+        }
+        answer
+    }
+
+    /// A player's change is judged by all that hangs from its object, including what is away just now.
+    #[inline]
+    fn may_reach_the_absent(&self, attempt: Attempt, record: &Record) -> bool {
+        record.has_load()
+            && attempt.player().is_some()
+            && attempt.edit().takes_a_version()
+            && !absence::under(self.commit.forest, &[attempt.id()]).is_empty()
     }
 
     /// The answer to a change that names a term in which its player has no control, or that claims
@@ -188,10 +218,7 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
         let Commit { forest, land, rules, .. } = &*self.commit;
         let control = forest.get(attempt.id()).map(Record::control).unwrap_or_default();
         if change.is_allowed_by(&control) {
-            let is_shut_out = |it: &Record| it.receipts.shuts_out(attempt.author(), attempt.born);
-            if !rights::is_unseen_claim(attempt, forest, land, *rules)
-                && !forest.get(attempt.id()).is_some_and(is_shut_out)
-            {
+            if !rights::is_unseen_claim(attempt, forest, land, *rules) {
                 return None;
             }
         } else if !rules.are_since_4() {
