@@ -5,6 +5,7 @@
 //! itself after a pause. So a process compares ledgers before it speaks, and acts only on what it
 //! has written into the directory's ledger, or found there.
 
+mod state;
 #[cfg(test)]
 mod tests;
 
@@ -19,15 +20,11 @@ use meridian_placement::{Comparison, History, Map};
 use meridian_world::{Moment, ServerId};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
+use self::state::{Standing, State};
 use crate::{
-    Directory, Error, Health, KeptCopy, Ledger, Listing, Permit, Phase, Profile, Recovery, Report,
-    Stopped, cache::Cache, dispute::Dispute, reporter::Reporter, store::Revision,
+    Directory, Error, Health, KeptCopy, Ledger, Listing, Permit, Profile, Report, cache::Cache,
+    dispute::Dispute, reporter::Reporter, store::Revision,
 };
-
-/// A server that hasn't given its health for this long falls silent, and is replaced like a dead one.
-const HUNG_AFTER: Duration = Duration::from_secs(10);
-/// A directory that has failed for this long is down, and not just changing its leader.
-const DOWN_AFTER: Duration = Duration::from_secs(3);
 
 pub(crate) struct Member {
     directory: Directory,
@@ -43,44 +40,6 @@ pub(crate) struct Member {
     saving: Mutex<()>,
 }
 
-struct State {
-    report: Report,
-    /// When the server last gave its health.
-    examined_at: Option<Moment>,
-    cache: Option<Cache>,
-    standing: Standing,
-    /// Whether the directory has ever told this process that it has the name.
-    was_listed: bool,
-    /// Whether the server has been given a map.
-    is_running: bool,
-    /// Whether the map has changed since the server last asked.
-    is_news: bool,
-    /// Whether the cache's history has grown, so that the directory may lack some of it.
-    has_more_history: bool,
-    /// Whether the next report should go out at once.
-    is_urgent: bool,
-    /// One that has halted this process, and that the directory has yet to be told of.
-    dispute: Option<Dispute>,
-    is_saved: bool,
-    refusal: Option<Error>,
-    unreachable_since: Option<Moment>,
-    /// Whether the directory has been down since the ledger came.
-    has_been_down: bool,
-}
-
-/// What the directory last said of this server's name.
-#[derive(Clone, Copy, PartialEq)]
-enum Standing {
-    /// It hasn't been reached.
-    Unknown,
-    /// No server has the name.
-    Unlisted,
-    /// This folder has it.
-    Listed,
-    /// Another folder has it.
-    Displaced,
-}
-
 impl Member {
     /// It fails if `data` belongs to another server or another world. `new_folder` is random.
     pub fn join(
@@ -93,22 +52,8 @@ impl Member {
         let name = profile.name.clone();
         let cache = Cache::load(data, &name)?;
         let folder = cache.as_ref().map_or(new_folder, |cache| cache.tenure().folder.id);
-        let state = Mutex::new(State {
-            report: Report { folder, ..Report::new(profile, incarnation) },
-            examined_at: None,
-            cache,
-            standing: Standing::Unknown,
-            was_listed: false,
-            is_running: false,
-            is_news: false,
-            has_more_history: false,
-            is_urgent: false,
-            dispute: None,
-            is_saved: true,
-            refusal: None,
-            unreachable_since: None,
-            has_been_down: false,
-        });
+        let report = Report { folder, ..Report::new(profile, incarnation) };
+        let state = Mutex::new(State::new(report, cache));
         let (data, (changed, editing, saving)) = (data.to_owned(), Default::default());
         let member = Self { directory, data, name, folder, state, changed, editing, saving };
         match member.level() {
@@ -501,116 +446,5 @@ impl Member {
             state.cache.as_ref().is_some_and(|it| it.ledger.listings == cache.ledger.listings);
         (state.cache, state.is_saved, state.is_news) = (Some(cache), is_saved, true);
         self.changed.notify_all();
-    }
-}
-
-impl State {
-    fn map(&self) -> Option<(ServerId, Arc<Map>)> {
-        let Cache { id, mut ledger } = self.cache.clone()?;
-        if self.has_been_down {
-            // Only the coordinator can note that a server has restarted, and they all may have.
-            // One that hasn't is like one that has crashed, which the others notice by themselves.
-            for (_, listing) in
-                ledger.listings.iter_mut().filter(|it| *it.0 != id || !self.report.is_leaving)
-            {
-                if listing.phase == Phase::Restarting {
-                    listing.phase = Phase::Serving;
-                }
-            }
-        }
-        Some((id, Arc::new(ledger.map())))
-    }
-
-    fn go_without_directory(&mut self) {
-        if !std::mem::replace(&mut self.has_been_down, true) {
-            self.is_news |= self.is_running || self.standing == Standing::Unknown;
-        }
-    }
-
-    fn current_report(&self, now: Moment) -> Option<Report> {
-        let is_hung = self.examined_at.is_some_and(|then| now - then >= HUNG_AFTER);
-        (!is_hung || self.report.halted.is_some()).then(|| Report {
-            belongs_to: self.cache.as_ref().map(|cache| (cache.ledger.cluster, cache.id)),
-            history: self
-                .cache
-                .as_ref()
-                .map(|cache| cache.ledger.history.end())
-                .unwrap_or_default(),
-            uptime_ms: (now - Moment(0)).as_millis() as u64,
-            ..self.report.clone()
-        })
-    }
-
-    fn has_saved(&self, history: &History) -> bool {
-        let has_it = |it: &Cache| history.compare(&it.ledger.history) == Comparison::NothingNew;
-        self.is_saved && self.cache.as_ref().is_some_and(has_it)
-    }
-
-    fn needs_levelling(&self) -> bool {
-        self.has_more_history
-            || self.report.halted.is_some()
-            || self.standing != Standing::Listed
-            || self.cache.as_ref().is_some_and(|cache| self.contradicts_orders(&cache.ledger))
-    }
-
-    /// Whether the directory has lost edits that this server has seen.
-    fn is_ahead_of(&self, theirs: Option<&Ledger>) -> bool {
-        self.cache.as_ref().is_some_and(|ours| theirs.is_none_or(|it| ours.ledger.is_ahead_of(it)))
-    }
-
-    /// An order to recover rests on the missing servers' being off. So it ends when a server comes
-    /// back with its disk, or when the region is found running.
-    fn contradicts_orders(&self, ledger: &Ledger) -> bool {
-        let has_just_come_back = self.standing == Standing::Unknown && self.cache.is_some();
-        ledger.recoveries.iter().any(|order| {
-            has_just_come_back
-                || self.report.health.owned.iter().any(|it| it.region == order.stopped.region)
-        })
-    }
-
-    fn has_due_orders(&self, now: Moment) -> bool {
-        self.cache.as_ref().is_some_and(|cache| !self.due_orders(now, &cache.ledger).is_empty())
-    }
-
-    /// The operator's orders for this process, and its own for restarts that can lose nothing.
-    fn due_orders(&self, now: Moment, ledger: &Ledger) -> Vec<Recovery> {
-        let Report { incarnation, halted, health, .. } = &self.report;
-        let is_current = |stopped: &Stopped| {
-            halted.is_none()
-                && health.stopped.contains(stopped)
-                && stopped.last_recovery >= ledger.history.last_recovery_of(stopped.region)
-        };
-        let given = ledger
-            .recoveries
-            .iter()
-            .filter(|order| order.incarnation == *incarnation && now < order.lapses_at());
-        let harmless = health.stopped.iter().filter(|it| ledger.is_restart_harmless(it));
-        let own = harmless.cloned().map(|stopped| Recovery {
-            incarnation: *incarnation,
-            uptime_ms: 0,
-            stopped,
-            despite: Vec::new(),
-        });
-        let mut due =
-            Vec::from_iter(given.cloned().chain(own).filter(|it| is_current(&it.stopped)));
-        due.sort_by_key(|order| order.stopped.region);
-        due.dedup_by_key(|order| order.stopped.region);
-        due
-    }
-
-    fn note_reachability(&mut self, now: Moment, problem: Option<Error>) {
-        match (self.unreachable_since, problem) {
-            (None, None) => {}
-            (None, Some(problem)) => {
-                tracing::warn!("{problem}");
-                self.unreachable_since = Some(now);
-            }
-            (Some(since), Some(_)) if now - since >= DOWN_AFTER => self.go_without_directory(),
-            (Some(_), Some(_)) => {}
-            (Some(_), None) => {
-                tracing::info!("the directory answers again");
-                self.unreachable_since = None;
-            }
-        }
     }
 }
