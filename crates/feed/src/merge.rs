@@ -61,6 +61,10 @@ pub trait Scene {
     fn orphan(&mut self, _key: Self::Key) {}
     /// As of `stamp`, it was deleted or out of reach at the version `last`.
     fn remove(&mut self, key: Self::Key, last: Observation, stamp: Stamp);
+    /// The same for an object that has been removed already. Returns whether that is news to the scene.
+    fn remove_again(&mut self, _id: ObjectId, _last: Observation, _stamp: Stamp) -> bool {
+        false
+    }
     /// A read has found it so, at some stamp that is no higher than `by`.
     fn remove_as_read(&mut self, key: Self::Key, last: Observation, by: Stamp) {
         self.remove(key, last, by);
@@ -68,6 +72,11 @@ pub trait Scene {
     /// It emitted `event`, which the scene may have heard of. A repeat came with a handoff or
     /// a snapshot.
     fn hear(&mut self, _id: ObjectId, _event: Emitted, _is_repeat: bool) {}
+    /// It has just emitted `event`, which may lack the states that it came from. The scene has then been given
+    /// those, at these `versions`, from the object's own up to its root's.
+    fn hear_from_versions(&mut self, id: ObjectId, event: Emitted, _versions: &[Version]) {
+        self.hear(id, event, false);
+    }
     /// A snapshot of `region` begins at `stamp`. Whatever has a lower stamp may have missed changes.
     fn begin_snapshot(&mut self, _region: RegionId, _stamp: Stamp) {}
     /// The scene has everything that `region` did up to `stamp`.
@@ -270,7 +279,9 @@ impl<K: Copy> Merge<K> {
             Event::Gone(id, last, bounds) => {
                 self.take_gone(now, (id, last, bounds), page.stamp, scene)
             }
-            Event::Emitted(id, ref event) => scene.hear(id, Emitted::clone(event), false),
+            Event::Emitted(id, ref event, ref versions) => {
+                scene.hear_from_versions(id, Emitted::clone(event), versions)
+            }
             Event::Left(_, ref child) => self.take_former_child(now, child, scene),
             Event::Repeated(_, ref event) if event.has_expired(page.stamp) => {}
             Event::Repeated(id, ref event) => scene.hear(id, Emitted::clone(event), true),
@@ -359,7 +370,15 @@ impl<K: Copy> Merge<K> {
         stamp: Stamp,
         scene: &mut impl Scene<Key = K>,
     ) {
-        if self.objects.get(id).is_none_or(|known| known.stamp > stamp) {
+        let Some(known) = self.objects.get(id) else {
+            // It may have come back and gone again unpublished, and an event may have shown it there.
+            let is_later = !matches!(self.graves.get(&id), Some(&Grave::At(gone)) if gone > stamp);
+            if is_later && !self.is_in_reach(bounds) && scene.remove_again(id, last, stamp) {
+                self.bury(now, (id, last), Grave::At(stamp), scene);
+            }
+            return;
+        };
+        if known.stamp > stamp {
             return;
         }
         if self.is_in_reach(bounds) {

@@ -3,13 +3,14 @@
 use meridian_world::{HashSet, ObjectId};
 
 use super::{
-    End, Presence, State, Track, Truth,
+    End, Presence, State, Ties, Track, Truth,
     contact::{Contact, expiry_times},
-    events::Events,
     guess::{Guess, flaws},
     ledger::{Sessions, Submission, Verb},
-    reports::{Reports, Versions},
-    skips::{Skips, may_skip, unseen_lives, waive_expecting_nothing, without_placeholders},
+    numbering::Numbering,
+    reports::{Origin, Reports, Versions},
+    rollbacks::{Rollbacks, is_leapt_term, leapt_term},
+    skips::{is_lost, may_skip},
     stored::{Record, Stored},
     survival,
 };
@@ -32,6 +33,13 @@ pub(super) struct Evidence<'a> {
     pub terms: &'a Terms<'a>,
 }
 
+impl Evidence<'_> {
+    /// When recoveries were forced, and what they did to `id`, if they did anything.
+    pub fn rollbacks_of(&self, id: ObjectId) -> Option<(&Span, &Rollbacks)> {
+        self.terms.forced.as_ref().zip(self.reports.rollbacks_of(id))
+    }
+}
+
 /// `changes` are by writer, and then in the order written. The gaps in their versions are closed.
 ///
 /// `others` has the track of each avatar that is ever given control of the object.
@@ -42,33 +50,23 @@ pub(super) fn trace(
     evidence: &Evidence,
     findings: &mut Findings,
 ) -> Track {
-    let &Evidence { stored, reports, terms, .. } = evidence;
-    let loss = survival::loss(id, changes, evidence);
-    let own = without_placeholders(reports.of(id), changes, terms.run);
-    let skips = match reports.is_complete {
-        true => Skips::find_among_commits(changes, &own, terms.run),
-        false => Skips::find(changes, stored.get(id).map(|record| record.version), terms.run),
-    };
-    let lives = unseen_lives(reports.of(id), &own, &skips, changes);
-    let lives = lives.map(|(version, at)| (skips.close(version), at)).collect();
-    waive_expecting_nothing(changes, terms.run);
-    skips.apply(changes);
-    let record = stored.get(id).map(|it| Record { version: skips.close(it.version), ..it });
-    let reports = own.into_iter().map(|(version, it)| (skips.close(version), it)).collect();
-    let mut track = Track::new(id, skips);
-    track.unseen_lives = lives;
-    track.has_open_login = changes.iter().any(|it| it.verb == Verb::Login && it.is_open());
-    track.events = Events::among(changes);
-    if track.skips.is_in_doubt {
-        findings.untraced_objects += 1;
-        track.untraced_from = 1;
-    }
+    let terms = evidence.terms;
+    // What a recovery may lose has a check of its own.
+    let loss =
+        survival::loss(id, changes, evidence).filter(|_| evidence.rollbacks_of(id).is_none());
+    let Numbering { track, reports, record, attempts, fork } =
+        Numbering::new(id, changes, evidence);
+    findings.untraced_objects += u64::from(track.untraced_from != u64::MAX);
     let is_legal = |change| flaws(id, change, terms).next().is_none();
-    let open =
-        bounded(changes).filter(|(change, _)| change.is_open() && is_legal(change)).collect();
+    let last_rollback = reports.iter().rfind(|(_, it)| it.origin != Origin::Usual);
+    let undone = attempts.iter().map(|it| (it, [0, last_rollback.map_or(0, |it| *it.0)]));
+    let open = bounded(changes).chain(undone);
+    let open = open.filter(|(change, _)| change.is_open() && is_legal(change)).collect();
     let mut chain = Chain {
         track,
         guesses: vec![Guess::default()],
+        past: Vec::new(),
+        fork,
         allowances: Vec::new(),
         changes,
         open,
@@ -82,6 +80,9 @@ pub(super) fn trace(
     let most = 2 * changes.iter().filter(|change| change.verb != Verb::Emit).count() as u64;
     // And each attachment may end with its parent's deletion.
     let most = most + changes.iter().filter_map(|it| it.more().hanging.named()).count() as u64;
+    // A recovery takes a version, and all that it undid may happen again.
+    let rolled_back = chain.reports.values().filter(|it| it.origin != Origin::Usual).count() as u64;
+    let most = (most + 1) * (rolled_back + 1) - 1;
 
     let mut accepted: Vec<_> = changes.iter().filter_map(|c| Some((c.version()?, c))).collect();
     accepted.sort_by_key(|(version, _)| *version);
@@ -181,6 +182,10 @@ struct Chain<'a> {
     track: Track,
     /// All that the last version may be. Never empty.
     guesses: Vec<Guess>,
+    /// If a recovery may bring one back: the same for each earlier version, with its lower half.
+    past: Vec<(u32, Guess)>,
+    /// Nothing can be traced from this version on.
+    fork: Option<u64>,
     /// The versions that get extra time because their writers are far away.
     allowances: Vec<(usize, Allowance)>,
     changes: &'a [Submission],
@@ -209,6 +214,18 @@ impl Chain<'_> {
 
     fn is_traced(&self) -> bool {
         self.track.untraced_from == u64::MAX
+    }
+
+    fn is_at_fork(&self) -> bool {
+        self.fork.is_some_and(|it| it <= self.version() + 1)
+    }
+
+    /// Leaves the next version untraced, and all after it.
+    fn give_up_if(&mut self, is_hopeless: bool) {
+        if is_hopeless && self.is_traced() {
+            self.findings.untraced_objects += 1;
+            self.track.untraced_from = self.version() + 1;
+        }
     }
 
     fn broke(&mut self, promise: Promise, at: Time, what: String) {
@@ -252,6 +269,7 @@ impl Chain<'_> {
 
     fn accept(&mut self, change: &Submission) {
         let version = self.version();
+        self.give_up_if(self.is_at_fork());
         if let Some(flaw) = flaws(self.track.id, change, self.terms).next() {
             self.broke(
                 Promise::WrongState,
@@ -309,7 +327,9 @@ impl Chain<'_> {
                 self.broke(Promise::Replayed, at, what);
                 self.track.untraced_from = self.version() + 1;
             }
-            self.push(false);
+            // The history dates what a recovery did, as an answer dates a change.
+            let report = self.reports.get(&(self.version() + 1));
+            self.push(report.is_some_and(|it| it.origin != Origin::Usual));
         }
         self.track.last_known = self.track.last_known.max(version);
     }
@@ -331,12 +351,13 @@ impl Chain<'_> {
     /// Moves the guesses on by one unanswered change, an expiry or a parent's deletion, if there is any that fits.
     fn guess_next(&mut self) -> bool {
         let version = self.version();
-        if self.is_traced() && self.guesses.len() * self.open.len() > MAX_STORIES {
-            self.findings.untraced_objects += 1;
-            self.track.untraced_from = version + 1;
-        }
+        self.give_up_if(self.is_at_fork() || self.guesses.len() * self.open.len() > MAX_STORIES);
         if !self.is_traced() {
             return false;
+        } else if let Some(report) = self.reports.get(&(version + 1))
+            && report.origin != Origin::Usual
+        {
+            return self.roll_back(report.origin, report.committed.unwrap_or_default());
         }
         let (mut next, guesses) = (Vec::new(), std::mem::take(&mut self.guesses));
         let commit = committed(&self.reports, version + 1);
@@ -357,9 +378,9 @@ impl Chain<'_> {
             for &(change, [before, after]) in &self.open {
                 // An id that has been forgotten is at version 0 again.
                 let is_unused = change.expected == Some(0)
-                    && may_be_forgotten
                     && !guess.is_present()
-                    && guess.scheduled + run.retry_limit() <= at;
+                    && (may_be_forgotten && guess.scheduled + run.retry_limit() <= at
+                        || is_lost(&self.reports, version));
                 if (before..after.saturating_sub(1)).contains(&version)
                     && guess.allows(change, if is_unused { 0 } else { version })
                 {
@@ -371,6 +392,35 @@ impl Chain<'_> {
         let is_found = keep_reported(&mut next, &self.reports, version + 1);
         self.guesses = if is_found { next } else { guesses };
         is_found
+    }
+
+    /// Moves the guesses on to what a forced recovery left of the id, `at` some time.
+    fn roll_back(&mut self, origin: Origin, at: Time) -> bool {
+        let version = self.version() + 1;
+        if origin == Origin::Loss {
+            self.guesses = vec![Guess::default().restored(at)];
+            return true;
+        }
+        // What one recovery undid, another may bring back.
+        let is_alone = self.reports.values().filter(|it| it.origin != Origin::Usual).count() == 1;
+        let (count, mut next) = (self.track.skips.open(version) as u32, Vec::new());
+        for (its, guess) in self.past.iter().filter(|it| !(is_alone && it.1.is_undone)) {
+            next.extend((*its == count).then(|| guess.restored(at)));
+            // An object whose parent was not restored with it is detached.
+            let orphans = if its + 1 == count { guess.orphaned() } else { Vec::new() };
+            next.extend(orphans.iter().filter(|it| it.is_present()).map(|it| it.restored(at)));
+        }
+        // A record that no change had reached is only a new beginning.
+        next.extend(next.is_empty().then(|| Guess::default().restored(at)));
+        if !keep_reported(&mut next, &self.reports, version) {
+            return false;
+        }
+        // If the recovery may have lost changes, a term of control leaps too.
+        let skips = &self.track.skips;
+        let leap = |term| skips.close(leapt_term(skips.open(term), skips.open(version)));
+        next.extend(Vec::from_iter(next.iter().filter_map(|it| it.with_term(leap))));
+        self.guesses = next;
+        true
     }
 
     /// When an avatar may first be removed for want of its client, if it may be by the `commit` of
@@ -425,6 +475,10 @@ impl Chain<'_> {
             self.guesses.retain(|guess| seen.insert(guess.clone()));
         }
         self.note_ways(version);
+        if self.track.is_rolled_back {
+            let count = self.track.skips.open(version) as u32;
+            self.past.extend(self.guesses.iter().map(|it| (count, it.clone())));
+        }
         if let ([only], true) = (&self.guesses[..], is_answered && self.is_traced())
             && let state = with_ties(&mut self.track, only, Guess::state)
             && !state.unreported.any()
@@ -465,6 +519,11 @@ impl Chain<'_> {
             let losses = guesses.iter().filter(|it| !it.is_present()).map(|it| &it.loss);
             track.losses.insert(version, distinct(losses));
         }
+        guesses.iter().filter_map(|it| it.player).for_each(|it| track.note_session(it, version));
+        if self.others.is_parent(track.id) {
+            let asked = guesses.iter().filter(|it| !it.is_unasked);
+            track.authors.extend(asked.filter_map(|it| Some((version, it.author?))));
+        }
         if guesses.iter().any(|it| !it.revoked().is_empty()) {
             track.revoked.insert(version, distinct(guesses.iter().map(Guess::revoked)));
         }
@@ -504,15 +563,7 @@ impl Chain<'_> {
             );
         }
         if self.track.alternatives.contains_key(&version) {
-            let sights = self.guesses.iter().map(|it| with_ties(&mut self.track, it, Guess::sight));
-            // The stored state doesn't tell who attached the object, so each such story stays open.
-            let mut earliest = Vec::from_iter(sights);
-            earliest.sort_by_key(|it| it.from);
-            let (track, mut seen) = (&self.track, HashSet::default());
-            earliest.retain(|it| seen.insert(track.ties(it.ties).hung_by));
-            self.track.alternatives.insert(version, earliest);
-            self.track.surely_present.insert(version);
-            self.note_ways(version);
+            self.narrow_to_stored(version);
         }
         // An unanswered change that was stored is owed on time, unless a fault may have held it up.
         let excused = self.terms.normal.excused(&[&self.track]);
@@ -542,6 +593,23 @@ impl Chain<'_> {
         }
         self.track.end =
             End::Stored { version, state, may_expire: expiry.is_some(), may_be_released };
+    }
+
+    /// Keeps only those alternatives for the last `version` that the guesses now allow.
+    fn narrow_to_stored(&mut self, version: u64) {
+        let sights = self.guesses.iter().map(|it| with_ties(&mut self.track, it, Guess::sight));
+        // The stored state doesn't tell who attached the object, nor how its term has leapt,
+        // so each such story stays open.
+        let mut earliest = Vec::from_iter(sights);
+        earliest.sort_by_key(|it| it.from);
+        let (track, mut seen) = (&self.track, HashSet::default());
+        let untold = |Ties { hung_by, tenure, .. }| {
+            (hung_by, is_leapt_term(tenure.term).then_some(tenure.term))
+        };
+        earliest.retain(|it| seen.insert(untold(track.ties(it.ties))));
+        self.track.alternatives.insert(version, earliest);
+        self.track.surely_present.insert(version);
+        self.note_ways(version);
     }
 
     /// An avatar that was still stored may yet expire before the witnesses stop reading.

@@ -8,7 +8,10 @@ use std::collections::BTreeMap;
 
 use meridian_world::{HashMap, ObjectId, Place, Rotation};
 
-use super::Settings;
+use super::{
+    Settings,
+    rollbacks::{Rollbacks, has_leapt},
+};
 use crate::{
     History, HistoryError, Promise,
     findings::Findings,
@@ -27,6 +30,18 @@ pub(super) struct Reported {
     pub body: Option<Body>,
     /// In the commit of an avatar, what it sees by.
     pub settings: Option<Box<Settings>>,
+    pub origin: Origin,
+}
+
+/// What made a version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Origin {
+    /// A change, an expiry, or anything else that happens while nothing is lost.
+    Usual,
+    /// A forced recovery brought an earlier version back.
+    Restoration,
+    /// A forced recovery lost the id. Only the checker counts that as a version.
+    Loss,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,6 +64,7 @@ pub(super) struct Reports {
     pub objects: HashMap<ObjectId, Versions>,
     /// Whether the history has every commit, so that no object has a version beyond its reports.
     pub is_complete: bool,
+    rollbacks: HashMap<ObjectId, Rollbacks>,
 }
 
 impl Reports {
@@ -59,6 +75,7 @@ impl Reports {
                 let committed = match word {
                     b"commit" => Some(line.time()?),
                     b"state" => None,
+                    b"restored" | b"lost" | b"forked" => return reports.take_rollback(word, line),
                     b"stuck" => return reports.read_stuck(line),
                     _ => return Err(UNKNOWN_WORD),
                 };
@@ -67,9 +84,16 @@ impl Reports {
                 let body = (!line.is_empty()).then(|| Body::read(line)).transpose()?;
                 let settings = (line.word() == b"avatar").then(|| Settings::read(line, true));
                 let settings = settings.transpose()?.map(Box::new);
-                let reported = Reported { committed, stuck_since: None, body, settings };
+                let reported = Reported {
+                    committed,
+                    stuck_since: None,
+                    body,
+                    settings,
+                    origin: Origin::Usual,
+                };
                 let versions = reports.objects.entry(id).or_default();
                 if versions.entry(version).or_insert(reported).body != body {
+                    reports.rollbacks.entry(id).or_default().note_fork(version);
                     let describe = || format!("version {version} of {id} has two contents");
                     findings.broke(Promise::TwoOwners, committed.unwrap_or(NEVER), describe);
                 }
@@ -77,6 +101,23 @@ impl Reports {
             })?;
         }
         Ok(reports)
+    }
+
+    fn take_rollback(&mut self, word: &[u8], line: &mut Line) -> Result<(), Problem> {
+        let (at, id) = (line.time()?, ObjectId(line.number()?));
+        let rollbacks = self.rollbacks.entry(id).or_default();
+        match word {
+            b"restored" => _ = rollbacks.restored.insert(line.number()?),
+            b"forked" => rollbacks.note_fork(line.number()?),
+            _ => rollbacks.lost_at.push(at),
+        }
+        Ok(())
+    }
+
+    /// What recoveries did to `id`, if its versions show anything of them.
+    pub fn rollbacks_of(&self, id: ObjectId) -> Option<&Rollbacks> {
+        static NONE: Rollbacks = Rollbacks::NONE;
+        self.rollbacks.get(&id).or(has_leapt(self.of(id)).then_some(&NONE))
     }
 
     fn read_stuck(&mut self, line: &mut Line) -> Result<(), Problem> {

@@ -187,10 +187,16 @@ pub(crate) struct Track {
     pub losses: BTreeMap<u64, Vec<Loss>>,
     /// For each version that may depend on other objects, how. `None` is a way that doesn't.
     pub steps: BTreeMap<u64, Vec<Option<Step>>>,
+    /// If it is ever a parent: each version that a player may have made, and that player's avatar.
+    pub authors: BTreeSet<(u64, ObjectId)>,
     /// Each accepted creation or login: its writer, its sequence number and its version.
     pub(super) births: Vec<(Writer, u32, u64)>,
+    /// Each run of versions in which one session may have had it as its avatar, in order of beginning.
+    pub(super) sessions: Vec<(Writer, Range<u64>)>,
     /// Each absence during which unanswered changes may have made and deleted it in one entry, and when.
     pub(super) unseen_lives: Vec<(u64, Time)>,
+    /// Whether a forced recovery lost it, or brought an earlier version back.
+    pub(super) is_rolled_back: bool,
     /// Whether any login was left unanswered.
     pub has_open_login: bool,
     /// That of its farthest writer. It helps to explain a miss, and no verdict depends on it.
@@ -229,8 +235,11 @@ impl Track {
             committed: Vec::new(),
             losses: BTreeMap::new(),
             steps: BTreeMap::new(),
+            authors: BTreeSet::new(),
             births: Vec::new(),
+            sessions: Vec::new(),
             unseen_lives: Vec::new(),
+            is_rolled_back: false,
             has_open_login: false,
             round_trip: RoundTrip::default(),
             parents: Vec::new(),
@@ -425,6 +434,14 @@ impl Track {
         let first = (login..self.states.len() as u64).find(is_in_doubt);
         let from = first.map(|version| self.states[version as usize].from);
         from.or((self.end == End::Unknown).then_some(since)).map(|from| from.max(since))
+    }
+
+    /// Notes that `writer` may be logged in as it at `version`, which is the newest so far.
+    pub(super) fn note_session(&mut self, writer: Writer, version: u64) {
+        match self.sessions.iter_mut().rfind(|it| it.0 == writer) {
+            Some((_, versions)) if versions.end >= version => versions.end = version + 1,
+            _ => self.sessions.push((writer, version..version + 1)),
+        }
     }
 
     /// When the login that was scheduled for `login_at` was taken over, if it ever was.
