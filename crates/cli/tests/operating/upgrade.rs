@@ -12,7 +12,7 @@ use meridian_world::{ObjectId, Version, World};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
-use crate::stage::{MERIDIAN, Stage, Traffic, output_of};
+use crate::stage::{MERIDIAN, Stage, Traffic, eventually, output_of};
 
 #[test]
 fn a_world_in_format_1_opens_with_nothing_lost_and_goes_on() {
@@ -36,6 +36,10 @@ fn a_world_in_format_3_that_was_recovered_by_force_opens_with_nothing_lost_and_g
     let old = Fixture::new(3, "recovered").open(4);
     old.check_control();
     let OldWorld { mut stage, fixture } = old.check();
+    // The old release listed no recovery, so only the regions' own logs know of it.
+    eventually("the ledger to learn of the recovery", || {
+        stage.cluster.ledger().unwrap().history.recoveries().next().is_some()
+    });
     for server in [2, 3] {
         stage.cluster.kill(server);
         let data = stage.cluster.data_dir(server);
