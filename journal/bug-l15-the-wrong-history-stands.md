@@ -20,7 +20,7 @@ and [four holes](breaking-the-fixes.md) came from adjusting them.
 There is now one rule, in `placement/src/history.rs`: **a history gives way only if it has nothing to lose.** No clock and no count of servers has a say.
 
 - A region's life is divided into *runs*. A new one begins whenever its group restarts, as after a power cut. An owner tells its peers of the first change of a run, ahead of the change itself, and they save a *note* of that in their histories.
-  So every disk that has the change has the note, and a side with no note has built nothing since it restarted. The owner keeps the note once a peer tells it back, or at once if it has the only vote.
+  So every disk that has the change has the note, and a side with no note has built nothing since it restarted. The owner keeps the note once a peer of another failure domain tells it back, and in any case before it acknowledges anything.
 - The first change after a forced recovery is noted in the same way. So is the first after the directory was lost or a folder was replaced, since a recovery may have been forgotten then.
 - Two histories contradict each other if each has a recovery that the other lacks, or if they gave one server id to different folders. They now also do if one has recovered a region, and the other has a note for that region which the first lacks. That is case 2.
 - If only one side has something to lose, the other halts. If both have, they are in *dispute*. That is written into the directory, and every server halts with all its copies. The status names both sides, and [says how to keep either](../docs/operations.md#two-histories-that-knew-nothing-of-each-other).
@@ -31,10 +31,11 @@ In one case the operator has chosen already. After a directory has lost its ledg
 If that server then turns up with just such a recovery, it alone halts. The order counts only while the directory that took it has lost nothing, since that is what shows it to be the later one. It doesn't count against a side that has such an order too.
 Once the two have met, the history says for good which was given up.
 
-An attack on the first version found four holes, each on real processes.
+An attack on the first version found five holes, each on real processes.
 
 - Notes were compared by how often the region had restarted, and a restored world counts the same numbers again. Each note now has a random id.
 - An owner that was cut off saved the note of a change that was never acknowledged, and stopped the healthy world on its return. That is why it now waits for a peer.
+- So did a rack that was cut off, since the owner's neighbour took the note. That is why the peer must be in another domain.
 - The servers that gave way were told to empty their folders, though they may have the only copies of some regions. They are now told to wait until every region runs, and what to do otherwise.
 - A server that had been given up started a dispute when the directory was next lost.
 
@@ -49,6 +50,7 @@ An attack on the first version found four holes, each on real processes.
 - The directory's records are in format 3, and the links in format 14. Format 2 had no notes, so its recoveries count as built on.
 - Each new note makes every server's host thread wait for one small file to be synced. There is at most about one for each server, and the ledger keeps 20 bytes of each for good. They come after a restart of regions, a recovery, a lost directory or a replaced folder. An ordinary failover has none.
 - Where the servers used to guess, the whole world now stops, also when the guess would have been right. A restored one-server world that has taken in a new server stops the true world on meeting it, even if it took no change.
+- A note covers all the regions that its server owns. Servers of two domains that are cut off together, just as the first change since a restart comes, can keep a note of a change that was never acknowledged. If recovery is then forced without them, their return starts a dispute without need.
 
 ## What can't be helped
 

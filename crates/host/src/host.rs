@@ -237,11 +237,6 @@ impl Host {
         }
     }
 
-    /// Whether a region that is owned here can commit with no other server.
-    pub fn commits_alone(&self) -> bool {
-        self.replicas.status().any(|it| self.owned.contains_key(&it.region) && it.voters.len() < 2)
-    }
-
     /// The runs in which changes have been proposed, if the [`History`] may have no note of that.
     /// Such notes must go out before the next write or packet.
     pub fn take_runs_to_note(&mut self) -> BTreeMap<RegionId, Run> {

@@ -80,6 +80,8 @@ struct Peer {
     address: Address,
     /// The last data folder to have been given its name, by the map or by its own word.
     folder: Option<DataFolder>,
+    /// Whether it is in this server's failure domain.
+    is_neighbour: bool,
     /// Its open links, oldest first.
     links: Vec<usize>,
     batch: Batch,
@@ -170,7 +172,9 @@ impl Peers {
 
     /// Addresses are never forgotten: a server that has left the map may still hold a replica.
     pub fn handle_map(&mut self, map: &Map) {
+        let own_domain = map.members.get(&self.greeting.from).map(|me| &me.domain);
         for (&id, member) in &map.members {
+            self.peers.entry(id).or_default().is_neighbour = Some(&member.domain) == own_domain;
             let address = self.routes.get(&id).unwrap_or(&member.peer_address);
             if self.peers.entry(id).or_default().address.set(address) {
                 self.dial_afresh(id);
@@ -206,6 +210,11 @@ impl Peers {
     /// The same, with what this server has offered.
     pub fn offered_history(&self) -> &History {
         self.greeting.offered.as_ref().unwrap_or(&self.greeting.history)
+    }
+
+    /// Whether it has offered something that no peer has taken yet.
+    pub fn is_offering(&self) -> bool {
+        self.greeting.offered.is_some()
     }
 
     /// A peer's history, if it is longer than this server's, or contradicts it and doesn't give way.
@@ -463,9 +472,11 @@ impl Peers {
             return Err(Mismatch::Replaced);
         }
         // A change that is only proposed sets no servers against each other. If a recovery has
-        // passed it over, it will get no vote here.
+        // passed it over, it will get no vote here. And neighbours may be cut off together, but
+        // can commit nothing by themselves.
         let is_welcome = |offered: &History| {
             [lane, self.greeting.lane] == [Lane::Hosts; 2]
+                && self.peers.get(&from).is_none_or(|peer| !peer.is_neighbour)
                 && !offered.contradicts(&self.greeting.history)
         };
         let history = offered.filter(is_welcome).unwrap_or(history);

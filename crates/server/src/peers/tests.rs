@@ -21,7 +21,7 @@ fn cluster(host: &str) -> ([TcpListener; 2], Map) {
     let member = |listener: &TcpListener| Member {
         peer_address: format!("{host}:{}", listener.local_addr().unwrap().port()),
         client_url: String::new(),
-        domain: String::new(),
+        domain: listener.local_addr().unwrap().to_string(),
         standing: Standing::Serving,
     };
     let members = (0..).map(ServerId).zip(listeners.iter().map(member)).collect();
@@ -323,7 +323,18 @@ fn a_note_of_a_change_becomes_a_servers_own_once_a_peer_has_it() {
 }
 
 #[test]
-fn but_not_if_a_recovery_has_passed_its_region_over() {
+fn a_peer_of_its_own_failure_domain_does_not_count() {
+    let (listeners, mut map) = cluster("127.0.0.1");
+    map.members.values_mut().for_each(|member| member.domain = "rack".into());
+    let [mut a, mut b] = [0, 1].map(|me| End::new(me, SECRET, &listeners, &map));
+    a.peers.offer_history(with_change(&map));
+    exchange(&mut a, &mut b, b"the change");
+    exchange(&mut a, &mut b, b"again");
+    assert_eq!([a.peers.poll_history(), b.peers.poll_history()], [None, None]);
+}
+
+#[test]
+fn nor_one_that_knows_that_a_recovery_has_passed_the_region_over() {
     let (listeners, map) = cluster("127.0.0.1");
     let later = with_recovery(&map, 1);
     let [mut a, mut b] =

@@ -148,6 +148,18 @@ fn but_until_then_that_order_counts_only_in_the_directory_that_it_was_given_to()
 }
 
 #[test]
+fn nor_does_an_order_that_came_with_no_warning() {
+    let cluster = &mut Cluster::found(1, 3);
+    let backup = cluster.back_directory_up();
+    recover_on_the_first(cluster);
+    cluster.start_over(backup, &[1, 2]);
+    cluster.force_recovery(1, &[0]);
+    cluster.acknowledge(1, 1);
+    cluster.start(0);
+    check_dispute(cluster);
+}
+
+#[test]
 fn and_not_against_a_side_that_was_ordered_to_give_this_one_up() {
     let cluster = &mut Cluster::found(1, 3);
     cluster.start_over(BTreeMap::new(), &[0]);
@@ -181,6 +193,17 @@ fn no_change_is_acknowledged_unless_its_note_is_saved() {
     history.note_change(REGION, meridian_placement::Run { lineage: 0, restarts: 1 }, 9);
     fs::remove_dir_all(cluster.data(0)).unwrap();
     assert!(matches!(cluster.process(0).member.record(&history), Err(Error::HistoryUnsaved(_))));
+}
+
+#[test]
+fn nor_is_a_note_lost_to_a_ledger_that_was_read_before_it_was_made() {
+    let cluster = &mut Cluster::found(1, 3);
+    let ledger = cluster.ledger();
+    cluster.acknowledge(0, 1);
+    cluster.process(0).member.adopt(&ledger).unwrap();
+    cluster.kill(&[1, 2]);
+    cluster.run(2);
+    assert_ne!(cluster.ledger().history, ledger.history);
 }
 
 /// Leaves the machine's ledger as the last release would have, which had gone on without `left_behind`.
