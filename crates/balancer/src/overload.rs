@@ -5,6 +5,8 @@ use std::time::Duration;
 use meridian_mesh::{Load, LoadMeter};
 use meridian_world::Moment;
 
+const PUSHING_BACK_FROM: Load = Load(2 * Load::FAR_BEHIND.0);
+
 /// Each level also does what those before it do.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum OverloadLevel {
@@ -56,7 +58,7 @@ impl Overload {
         self.load.record(stride, took);
         self.pressure.record(stride, if has_backlog { Duration::MAX } else { took });
         self.level = match self.pressure.load().max(self.views_load) {
-            Load(percent) if percent >= 2 * Load::FAR_BEHIND.0 => OverloadLevel::PushingBack,
+            load if load >= PUSHING_BACK_FROM => OverloadLevel::PushingBack,
             load if load >= Load::FAR_BEHIND => OverloadLevel::RefusingLogins,
             load if load >= Load::OVERLOADED => OverloadLevel::Rationing,
             // Rationed steps are lighter, so it doesn't stop where it began.
@@ -78,6 +80,11 @@ impl Overload {
     /// How well the front and the views keep up.
     pub fn load(&self) -> Load {
         self.load.load().max(self.views_load)
+    }
+
+    /// Whether steps are so slow that all input waits for about a second or more, however little of it there is.
+    pub fn is_slow_to_read(&self) -> bool {
+        self.level == OverloadLevel::PushingBack && self.load() >= PUSHING_BACK_FROM
     }
 
     /// Whether anything has had to give way.

@@ -239,7 +239,13 @@ impl Clients {
                 self.sockets.get_mut(key).is_some_and(|socket| socket.is_readable())
             });
             self.unread.extend(keys.extract_if(.., |key| match self.slots[*key] {
-                Slot::Served { id, .. } => round == READS_A_TURN || !front.wants_input(id),
+                Slot::Served { id, .. } => {
+                    let is_left = round == READS_A_TURN || !front.wants_input(id);
+                    if is_left {
+                        front.handle_unread(id);
+                    }
+                    is_left
+                }
                 Slot::Doorway { .. } => round > 0,
             }));
             if keys.is_empty() {

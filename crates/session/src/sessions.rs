@@ -67,6 +67,13 @@ impl<O: Outlet> Sessions<O> {
         self.act(cx, id, |connection, cx, shared| connection.handle_overhead(messages, cx, shared));
     }
 
+    /// What a client has sent is kept waiting, so it is told that it is pushed back.
+    pub fn handle_wait(&mut self, id: ConnectionId) {
+        if let Some((session, line)) = self.table.get_mut(id).and_then(Connection::session_mut) {
+            session.note_wait(&mut line.notice);
+        }
+    }
+
     /// A client has gone. Its avatar stays for the grace period.
     pub fn handle_disconnect(&mut self, cx: &mut Context, id: ConnectionId) -> Option<O> {
         self.end(cx, id, None)
@@ -134,9 +141,6 @@ impl<O: Outlet> Sessions<O> {
     /// different share for each `turn`. So many steps were `missed` before this one.
     pub fn make_rounds(&mut self, cx: &mut Context, (turn, of): (usize, usize), missed: usize) {
         self.shared.spare_redirects = limits::REDIRECTS_PER_STEP;
-        // Slow steps must not slow the writers too.
-        self.shared.spare_intake =
-            limits::CHANGES_PER_STEP * limits::MAX_STEPS_OF_INTAKE.min(1 + missed);
         for id in self.strangers.clone() {
             self.act(cx, id, |connection, cx, shared| connection.await_hello(cx, shared));
         }
@@ -156,12 +160,15 @@ impl<O: Outlet> Sessions<O> {
         for ids in self.table.share(turn, of).chunks(LOOKAHEAD) {
             self.prefetch(ids);
             for &id in ids {
-                let is_pushed_back = !self.wants_input(cx.now, id, cx.gateway, cx.overload);
+                let is_read = self.wants_input(cx.now, id, cx.gateway, cx.overload);
                 self.act_on_session(cx, id, |session, line, cx, shared| {
-                    session.review(is_pushed_back, line, cx, shared)
+                    session.review(is_read, line, cx, shared)
                 });
             }
         }
+        // Slow steps must not slow the writers too.
+        self.shared.spare_intake =
+            limits::CHANGES_PER_STEP * limits::MAX_STEPS_OF_INTAKE.min(1 + missed);
     }
 
     /// The clock for timeouts now runs so many times slower than real time. Signs of life go by

@@ -421,7 +421,6 @@ fn nor_does_the_end_of_a_session_show_when_its_last_refusal_came() {
 }
 
 #[test]
-#[should_panic(expected = "known issue D11")]
 fn a_writer_is_told_when_it_is_not_read_because_each_steps_intake_is_used_up() {
     let mut town = Town::quiet();
     town.run(20);
@@ -448,5 +447,5 @@ fn a_writer_is_told_when_it_is_not_read_because_each_steps_intake_is_used_up() {
     }
     assert!(steps_unread > 1, "it was never held up");
     let is_told = notices(&mut town, line).iter().any(|it| it.pushed_back == Some(true));
-    assert!(is_told, "known issue D11: it was left unread in {steps_unread} steps, and not told");
+    assert!(is_told, "it was left unread in {steps_unread} steps, and not told");
 }
