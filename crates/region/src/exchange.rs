@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use meridian_world::{Land, Object, ObjectId, RegionId, Stamp, Version};
+use meridian_world::{LOSSES_IN_LINEAGE, Land, Object, ObjectId, RegionId, Stamp, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -32,6 +32,13 @@ pub(crate) struct Exchange {
 }
 
 /// Handoffs and pointers.
+/// The region's own log has been recovered by force.
+#[derive(Clone, Copy)]
+struct Recovered {
+    /// Whether that may have lost committed entries.
+    is_lossy: bool,
+}
+
 impl Exchange {
     pub fn new(here: RegionId, land: Land) -> Self {
         let (outbox, inbox, whereabouts, census, doubtful) = Default::default();
@@ -100,7 +107,7 @@ impl Exchange {
             let (hint, home) =
                 (Hint { region: target, version: record.progress() }, self.land.home_of(id));
             self.whereabouts.departed(id, hint, Some(home).filter(|&it| it != self.here));
-            if rules.are_current() {
+            if rules.are_since_4() {
                 self.whereabouts.withhold(id, home);
             }
         }
@@ -117,7 +124,7 @@ impl Exchange {
         self.census.learn(shipment.source, shipment.lineage);
         if self.census.news() == News::Settled && shipment.epoch == self.census.newest_epoch() {
             // The sender has heard the same, and has waited long enough for both.
-            self.enter_newest_epoch(false, forest, rules);
+            self.enter_newest_epoch(None, forest, rules);
         }
         (shipment.epoch == self.inbox.epoch()).then(|| self.inbox.admit(shipment))
     }
@@ -154,7 +161,7 @@ impl Exchange {
     /// the target back to the home, for as long as this region was stopped.
     pub fn confirm(&mut self, target: RegionId, admitted: u64, rules: Rules) {
         for handoff in self.outbox.confirm(target, admitted) {
-            for (id, record) in handoff.records().filter(|_| rules.are_current()) {
+            for (id, record) in handoff.records().filter(|_| rules.are_since_4()) {
                 let (home, hint) = (self.land.home_of(id), self.whereabouts.hint(id));
                 let is_last = hint == Some(Hint { region: target, version: record.progress() });
                 if is_last && home != self.here {
@@ -175,7 +182,7 @@ impl Exchange {
     /// Tells homes where their records went, and begins a census if one is due.
     pub fn report(&mut self, forest: &mut Forest, rules: Rules) {
         if self.census.count_report() {
-            self.enter_newest_epoch(false, forest, rules);
+            self.enter_newest_epoch(None, forest, rules);
         }
         for home in Vec::from_iter(self.homes_to_report_to()) {
             let hints = self.whereabouts.take_report(home);
@@ -249,14 +256,20 @@ impl Exchange {
 
     /// Takes word that this region's own log was recovered by force.
     pub fn recover(&mut self, lineage: u64, forest: &mut Forest, rules: Rules) {
+        let is_lossy = (lineage ^ self.census.lineage_of(self.here)) & LOSSES_IN_LINEAGE != 0;
         if self.census.learn(self.here, lineage) {
-            self.enter_newest_epoch(true, forest, rules);
+            self.enter_newest_epoch(Some(Recovered { is_lossy }), forest, rules);
         }
     }
 
-    fn enter_newest_epoch(&mut self, has_lost_its_past: bool, forest: &mut Forest, rules: Rules) {
+    fn enter_newest_epoch(
+        &mut self,
+        recovered: Option<Recovered>,
+        forest: &mut Forest,
+        rules: Rules,
+    ) {
         let epoch = self.census.newest_epoch();
-        self.census.begin(self.here, &self.land, has_lost_its_past);
+        self.census.begin(self.here, &self.land, recovered.is_some());
         self.inbox = Inbox::new(epoch, BTreeMap::new());
         self.whereabouts.doubt_all(|id| self.land.home_of(id) == self.here);
         let outbox = std::mem::replace(&mut self.outbox, Outbox::new(epoch, BTreeMap::new()));
@@ -269,12 +282,12 @@ impl Exchange {
             };
             self.doubtful.push(group, Origin::Outbox);
         }
-        if has_lost_its_past {
+        if let Some(Recovered { is_lossy }) = recovered {
             forest
                 .take_all()
                 .into_iter()
                 .for_each(|it| self.doubtful.push(it, Origin::RecoveredTable));
-            self.doubtful.distrust(self.census.version_floor(), rules);
+            self.doubtful.distrust(self.census.version_floor(), is_lossy, rules);
         }
         self.claim_records(forest, rules);
     }

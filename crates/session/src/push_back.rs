@@ -4,6 +4,15 @@ use std::mem;
 
 use meridian_protocol::wire::Notice;
 
+/// How a server reads one client just now.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Reading {
+    Prompt,
+    /// The server's steps are so slow that whatever the client sends has a long wait.
+    Slow,
+    Stopped,
+}
+
 #[derive(Default)]
 pub(crate) struct PushBack {
     /// What the client was last told.
@@ -24,10 +33,15 @@ impl PushBack {
         self.tell(true, notice);
     }
 
-    /// Ends the push-back if nothing has waited since the last review, and the client `is_read` now.
-    pub fn review(&mut self, is_read: bool, notice: &mut Notice) {
+    /// Ends the push-back if nothing has waited since the last review, and nothing would now.
+    pub fn review(&mut self, reading: Reading, notice: &mut Notice) {
+        let would_wait = match reading {
+            Reading::Prompt => false,
+            Reading::Slow => self.is_told,
+            Reading::Stopped => true,
+        };
         let has_waited = mem::take(&mut self.has_waited);
-        self.tell(has_waited || !is_read, notice);
+        self.tell(has_waited || would_wait, notice);
     }
 
     fn tell(&mut self, is_pushed_back: bool, notice: &mut Notice) {

@@ -11,7 +11,7 @@ use meridian_world::{Moment, RegionId, ServerId, World, limits};
 
 use crate::{
     Config, Connection, Context, Outlet, SessionCounters, context::Shared, farewell::Farewell,
-    line::Line, session::Session, table::Table, view_link::ViewLink,
+    line::Line, push_back::Reading, session::Session, table::Table, view_link::ViewLink,
 };
 
 /// So many connections are fetched at a time.
@@ -60,6 +60,9 @@ impl<O: Outlet> Sessions<O> {
     pub fn handle_message(&mut self, cx: &mut Context, id: ConnectionId, message: &[u8]) {
         self.strangers.remove(&id);
         self.act(cx, id, |connection, cx, shared| connection.handle_message(message, cx, shared));
+        if cx.is_slow_to_read {
+            self.handle_wait(id);
+        }
     }
 
     /// A client has sent other things than messages, which were as much work as so many `messages`.
@@ -72,6 +75,12 @@ impl<O: Outlet> Sessions<O> {
         if let Some((session, line)) = self.table.get_mut(id).and_then(Connection::session_mut) {
             session.note_wait(&mut line.notice);
         }
+    }
+
+    /// More has come of a client's message, which is still not whole.
+    pub fn handle_part(&mut self, now: Moment, id: ConnectionId) {
+        let session = self.table.get_mut(id).and_then(Connection::session_mut);
+        session.into_iter().for_each(|(session, _)| session.handle_part(now));
     }
 
     /// A client has gone. Its avatar stays for the grace period.
@@ -160,9 +169,13 @@ impl<O: Outlet> Sessions<O> {
         for ids in self.table.share(turn, of).chunks(LOOKAHEAD) {
             self.prefetch(ids);
             for &id in ids {
-                let is_read = self.wants_input(cx.now, id, cx.gateway, cx.overload);
+                let reading = match self.wants_input(cx.now, id, cx.gateway, cx.overload) {
+                    true if cx.is_slow_to_read => Reading::Slow,
+                    true => Reading::Prompt,
+                    false => Reading::Stopped,
+                };
                 self.act_on_session(cx, id, |session, line, cx, shared| {
-                    session.review(is_read, line, cx, shared)
+                    session.review(reading, line, cx, shared)
                 });
             }
         }
@@ -196,20 +209,17 @@ impl<O: Outlet> Sessions<O> {
         gateway: &Gateway,
         overload: OverloadLevel,
     ) -> bool {
-        let room = if overload < OverloadLevel::PushingBack {
-            limits::MAX_WAITING_REQUESTS
-        } else {
-            limits::BACKLOG_REQUESTS
-        };
-        let has_room = (gateway.waiting() < room && self.shared.spare_intake > 0)
+        let is_full = gateway.waiting() >= limits::MAX_WAITING_REQUESTS
+            || (overload >= OverloadLevel::PushingBack && Self::has_backlog(gateway));
+        let has_room = (!is_full && self.shared.spare_intake > 0)
             || gateway.waiting_for(id) < limits::LIGHT_WRITER_REQUESTS;
         let session = self.table.get(id).and_then(Connection::session);
         has_room && !session.is_some_and(|it| self.shared.accounts.is_ahead_of_rate(now, it.who()))
     }
 
-    /// Whether so many requests are waiting for regions that the server counts as overloaded.
+    /// Whether so many requests are waiting for running regions that the server counts as overloaded.
     pub fn has_backlog(gateway: &Gateway) -> bool {
-        gateway.waiting() > limits::BACKLOG_REQUESTS
+        gateway.backlog() > limits::BACKLOG_REQUESTS
     }
 
     /// The next message for a view.

@@ -21,7 +21,7 @@ use crate::town::{Pipe, Town, pose, token};
 const EVE: ObjectId = ObjectId(500);
 const PEBBLES: [ObjectId; 4] = [ObjectId(11), ObjectId(12), ObjectId(13), ObjectId(14)];
 
-fn say(town: &mut Town, (server, id): (usize, ConnectionId), kind: Kind) {
+pub(super) fn say(town: &mut Town, (server, id): (usize, ConnectionId), kind: Kind) {
     let request = wire::Request { kind: Some(kind) }.encode_to_vec();
     town.fronts[server].handle_message(town.now, id, &request);
 }
@@ -47,7 +47,7 @@ fn greet_with(
 }
 
 /// All that has been said on a connection that is still open.
-fn notices(town: &mut Town, (server, id): (usize, ConnectionId)) -> Vec<wire::Notice> {
+pub(super) fn notices(town: &mut Town, (server, id): (usize, ConnectionId)) -> Vec<wire::Notice> {
     town.fronts[server].outlet_mut(id).expect("it was closed").notices().collect()
 }
 
@@ -95,6 +95,21 @@ fn no_teleport_enlarges_the_mirror_of_a_server_that_the_player_will_not_leave() 
         assert!(!mirrors(&town, there));
     }
     assert!(town.views[1].counters().views.relayed_frame_bytes > 0);
+}
+
+#[test]
+fn a_watch_may_take_as_long_as_it_keeps_coming_and_no_longer() {
+    let (mut town, here, _) = empty_town();
+    let (server, id) = greet(&mut town, 0, here);
+    let mut is_open_after = |seconds, has_more_come: bool| {
+        if has_more_come {
+            town.fronts[server].handle_part(town.now, id);
+        }
+        (0..50 * seconds).for_each(|_| town.step());
+        town.fronts[server].outlet_mut(id).is_some()
+    };
+    assert!((0..3).all(|_| is_open_after(8, true)));
+    assert!(!is_open_after(3, false));
 }
 
 #[test]
