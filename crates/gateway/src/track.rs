@@ -131,6 +131,8 @@ pub(crate) struct Track {
     /// Both rise. An answer is left out once a later one is to an earlier change.
     unread: SmallVec<[(u64, u64); 2]>,
     pub used_at: Moment,
+    /// When it last sent a request.
+    pub sent_at: Moment,
 }
 
 impl Track {
@@ -144,6 +146,7 @@ impl Track {
             queue: SmallVec::new(),
             unread: SmallVec::new(),
             used_at: now,
+            sent_at: Moment(0),
         }
     }
 
@@ -203,6 +206,11 @@ impl Track {
             (self.region, self.is_told) = (region, false);
         }
         stop
+    }
+
+    /// Whether all that it has is one new move, which a later one could replace.
+    pub fn has_only_a_move(&self) -> bool {
+        matches!(&self.queue[..], [it] if !it.was_sent && Replaced::is_replaceable(&it.operation))
     }
 
     /// Whether no region has told it of any version of its object.

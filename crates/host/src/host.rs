@@ -316,7 +316,7 @@ impl Host {
         }
         let is_write_due = self.next_write.take_if(|due| now >= *due).is_some();
         if now >= self.next_slot {
-            let slot = if self.is_hurried() { timing::HURRIED_SLOT } else { self.settings.slot };
+            let slot = if self.is_hurried() { timing::HURRIED_SLOT } else { self.slot() };
             self.next_slot = now.next_beat(slot, timing::SLOT_PHASE);
             // A write waits only once, or slots that close on every hop would keep it from the disk.
             if self.has_waiting && !self.is_hurried() && !is_write_due {
@@ -404,6 +404,12 @@ impl Host {
             clock_error_s: self.wall_clocks.error_s(),
             ..self.counters
         }
+    }
+
+    /// While most servers are overloaded, slots are longer, so that fewer fsyncs and packets carry the
+    /// same changes. They grow by powers of two, so that all servers' slots still close together.
+    fn slot(&self) -> Duration {
+        self.settings.slot * (self.timeouts.stretch() as u32).next_power_of_two()
     }
 
     fn hurry(&mut self) {
