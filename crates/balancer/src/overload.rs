@@ -5,7 +5,7 @@ use std::time::Duration;
 use meridian_mesh::{Load, LoadMeter};
 use meridian_world::{Moment, timing};
 
-const PUSHING_BACK_FROM: Load = Load(2 * Load::FAR_BEHIND.0);
+pub(crate) const PUSHING_BACK_FROM: Load = Load(2 * Load::FAR_BEHIND.0);
 
 /// Each level also does what those before it do.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]

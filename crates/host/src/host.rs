@@ -409,7 +409,9 @@ impl Host {
     /// While most servers are overloaded, slots are longer, so that fewer fsyncs and packets carry the
     /// same changes. They grow by powers of two, so that all servers' slots still close together.
     fn slot(&self) -> Duration {
-        self.settings.slot * (self.timeouts.stretch() as u32).next_power_of_two()
+        let stretch = self.timeouts.stretch();
+        self.settings.slot
+            * if stretch > 1.0 { 2 * (stretch as u32).next_power_of_two() } else { 1 }
     }
 
     fn hurry(&mut self) {

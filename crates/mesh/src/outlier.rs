@@ -12,6 +12,8 @@ use crate::{Load, Presence};
 /// It must stand out at so many heartbeats in a row. If its peers have all become slow too, that
 /// gives them time to say so, however slow the heartbeats are.
 const HEARTBEATS_TO_CONFIRM: u32 = 3;
+/// A peer that gets over so many times as much CPU is better off, however much it has to do.
+const FAR_MORE_CPU: u16 = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum State {
@@ -56,6 +58,11 @@ impl Comparison {
             };
             let has_more = !matches!(waiting, Some(Waiting::Cpu(own)) if peer.millicores <= own);
             counts.working += 1;
+            // It may be behind only because it has just taken on another slow server's work.
+            if matches!(waiting, Some(Waiting::Cpu(own)) if peer.millicores / FAR_MORE_CPU > own) {
+                counts.faster += 1;
+                continue;
+            }
             let is_behind = load >= Load::BEHIND || peer.is_starved;
             counts.behind += usize::from(is_behind);
             counts.overloaded += usize::from(load >= Load::OVERLOADED);
@@ -117,7 +124,10 @@ impl Outlier {
         if peers.are_mostly_overloaded() {
             *settles_at = (now + timing::SETTLING_AFTER_OVERLOAD).max(*settles_at);
         }
-        let is_starved = own >= Load::OVERLOADED && waiting.is_some();
+        // Where heartbeats are seconds apart, one quick turn must not start the count again.
+        let is_suspect = self.state != State::Working { strikes: 0 };
+        let least = if is_suspect { Load::BEHIND } else { Load::OVERLOADED };
+        let is_starved = own >= least && waiting.is_some();
         let stands_out = is_starved && now >= *settles_at && peers.are_better_off();
         self.state = match self.state {
             State::Resting { .. } if own >= Load::BEHIND => {
@@ -213,6 +223,26 @@ mod tests {
         assert!(is_slow((900, Some(Waiting::Disk)), &peers), "their disks are at work");
         let resting = Presence { health: Health::Slow, ..busy(5) };
         assert!(!is_slow((900, Some(Waiting::Disk)), &[resting.clone(), resting, busy(30)]));
+    }
+
+    #[test]
+    fn peers_that_are_behind_with_far_more_cpu_are_still_better_off() {
+        let resting = Presence { health: Health::Slow, ..busy(5) };
+        let peers = [resting, busy(400), busy(400), busy(30)];
+        assert!(is_slow((2000, Some(Waiting::Cpu(20))), &peers));
+        assert!(!is_slow((2000, STARVED), &peers));
+    }
+
+    #[test]
+    fn one_quicker_turn_does_not_clear_a_server() {
+        let is_slow_after = |loads: [u16; 3]| {
+            let mut outlier = settled();
+            for load in loads {
+                outlier.review(Moment(0), (Load(load), STARVED), [busy(30)].iter());
+            }
+            outlier.is_slow()
+        };
+        assert_eq!([[900, 170, 900], [900, 50, 900]].map(is_slow_after), [true, false]);
     }
 
     #[test]

@@ -187,11 +187,16 @@ impl Views {
     /// A late front is waited for. It has to send every frame, so frames that were written meanwhile
     /// would only grow old. And if the whole process was paused, the feeds have yet to be read.
     pub fn next_step(&self) -> Moment {
-        if self.cue.began >= self.beat {
+        if self.is_cued() {
             self.beat
         } else {
             self.began + timing::WAIT_FOR_FRONT.mul_f32(self.cue.stretch)
         }
+    }
+
+    /// Whether the front has taken its part of the coming step.
+    fn is_cued(&self) -> bool {
+        self.cue.began >= self.beat
     }
 
     /// When to begin on the feeds, so as to have taken most of them in by the next step. That will likely
@@ -215,10 +220,14 @@ impl Views {
         self.server.note_step(now, self.clock, health);
         let grants = Vec::from_iter(self.server.mirror().grants());
         self.tell_feeds(grants);
+        let is_cued = self.is_cued();
         self.keep_time(real_now);
         let review = Review::new(&self.cue.routes, STEPS_PER_REVIEW, self.stride, excess_share);
         self.server.review(now, review, self.steps);
-        self.server.write_frames(now, workers, load < Load::FULL);
+        // The front has yet to send the last ones, and needs whatever CPU there is.
+        if is_cued || self.meters.load.load() < Load::OVERLOADED {
+            self.server.write_frames(now, workers, load < Load::FULL);
+        }
         self.report = Some(self.make_report());
     }
 
@@ -241,7 +250,7 @@ impl Views {
         let (made_up, put_off) =
             if missed >= steps_per_tick { (0, 1 + steps_per_tick / 2) } else { (missed, 0) };
         // Frames that are written for a front that is still at its last step would only wait.
-        let stride = if self.cue.began >= self.beat { now - self.began } else { step };
+        let stride = if self.is_cued() { now - self.began } else { step };
         let due = (stride * steps_per_tick).div_duration_f32(timing::LONGEST_TICK) as u32;
         let made_up = made_up.max(due.min(steps_per_tick - 1));
         self.beat = self.beat + step * (1 + missed - put_off);
