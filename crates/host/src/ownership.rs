@@ -3,9 +3,12 @@
 use std::{collections::VecDeque, time::Duration};
 
 use meridian_feed::Edition;
-use meridian_region::{Admission, Affected, Answer, Command, Effects, Emitter, Region, Transition};
+use meridian_placement::Run;
+use meridian_region::{
+    Admission, Affected, Answer, Command, Effects, Emitted, Emitter, Region, Transition,
+};
 use meridian_world::{
-    Bounds, Emitted, Moment, Object, ObjectId, RegionId, ServerId, TimeoutClock, World, limits,
+    Bounds, Moment, Object, ObjectId, RegionId, ServerId, Stamp, TimeoutClock, World, limits,
 };
 
 use crate::{
@@ -27,6 +30,8 @@ pub(crate) struct Ownership {
     pub is_open: bool,
     /// The forced recovery that the region had yet to hear of when this owner took over, or 0.
     pub lineage: u64,
+    /// The run of the region in which this server owns it.
+    pub run: Run,
     /// The commands for the next entry. `Some` of nothing asks for an entry that only has a stamp.
     pub slot: Option<Vec<u8>>,
     /// The commands for the entries after that, if it is full.
@@ -57,6 +62,7 @@ impl Ownership {
         Self {
             is_open: false,
             lineage: 0,
+            run: Run::default(),
             slot: Some(Vec::new()),
             later_slots: VecDeque::new(),
             proposed_at: VecDeque::new(),
@@ -141,6 +147,8 @@ pub(crate) struct Consequences<'a> {
     pub answers: Vec<(ServerId, u64, Vec<Answer>)>,
     pub sources: Vec<RegionId>,
     pub pursuits: Vec<(RegionId, Command)>,
+    /// The next entry's stamp must be above this.
+    pub awaited: Stamp,
     pub counters: &'a mut HostCounters,
 }
 
@@ -148,6 +156,10 @@ impl Effects for Consequences<'_> {
     fn changed(&mut self, transition: Transition<'_>) {
         self.counters.handoffs += u64::from(transition.departure.is_some());
         self.edition.add(&transition);
+    }
+
+    fn arrived_from(&mut self, bounds: Bounds, arrival: Transition<'_>) {
+        self.edition.arrived_from(bounds, arrival);
     }
 
     fn has_other_audience(&mut self, before: Option<Bounds>, after: Option<Bounds>) -> bool {
@@ -165,6 +177,10 @@ impl Effects for Consequences<'_> {
 
     fn passed_on(&mut self, region: RegionId, command: Command) {
         self.pursuits.push((region, command));
+    }
+
+    fn waits_for_stamp(&mut self, stamp: Stamp) {
+        self.awaited = self.awaited.max(stamp);
     }
 
     fn census_ended(&mut self, Affected { gone, restored, superseded }: &Affected) {

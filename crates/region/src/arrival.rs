@@ -6,10 +6,11 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Effects, Shipment, attaching,
     commit::{Before, Commit},
+    excursion,
     expiry::Silence,
     forest::Forest,
     group::Group,
-    handoff::Handoff,
+    handoff::{Handoff, Visit},
     record::Record,
 };
 
@@ -59,6 +60,7 @@ impl<E: Effects> Arrivals<'_, '_, E> {
                     login.silence.arrive(uptime, transit_ms, unbroken_ms);
                 }
             }
+            self.tell_former_audience(&handoff);
             match handoff {
                 Handoff::Record { id, record, .. } if self.commit.forest.has(id) => {
                     self.meet_duplicates(Group::of_one(id, *record));
@@ -68,8 +70,7 @@ impl<E: Effects> Arrivals<'_, '_, E> {
                     self.put([(id, *record)]);
                 }
                 Handoff::Group { group, visit: Some(visit), .. } if self.is_new(&group) => {
-                    self.put(group.0);
-                    attaching::receive(self.commit, &visit);
+                    self.take_visitor(group, &visit);
                 }
                 Handoff::Group { group, .. } => self.take_group(group),
                 Handoff::Note(note) => self.commit.exchange.hear(source, note, self.commit.forest),
@@ -87,6 +88,8 @@ impl<E: Effects> Arrivals<'_, '_, E> {
         for mut group in self.commit.exchange.take_restored() {
             for (_, record) in group.0.iter_mut().filter(|_| self.commit.rules.are_since_4()) {
                 record.retention.spare(self.commit.stamp);
+                // Its children may have come back and left again, in the entries that were lost.
+                record.links.iter_mut().for_each(|it| it.former_children = Default::default());
                 if let Some(login) = record.login_mut() {
                     login.silence = Silence::from(self.commit.uptime);
                 }
@@ -96,6 +99,16 @@ impl<E: Effects> Arrivals<'_, '_, E> {
             } else {
                 self.meet_duplicates(group);
             }
+        }
+    }
+
+    /// The source has told its mirrors that these objects have left. But it may stop before one of them
+    /// has heard that, which would then keep the objects where they were, even once they are deleted.
+    fn tell_former_audience(&mut self, handoff: &Handoff) {
+        let Commit { forest, effects, land, .. } = &mut *self.commit;
+        let Some(bounds) = handoff.came_from().filter(|_| E::HEARD) else { return };
+        if !handoff.records().any(|(id, _)| forest.has(id)) {
+            handoff.arrivals(*land).for_each(|it| effects.arrived_from(bounds, it));
         }
     }
 
@@ -115,6 +128,15 @@ impl<E: Effects> Arrivals<'_, '_, E> {
         }));
     }
 
+    fn take_visitor(&mut self, group: Group, visit: &Visit) {
+        let (top, is_an_excursion) = (group.root(), group.anchor().is_some());
+        self.put(group.0);
+        match is_an_excursion {
+            true => excursion::arrive(self.commit, top, Some(visit)),
+            false => attaching::receive(self.commit, visit),
+        }
+    }
+
     fn take_group(&mut self, group: Group) {
         let (root, record) = &group.0[0];
         let root = *root;
@@ -131,9 +153,12 @@ impl<E: Effects> Arrivals<'_, '_, E> {
     /// Takes a group that may belong in any region, and sends it there. Even one object goes as a
     /// group, since that counts as progress though it takes no version.
     fn take_from_anywhere(&mut self, group: Group) {
-        let root = group.root();
+        let (top, is_an_excursion) = (group.root(), group.anchor().is_some());
         self.put(group.0);
-        self.commit.publish_groups(Before::of_visitor(self.commit.forest, root));
+        match is_an_excursion {
+            true => excursion::arrive(self.commit, top, None),
+            false => self.commit.publish_groups(Before::of_visitor(self.commit.forest, top)),
+        }
     }
 
     /// Takes a group of which some ids have records here already. For each of those ids, a live object

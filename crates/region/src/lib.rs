@@ -10,6 +10,7 @@
 //!
 //! 1. `serving` finds the record, and recognises a retry.
 //! 2. `attaching` brings two groups together, if the change names a parent in another region.
+//!    An object that hangs from something already goes without its group, by an `excursion`.
 //! 3. `plan` works out what the change would do, and alters nothing.
 //! 4. `permit` allows the plan or refuses it, by `rights` if a player asks. Only a permit makes a change.
 //! 5. `commit` publishes what was done, and hands off whatever now belongs elsewhere.
@@ -19,6 +20,9 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod absence;
+mod absence_check;
+mod anchor;
 mod answer;
 mod arrival;
 mod attaching;
@@ -30,21 +34,26 @@ mod command;
 mod commit;
 mod doubtful;
 mod effects;
+mod emitted;
 mod encoding;
 mod exchange;
+mod excursion;
 mod expiry;
 mod forest;
 mod format;
 mod format1;
 mod format2;
 mod format3;
+mod format4;
 mod former_children;
 mod gait;
 mod group;
 mod handoff;
+mod hold;
 mod holder_check;
 mod horizon;
 mod id_table;
+mod line;
 mod merged;
 mod outbox;
 mod packing;
@@ -66,20 +75,23 @@ mod snapshot;
 mod toll;
 mod whereabouts;
 
+pub use absence_check::AbsenceCheck;
 pub use answer::{Answer, Contents, Found};
 #[cfg(feature = "planted-bugs")]
 pub use bug::Bug;
 pub use census::Affected;
 pub use command::{Batch, Command, Entry};
 pub use effects::{Departure, Effects, Emitter, InGroup, Transition, Unheard};
+pub use emitted::{Emitted, Origin, Rider};
 pub use encoding::append;
 pub use expiry::{Attendance, Roll};
-pub use former_children::{Fate, FormerChild};
+pub use former_children::FormerChild;
 pub use gait::Pace;
 pub use handoff::Shipment;
 pub use holder_check::HolderCheck;
 pub use horizon::{COLLECTION_INTERVAL, RETRY_LIMIT};
 pub use id_table::IdTable;
+pub use line::Line;
 pub use merged::{Merged, Replaced};
 pub use outbox::Admission;
 pub use pages::{Cursor, Page};

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Departure, Shipment, Transition,
+    group::Group,
     handoff::{Handoff, Note},
 };
 
@@ -119,13 +120,20 @@ impl Outbox {
         (!handoffs.is_empty()).then_some((first, handoffs))
     }
 
+    pub fn groups(&self) -> impl Iterator<Item = &Group> {
+        self.waiting.values().flatten().filter_map(|handoff| match handoff {
+            Handoff::Group { group, .. } => Some(group),
+            _ => None,
+        })
+    }
+
     /// Every object in it, as it was when it departed.
     pub fn objects(&self, land: Land) -> impl Iterator<Item = Transition<'_>> {
         self.waiting.iter().flat_map(move |(&target, queue)| {
             queue.iter().zip(self.confirmed(target)..).flat_map(move |(handoff, sequence)| {
                 let departure = |stamp: &Stamp| Departure { target, sequence, stamp: *stamp };
                 let (one, many) = match handoff {
-                    Handoff::Record { id, record, departed } => {
+                    Handoff::Record { id, record, departed, .. } => {
                         (Some(record.arrival(*id, Some(departure(departed)))), None)
                     }
                     Handoff::Group { group, departed, .. } => {

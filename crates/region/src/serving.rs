@@ -1,12 +1,13 @@
 //! Serving one gateway's batch of requests.
 
-use meridian_world::{Edit, Emission, Emitted, ObjectId, Outcome, Refusal};
+use meridian_world::{Edit, Emission, ObjectId, Outcome, Refusal};
 
 use crate::{
-    Answer, Batch, Command, Effects, Emitter, Found, Merged, Operation, Request, Submission,
-    WriterId, attaching,
+    Answer, Batch, Command, Effects, Emitted, Emitter, Merged, Operation, Origin, Request,
+    Submission, WriterId, absence, attaching,
     batch_reader::{BatchReader, Heading},
     commit::{Commit, Unpublished},
+    hold,
     record::Record,
     request::Attempt,
     rights,
@@ -47,21 +48,21 @@ struct Serving<'a, 'b, E> {
     /// Changes to one object that follow each other are published as one. So an object that
     /// crosses borders faster than it can be handed off goes straight to where it ends up.
     unpublished: Option<Unpublished>,
-    seeker: Option<Seeker>,
+    deferred: Option<Deferred>,
 }
 
-/// A change that waits for its parent to be found. Its writer's later requests may not overtake it.
-#[derive(Clone, Copy)]
-struct Seeker {
+/// A change that must be sent again, such as once its parent has been found. Its writer's later
+/// requests for the same object may not overtake it, so they get the same answer.
+struct Deferred {
     writer: WriterId,
-    child: ObjectId,
-    parent: ObjectId,
+    id: ObjectId,
+    answer: Answer,
 }
 
 impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
     fn new(commit: &'a mut Commit<'b, E>, heading: Heading, requests: usize) -> Self {
         let answers = Vec::with_capacity(if E::HEARD { requests } else { 0 });
-        Self { commit, heading, answers, unpublished: None, seeker: None }
+        Self { commit, heading, answers, unpublished: None, deferred: None }
     }
 
     /// Each record is cold, and sending for several in a row lets their cache misses overlap.
@@ -93,22 +94,37 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
             self.publish();
         }
         id.into_iter().for_each(|id| self.commit.forest.focus_on(id));
-        if let Some(seeker) = self.seeker.filter(|it| (it.writer, Some(it.child)) == (writer, id)) {
-            return Answer::Seek(seeker.parent);
+        if let Some(first) =
+            self.deferred.as_ref().filter(|it| (it.writer, Some(it.id)) == (writer, id))
+        {
+            return first.answer.clone();
         } else if let Some(next) = id.and_then(|id| self.commit.whereto(id)) {
             return Answer::Elsewhere(next);
+        }
+        if let Operation::Summon { id, for_ms } = request.operation {
+            // Its last moves may be about to take it away.
+            self.publish();
+            if let Some(next) = self.commit.whereto(id) {
+                return Answer::Elsewhere(next);
+            }
+            hold::summon(self.commit, id, for_ms);
         }
         let Commit { forest, exchange, land, .. } = &*self.commit;
         match &request.operation {
             Operation::Change(submission) => self.change_with_replaced(request, submission),
             Operation::Touch(id) => self.touch(writer, *id),
-            Operation::Read(id) => Answer::Read(forest.read(*id, land).map(Box::new)),
+            Operation::Read(id) | Operation::Summon { id, .. } => {
+                Answer::Read(forest.read(*id, land).map(Box::new))
+            }
             Operation::ReadWithRevocations(id) => {
                 let record = forest.get(*id);
                 let revoked = record.and_then(|it| it.revocations.layers().cloned());
                 let object = record.and_then(|it| it.object(*id));
                 Answer::ReadWithRevocations(Box::new((object, revoked.unwrap_or_default())))
             }
+            Operation::ReadFormerChildren(id) => Answer::FormerChildren(
+                forest.get(*id).map_or(&[][..], Record::former_children).into(),
+            ),
             // A follower's answer goes nowhere, and this one would be costly.
             Operation::Scan if !E::HEARD || exchange.is_missing_records() => Answer::Unavailable,
             Operation::ContinueScan(cursor) => Answer::ScanNotKept(*cursor),
@@ -151,16 +167,16 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
             return Answer::Changed(outcome, residence.unwrap_or(self.commit.here));
         } else if let Some(outcome) = self.commit.recall(attempt) {
             return Answer::Changed(outcome, self.commit.residence(id));
+        } else if hold::delays(self.commit, id, edit) {
+            return self.note_if_deferred(attempt, Answer::Elsewhere(self.commit.here));
         }
         let record = &self.commit.forest[id];
-        let (first, is_alone) = (Unpublished::of(id, record), !record.concerns_group(edit));
+        let first = Unpublished::of(id, record);
+        let is_alone = !record.concerns_group(edit) && !self.may_reach_the_absent(attempt, record);
         let Some(outcome) = is_alone.then(|| self.commit.make_alone(attempt)).flatten() else {
             self.publish();
             let answer = attaching::serve(self.commit, attempt);
-            if let Answer::Seek(parent) = answer {
-                self.seeker = Some(Seeker { writer: attempt.writer, child: id, parent });
-            }
-            return answer;
+            return self.note_if_deferred(attempt, answer);
         };
         match (outcome, edit) {
             (Err(_), _) => {}
@@ -171,6 +187,23 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
             }
         }
         Answer::Changed(outcome, self.commit.residence(id))
+    }
+
+    fn note_if_deferred(&mut self, attempt: Attempt, answer: Answer) -> Answer {
+        if matches!(answer, Answer::Seek(_)) || answer == Answer::Elsewhere(self.commit.here) {
+            let (writer, id) = (attempt.writer, attempt.id());
+            self.deferred = Some(Deferred { writer, id, answer: answer.clone() });
+        }
+        answer
+    }
+
+    /// A player's change is judged by all that hangs from its object, including what is away just now.
+    #[inline]
+    fn may_reach_the_absent(&self, attempt: Attempt, record: &Record) -> bool {
+        record.has_load()
+            && attempt.player().is_some()
+            && attempt.edit().takes_a_version()
+            && !absence::under(self.commit.forest, &[attempt.id()]).is_empty()
     }
 
     /// The answer to a change that names a term in which its player has no control, or that claims
@@ -204,21 +237,18 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
     }
 
     fn emit(&mut self, id: ObjectId, emission: &Emission) {
-        let Commit { forest, effects, land, stamp, .. } = &mut *self.commit;
-        let Some(Found { world, bounds, layer, .. }) = forest.read(id, land) else { return };
+        let Commit { forest, effects, land, stamp, rules, .. } = &mut *self.commit;
+        let Some(mut event) = Emitted::new(id, emission, *stamp, forest, land) else { return };
+        let Some(bounds) = forest.root_of(id).record.bounds() else { return };
         let record = &mut forest[id];
-        let run = self.unpublished.as_ref().filter(|_| record.parent().is_none());
-        let unpublished = run.and_then(|_| record.object(id));
-        let published = match run {
+        let published = match self.unpublished.as_ref().filter(|_| record.parent().is_none()) {
             Some(run) => run.before.map(|pose| record.bounds_at(pose)),
             None => Some(bounds),
         };
-        let group = (!record.children().is_empty()).then_some(bounds);
-        let (payload, radius_mm) = (emission.payload.clone(), emission.radius_mm);
-        let order = record.events.next_order(*stamp);
-        let event = Emitted { order, pose: world, layer, group, payload, radius_mm };
-        let (unpublished, earlier) = (unpublished.as_ref(), record.events.all());
-        effects.emitted(Emitter { id, unpublished, published, bounds, earlier }, &event);
+        effects.emitted(Emitter { id, published, bounds, earlier: record.events.all() }, &event);
+        if !rules.are_since_5() {
+            event.origin = Origin::default();
+        }
         record.events.push(event);
     }
 }

@@ -6,6 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use meridian_placement::Run;
 use meridian_world::{Moment, RegionId, ServerId};
 
 use crate::{
@@ -80,6 +81,9 @@ pub enum ProposeError {
     /// Try again shortly.
     #[error("the voters are being changed")]
     ChangingVoters,
+    /// Try again once there is a new map, unless deposed meanwhile.
+    #[error("this server's map is too old to say which servers may fail together")]
+    OldMap,
 }
 
 /// All of one server's Raft groups. The same seed and calls give the same output.
@@ -364,6 +368,11 @@ impl Replicas {
     /// Every region that this server holds or should hold.
     pub fn status(&self) -> impl Iterator<Item = Status> {
         self.replicas.values().filter_map(|replica| replica.status(&self.context))
+    }
+
+    /// The run of `region` in which this server's log ends. A leader's ends in the present one.
+    pub fn run(&self, region: RegionId) -> Run {
+        self.replicas.get(&region).map(Replica::run).unwrap_or_default()
     }
 
     /// How often the rare paths were taken.

@@ -16,6 +16,7 @@ mod clock;
 mod disk_delay;
 mod folder;
 mod front_thread;
+mod history_keeper;
 mod listener;
 mod memory;
 mod open_files;
@@ -29,6 +30,7 @@ mod tracer;
 mod views_thread;
 
 pub use clients::Client;
+pub use history_keeper::HistoryKeeper;
 pub use meridian_socket::ServerTls;
 pub use pool::Pool;
 pub use probe::Probe;

@@ -69,8 +69,10 @@ pub struct Peers {
     next_sweep: Moment,
     map_revision: u64,
     is_replaced: bool,
-    /// A history that a peer has told of, and that has something which this server had not heard of.
+    /// The history, if a peer has told of something in it that this server had not heard of.
     news: Option<History>,
+    /// A peer's history that contradicts this server's, and doesn't give way.
+    rival: Option<History>,
 }
 
 #[derive(Default)]
@@ -112,6 +114,7 @@ impl Peers {
             lane: Lane::Hosts,
             folders: BTreeMap::new(),
             history: History::default(),
+            offered: None,
         };
         let tls = Authority::derive(secret, "peers")?.mutual()?;
         Ok(Self::with(inlet, (tls, greeting), routes, map, registry)?)
@@ -159,6 +162,7 @@ impl Peers {
             map_revision: 0,
             is_replaced: false,
             news: None,
+            rival: None,
         };
         peers.handle_map(map);
         Ok(peers)
@@ -187,14 +191,26 @@ impl Peers {
             Comparison::Longer => {
                 self.spread_history(map.history.merged_with(&self.greeting.history))
             }
-            Comparison::Overruling => self.spread_history(map.history.clone()),
+            Comparison::Overruling | Comparison::Disputed => {
+                self.spread_history(map.history.clone())
+            }
             Comparison::NothingNew | Comparison::Overruled => {}
         }
     }
 
-    /// A peer's history, if it is longer than this server's or overrules it.
+    /// All that this server has heard of the world's history, and can agree with.
+    pub fn history(&self) -> &History {
+        &self.greeting.history
+    }
+
+    /// The same, with what this server has offered.
+    pub fn offered_history(&self) -> &History {
+        self.greeting.offered.as_ref().unwrap_or(&self.greeting.history)
+    }
+
+    /// A peer's history, if it is longer than this server's, or contradicts it and doesn't give way.
     pub fn poll_history(&mut self) -> Option<History> {
-        self.news.take()
+        self.news.take().or_else(|| self.rival.take())
     }
 
     /// Whether a peer has said that this server's name has passed to another data folder.
@@ -431,7 +447,7 @@ impl Peers {
         packet: &[u8],
         expected: Option<ServerId>,
     ) -> Result<(ServerId, Lane), Mismatch> {
-        let Greeting { from, lane, folders, history, .. } =
+        let Greeting { from, lane, folders, history, offered, .. } =
             self.greeting.check(packet, expected)?;
         let me = &self.greeting.from;
         if let (Some(own), Some(listed)) = (self.greeting.folders.get(me), folders.get(me)) {
@@ -446,6 +462,13 @@ impl Peers {
         {
             return Err(Mismatch::Replaced);
         }
+        // A change that is only proposed sets no servers against each other. If a recovery has
+        // passed it over, it will get no vote here.
+        let is_welcome = |offered: &History| {
+            [lane, self.greeting.lane] == [Lane::Hosts; 2]
+                && !offered.contradicts(&self.greeting.history)
+        };
+        let history = offered.filter(is_welcome).unwrap_or(history);
         match history.compare(&self.greeting.history) {
             Comparison::NothingNew => {}
             Comparison::Longer => {
@@ -453,8 +476,8 @@ impl Peers {
                 self.news = Some(history.clone());
                 self.spread_history(history);
             }
-            Comparison::Overruling => {
-                self.news = Some(history);
+            Comparison::Overruling | Comparison::Disputed => {
+                self.rival = Some(history);
                 return Err(Mismatch::History);
             }
             Comparison::Overruled => return Err(Mismatch::History),
@@ -485,9 +508,24 @@ impl Peers {
         }
     }
 
-    /// A server that was paused keeps its links, and may have no way to the directory when it wakes.
-    fn spread_history(&mut self, history: History) {
+    /// Goes by `history`, and tells the links that are open already. A server that was paused keeps
+    /// its links, and may have no way to the directory when it wakes.
+    pub fn spread_history(&mut self, history: History) {
+        let offered = self.greeting.offered.take();
+        let unanswered = offered.filter(|it| it.compare(&history) == Comparison::Longer);
+        self.greeting.offered = unanswered.map(|it| it.merged_with(&history));
         self.greeting.history = history;
+        self.greet_again();
+    }
+
+    /// Tells the peers of a `history` that becomes this server's own only once one of them has taken
+    /// it. So a server that is cut off keeps no note of a change that can never be acknowledged.
+    pub fn offer_history(&mut self, history: History) {
+        self.greeting.offered = Some(history);
+        self.greet_again();
+    }
+
+    fn greet_again(&mut self) {
         if self.greeting.lane == Lane::Hosts {
             let greeting = self.greeting.encode();
             self.links.iter_mut().for_each(|(_, link)| link.greet_again(&greeting));

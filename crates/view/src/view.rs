@@ -1,18 +1,19 @@
 //! The mirror's objects, indexed and encoded for all of a server's viewers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_feed::{Observation, Scene};
 use meridian_index::{Eye, Index, Mask, prefetch};
+use meridian_region::Emitted;
 use meridian_world::{
-    Data, Emitted, Extras, Land, Layer, Layers, MAX_GROUP_DEPTH, Object, ObjectId, Place, Pose,
-    RegionId, Stamp, Threshold, Version, Viewpoint, World,
+    Data, Extras, Land, Layer, Layers, MAX_GROUP_DEPTH, Object, ObjectId, Place, Pose, RegionId,
+    Stamp, Threshold, Version, Viewpoint, World,
 };
 
 use crate::{
-    Bug, Config, DigestKey, Features, Heard, HeldSet, Key, Reading, Source, Step, Viewer,
+    Bug, Config, DigestKey, Features, FormerChildren, Heard, HeldSet, Key, Reading, Source, Step,
+    Viewer,
     admission::{Admission, Feeds},
-    earshot,
     event_log::{EventLog, Logged},
     groups::Groups,
     hearing::Hearing,
@@ -21,6 +22,8 @@ use crate::{
     ration::{Delays, Ration},
     readings::Readings,
     records::Records,
+    resumption::FrameNotes,
+    sent_versions::SentVersions,
     stagger::Stagger,
 };
 
@@ -44,7 +47,7 @@ const LOOKAHEAD: usize = 16;
 #[derive(Debug)]
 pub struct View {
     pub(crate) config: Config,
-    land: Land,
+    pub(crate) land: Land,
     pub(crate) threshold: Threshold,
     pub(crate) digest_key: DigestKey,
     pub(crate) index: Index,
@@ -59,10 +62,13 @@ pub struct View {
     /// For each region, the stamp at which its newest snapshot began.
     snapshots: Vec<Stamp>,
     pub(crate) readings: Readings,
+    pub(crate) frame_notes: FrameNotes,
     /// Parents that are gone, with the news of it. They stay until the next step, for their children's news to come.
     leaving: BTreeMap<Key, (Observation, Stamp)>,
     /// Parents that another region or a snapshot has told of since the last step. Their children should have come too.
     arrived_parents: Vec<ObjectId>,
+    /// Children that are in mid-handoff without their parents, on the way to another parent or back.
+    lone_children: BTreeSet<Key>,
     /// One for each length of tick, from 1 step up.
     staggers: Vec<Stagger>,
     has_an_avatar_jumped: bool,
@@ -92,8 +98,10 @@ impl View {
             horizon: Stamp(0),
             snapshots: vec![Stamp(0); world.land.region_count()],
             readings: Readings::default(),
+            frame_notes: FrameNotes::default(),
             leaving: BTreeMap::new(),
             arrived_parents: Vec::new(),
+            lone_children: BTreeSet::new(),
             staggers: (1..=config.tick()).map(Stagger::new).collect(),
             has_an_avatar_jumped: false,
             came_back_unchanged: 0,
@@ -128,6 +136,12 @@ impl View {
     /// asked for.
     pub fn handle_reading(&mut self, id: ObjectId, reading: Reading) {
         self.readings.insert(id, reading, self.now + 2 * self.config.tick());
+    }
+
+    /// Takes the answer to a read that [`Scratch::drain_parents`](crate::Scratch::drain_parents)
+    /// asked for.
+    pub fn handle_former_children(&mut self, parent: ObjectId, children: FormerChildren) {
+        self.readings.insert_former_children(parent, children, self.now + 2 * self.config.tick());
     }
 
     /// Nobody sees from an avatar that is gone, even before the next step takes it out.
@@ -251,6 +265,8 @@ impl View {
                 self.heard_by(held),
                 self.now.saturating_sub(self.config.steps_in(MIRRORS_DIFFER_MS)),
             ),
+            sent_versions: SentVersions::new(&held.versions),
+            corrected: Box::default(),
             has_layers: false,
             digest: self.digest_key.digest(held),
             eye: Eye::default(),
@@ -264,6 +280,7 @@ impl View {
             riding_until: 0,
             aimed: 0,
             looked: 0,
+            bookmark: None,
             must_reopen: false,
         }
     }
@@ -320,6 +337,7 @@ impl View {
         self.index.prepare(&mut Vec::from_iter(aimed.map(|viewer| &mut viewer.eye)));
         self.objects.free_old_keys(self.now);
         self.readings.forget_old(self.now);
+        self.frame_notes.forget_old(self.now);
         self.groups.forget_old(self.now);
         self.events.forget_before(self.now.saturating_sub(self.config.steps_in(EVENTS_KEPT_MS)));
         self.records.begin(self.now + 1);
@@ -424,49 +442,6 @@ impl View {
         }
     }
 
-    /// Keeps an event, with what must be known of this moment in order to judge it at a later one.
-    fn log_event(
-        &mut self,
-        (id, state): (ObjectId, Option<Object>),
-        event: Emitted,
-        is_repeat: bool,
-    ) {
-        let pose = self.observe(id).and_then(|it| it.pose);
-        let is_in_step =
-            pose.is_some_and(|it| (it.place, it.size_mm) == (event.pose.place, event.pose.size_mm));
-        let riders = match is_repeat {
-            true => Vec::new(),
-            false => self.riders_in_range((id, state.as_ref()), &event),
-        };
-        let states = self.last_states(id, state, event.order.stamp);
-        let came = self.now + 1;
-        self.events.push(Logged { id, event, came, is_repeat, is_in_step, riders, states });
-    }
-
-    /// The avatars in an emitter's group that are near enough for its event. A feed tells of a group's
-    /// changes and events in order, so as an event comes the group is as it was at the emission. Only
-    /// a root's own `state` may have yet to be told of.
-    fn riders_in_range(
-        &self,
-        (id, state): (ObjectId, Option<&Object>),
-        event: &Emitted,
-    ) -> Vec<ObjectId> {
-        let is_placed = self.objects.find(id, None).is_some_and(|key| self.has_true_place(key));
-        let root = self.root_of(id).filter(|root| is_placed && self.groups.includes(root));
-        let is_in_range = |&member: &ObjectId| {
-            let Some(key) = self.objects.find(member, None) else { return false };
-            let Extras { is_avatar, settings, .. } = self.objects.entry(key).object.data.extras();
-            let range_mm =
-                || earshot::range_mm(event, settings.threshold.unwrap_or(self.threshold));
-            let is_near = |it: Place| it.distance_squared(event.pose.place) <= range_mm().pow(2);
-            *is_avatar
-                && self.has_true_place(key)
-                && self.groups.place_under(member, state, &self.objects).is_some_and(is_near)
-        };
-        let members = root.map(|it| self.groups.descendants_of(it.id).chain([it.id]));
-        members.into_iter().flatten().filter(is_in_range).collect()
-    }
-
     fn note_arrival(&mut self, id: ObjectId) {
         if self.groups.children_of(id).next().is_some() {
             self.arrived_parents.push(id);
@@ -485,6 +460,29 @@ impl View {
         self.note_arrival(id);
     }
 
+    /// An object has gone into a handoff, or come out of one. A parent that went with it was told of first.
+    #[cold]
+    fn note_company(&mut self, key: Key) {
+        let child = self.objects.entry(key);
+        let parent = child.object.data.parent().map(|id| self.objects.find(id, None));
+        let is_apart =
+            |it: Option<Key>| it.is_none_or(|it| self.objects.entry(it).source != child.source);
+        match child.source.region.is_none() && parent.is_some_and(is_apart) {
+            true => self.lone_children.insert(key),
+            false => self.lone_children.remove(&key),
+        };
+    }
+
+    /// Whether it set out on its own, and one of its ancestors has been told of since. Those wait for
+    /// its outcome, so by then it may have had another parent.
+    fn is_alone_and_overtaken(&self, key: Key) -> bool {
+        let stamp = |key| self.objects.entry(key).source.stamp;
+        let parent =
+            |&key: &Key| self.objects.find(self.objects.entry(key).object.data.parent()?, None);
+        let upward = std::iter::successors(Some(key), parent).take(MAX_GROUP_DEPTH + 1);
+        self.lone_children.contains(&key) && upward.skip(1).any(|it| stamp(it) > stamp(key))
+    }
+
     /// A group is handed off whole. So if another region has told of an object's parent since, the
     /// object had left that parent by then, and its own region's feed is late. A snapshot tells of
     /// a group whole too, so the same holds if one has told of the parent and not of the object.
@@ -498,6 +496,7 @@ impl View {
                 None => self.objects.is_outrun(key),
             };
             is_apart && parent.stamp > child.source.stamp
+                || self.is_alone_and_overtaken(key)
                 || self.is_snapshot_between(child.source.stamp, parent)
         })
     }
@@ -519,6 +518,10 @@ impl View {
                 self.place_on_layer(key, Layer::CAMERA);
             }
         }
+        let overtaken = self.lone_children.iter().filter(|&&key| self.is_alone_and_overtaken(key));
+        for key in Vec::from_iter(overtaken.copied()) {
+            self.place_on_layer(key, Layer::CAMERA);
+        }
     }
 
     /// Puts a child on its group's `layer`, unless it has been left behind.
@@ -539,6 +542,7 @@ impl View {
     fn take_out(&mut self, key: Key, (last, stamp): (Observation, Stamp)) {
         self.objects.entry_mut(key).source = Source { region: None, stamp };
         self.objects.remove(key, last, self.now + 1);
+        self.lone_children.remove(&key);
         let object = &self.objects.entry(key).object;
         if !self.groups.includes(object) {
             return self.index.remove(key);
@@ -578,6 +582,7 @@ impl Scene for View {
             self.records.add(key);
             self.property_changes.forget(key);
             self.groups.forget_layer(key);
+            source.region.is_none().then(|| self.note_company(key));
             key
         };
         self.index_layer(key);
@@ -619,10 +624,6 @@ impl Scene for View {
                 let steps = [entry.history.data_changed, self.now + 1];
                 self.property_changes.note(key, [&entry.object.data, new], steps);
             }
-            // A version that was skipped may have had it anywhere.
-            let is_hung_anew = parent.is_some()
-                && (to.0, pose, parent)
-                    != (entry.object.version.0 + 1, &entry.object.pose, old_parent);
             let change = entry.change(to, pose, data);
             self.records.change(key, entry, change, self.now + 1);
             #[cfg(feature = "planted-bugs")]
@@ -632,9 +633,6 @@ impl Scene for View {
                 self.index_layer(key);
             }
             self.has_an_avatar_jumped |= is_jump && self.objects.is_avatar(key);
-            if is_hung_anew {
-                self.objects.note_hung(key, source.stamp);
-            }
             if parent != old_parent {
                 self.reparent(key, old_parent);
             }
@@ -643,6 +641,9 @@ impl Scene for View {
                 true => self.place(key),
                 false => self.index.set(key, pose.place, pose.size_mm),
             }
+        }
+        if old.region.is_none() || source.region.is_none() {
+            self.note_company(key);
         }
     }
 
@@ -676,11 +677,13 @@ impl Scene for View {
     }
 
     fn hear(&mut self, id: ObjectId, event: Emitted, is_repeat: bool) {
-        self.log_event((id, None), event, is_repeat);
-    }
-
-    fn hear_from(&mut self, object: Object, event: Emitted) {
-        self.log_event((object.id, Some(object)), event, false);
+        let pose = self.observe(id).and_then(|it| it.pose);
+        let is_in_step =
+            pose.is_some_and(|it| (it.place, it.size_mm) == (event.pose.place, event.pose.size_mm));
+        let is_newest =
+            |it: &Object| self.observe(it.id).is_none_or(|own| own.version <= it.version);
+        let (is_fresh, came) = (event.origin.line.0.iter().all(is_newest), self.now + 1);
+        self.events.push(Logged { id, event, came, is_repeat, is_in_step, is_fresh });
     }
 
     fn begin_snapshot(&mut self, region: RegionId, stamp: Stamp) {

@@ -8,6 +8,7 @@ mod contacts;
 mod costs;
 mod cpu;
 mod ending;
+mod excursions;
 mod mischief;
 mod network;
 mod operator;
