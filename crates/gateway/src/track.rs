@@ -6,6 +6,8 @@
 
 use std::time::Duration;
 
+use std::time::Duration;
+
 use meridian_region::{Answer, Batch, Lead, Operation, Replaced, Request};
 use meridian_world::{Edit, Land, Moment, ObjectId, Place, RegionId, Stamp, Version, timing};
 use smallvec::SmallVec;
@@ -156,9 +158,8 @@ pub(crate) struct Track {
     /// Answered changes that the client may still retry: the answer's ordinal, and the sequence.
     /// Both rise. An answer is left out once a later one is to an earlier change.
     unread: SmallVec<[(u64, u64); 2]>,
+    /// When it last sent a request, or else when it was made.
     pub used_at: Moment,
-    /// When it last sent a request.
-    pub sent_at: Moment,
 }
 
 impl Track {
@@ -172,7 +173,6 @@ impl Track {
             queue: SmallVec::new(),
             unread: SmallVec::new(),
             used_at: now,
-            sent_at: Moment(0),
         }
     }
 
@@ -234,9 +234,13 @@ impl Track {
         stop
     }
 
-    /// Whether all that it has is one new move, which a later one could replace.
-    pub fn has_only_a_move(&self) -> bool {
-        matches!(&self.queue[..], [it] if !it.was_sent && Replaced::is_replaceable(&it.operation))
+    /// Whether all that it has is one new move, which a later one could replace, and a region has
+    /// answered a request that it sent within this `gap`.
+    pub fn is_moving_again(&self, now: Moment, gap: Duration) -> bool {
+        let is_new_move = |it: &Pending| !it.was_sent && Replaced::is_replaceable(&it.operation);
+        now - self.used_at < gap
+            && self.is_told
+            && matches!(&self.queue[..], [it] if is_new_move(it))
     }
 
     /// Whether no region has told it of any version of its object.
