@@ -13,6 +13,8 @@ use self::plan::Plan;
 use crate::console::{self, Console};
 
 const PATIENCE: Duration = Duration::from_secs(60);
+/// A server that has just started is heard by the others within this time.
+const GREETING_TIME: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -41,6 +43,7 @@ pub fn run(args: Args) -> Result<()> {
         return drop_old_copies(&console, &status);
     }
     let is_meant = |region: &RegionId| args.regions.is_empty() || args.regions.contains(&region.0);
+    let status = status_without_objection(&console, status, is_meant)?;
     let stopped: Vec<_> = stopped_regions(&status).filter(is_meant).collect();
     if stopped.is_empty() {
         aftermath::print(&status);
@@ -55,6 +58,22 @@ pub fn run(args: Args) -> Result<()> {
         bail!("nothing was changed; to go ahead, repeat the command with {flag}");
     }
     carry_out(&console, &plan, status.epoch())
+}
+
+/// This `status` or a later one, in which the servers that offer copies hear all that run and may have others.
+fn status_without_objection(
+    console: &Console,
+    mut status: Status,
+    is_meant: impl Fn(&RegionId) -> bool,
+) -> Result<Status> {
+    let deadline = Instant::now() + GREETING_TIME;
+    loop {
+        let objection =
+            stopped_regions(&status).filter(&is_meant).find_map(|it| plan::objection(&status, it));
+        let Some(objection) = objection else { return Ok(status) };
+        ensure!(Instant::now() < deadline, "nothing was changed: {objection}");
+        status = console.status()?;
+    }
 }
 
 fn carry_out(console: &Console, plan: &Plan, old_epoch: u64) -> Result<()> {

@@ -8,7 +8,7 @@ use std::{borrow::Cow, ops::Range};
 
 use bytes::Bytes;
 use meridian_region::{Admission, Answer, Effects, Emitted, Emitter, InGroup, Transition};
-use meridian_world::{Area, Bounds, Land, RegionId, ServerId};
+use meridian_world::{Area, Bounds, HashMap, Land, ObjectId, RegionId, ServerId};
 
 use crate::{
     cohort::Cohort,
@@ -89,6 +89,10 @@ pub struct Edition<'a> {
     large_objects: &'a mut LargeObjects,
     cohort: Option<&'a mut Cohort>,
     shared: Shared,
+    /// Where objects have emitted from since they were last published. Mirrors there must hear what came next.
+    emitted_from: Vec<(ObjectId, Bounds)>,
+    /// The bounds with which each object last emitted.
+    last_emitters: HashMap<ObjectId, Bounds>,
     reached: usize,
 }
 
@@ -98,8 +102,18 @@ impl<'a> Edition<'a> {
         (audience, subscribers): (&'a Audience, &'a mut [Subscriber]),
         (large_objects, cohort): (&'a mut LargeObjects, Option<&'a mut Cohort>),
     ) -> Self {
-        let shared = Shared::default();
-        Self { ruler, audience, subscribers, large_objects, cohort, shared, reached: 0 }
+        let (shared, emitted_from, last_emitters) = Default::default();
+        Self {
+            ruler,
+            audience,
+            subscribers,
+            large_objects,
+            cohort,
+            shared,
+            emitted_from,
+            last_emitters,
+            reached: 0,
+        }
     }
 
     /// Sends `transition` to each subscriber that the object reaches now, or reached before.
@@ -155,6 +169,23 @@ impl<'a> Edition<'a> {
                 self.reached = self.reached.max(rank + 1);
             }
         }
+        while let Some((_, bounds)) = self.emitted_from.pop_if(|(id, _)| *id == transition.id) {
+            self.add_for_former_audience(bounds, transition);
+        }
+    }
+
+    /// Tells each subscriber that these `bounds` reach, and that the object no longer does, that it has gone.
+    pub fn add_for_former_audience(&mut self, bounds: Bounds, transition: &Transition<'_>) {
+        let [before, after] =
+            [Some(bounds), transition.bounds_after()].map(|it| it.map(|it| self.ruler.reach(it)));
+        for (rank, at) in self.audience.within(0, u64::MAX) {
+            let interest = self.subscribers[at].interest();
+            if interest.is_reached_by(before) && !interest.is_reached_by(after) {
+                self.shared.hand_out(self.audience, self.subscribers);
+                Event::restate(transition, false, self.subscribers[at].events());
+                self.reached = self.reached.max(rank + 1);
+            }
+        }
     }
 
     /// Sends an event to each subscriber that its object's group reaches, by the bounds that were last
@@ -164,11 +195,19 @@ impl<'a> Edition<'a> {
     /// would turn them away once it had this one. So it is sent those first.
     pub fn add_event(
         &mut self,
-        Emitter { id, published, bounds, earlier }: Emitter<'_>,
+        Emitter { id, is_published, published, bounds, earlier }: Emitter<'_>,
         event: &Emitted,
     ) {
         let reaches = [published, Some(bounds)].map(|it| it.map(|it| self.ruler.reach(it)));
-        let event = Event::Emitted(id, Cow::Borrowed(event));
+        if published != Some(bounds) && self.emitted_from.last() != Some(&(id, bounds)) {
+            self.emitted_from.push((id, bounds));
+        }
+        let event = match is_published.then(|| event.without_states()) {
+            Some((bare, versions)) => Event::Emitted(id, Cow::Owned(bare), versions),
+            None => Event::Emitted(id, Cow::Borrowed(event), Vec::new()),
+        };
+        // Whoever was sent the object's last event of this entry has the earlier ones too.
+        let last = self.last_emitters.insert(id, bounds).map(|it| self.ruler.reach(it));
         // If the object is outside the region, the audience's order is no help.
         let limit =
             |it: &Reach| if it.starts_in(self.audience.area) { it.squared } else { u64::MAX };
@@ -181,11 +220,15 @@ impl<'a> Edition<'a> {
         };
         let is_new_to_cohort = self.cohort.as_ref().is_some_and(|it| it.rest().has(id));
         let first = if self.audience.shares(reaches) {
+            let is_first = last.is_none() || !self.audience.shares([last, None]);
             if !self.audience.sharing.is_empty() {
-                tell(published.is_none(), &mut self.shared.up_to_date);
+                tell(is_first && published.is_none(), &mut self.shared.up_to_date);
             }
             if self.audience.has_cohort() {
-                tell(published.is_none() || is_new_to_cohort, &mut self.shared.cohort);
+                tell(
+                    is_first && (published.is_none() || is_new_to_cohort),
+                    &mut self.shared.cohort,
+                );
             }
             self.audience.cohort.end
         } else {
@@ -198,7 +241,8 @@ impl<'a> Edition<'a> {
             if reached || reaches {
                 let is_waiting = is_new_to_cohort && self.audience.cohort.contains(&rank)
                     || self.audience.has_backfills && them.is_untold(self.audience.region, id);
-                tell(!reached || is_waiting, them.events());
+                let is_first = !them.interest().is_reached_by(last);
+                tell(is_first && (!reached || is_waiting), them.events());
                 self.reached = self.reached.max(rank + 1);
             }
         }
@@ -229,18 +273,8 @@ impl Effects for Edition<'_> {
         self.add(&transition);
     }
 
-    /// Tells each subscriber that the object reached before its handoff, and no longer does.
     fn arrived_from(&mut self, bounds: Bounds, arrival: Transition<'_>) {
-        let [before, after] =
-            [Some(bounds), arrival.bounds_after()].map(|it| it.map(|it| self.ruler.reach(it)));
-        for (rank, at) in self.audience.within(0, u64::MAX) {
-            let interest = self.subscribers[at].interest();
-            if interest.is_reached_by(before) && !interest.is_reached_by(after) {
-                self.shared.hand_out(self.audience, self.subscribers);
-                Event::restate(&arrival, false, self.subscribers[at].events());
-                self.reached = self.reached.max(rank + 1);
-            }
-        }
+        self.add_for_former_audience(bounds, &arrival);
     }
 
     fn has_other_audience(&mut self, before: Option<Bounds>, after: Option<Bounds>) -> bool {

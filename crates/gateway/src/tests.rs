@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use meridian_region::{Answer, Batch, Command, Operation, Pace, Player, Submission, WriterId};
 use meridian_world::{
-    Change, Data, Edit, Land, Moment, ObjectId, Patch, Pose, RegionId, ServerId, Stamp, Version,
-    limits, timing,
+    Change, Data, Edit, Land, Moment, ObjectId, Patch, Pose, Refusal, RegionId, ServerId, Stamp,
+    Version, limits, timing,
 };
 
 use crate::{Clients, ConnectionId, Gateway, Pending, Sighting, Subject};
@@ -111,6 +111,28 @@ impl Stage {
             self.answer(&batch, answers);
         }
     }
+}
+
+#[test]
+fn a_creation_finds_its_id_in_use_although_the_homes_pointer_leads_to_a_stopped_region() {
+    let home = LAND.home_of(PARENT);
+    let mut others = LAND.regions().filter(|&it| it != home);
+    let (stopped, holder) = (others.next().unwrap(), others.last().unwrap());
+    let mut stage = Stage::new(Some(stopped));
+    while stage.front.replies.is_empty() {
+        stage.now = stage.now + timing::STEP;
+        for (.., region, command) in stage.gateway.flush((stage.now, Stamp(0)), &mut stage.front) {
+            let (Command::Serve(batch) | Command::Pursue { batch, .. }) = command else { panic!() };
+            let answer = match region {
+                _ if region == holder => Answer::Changed(Err(Refusal::DuplicateId), holder),
+                _ if region == home => Answer::Elsewhere(stopped),
+                _ => Answer::Elsewhere(home),
+            };
+            let Stage { gateway, front, now, .. } = &mut stage;
+            gateway.handle_answers(*now, region, batch.number, vec![answer], front);
+        }
+    }
+    assert_eq!(stage.front.replies, [(1, true)]);
 }
 
 #[test]
@@ -278,6 +300,25 @@ fn one_writers_many_searches_do_not_hold_up_anothers_and_die_down() {
     assert_eq!(count_requests(timing::SEARCH_AFTER + 10 * timing::STEP)[1], running);
     count_requests(Duration::from_secs(60));
     assert!(count_requests(Duration::from_secs(30))[0] <= 2000 * running);
+}
+
+#[test]
+fn an_owners_earlier_silence_does_not_count_towards_a_stop() {
+    let home = LAND.home_of(PARENT);
+    let mut stage = Stage::new(Some(home));
+    let [] = stage.flush();
+    stage.front.stopped = None;
+    let [_unanswered] = stage.flush();
+
+    stage.now = stage.now + timing::REGION_STOPPED_AFTER;
+    stage.front.stopped = Some(home);
+    let neighbour = (2..).map(ObjectId).find(|&it| LAND.home_of(it) == home).unwrap();
+    stage.submit(2, neighbour, Edit::Create(Pose::default(), Data::default()));
+    for _step in 0..2 {
+        stage.search_in_vain();
+        stage.now = stage.now + timing::SEARCH_AFTER;
+    }
+    assert_eq!(stage.front.replies, []);
 }
 
 #[test]

@@ -6,8 +6,6 @@
 
 use std::time::Duration;
 
-use std::time::Duration;
-
 use meridian_region::{Answer, Batch, Lead, Operation, Replaced, Request};
 use meridian_world::{Edit, Land, Moment, ObjectId, Place, RegionId, Stamp, Version, timing};
 use smallvec::SmallVec;
@@ -214,8 +212,10 @@ impl Track {
             (_, Subject::Region(_)) => return Stop::Nowhere,
             (Some(id), _) => Clues { id, places: SmallVec::new(), may_be_anywhere: true },
             // A new creation expects to find nothing, and only the id's home can confirm that.
+            // But if the home runs and has sent it on, the id is in use.
             (None, Subject::Object(id))
-                if self.queue.first().is_some_and(|it| it.is_creation() && !it.is_in_doubt) =>
+                if self.queue.first().is_some_and(|it| it.is_creation() && !it.is_in_doubt)
+                    && clients.owner(land.home_of(id)).is_none() =>
             {
                 Clues { id, places: SmallVec::new(), may_be_anywhere: false }
             }

@@ -225,6 +225,11 @@ impl ChangeLog {
         self.0.word("quit").number(at.0).number(session).end_line();
     }
 
+    /// The cluster has closed a session because another took its avatar over, which must be true.
+    pub fn superseded(&mut self, session: u64, at: Moment) {
+        self.0.word("superseded").number(at.0).number(session).end_line();
+    }
+
     /// The cluster refused a session's login or closed it unasked. Follow with
     /// [`ChangeLog::quit`] if the session doesn't try again.
     pub fn turned_away(&mut self, session: u64, at: Moment, why: &str) {
@@ -239,6 +244,21 @@ impl StateLog {
     /// A client was sent `object`, or read it.
     pub fn found(&mut self, object: &Object) {
         self.0.word("state").state(object).details(object).end_line();
+    }
+
+    /// The census after a forced recovery has brought an earlier record of `id` back, at this `version`.
+    pub fn restored(&mut self, at: Moment, id: ObjectId, version: Version) {
+        self.0.word("restored").number(at.0).number(id.0).number(version.0).end_line();
+    }
+
+    /// A recovery has committed changes to an old record of `id`, so this `version` has been made twice.
+    pub fn forked(&mut self, at: Moment, id: ObjectId, version: Version) {
+        self.0.word("forked").number(at.0).number(id.0).number(version.0).end_line();
+    }
+
+    /// A census has found no record of `id`.
+    pub fn lost(&mut self, at: Moment, id: ObjectId) {
+        self.0.word("lost").number(at.0).number(id.0).end_line();
     }
 
     /// A region has committed this version of `id`, which is `object` unless it deletes. A history

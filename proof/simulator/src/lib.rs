@@ -26,7 +26,8 @@ use meridian_world::{Moment, Object, ObjectId};
 pub use crate::recipe::Recipe;
 pub use crate::scenario::{
     Bug, FIRST_SEED_WITH_CROWDS, FIRST_SEED_WITH_FEATURES, FIRST_SEED_WITH_FORCED_RECOVERY,
-    FIRST_SEED_WITH_GROUPS, FIRST_SEED_WITH_LARGE_FEEDS, Scenario, Weather,
+    FIRST_SEED_WITH_GROUPS, FIRST_SEED_WITH_LARGE_FEEDS, FIRST_SEED_WITH_REVOCATION, Scenario,
+    Weather,
 };
 use crate::simulation::Simulation;
 
@@ -104,6 +105,8 @@ pub fn giveaway(seed: u64, bug: Option<Bug>) -> Option<String> {
 pub enum Harm {
     /// A promise that holds only in normal operation was broken.
     MissedDeadline,
+    /// An event that was owed never came.
+    LostEvent,
     /// A panic, a cluster that never came to rest, or something else that the checker can't see.
     Complaint,
     /// A refusal stated something that was never so.
@@ -120,6 +123,7 @@ impl fmt::Display for Harm {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.pad(match self {
             Self::MissedDeadline => "only missed a deadline",
+            Self::LostEvent => "lost an event",
             Self::Complaint => "panicked, hung or read an old state",
             Self::FalseRefusal => "gave a false refusal",
             Self::ToldSecret => "told something hidden",
@@ -141,6 +145,7 @@ impl Verdict {
                 _ => Some(Harm::WrongAnswer),
             }));
             harms.extend((report.false_refusals > 0).then_some(Harm::FalseRefusal));
+            harms.extend((report.lost_events > 0).then_some(Harm::LostEvent));
         }
         harms.extend(self.giveaway.as_ref().map(|_| Harm::ToldSecret));
         harms.extend((!self.complaints.is_empty()).then_some(Harm::Complaint));
@@ -163,6 +168,8 @@ impl Verdict {
         let broken = broken.chain(has_long_pause.then_some("near_pause"));
         let is_false = self.report.as_ref().is_some_and(|it| it.false_refusals > 0);
         let broken = broken.chain(is_false.then_some("false_refusal"));
+        let has_lost_event = self.report.as_ref().is_some_and(|it| it.lost_events > 0);
+        let broken = broken.chain(has_lost_event.then_some("lost_event"));
         let broken = broken.chain(self.giveaway.as_ref().map(|_| "giveaway"));
         broken.chain(self.complaints.iter().map(String::as_str)).collect()
     }

@@ -20,7 +20,7 @@ enum Had {
 
 /// Writes are in flight when the viewer's server fails. Each takes effect once, with no flicker.
 async fn check_riding_out(fail: fn(&mut LocalCluster, usize), had: Had) {
-    let mut town = Town::start(3);
+    let mut town = Town::with_grace(3, GRACE);
     let (urls, owner) = (town.cluster.urls(), town.owner_of(HERE));
     let view_server = urls.iter().position(|url| *url == owner).unwrap();
     let first_server = if had == Had::Both { view_server } else { (view_server + 1) % 3 };
@@ -71,7 +71,7 @@ async fn a_client_keeps_its_connection_when_the_server_that_computes_its_view_fa
 #[tokio::test]
 async fn data_and_sessions_outlive_a_restart_of_every_server() {
     for servers in [1, 3] {
-        let mut town = Town::start(servers);
+        let mut town = Town::with_grace(servers, GRACE);
         let (ada, mut listener) = town.log_in(ADA, HERE).await;
         ada.create(CUP, person(FAR), b"cup").await.unwrap();
         let cup = ada.read(CUP).await.unwrap();
@@ -87,9 +87,18 @@ async fn data_and_sessions_outlive_a_restart_of_every_server() {
 
 #[tokio::test]
 async fn a_cluster_that_stays_away_is_an_error_for_everyone_who_waits() {
-    let mut town = Town::start(1);
+    let mut town = Town::with_grace(1, GRACE);
     let config = Config { patience: Duration::from_secs(2), ..town.config() };
-    let client = Client::connect(config.clone()).await.unwrap();
+    // So little patience may run out on a slow machine, even while the server is there.
+    let connect = async {
+        loop {
+            match Client::connect(config.clone()).await {
+                Err(Error::Unreachable { .. }) => {}
+                outcome => break outcome,
+            }
+        }
+    };
+    let client = soon(connect).await.unwrap();
     town.cluster.kill(0);
 
     let is_unreachable = |error| matches!(error, Some(Error::Unreachable { .. }));
