@@ -1,10 +1,15 @@
 # D11. A starved server leaves writers unread, and doesn't tell them
 
-State: open.
+State: fixed.
 
-**How it shows.** [The check of promises](check-of-promises.md) starved one server of CPU while eight services wrote to it. For 20 s, 200,000 changes were unanswered, and over half of them sat unread in the sockets. No writer was sent `pushed_back`. Nothing was lost.
+**How it showed.** [The check of promises](check-of-promises.md) starved one server of CPU while eight services wrote to it. For 20 s, 200,000 changes were unanswered, and over half of them sat unread in the sockets. No writer was sent `pushed_back`. Nothing was lost.
 
-**Cause.** The notice is sent only once 131,072 requests wait inside the server, and there were 88,017. A server also stops reading when it has taken in one step's share of changes, but it renews that share just before it decides whom to tell.
-That gap is real. We have not shown that it is all that held up those writers.
+**Cause.** A session was told only if, at the moment of its review, the server's rules forbade reading it. That missed three ways of waiting. Each step's share of changes was renewed just before the review, so it never looked used up.
+A socket could have more than the eight reads of its turn. And a step could simply take seconds.
 
-**Test.** `a_writer_is_told_when_it_is_not_read_because_each_steps_intake_is_used_up`, in `node/src/front/hostile_tests.rs`, is expected to fail. No fix has been tried yet.
+**Fix.** The shell now tells the front of every socket that it leaves unread, whatever the reason, and the client is told at once (`session/src/push_back.rs`). At a load of 1,000, every client that sends anything is told too, until the load has fallen.
+The share is renewed after the reviews.
+
+**Tests.** `a_writer_is_told_when_it_is_not_read_because_each_steps_intake_is_used_up`, in `node/src/front/hostile_tests.rs`, and the first two in `overload_tests.rs` beside it.
+
+**Cost.** A service that loads a healthy server as fast as it can may now be told `pushed_back`, which is true.

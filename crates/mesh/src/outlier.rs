@@ -49,7 +49,10 @@ struct Comparison {
 }
 
 impl Comparison {
-    fn new<'a>(waiting: Option<Waiting>, peers: impl Iterator<Item = &'a Presence>) -> Self {
+    fn new<'a>(
+        (own, waiting): (Load, Option<Waiting>),
+        peers: impl Iterator<Item = &'a Presence>,
+    ) -> Self {
         let mut counts = Self::default();
         for peer in peers {
             let Some(load) = peer.working_load() else {
@@ -58,8 +61,11 @@ impl Comparison {
             };
             let has_more = !matches!(waiting, Some(Waiting::Cpu(own)) if peer.millicores <= own);
             counts.working += 1;
-            // It may be behind only because it has just taken on another slow server's work.
-            if matches!(waiting, Some(Waiting::Cpu(own)) if peer.millicores / FAR_MORE_CPU > own) {
+            // It may be behind only because it has just taken on another slow server's work. But a
+            // server that keeps up uses little CPU because it needs little.
+            let has_far_more = |own| peer.millicores / FAR_MORE_CPU > own;
+            if own >= Load::BEHIND && matches!(waiting, Some(Waiting::Cpu(it)) if has_far_more(it))
+            {
                 counts.faster += 1;
                 continue;
             }
@@ -120,7 +126,7 @@ impl Outlier {
         (own, waiting): (Load, Option<Waiting>),
         peers: impl Iterator<Item = &'a Presence>,
     ) {
-        let peers = Comparison::new(waiting, peers);
+        let peers = Comparison::new((own, waiting), peers);
         let settles_at = self.settles_at.get_or_insert(now + timing::RECOVERY);
         if peers.are_mostly_overloaded() {
             *settles_at = (now + timing::SETTLING_AFTER_OVERLOAD).max(*settles_at);
@@ -274,6 +280,10 @@ mod tests {
         assert!(is_slow_after_a_while(outlier, (900, STARVED), &[30, 30, 30].map(busy)));
         assert!(is_slow_after_a_while(outlier, (5, None), &[400, 30, 30].map(busy)));
         assert!(!is_slow_after_a_while(outlier, (5, None), &[400, 400, 30].map(busy)));
+
+        let (outlier, idle) = (&mut settled(), (5, Some(Waiting::Cpu(20))));
+        assert!(is_slow_after_a_while(outlier, (900, STARVED), &[30, 30, 30].map(busy)));
+        assert!(!is_slow_after_a_while(outlier, idle, &[400, 400, 30].map(busy)));
     }
 
     #[test]

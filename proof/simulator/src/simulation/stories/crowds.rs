@@ -108,6 +108,11 @@ fn most_views() -> usize {
 }
 
 fn check(crowd: Crowd, luck: u64) {
+    assert_eq!(play(crowd, luck), Ok(()));
+}
+
+/// Holds the run to its promises, and says whether the slow servers were left with less than the fast ones.
+fn play(crowd: Crowd, luck: u64) -> Result<(), String> {
     let (scenario, servers) = (script(crowd, luck), crowd.servers);
     let story = format!("luck {luck}: {scenario}");
     let slowness = |server| scenario.overload.as_ref().unwrap().slowness(server) as usize;
@@ -129,10 +134,11 @@ fn check(crowd: Crowd, luck: u64) {
     let [fast, slow] = [1, 2].map(|kind| {
         (0..servers).filter(|&it| slowness(it) == kind).map(|it| views[it]).max().unwrap()
     });
-    assert!(3 * slow <= 2 * fast, "a slow server has too large a share: {views:?}, {story}");
 
     let verdict = simulation.finish();
     assert_kept(&verdict.history.unwrap(), &verdict.complaints, &story);
+    let is_fair = 3 * slow <= 2 * fast;
+    is_fair.then_some(()).ok_or(format!("a slow server has too large a share: {views:?}, {story}"))
 }
 
 #[test]
@@ -143,6 +149,13 @@ fn a_crowd_is_spread_over_servers_by_how_fast_each_one_is() {
 #[test]
 fn and_so_is_a_whole_concert() {
     (0..3).into_par_iter().for_each(|luck| check(CONCERT, luck));
+}
+
+/// It is the only one of lucks 0 to 31 that fails.
+#[test]
+#[should_panic(expected = "known issue D6")]
+fn and_so_is_the_concert_of_luck_3() {
+    assert_eq!(play(CONCERT, 3), Ok(()), "known issue D6");
 }
 
 #[test]

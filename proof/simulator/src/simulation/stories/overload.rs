@@ -57,3 +57,31 @@ fn near_objects_keep_moving_while_all_servers_have_an_eighth_of_their_cpu() {
     let pause_ms = longest_pause_ms(throttled_cities(&[0, 1, 2, 3], 12));
     assert!(pause_ms <= 5000.0, "known issue D3: near objects paused for {pause_ms} ms");
 }
+
+#[test]
+#[should_panic(expected = "known issue D3")]
+fn near_objects_keep_moving_when_a_server_fails_while_all_have_a_fifth_of_their_cpu() {
+    let mut cities = throttled_cities(&[0, 1, 2, 3], 20);
+    for city in &mut cities {
+        let crash = Fault::Crash { servers: vec![0], is_power_loss: false, lie: None };
+        city.faults.push((city.faults[0].0.clone(), crash));
+    }
+    let pause_ms = longest_pause_ms(cities);
+    assert!(pause_ms <= 5000.0, "known issue D3: near objects paused for {pause_ms} ms");
+}
+
+#[test]
+#[should_panic(expected = "known issue D3")]
+fn a_server_with_a_hundredth_of_its_cpu_has_given_its_work_away_within_five_seconds() {
+    let is_in_time = |mut city: Scenario| {
+        // One slow machine is a fault, and excuses only its first seconds.
+        let overload = city.overload.as_mut().unwrap();
+        (overload.excuses, overload.load_percent) = (Vec::new(), 30);
+        let verdict = city.run();
+        assert!(verdict.harms().iter().all(|it| *it == crate::Harm::MissedDeadline), "{verdict}");
+        verdict.is_clean()
+    };
+    let cities = (0..SERVERS).into_par_iter().flat_map(|server| throttled_cities(&[server], 1));
+    let on_time = Vec::from_par_iter(cities.map(is_in_time));
+    assert!(!on_time.contains(&false), "known issue D3: on time in {on_time:?}");
+}

@@ -1,0 +1,14 @@
+# H22. A server whose disk crawled still counted as a copy
+
+State: fixed.
+
+**How it showed.** Each fsync of one server took 8 s. The server called itself slow, but kept all its votes. When another server crashed 80 s later, 6 of 16 regions stopped, and 3 were still stopped after 85 s.
+
+**Cause.** [A disk counted as hung](bug-h12-failing-disk-counts-as-copy.md) only once a single write had taken 10 s.
+
+**Fix.** Writes that take 2 s or more now add up, until one is quicker (`server/src/disk_delay.rs`). After 10 s of them the server stops giving its health, and is declared lost as one with a hung disk is.
+Our first fix forgave a disk that had been idle for a while. But a lost server's disk is always idle, so it came back and was given copies again. Now the disk's thread makes a small write each second until one is quick.
+
+**Test.** `slow_writes_add_up_until_one_is_quick`, beside the fix.
+
+**What stays.** A disk that takes 1.5 s over each write keeps its votes. If another server then fails, their common regions pause for up to 17 s at a time, until the failed one is replaced. A lower threshold would also condemn sound disks on machines that are short of CPU.
