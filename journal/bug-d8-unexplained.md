@@ -23,6 +23,21 @@ The second and the last row report the same first lost objects at the same versi
 That world was read back one region at a time while 5 million changes were still under way. An object that crosses from an unread region into one that has been read is then in no scan.
 That false alarm [has been produced on purpose](past-runs.md), and the bench now says when a world had not settled. That run can't be checked again.
 
-## Not yet looked into
+## 377 views opened in an idle minute: not repeated
 
-The audit's silences at shutdown, [handovers of 17 s](planned-moves.md), and [377 views that were opened in an idle minute](overload-rules.md#results). No way to repeat them is known, so none has a test.
+    meridian bench city --side 4 --scale 0.5 --servers 4 --seconds 30 --idle-seconds 60 --seed 20270111
+
+This is [the old run](overload-rules.md#results) at half its size, to fit four cores. No view was opened in the idle minute, and none was shed. The balancer of the old run has since been replaced, and its metrics were not kept.
+
+## Handovers of 17 s: slow disks make them 9 s
+
+We restarted two of four servers with SIGTERM while every disk was held to 12 operations a second. Each took 9 s to hand its four regions over, and no transfer was abandoned.
+Slow disks count as load, so every timeout was stretched eight times, and with it the pauses that pace a handover. The regions are served meanwhile.
+[The old run](planned-moves.md) shared its disk with builds, and had the old way of changing leaders. We could not make a handover take 17 s.
+
+## The audit's silences at shutdown: not proved either way
+
+[They came](independent-check.md) while the audit was ending its sessions, and every server lost touch with every other at the same moment. The links between those servers pass through the audit's own process, on the threads that close all its clients' connections at once.
+So a stall of the audit would explain them, and no fault of one server would. They were seen with 900 fans or more, and we had too few cores to run that again.
+
+None of these three can be repeated, so none has a test.
