@@ -329,7 +329,7 @@ impl Host {
         }
         let is_write_due = self.next_write.take_if(|due| now >= *due).is_some();
         if now >= self.next_slot {
-            let slot = if self.is_hurried() { timing::HURRIED_SLOT } else { self.settings.slot };
+            let slot = if self.is_hurried() { timing::HURRIED_SLOT } else { self.slot() };
             self.next_slot = now.next_beat(slot, timing::SLOT_PHASE);
             // A write waits only once, or slots that close on every hop would keep it from the disk.
             if self.has_waiting && !self.is_hurried() && !is_write_due {
@@ -419,6 +419,14 @@ impl Host {
         }
     }
 
+    /// While most servers are overloaded, slots are longer, so that fewer fsyncs and packets carry the
+    /// same changes. They grow by powers of two, so that all servers' slots still close together.
+    fn slot(&self) -> Duration {
+        let stretch = self.timeouts.stretch();
+        self.settings.slot
+            * if stretch > 1.0 { 2 * (stretch as u32).next_power_of_two() } else { 1 }
+    }
+
     fn hurry(&mut self) {
         let now = self.timeouts.real_now();
         (self.hurried_until, self.next_slot, self.next_write) = (now + timing::HURRY, now, None);
@@ -486,6 +494,7 @@ impl Host {
             paces: self.paces.recent(self.now),
             millicores: self.lateness.millicores(),
             is_starved: self.lateness.is_starved(),
+            wakes_late: self.lateness.wakes_late(),
             wall_clock: self.wall_clocks.reading(self.timeouts.real_now()),
             ..self.presence.clone()
         });

@@ -9,7 +9,7 @@ pub const CHANGES_PER_STEP: usize = 16_384;
 pub const MAX_STEPS_OF_INTAKE: usize = 3;
 /// A writer with fewer than this waiting is never pushed back.
 pub const LIGHT_WRITER_REQUESTS: usize = 64;
-/// So many requests waiting for regions are an overload. Merged moves count as one.
+/// So many requests waiting for running regions are an overload. Merged moves count as one.
 pub const BACKLOG_REQUESTS: usize = 1 << 17;
 /// With so many, heavy writers are not read at all.
 pub const MAX_WAITING_REQUESTS: usize = 2 * BACKLOG_REQUESTS;
