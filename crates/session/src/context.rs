@@ -57,6 +57,8 @@ pub struct Context<'a> {
     pub overload: OverloadLevel,
     /// Whether steps overrun or `now` runs slow, so that no client can be timed.
     pub is_late: bool,
+    /// Whether steps are so slow that every writer counts as pushed back.
+    pub is_slow_to_read: bool,
 }
 
 impl Context<'_> {

@@ -21,7 +21,7 @@ use crate::town::{Pipe, Town, pose, token};
 const EVE: ObjectId = ObjectId(500);
 const PEBBLES: [ObjectId; 4] = [ObjectId(11), ObjectId(12), ObjectId(13), ObjectId(14)];
 
-fn say(town: &mut Town, (server, id): (usize, ConnectionId), kind: Kind) {
+pub(super) fn say(town: &mut Town, (server, id): (usize, ConnectionId), kind: Kind) {
     let request = wire::Request { kind: Some(kind) }.encode_to_vec();
     town.fronts[server].handle_message(town.now, id, &request);
 }
@@ -47,7 +47,7 @@ fn greet_with(
 }
 
 /// All that has been said on a connection that is still open.
-fn notices(town: &mut Town, (server, id): (usize, ConnectionId)) -> Vec<wire::Notice> {
+pub(super) fn notices(town: &mut Town, (server, id): (usize, ConnectionId)) -> Vec<wire::Notice> {
     town.fronts[server].outlet_mut(id).expect("it was closed").notices().collect()
 }
 
@@ -436,7 +436,6 @@ fn nor_does_the_end_of_a_session_show_when_its_last_refusal_came() {
 }
 
 #[test]
-#[should_panic(expected = "known issue D11")]
 fn a_writer_is_told_when_it_is_not_read_because_each_steps_intake_is_used_up() {
     let mut town = Town::quiet();
     town.run(20);
@@ -463,5 +462,5 @@ fn a_writer_is_told_when_it_is_not_read_because_each_steps_intake_is_used_up() {
     }
     assert!(steps_unread > 1, "it was never held up");
     let is_told = notices(&mut town, line).iter().any(|it| it.pushed_back == Some(true));
-    assert!(is_told, "known issue D11: it was left unread in {steps_unread} steps, and not told");
+    assert!(is_told, "it was left unread in {steps_unread} steps, and not told");
 }
