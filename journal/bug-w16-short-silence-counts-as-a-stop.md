@@ -8,8 +8,10 @@ The protocol says that `UNAVAILABLE` means 5 s with no majority.
 **Cause.** A gateway notes when requests first had to wait for a region to have an owner. It forgot that time only when a new owner was announced, or a batch was answered. An owner that falls silent and is heard again is not new,
 and a slow one may answer nothing in between. So the 5 s ran from an earlier silence, however long ago that had ended.
 
-**Fix.** The gateway forgets that time whenever it hears an owner.
+There was a second way (`simulate 50070319 --hostile --links internet`). A request that was led to a stopped region [searches the running ones](bug-w4-stale-route-refuses-healthy-object.md), and was refused if it found nothing. But its object might be in a region that had lost its owner only a moment before.
 
-**Tests.** That story, and `an_owners_earlier_silence_does_not_count_towards_a_stop` in `gateway/src/tests.rs`.
+**Fix.** The gateway forgets that time whenever it hears an owner. And it refuses nothing after a search while any region has had no owner for under 5 s.
 
-**Cost.** While an overloaded owner is heard only now and then, changes wait for it, and are no longer refused.
+**Tests.** That story and that seed, and `an_owners_earlier_silence_does_not_count_towards_a_stop` and the test of a search in `gateway/src/tests.rs`.
+
+**Cost.** While an overloaded owner is heard only now and then, changes wait for it, and are no longer refused. A second failure puts off most refusals for a stopped region by up to 5 s.

@@ -17,6 +17,8 @@ const PARENT: ObjectId = ObjectId(1);
 #[derive(Default)]
 struct Front {
     stopped: Option<RegionId>,
+    /// Another region that has no owner.
+    electing: Option<RegionId>,
     /// Each answered change's sequence, and whether a region answered it.
     replies: Vec<(u64, bool)>,
 }
@@ -38,7 +40,7 @@ impl Clients for Front {
     }
 
     fn owner(&self, region: RegionId) -> Option<ServerId> {
-        (self.stopped != Some(region)).then_some(ServerId(0))
+        (![self.stopped, self.electing].contains(&Some(region))).then_some(ServerId(0))
     }
 }
 
@@ -348,4 +350,32 @@ fn in_an_overload_a_move_waits_to_be_merged_only_if_its_object_has_just_moved() 
     stage.submit(8, PARENT, Edit::Delete);
     let [both] = stage.flush();
     assert_eq!(both.requests.len(), 2);
+}
+
+#[test]
+fn no_search_ends_in_a_refusal_while_a_region_that_it_missed_may_only_be_electing() {
+    let home = LAND.home_of(PARENT);
+    let mut stage = Stage::new(Some(home));
+    let sought = (2..).map(ObjectId).find(|&it| LAND.home_of(it) == home).unwrap();
+    let refused_in = |stage: &mut Stage, span: Duration| {
+        let until = stage.now + span;
+        while stage.now < until {
+            stage.now = stage.now + timing::STEP;
+            for (.., command) in stage.gateway.flush((stage.now, Stamp(0)), &mut stage.front) {
+                let (Command::Serve(batch) | Command::Pursue { batch, .. }) = command else {
+                    panic!()
+                };
+                stage.answer(&batch, vec![Answer::Elsewhere(home); batch.requests.len()]);
+            }
+        }
+        Vec::from_iter(stage.front.replies.drain(..).map(|(number, _)| number))
+    };
+    assert_eq!(refused_in(&mut stage, 2 * timing::REGION_STOPPED_AFTER), [1]);
+
+    // A new creation needs only its home, but the object of a deletion may be anywhere.
+    stage.front.electing = LAND.regions().find(|&it| it != home);
+    stage.submit(2, PARENT, Edit::Create(Pose::default(), Data::default()));
+    stage.submit(3, sought, Edit::Delete);
+    assert_eq!(refused_in(&mut stage, timing::REGION_STOPPED_AFTER), [2]);
+    assert_eq!(refused_in(&mut stage, timing::SEARCH_ROUND), [3]);
 }

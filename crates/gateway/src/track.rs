@@ -198,6 +198,15 @@ impl Track {
         Some(target)
     }
 
+    /// Whether what it needs may be in another region than the one that it waits for.
+    pub fn may_be_anywhere(&mut self, land: &Land, clients: &impl Clients) -> bool {
+        let Subject::Object(id) = self.subject else { return false };
+        // A new creation expects to find nothing, and only the id's home can confirm that.
+        // But if the home runs and has sent it on, the id is in use.
+        let is_new = self.queue.first().is_some_and(|it| it.is_creation() && !it.is_in_doubt);
+        self.sought().is_some() || !is_new || clients.owner(land.home_of(id)).is_some()
+    }
+
     /// Where else to look for its object, or for the parent that it seeks, since its region has no owner.
     /// Unless it `may_tour`, it goes only where a clue points.
     pub fn look_elsewhere(
@@ -211,12 +220,7 @@ impl Track {
         let clues = match (self.sought(), self.subject) {
             (_, Subject::Region(_)) => return Stop::Nowhere,
             (Some(id), _) => Clues { id, places: SmallVec::new(), may_be_anywhere: true },
-            // A new creation expects to find nothing, and only the id's home can confirm that.
-            // But if the home runs and has sent it on, the id is in use.
-            (None, Subject::Object(id))
-                if self.queue.first().is_some_and(|it| it.is_creation() && !it.is_in_doubt)
-                    && clients.owner(land.home_of(id)).is_none() =>
-            {
+            (None, Subject::Object(id)) if !self.may_be_anywhere(land, clients) => {
                 Clues { id, places: SmallVec::new(), may_be_anywhere: false }
             }
             (None, Subject::Object(id)) => {
