@@ -155,6 +155,7 @@ fn nor_does_an_order_that_came_with_no_warning() {
     cluster.start_over(backup, &[1, 2]);
     cluster.force_recovery(1, &[0]);
     cluster.acknowledge(1, 1);
+    cluster.run(2);
     cluster.start(0);
     check_dispute(cluster);
 }
