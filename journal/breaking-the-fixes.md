@@ -27,6 +27,7 @@ The bug's own entry has the repair. **Random faults found none of those that los
 | H20 | Garbage after a TLS goodbye panicked a debug build. | fixed |
 
 The rules for contradicting histories needed three rounds of repairs, and two of those rounds brought a new hole. They have since been replaced by [one rule that makes no guess](bug-l15-the-wrong-history-stands.md).
+We then took out, one at a time, each rule that closes one of the first nine holes, and saw a test fail each time.
 
 ## What held
 
