@@ -128,7 +128,7 @@ fn a_child_does_not_even_look_for_its_parent_until_the_creation_is_answered() {
     let seek = vec![Answer::Seek(PARENT)];
     stage.answer(&change, seek);
     let [search] = stage.flush();
-    assert_eq!(search.requests[0].operation, Operation::Read(PARENT));
+    assert_eq!(search.requests[0].operation, Operation::Locate(PARENT));
     let nothing = vec![Answer::Read(None)];
     stage.answer(&search, nothing);
     let [change] = stage.flush();

@@ -149,6 +149,8 @@ pub(crate) struct Track {
     pub region: RegionId,
     /// Whether a region said so, as against a guess.
     pub is_told: bool,
+    /// The same for the region that it goes back to after a search.
+    pub was_told: bool,
     /// Whether another writer moves the object too, and the newest version that it was followed to.
     pub is_contested: bool,
     pub chased: Version,
@@ -165,6 +167,7 @@ impl Track {
             subject,
             region: guess,
             is_told: false,
+            was_told: false,
             is_contested: false,
             chased: Version(0),
             queue: SmallVec::new(),
@@ -266,7 +269,7 @@ impl Track {
     ) -> usize {
         if let Some(id) = self.sought() {
             let search = match self.queue[0].summons_ms {
-                0 => Operation::Read(id),
+                0 => Operation::Locate(id),
                 for_ms => Operation::Summon { id, for_ms },
             };
             requests.push(Request::new(writer.id, search));
@@ -294,6 +297,13 @@ impl Track {
         matches!(lead, Lead::SoughtFor(_)).then_some(parent)
     }
 
+    /// Has its first change look for its parent, beginning in the region `first`.
+    pub fn begin_search(&mut self, first: RegionId) {
+        let Some((_, lead)) = self.queue.first_mut().and_then(Pending::parent) else { return };
+        *lead = Lead::SoughtFor(std::mem::replace(&mut self.region, first));
+        self.was_told = std::mem::take(&mut self.is_told);
+    }
+
     /// Whether its first change should look for its parent once more, before it goes to the parent's `region`.
     ///
     /// Groups that are each sent to the next one's region can pass on the way, and do so again for as
@@ -316,7 +326,7 @@ impl Track {
     pub fn end_search(&mut self, writer: &mut Writer, found: Lead) {
         let Some((_, lead)) = self.queue.first_mut().and_then(Pending::parent) else { return };
         if let Lead::SoughtFor(region) = std::mem::replace(lead, found) {
-            (self.region, self.is_told) = (region, true);
+            (self.region, self.is_told) = (region, self.was_told);
             writer.end_detour(self.subject);
         }
     }

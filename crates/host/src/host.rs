@@ -4,6 +4,7 @@ mod copies;
 mod leaders;
 mod log;
 mod membership;
+pub(crate) mod search;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -624,6 +625,7 @@ impl Host {
             Message::Host(ForHost::Rush(region, command, quarry)) => {
                 self.rush(region, command, quarry)
             }
+            Message::Host(ForHost::Search(region, search)) => self.search(region, search),
             Message::Host(ForHost::Propose(region, command)) => {
                 self.enqueue(region, &command, false)
             }

@@ -22,6 +22,6 @@ mod succession;
 mod wall_clocks;
 
 pub use expiry::{RollCall, RollCallAnswer};
-pub use host::{Config, Host, HostCounters};
+pub use host::{Config, Host, HostCounters, search::Search};
 pub use message::{ForFront, ForHost, Instruction, Message, News, Peers, ToFront, ToHost};
 pub use wall_clocks::TimeOfDay;

@@ -40,6 +40,8 @@ pub enum Answer {
     ScanNotKept(Cursor),
     /// The last news of each object that has left the one that was named, and has not come back.
     FormerChildren(Box<[FormerChild]>),
+    /// The region that seems to have an object, or to be about to. Only a host gives it.
+    Located(RegionId),
 }
 
 /// What a read has found.
@@ -83,6 +85,7 @@ impl Answer {
             Self::Changed(_, region) | Self::Elsewhere(region) | Self::Forwarded(region) => {
                 land.has(*region)
             }
+            Self::Located(region) => land.has(*region),
             Self::Merged(merged) => land.has(merged.region),
             Self::ScanPage(page) => land.has(page.next.region),
             Self::ScanNotKept(cursor) => land.has(cursor.region),

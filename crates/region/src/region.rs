@@ -294,6 +294,11 @@ impl Region {
         self.exchange.outbox().objects(self.land)
     }
 
+    /// Whether it has the id's record, and if so whether that has an object.
+    pub fn has_object(&self, id: ObjectId) -> Option<bool> {
+        self.forest.get(id).map(|record| record.body.is_some())
+    }
+
     /// Where a record that isn't here was last known to go, and at which version.
     pub fn trail(&self, id: ObjectId) -> Option<(RegionId, Version)> {
         let hint = self.exchange.whereabouts().hint(id).filter(|hint| hint.region != self.id);

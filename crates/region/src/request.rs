@@ -66,6 +66,9 @@ pub enum Operation {
     ContinueScan(Cursor),
     /// Read what has become of the objects that once hung from this one, which may be deleted.
     ReadFormerChildren(ObjectId),
+    /// Say which region has a parent, or is about to. That is only a lead, so a host may answer without a
+    /// commit. If there seems to be no such object, this is served as a read.
+    Locate(ObjectId),
     /// Read a parent that an attachment keeps missing, and have its group wait in the region for that.
     Summon {
         /// The parent.
@@ -81,7 +84,7 @@ impl Operation {
         match self {
             Self::Change(it) => Some(it.change.id),
             Self::Touch(id) | Self::Read(id) | Self::ReadWithRevocations(id) => Some(*id),
-            Self::ReadFormerChildren(id) | Self::Summon { id, .. } => Some(*id),
+            Self::ReadFormerChildren(id) | Self::Locate(id) | Self::Summon { id, .. } => Some(*id),
             Self::Scan | Self::ContinueScan(_) => None,
         }
     }

@@ -113,7 +113,7 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
         match &request.operation {
             Operation::Change(submission) => self.change_with_replaced(request, submission),
             Operation::Touch(id) => self.touch(writer, *id),
-            Operation::Read(id) | Operation::Summon { id, .. } => {
+            Operation::Read(id) | Operation::Locate(id) | Operation::Summon { id, .. } => {
                 Answer::Read(forest.read(*id, land).map(Box::new))
             }
             Operation::ReadWithRevocations(id) => {
