@@ -20,6 +20,8 @@ pub(crate) struct Avatar {
     id: ObjectId,
     /// Where it was last known to be. Until a region has said, that is the client's hint.
     place: Option<Place>,
+    /// The region that had its record at the last answer. A rider's is its root's, and may be far from it.
+    region: Option<RegionId>,
     /// The newest version heard of.
     version: Version,
     /// The client's last move that has no answer yet, with its sequence number.
@@ -75,6 +77,7 @@ impl Avatar {
         Self {
             id,
             place: near,
+            region: None,
             version: Version(0),
             pending_move: None,
             answered: 0,
@@ -112,10 +115,15 @@ impl Avatar {
         let version = self.version;
         let pending = self.pending_move.map(|(sequence, place)| Destination {
             place,
-            version: Version(version.0.saturating_add(self.unanswered)),
+            version: self.expected_version(),
             sequence,
         });
         pending.or(self.place.map(|place| Destination { place, version, sequence: 0 }))
+    }
+
+    /// The version that it will have if all the client's changes so far are accepted.
+    pub fn expected_version(&self) -> Version {
+        Version(self.version.0.saturating_add(self.unanswered))
     }
 
     pub fn has_answered(&self, sequence: u64) -> bool {
@@ -177,6 +185,7 @@ impl Avatar {
                 self.version = version;
                 let place = change.edit.place().or_else(|| region.map(|it| self.place_within(it)));
                 self.place = place.filter(|_| !is_logout);
+                self.region = region.map(|(region, _)| region);
             }
             Err(_) if change.edit.place().is_some() => {
                 (self.pending_move, self.distrusted_until) = (None, now + DISTRUST);
@@ -188,7 +197,8 @@ impl Avatar {
     /// Where it was last known to be, unless someone else has since moved it to another region.
     fn place_within(&self, (region, land): (RegionId, &Land)) -> Place {
         let [x, y] = land.area_of(region).min.map(|low| low + land.region_side_mm / 2);
-        self.place.filter(|&it| land.region_at(it) == region).unwrap_or(Place::new(x, y, 0))
+        let is_likely = |&it: &Place| land.region_at(it) == region || self.region == Some(region);
+        self.place.filter(is_likely).unwrap_or(Place::new(x, y, 0))
     }
 
     /// A region has answered a touch. `None` means that it knows nothing of this session.
@@ -345,6 +355,18 @@ mod tests {
             avatar.note_answer(NOW, (2, &move_to(HOME)), Ok(Version(last)), None);
             assert_eq!(destination(&avatar), (HOME, last));
         }
+    }
+
+    #[test]
+    fn a_rider_far_from_its_root_is_not_looked_for_in_the_roots_region_after_each_answer() {
+        let land = Land { columns: 2, rows: 1, region_side_mm: 1000 };
+        let (mut avatar, of_root) =
+            (Avatar::new(NOW, ObjectId(1), None), Some((RegionId(1), &land)));
+        let wave = Change { edit: Edit::Update(Patch::default()), ..move_to(HOME) };
+        avatar.note_answer(NOW, (1, &wave), Ok(Version(5)), of_root);
+        avatar.observe(seen(5, HOME));
+        avatar.note_answer(NOW, (2, &wave), Ok(Version(6)), of_root);
+        assert_eq!(destination(&avatar), (HOME, 6));
     }
 
     #[test]
