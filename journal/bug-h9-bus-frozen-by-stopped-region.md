@@ -20,6 +20,7 @@ The test is `an_object_whose_home_has_stopped_is_found_in_whichever_running_regi
 3. If the change is made, the bus is told, and forgets the absence. If not, the crate travels back to the bus, wherever that is, and catches up with whatever befell its stand-in.
 
 Changes to the crate's ancestors wait for the outcome, as they did when the whole group travelled. But they wait only until their own region's stamps are 3 s past the departure. The other riders and the ship never wait.
+While such a change waits, no new excursion begins under its object. Without that rule, 85 overlapping ones a second kept a change to their root waiting for 20 s.
 
 **Why it is right.**
 

@@ -21,6 +21,8 @@ const LOOKS_PER_VISIT: u8 = 2;
 /// A visit is over within so many of a gateway's round trips to a region, with room to spare.
 const ROUND_TRIPS_PER_VISIT: u32 = 6;
 const SHORTEST_SUMMONS: Duration = Duration::from_millis(100);
+/// The group may be somebody else's, and a player might summon it with no wish to come.
+const LONGEST_SUMMONS_BY_A_PLAYER: Duration = Duration::from_millis(120);
 
 /// What a track is about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -101,8 +103,13 @@ impl Pending {
         // A first lead may just have been old, and has cost nothing unless it led to a visit.
         if self.misses > 1 || self.visits > 0 {
             let wait = (ROUND_TRIPS_PER_VISIT * round_trip).max(SHORTEST_SUMMONS);
-            self.summons_ms =
-                (wait * self.misses.into()).min(timing::EXCURSION_HOLD).as_millis() as u32;
+            let is_players =
+                matches!(&self.operation, Operation::Change(it) if it.player.is_some());
+            let wait = match is_players {
+                true => wait.min(LONGEST_SUMMONS_BY_A_PLAYER),
+                false => (wait * self.misses.into()).min(timing::EXCURSION_HOLD),
+            };
+            self.summons_ms = wait.as_millis() as u32;
         }
     }
 

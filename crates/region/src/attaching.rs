@@ -41,19 +41,7 @@ pub(crate) fn serve(commit: &mut Commit<impl Effects>, attempt: Attempt) -> Answ
                 return Answer::Seek(parent);
             };
             if attempt.player().is_none_or(|it| rights::may_send(it, id, commit.forest)) {
-                let mut visit = Visit::new(attempt);
-                if commit.rules.are_since_5() && commit.forest[id].parent().is_some() {
-                    // The player's avatar may be in the group that stays.
-                    visit.set_layers(rights::layers_of(
-                        attempt,
-                        commit.forest,
-                        &commit.land,
-                        commit.rules,
-                    ));
-                    excursion::begin(commit, id);
-                }
-                commit.send_away(Before::of(commit.forest, id), id, target, Some(visit));
-                return Answer::Forwarded(target);
+                return set_out(commit, attempt, target);
             } else if may_come_back_to_group(commit, parent, id) {
                 return Answer::Elsewhere(commit.here);
             }
@@ -65,6 +53,22 @@ pub(crate) fn serve(commit: &mut Commit<impl Effects>, attempt: Attempt) -> Answ
     let residence = commit.residence(commit.forest.root_of(id).id);
     commit.publish_groups(before);
     Answer::Changed(outcome, residence)
+}
+
+/// Sends a change's object on a visit to `target`.
+fn set_out(commit: &mut Commit<impl Effects>, attempt: Attempt, target: RegionId) -> Answer {
+    let (id, mut visit) = (attempt.id(), Visit::new(attempt));
+    // Before format 5 an attached object took its whole group along.
+    if commit.rules.are_since_5() && commit.forest[id].parent().is_some() {
+        if hold::is_an_ancestors_turn(commit, id) {
+            return Answer::Elsewhere(commit.here);
+        }
+        // The player's avatar may be in the group that stays.
+        visit.set_layers(rights::layers_of(attempt, commit.forest, &commit.land, commit.rules));
+        excursion::begin(commit, id);
+    }
+    commit.send_away(Before::of(commit.forest, id), id, target, Some(visit));
+    Answer::Forwarded(target)
 }
 
 /// Whether an object is away from the group of `member`, and is worth waiting for.

@@ -331,7 +331,7 @@ impl<E: Effects> Commit<'_, E> {
     fn hand_off(&mut self, target: RegionId, mut handoff: Handoff) {
         for (id, record) in handoff.records_mut() {
             record.events.trim(self.stamp);
-            record.links.iter_mut().for_each(|links| links.stay = None);
+            record.links.iter_mut().for_each(|links| (links.turn, links.stay) = (None, None));
             if self.rules.are_since_4() {
                 self.passers.note_departure(id, record, self.uptime);
             }

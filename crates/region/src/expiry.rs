@@ -152,9 +152,11 @@ impl Roll {
                 elsewhere.entry(next).or_default().push((id, attendance));
             } else if let Some(login) = commit.forest.get_mut(id).and_then(Record::login_mut)
                 && login.silence.count(attendance, commit.uptime) >= self.grace_ms
-                && !hold::is_anchored(commit, id)
             {
-                expire(commit, id);
+                match hold::is_anchored(commit, id) {
+                    true => elsewhere.entry(commit.here).or_default().push((id, attendance)),
+                    false => expire(commit, id),
+                }
             }
         }
         let Some(hops_left) = self.hops_left.checked_sub(1) else { return };

@@ -3,7 +3,7 @@
 //! A change that waits has no effect, and its gateway sends it again at once. Every hold ends by
 //! itself, so a region that stops can't keep another region's objects waiting.
 
-use std::time::Duration;
+use std::{ops::RangeInclusive, time::Duration};
 
 use meridian_world::{Edit, ObjectId, Stamp, timing};
 use serde::{Deserialize, Serialize};
@@ -16,11 +16,22 @@ use crate::{
     forest::Forest,
 };
 
-/// A root stays in its region, since an object that is to be attached to its group keeps missing it.
+/// Its turn is kept for a waiting change for so many times as long as the excursions have taken, within
+/// these limits. By then the change has been sent again, however slow commits are.
+const TURN_PATIENCE: u32 = 4;
+const TURN_MS: RangeInclusive<u32> = 100..=1000;
+
+/// A stretch of one region's uptime.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct Stay {
+pub(crate) struct Lease {
     since: Uptime,
     for_ms: u32,
+}
+
+impl Lease {
+    fn holds(self, now: Uptime) -> bool {
+        now.ms_since(self.since) < self.for_ms
+    }
 }
 
 /// Has the group of `parent` stay in this region until something is attached to it, or for so long.
@@ -28,7 +39,7 @@ pub(crate) fn summon(commit: &mut Commit<impl Effects>, parent: ObjectId, for_ms
     if commit.forest.get(parent).is_some_and(|it| it.body.is_some()) {
         let for_ms = for_ms.min(timing::EXCURSION_HOLD.as_millis() as u32);
         let root = commit.forest.root_of(parent).id;
-        commit.forest[root].links_mut().stay = Some(Stay { since: commit.uptime, for_ms });
+        commit.forest[root].links_mut().stay = Some(Lease { since: commit.uptime, for_ms });
     }
 }
 
@@ -42,23 +53,36 @@ pub(crate) fn dismiss(forest: &mut Forest, parent: ObjectId) {
 #[inline]
 pub(crate) fn delays(commit: &mut Commit<impl Effects>, id: ObjectId, edit: &Edit) -> bool {
     let Some(links) = &commit.forest[id].links else { return false };
-    let is_kept = |stay: Stay| {
+    let is_kept = |stay: Lease| {
         let leaves = |place| commit.land.region_at(place) != commit.here;
-        commit.uptime.ms_since(stay.since) < stay.for_ms && edit.place().is_some_and(leaves)
+        stay.holds(commit.uptime) && edit.place().is_some_and(leaves)
     };
     links.stay.is_some_and(is_kept) || (edit.takes_a_version() && is_anchored(commit, id))
 }
 
 /// Whether something under the object is on an excursion, and may yet be judged by where the object is.
+/// If so, it is the caller's turn next, and the caller should try again at once.
 #[inline]
 pub(crate) fn is_anchored(commit: &mut Commit<impl Effects>, id: ObjectId) -> bool {
     if !commit.forest[id].links.as_ref().is_some_and(|links| links.may_be_anchored) {
         return false;
     }
     let absent = absence::under(commit.forest, &[id]);
-    let is_anchored = wait_for(commit, absent);
-    commit.forest[id].links_mut().may_be_anchored = is_anchored;
-    is_anchored
+    let began = absent.iter().filter_map(|&(parent, it)| commit.forest[parent].absence(it));
+    let taken_ms = began.map(|it| commit.uptime.ms_since(it.began_at)).max().unwrap_or(0);
+    let for_ms = taken_ms.saturating_mul(TURN_PATIENCE).clamp(*TURN_MS.start(), *TURN_MS.end());
+    let turn = wait_for(commit, absent).then_some(Lease { since: commit.uptime, for_ms });
+    let links = commit.forest[id].links_mut();
+    (links.may_be_anchored, links.turn) = (turn.is_some(), turn);
+    turn.is_some()
+}
+
+/// Whether a change to one of the object's ancestors waits for earlier excursions. No new one may begin
+/// then, or a steady stream of them would keep that change waiting for ever.
+pub(crate) fn is_an_ancestors_turn(commit: &Commit<impl Effects>, id: ObjectId) -> bool {
+    let mut turns =
+        commit.forest.upward(id).skip(1).filter_map(|it| it.record.links.as_ref()?.turn);
+    turns.any(|it| it.holds(commit.uptime))
 }
 
 /// Asks after some `absent` children, and returns whether any is still worth waiting for.

@@ -71,11 +71,11 @@ impl HolderCheck {
     fn end_tenures(self, commit: &mut Commit<impl Effects>) {
         for &(id, term) in &self.held {
             let tenure = Tenure { avatar: self.avatar, term };
-            if let Some(next) = commit.whereto(id) {
+            let is_held = commit.forest.get(id).and_then(Record::tenure) == Some(tenure);
+            let again = (is_held && hold::is_anchored(commit, id)).then_some(commit.here);
+            if let Some(next) = commit.whereto(id).or(again) {
                 Self { held: vec![(id, term)], ..self }.pass_on(next, commit.effects);
-            } else if commit.forest.get(id).and_then(Record::tenure) == Some(tenure)
-                && !hold::is_anchored(commit, id)
-            {
+            } else if is_held {
                 let before = Before::of(commit.forest, id);
                 if commit.forest.comes_off_for(id, None) {
                     absence::with_stand_ins(commit.forest, &[id], |it| it.detach(id, &commit.land));

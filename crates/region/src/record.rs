@@ -19,7 +19,7 @@ use crate::{
     format4::RetiredNews,
     former_children::{FormerChild, FormerChildren},
     gait::Gait,
-    hold::Stay,
+    hold::Lease,
     horizon::Retention,
     receipts::Receipts,
     recent_events::RecentEvents,
@@ -94,8 +94,12 @@ pub(crate) struct Links {
     /// False if it surely isn't [anchored](crate::hold::is_anchored), which spares a walk at each move.
     #[serde(with = "since_5")]
     pub may_be_anchored: bool,
+    /// While this lasts a change to it is waiting, and no excursion begins under it.
     #[serde(with = "since_5")]
-    pub stay: Option<Stay>,
+    pub turn: Option<Lease>,
+    /// For a root: while this lasts it stays in its region, since a new child of its group keeps missing it.
+    #[serde(with = "since_5")]
+    pub stay: Option<Lease>,
 }
 
 impl Record {

@@ -88,6 +88,24 @@ fn a_bus_waits_for_its_crates_excursion_and_no_longer() {
 }
 
 #[test]
+fn the_next_crate_waits_for_the_bus_in_turn_unless_nobody_comes_back_for_that() {
+    for is_sent_again in [true, false] {
+        let (mut stage, [bus, cargo, ship]) = harbour();
+        let [.., next] = ids::<4>();
+        stage.hang(next, bus, 0).unwrap();
+        without_port(&mut stage, cargo, attach(ship));
+        assert_eq!(without_port(&mut stage, bus, move_to(B)), Answer::Elsewhere(B));
+        settle(&mut stage.regions);
+        assert_eq!(without_port(&mut stage, next, attach(ship)), Answer::Elsewhere(B));
+        match is_sent_again {
+            true => outcome(without_port(&mut stage, bus, move_to(B))).unwrap(),
+            false => elapse(&mut stage.regions[B.index()], 100),
+        }
+        assert_eq!(without_port(&mut stage, next, attach(ship)), Answer::Forwarded(PORT));
+    }
+}
+
+#[test]
 fn a_crate_that_comes_too_late_finds_its_bus_again_wherever_that_has_gone() {
     let (mut stage, [bus, cargo, ship]) = harbour();
     let before = stage.find(cargo).unwrap().1;

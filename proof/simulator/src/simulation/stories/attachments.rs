@@ -92,6 +92,29 @@ fn roots_that_are_attached_to_each_other_in_a_ring_are_answered_in_time() {
     }
 }
 
+#[test]
+fn a_ship_keeps_its_deadlines_while_it_is_unloaded_across_a_border() {
+    check(|| {
+        let (mut service, [ship, quay]) = (Role::default(), [1, 2].map(ObjectId));
+        service.create(after_opening(0), ship, spot(STAGE, 0), 100_000);
+        service.create(after_opening(0), quay, spot(RegionId(3), 0), 100_000);
+        for (cargo, ms) in (10..210).map(ObjectId).zip((BEGINS_MS..).step_by(4)) {
+            let data = Data::default().with_parent(Some(ship));
+            service.submit(
+                after_opening(500),
+                cargo,
+                Edit::Create(pose(Place::default(), 100), data),
+            );
+            service.submit(after_opening(ms), cargo, hang_from(quay));
+            if ms % 100 == 0 {
+                service.move_to(after_opening(ms), ship, spot(STAGE, ms as u32));
+            }
+        }
+        service.cues.sort_by_key(|(at, _)| *at);
+        service
+    });
+}
+
 /// A drone changes regions every 20 ms, and a bus's cargo is hung on it.
 fn chase_of_a_drone() -> Role {
     let (mut service, [bus, cargo, drone]) = (Role::default(), [1, 2, 3].map(ObjectId));
