@@ -3,7 +3,8 @@
 use meridian_checker::Promise;
 use meridian_simulator::{
     Bug, FIRST_SEED_WITH_CROWDS, FIRST_SEED_WITH_FEATURES, FIRST_SEED_WITH_FORCED_RECOVERY,
-    FIRST_SEED_WITH_GROUPS, FIRST_SEED_WITH_LARGE_FEEDS, Recipe, Scenario, Weather, giveaway,
+    FIRST_SEED_WITH_GROUPS, FIRST_SEED_WITH_LARGE_FEEDS, FIRST_SEED_WITH_REVOCATION, Recipe,
+    Scenario, Weather, giveaway,
     known_failures::{Failure, KnownFailure, entries},
 };
 use rayon::prelude::*;
@@ -66,6 +67,12 @@ fn the_first_seeds_with_hostile_players_keep_every_promise() {
     check_first(60, "0 --hostile");
 }
 
+#[test]
+fn the_first_seeds_with_a_revocation_in_a_split_keep_every_promise() {
+    let first = Recipe { hostile: true, ..Recipe::plain(FIRST_SEED_WITH_REVOCATION) };
+    check_recipes(first.onward().filter(|it| it.scenario().has_long_split()).take(8).collect());
+}
+
 /// Each showed a fault in the servers or in the checker.
 #[test]
 fn the_hostile_seeds_that_failed_once_keep_every_promise() {
@@ -74,8 +81,8 @@ fn the_hostile_seeds_that_failed_once_keep_every_promise() {
         120396, 205695, 209888, 217352, 228501, 6065837, 6089555, 6089662, 7024858, 9011320,
         9141594, 9252202, 9351463, 9420208, 9451099, 13000299, 13000695, 13002483, 33002446,
     ];
-    let distant =
-        [21000038, 21000189, 31000620].map(|seed| format!("{seed} --hostile --links internet"));
+    let distant = [7500603, 21000038, 21000189, 31000620]
+        .map(|seed| format!("{seed} --hostile --links internet"));
     let recipes = seeds.map(|seed| format!("{seed} --hostile")).into_iter().chain(distant);
     check_recipes(recipes.map(|it| it.parse().unwrap()).collect());
 }
@@ -285,13 +292,4 @@ fn every_seed_with_overload_that_was_fixed_passes() {
 #[test]
 fn the_first_seeds_with_overload_keep_every_promise() {
     check_first(40, "0 --overload");
-}
-
-/// An object that was shown during a forced recovery leaves a set, and is then created again.
-#[test]
-#[should_panic(expected = "known issue W13")]
-fn nothing_flickers_during_a_forced_recovery() {
-    let failure = Failure::of("7500603 --hostile --links internet".parse().unwrap());
-    assert!(failure.iter().all(|it| it.symptoms == "flicker"), "it fails in a new way");
-    assert!(failure.is_none(), "known issue W13: it flickers");
 }

@@ -2,6 +2,7 @@
 
 mod agenda;
 mod allowances;
+mod censuses;
 mod clients;
 mod commits;
 mod contacts;
@@ -19,6 +20,7 @@ mod servers;
 #[cfg(test)]
 mod stories;
 mod threads;
+mod visits;
 
 use std::{
     hash::{DefaultHasher, Hash, Hasher},
@@ -80,7 +82,7 @@ impl<'a> Simulation<'a> {
             network: Network::new(count),
             pipes: Pipes::default(),
             clients: Clients::new(&scenario.roles, &recorder),
-            commits: Commits::new(recorder.states()),
+            commits: Commits::new(recorder.states(), scenario.world.land),
             mischief: Mischief::default(),
             operator: Operator::default(),
             usage: Usage::default(),
