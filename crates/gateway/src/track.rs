@@ -49,15 +49,15 @@ pub struct Pending {
     /// Once it has been in a batch, it stays as it is.
     pub(crate) was_sent: bool,
     /// The region to which its object's group was last sent for the parent that it names, and how
-    /// often in a row.
-    visited: RegionId,
+    /// often in a row. These few fields are narrow, since every change that waits has them.
+    visited: u16,
     visits: u8,
     /// How often it has found that parent since, and not yet gone there.
     looks: u8,
     /// How often it has gone where the parent was said to be, in vain.
     misses: u8,
-    /// How long the parent is to wait for it once it is found, or 0.
-    summons_ms: u32,
+    /// For how many steps the parent is to wait for it once it is found, or 0.
+    summons_steps: u8,
 }
 
 impl Pending {
@@ -71,11 +71,11 @@ impl Pending {
             is_in_doubt,
             replaced: None,
             was_sent: false,
-            visited: RegionId(0),
+            visited: 0,
             visits: 0,
             looks: 0,
             misses: 0,
-            summons_ms: 0,
+            summons_steps: 0,
         }
     }
 
@@ -89,7 +89,7 @@ impl Pending {
     }
 
     pub(crate) fn note_visit(&mut self, region: RegionId) {
-        let is_again = std::mem::replace(&mut self.visited, region) == region;
+        let is_again = std::mem::replace(&mut self.visited, region.0 as u16) == region.0 as u16;
         self.visits = if is_again { self.visits.saturating_add(1) } else { 1 };
     }
 
@@ -109,7 +109,7 @@ impl Pending {
                 true => wait.min(LONGEST_SUMMONS_BY_A_PLAYER),
                 false => (wait * self.misses.into()).min(timing::EXCURSION_HOLD),
             };
-            self.summons_ms = wait.as_millis() as u32;
+            self.summons_steps = wait.div_duration_f32(timing::STEP) as u8;
         }
     }
 
@@ -277,10 +277,11 @@ impl Track {
         clock: Stamp,
     ) -> usize {
         if let Some(id) = self.sought() {
-            let search = match self.queue[0].summons_ms {
-                0 => Operation::Locate(id),
-                for_ms => Operation::Summon { id, for_ms },
-            };
+            let search =
+                match (timing::STEP * self.queue[0].summons_steps.into()).as_millis() as u32 {
+                    0 => Operation::Locate(id),
+                    for_ms => Operation::Summon { id, for_ms },
+                };
             requests.push(Request::new(writer.id, search));
             return 1;
         }
@@ -325,7 +326,7 @@ impl Track {
         let Some(first) = self.queue.first_mut() else { return false };
         let goes_up = matches!(first.parent(), Some((_, Lead::SoughtFor(own))) if *own < region);
         let waits = goes_up
-            && first.visited == region
+            && first.visited == region.0 as u16
             && first.looks < LOOKS_PER_VISIT.saturating_mul(first.visits);
         first.looks = if waits { first.looks + 1 } else { 0 };
         waits
