@@ -10,8 +10,8 @@ use crate::absence::Ticket;
 pub(crate) struct Anchor {
     /// Names the absence that its parent keeps for it.
     pub ticket: Ticket,
-    /// Until this stamp its ancestors are sure to be as it left them, so it may be given a new parent.
-    pub good_until: Stamp,
+    /// The stamp of the entry in which it set out.
+    pub began: Stamp,
     /// Where the group was.
     pub region: RegionId,
     pub bounds: Bounds,

@@ -202,7 +202,7 @@ fn parents_first(groups: Vec<Group>) -> Vec<Group> {
     let (mut away, mut ordered): (Vec<_>, Vec<_>) =
         groups.into_iter().partition(|it| it.anchor().is_some());
     // A child can't leave a parent that is away, so it has always set out before that.
-    away.sort_by_key(|it| Reverse(it.anchor().map(|anchor| anchor.good_until)));
+    away.sort_by_key(|it| Reverse(it.anchor().map(|anchor| anchor.began)));
     ordered.append(&mut away);
     ordered
 }

@@ -36,7 +36,7 @@ pub(crate) fn begin(commit: &mut Commit<impl Effects>, id: ObjectId) {
     below_root.reverse();
     let anchor = Anchor {
         ticket: Ticket { child: id, progress: forest[id].progress() },
-        good_until: hold::after(commit.stamp, timing::EXCURSION_TIME),
+        began: commit.stamp,
         region: commit.here,
         bounds: forest.root_of(id).record.bounds_at(root),
         root,
@@ -57,7 +57,7 @@ pub(crate) fn begin(commit: &mut Commit<impl Effects>, id: ObjectId) {
 /// its way back. It leaves again at once, unless it has a parent here by then.
 pub(crate) fn arrive(commit: &mut Commit<impl Effects>, id: ObjectId, visit: Option<&Visit>) {
     let record = &commit.forest[id];
-    let (Some(parent), Some(&Anchor { ticket, region, good_until, .. })) =
+    let (Some(parent), Some(&Anchor { ticket, region, began, .. })) =
         (record.parent(), record.anchor())
     else {
         return;
@@ -74,7 +74,8 @@ pub(crate) fn arrive(commit: &mut Commit<impl Effects>, id: ObjectId, visit: Opt
     };
     // From here, the way to the parent is through its home. That is longer, and may have stopped.
     let back = Some(region).filter(|&it| visit.is_some() && it != commit.here).unwrap_or(next);
-    let visit = visit.filter(|_| commit.stamp <= good_until);
+    // Any later, its ancestors might no longer be as it left them.
+    let visit = visit.filter(|_| commit.stamp <= hold::after(began, timing::EXCURSION_TIME));
     if let Some((target, visit)) =
         visit.and_then(|it| attaching::try_visit(commit, it, &mut before))
     {

@@ -130,12 +130,16 @@ impl Group {
 /// Each of a group's records, which come in a [`Group`]'s order, as if it had just arrived.
 pub(crate) fn arrivals<'a>(
     members: impl Iterator<Item = (ObjectId, &'a Record)>,
-    departure: Option<Departure>,
+    mut departure: Option<Departure>,
     land: Land,
 ) -> impl Iterator<Item = Transition<'a>> {
     let mut of_root: Option<(Option<Bounds>, Layer)> = None;
     let mut above: Vec<(ObjectId, Transform)> = Vec::new();
     members.map(move |(id, record)| {
+        // A region that passes an excursion on has no newer word of its place and layer than the anchor.
+        if let Some((anchor, departure)) = record.anchor().zip(departure.as_mut()) {
+            departure.stamp = anchor.began;
+        }
         while above.pop_if(|(it, _)| Some(*it) != record.parent()).is_some() {}
         let parent = above.last().map(|it| it.1).or_else(|| record.anchor().map(Anchor::transform));
         let transform = record.pose().map(|pose| match parent {

@@ -115,6 +115,16 @@ fn a_crate_that_comes_too_late_finds_its_bus_again_wherever_that_has_gone() {
     assert_eq!(stage.find(cargo), Some((HOME, before)));
 }
 
+/// A mirror would take a later stamp for word that the crate had the anchor's place and layer even then.
+#[test]
+fn a_crate_on_its_way_back_is_told_of_as_it_was_when_it_set_out() {
+    let (mut stage, [_, cargo, boat]) = harbour();
+    stranded(&mut stage, cargo, boat);
+    let stamp = |region: &Region| region.departed().next().unwrap().departure.unwrap().stamp;
+    ship(&mut stage.regions, B, PORT);
+    assert_eq!(stamp(&stage.regions[PORT.index()]), stamp(&stage.regions[B.index()]));
+}
+
 #[test]
 fn it_shares_the_fate_of_its_bus_even_if_that_id_is_in_use_again() {
     for (deletion, fate) in
