@@ -1,5 +1,7 @@
 //! A request waits for a stopped region only if it needs that region, and is then refused if it can be.
 
+use meridian_checker::{Excuse, Scope};
+
 use super::*;
 
 const STOPS_MS: u64 = 4000;
@@ -144,6 +146,36 @@ fn and_it_may_cross_borders_and_be_deleted_whichever_step_the_crate_had_got_to()
         writer.submit(after_opening(LATER_MS + 2000), bus, deletion);
         let viewer = Role::viewer(after_opening(0), ObjectId(1000), spot(outage.running[0], 1000));
         assert_eq!(outage.play(vec![writer, viewer]).0, 0);
+    });
+}
+
+/// The viewer holds the crate too, of which there is no news. The bus stays in sight, on one side of a
+/// border or by turns on both.
+#[test]
+fn a_viewer_sees_the_bus_drive_on() {
+    let cases = [false, true].into_iter().flat_map(|crosses| [0, 10, 20].map(|ms| (crosses, ms)));
+    journey::with_luck(cases.collect(), |_, (crosses, early_ms)| {
+        let mut outage = Outage::new();
+        let [west, east] = *outage.running.array_windows().find(|[a, b]| a.0 + 1 == b.0).unwrap();
+        outage.running = vec![west, east];
+        let (mut writer, bus) = crate_in_doubt(&outage, early_ms);
+        let near_border = |mm: u32| spot(west, SIDE_MM / 2 - 1000 + mm);
+        for step in 0..200 {
+            let mm = step as u32 + if crosses && step % 2 == 1 { 1000 } else { 0 };
+            writer.move_to(after_opening(2000 + 100 * step), bus, near_border(mm));
+        }
+        writer.cues.sort_by_key(|(at, _)| *at);
+        let viewer = Role::viewer(after_opening(0), ObjectId(1000), near_border(0));
+        let viewer = Role { entrance: Some(outage.survivors[0]), ..viewer };
+        let (mut scenario, cargo) = (outage.scenario, outage.running[0]);
+        let cargo = scenario.ids_of(cargo).nth(2).unwrap();
+        scenario.roles = vec![writer, viewer];
+        let verdict = scenario.run();
+        let mut history = verdict.history.unwrap();
+        let (from, until) = (after_opening(STOPS_MS - early_ms), scenario.healed);
+        let scopes = [Scope::Regions(vec![outage.stopped]), Scope::Objects(vec![cargo])];
+        history.run.excuses = scopes.map(|scope| Excuse { from, until, scope }).into();
+        assert_kept(&history, &verdict.complaints, &format!("{crosses}, {early_ms} ms early: "));
     });
 }
 
