@@ -1,11 +1,29 @@
-# D10. A viewer can be 10 or 20 ms late when several moves coincide
+# D10. A viewer can be late when several moves coincide
 
-State: open.
+State: partly fixed.
 
-**How it shows.** Three of the 2,109 [seeds that were ever late](bug-t1-failing-seeds-were-swapped.md) miss a deadline narrowly, though nothing has failed and no attachment is slow. The first two are in the middle of a drain.
+A few seeds missed a deadline by 10 or 20 ms, though nothing had failed and no attachment was slow. We traced them to four causes.
 
-- In `9244227 --hostile`, three regions change owner, and a mirror has to take snapshots. A rider with a private layer gets no frames for 140 ms meanwhile, since its avatar's feed isn't current. That is a cost of the fix for S2.
-- In `9351750 --hostile`, a rider's vehicle jumps between regions again and again. The rider's view is opened on three servers in turn within 120 ms, and two of those views end before their first frame.
-- In `2000022000297 --links internet`, a distant rider's change comes just as its vehicle jumps to another region, and takes 100 ms longer than usual.
+## A rider's view was sent to its root's region: fixed
 
-**Tests.** Those seeds are in [known-failures.txt](../proof/simulator/tests/known-failures.txt), so their test says when they pass. None has a scripted test yet, and no fix has been tried.
+**How it showed.** In `2000022000297 --links internet`, a rider sat 200 m from its root, across a border. It got no frame for 180 ms.
+
+**Cause.** The answer to a change names the region that has the avatar's record, which for a rider is its root's. The session took each answer to mean that the avatar had been moved there. So it gave up the view that it was opening, and opened one in the wrong place, for as long as answers kept coming.
+
+**Fix.** An answer moves the view only if it names another region than the last answer did. The test is `a_rider_far_from_its_root_is_not_looked_for_in_the_roots_region_after_each_answer`, in `session/src/avatar.rs`.
+
+## A view waited for a move that had been refused: fixed
+
+**How it showed.** In `9351750 --hostile`, a rider sent a teleport, which was refused since it rode. Its new view waited for 100 ms, until some later change made the version that it expected.
+
+**Fix.** A session now gives up a view that waits for a version which none of its changes is about to make. The test is `a_rider_whose_teleport_is_refused_is_not_left_without_frames`, in `proof/simulator/src/simulation/stories/distance.rs`.
+
+## An avatar that jumps again before its view has opened: open
+
+A view takes a step or two to open on the server that mirrors the avatar's new place. If the avatar has jumped to another server's land by then, that view ends with no frame, and the next must be opened. Two jumps within 40 ms made `24001265 --hostile --links internet` 2 ms late.
+A rider whose vehicle jumps at every step gets no frames until that ends. `and_so_does_a_rider_whose_van_jumps_to_another_region_at_every_step` is expected to fail. No fix has been tried: a frame would have to come from a mirror that the avatar has already left.
+
+## A region that changes owner in a drain: not reproduced
+
+In `9244227 --hostile` and `28000461 --hostile --links internet`, at d16b4db, a change came late that was committed just as its region changed owner. In the first, a mirror had to take snapshots, and a rider with a private layer got no frames for 140 ms.
+Both seeds now pass, but nothing was changed for them. `distant_players_keep_their_deadlines_while_regions_change_owner` drains five servers under distant players, and no state in it is older than 223 ms, so it doesn't show the miss.

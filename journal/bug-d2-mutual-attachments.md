@@ -15,16 +15,24 @@ For that, a region's answer now says which region gave it. The gateway had taken
 
 ## A parent that keeps moving
 
-**How it shows.** In 16 hostile seeds, a deadline was missed with no fault near. We traced the slowest attachment before each miss. Twelve had gone to the parent's region and found the parent gone, most of them twice or more, and took up to 270 ms.
-Nearly all were of objects that already hung from something. The other four misses had no slow attachment of that kind, and are not explained.
+**How it showed.** An attached object could chase a new parent for as long as that changed regions every few dozen milliseconds. With a parent that did so every 20 ms for a second, it took 0.5 to 1.1 s, and a root took 120 to 420 ms.
+In an overload a parent that crossed a border every 100 ms was never caught, and its child stood still for 13 to 18 s.
 
-**Cause.** A root follows its parent from region to region. An attached object takes its whole group along, which [must not be led into a stopped region](bug-h9-bus-frozen-by-stopped-region.md), so it goes back and its gateway looks again. That takes about 40 ms for each try.
-The wait that breaks rings made it worse, since it followed every miss.
+**Cause.** A child takes two commits to get to the region in which its parent was found. Nothing kept the parent there meanwhile. An attached object couldn't even follow it from there, since it took its whole group along.
 
-**What was fixed.** A change now waits only if its parent is found in the very region where it was just missed, as in a ring. Of the 16 seeds, 3 still failed, though any change alters what a seed does. In 120 new hostile seeds, attachments that took 160 to 500 ms fell from 356 to 343 of 22,700, and those include the waits of faults.
+**Fix.** An attached object now [travels without its group](bug-h9-bus-frozen-by-stopped-region.md), and follows a parent as a root does if its gateway knows of no stopped region.
+After a visit in vain, the gateway's next search also *summons* the parent (`region/src/hold.rs`). Moves that would take the parent's group out of its region then wait until the child has come.
+They wait no longer than the gateway has asked: six of its round trips to a region, at least 100 ms, more after each further miss, and at most 3 s. A player can ask for only 120 ms, since the group may be somebody else's.
 
-**What is open.** An attached object can chase a parent for as long as that changes regions every few dozen milliseconds. In 40 runs with a parent that did so every 20 ms for a second, it took 0.5 to 1.1 s. A root took 120 to 420 ms.
-`an_attached_object_catches_a_new_parent_that_keeps_changing_regions_in_time`, beside the test of rings, is expected to fail.
+The wait that breaks rings applies only if the parent is found in the very region where it was just missed.
+
+**Test.** `an_attached_object_catches_a_new_parent_that_keeps_changing_regions_in_time`, beside the test of rings. In its 40 runs the slowest answer of any takes 100 to 182 ms.
+
+**Cost.** A parent that has been missed may cross its next border two or three commits late.
+
+**What is open.** One visit in vain and one more take about 100 ms. A writer with a round trip of 120 ms hasn't always that much to spare, so it can be up to 30 ms late if the parent leaves its region or is deleted just as the child sets out.
+`so_does_one_whose_writer_is_far_away` is expected to fail, as are the seeds 2000022003401 and 2000022004750 with `--links internet`. Summoning every parent at the first try would add a commit to every attachment, and let anyone delay any vehicle.
+A parent that keeps changing regions by being attached to things is not held, and in an overload a player's 120 ms may be too short.
 
 ## The changes that seemed to take seconds
 

@@ -30,7 +30,8 @@ While such a change waits, no new excursion begins under its object. Without tha
 - *A refusal has no effect.* After the 3 s, a change to the old group is judged twice, with the stand-ins and without them. It is made only if both agree, and with the stand-ins in place. So the crate still fits if it comes back,
   no player's right was exceeded, and the crate is deleted or detached exactly as if it had never left.
 - *Viewers.* Feeds tell of the crate's departure, on the bus, and next of the crate on the ship or back on the bus. There is no other state.
-  If a mirror hears of a change to the bus before it hears of the crate, it counts the crate as [a late child](bug-w3-deleted-parent-stays.md). The bus is kept up to date, but doesn't leave a set that has the crate.
+  If a mirror hears of a change to the bus before it hears of the crate, it counts the crate as [a late child](bug-w3-deleted-parent-stays.md). The bus is kept up to date while it is in sight, and doesn't leave a set that has the crate.
+  A region that only passes the crate on dates its news by the first departure. With a later date, a mirror believed the anchor's old layer, and dropped the crate (`50001492 --hostile --links internet`, at cdd2722).
 - *A lost word does no harm.* An absence that outlives its excursion only keeps room. A region looks for its absent children at roll calls, and whenever a change waits for one.
 - *Forced recovery.* A crate that a census restores from an outbox goes back to its bus. If the bus or the absence was lost, it is detached where it was.
   At first the crate could be restored, or arrive, a moment before its bus, and then took that for lost. Now a region restores all that it can before it looks for a crate's parent, and parents first.
@@ -40,6 +41,7 @@ No design can answer it: the ship's region may have acknowledged the attachment 
 
 For the same reason, a viewer that holds both keeps the bus, as it was last seen, if that is deleted or goes out of sight while the crate is in doubt. Take two runs. In one, the ship's region stops before it has the crate. In the other it commits the attachment,
 with the crate in the viewer's sight, and stops before it has told any server that still runs. The first calls for the crate to leave with the bus. In the second that would be a leave with no cause. And no set may have the crate without the parent that it names.
+A viewer that sees only the crate, and has the bus for its sake, gets no updates of the bus meanwhile. Those could be sent, but no fix has been tried. `and_so_does_one_that_has_the_bus_only_for_the_sake_of_the_crate` is expected to fail.
 
 **Failed attempt.** In the first version the ancestors didn't wait at all. Then the crate's new offset came from the bus at one moment and the ship at a later one, and the checker found such a version in 12 of 300 hostile seeds.
 A reservation in the ship's region was not built. It leaves the same doubt with the ship instead, and adds two commits to each such attachment.
@@ -47,7 +49,11 @@ A reservation in the ship's region was not built. It leaves the same doubt with 
 **A change to the simulator.** It tells the checker when each version was committed, and the checker holds a kept offset to the world at that very moment. But an entry that was proposed in time can be stuck in a stopped region, and commit after the bus has gone on.
 No fix could avoid that, since an entry is fixed when it is proposed. So in that one case the history now says from when the version may count (`stuck` in [the history](../docs/history.md)). Clients can't tell, since the change was unanswered all that time.
 
-**Tests.** `a_bus_drives_on_although_its_crate_was_sent_to_a_region_that_was_just_stopping` and the two after it, in the same file as above. `region/tests/excursions.rs` has stories, and plays random changes of services and players in two worlds, of which only one has
+**Tests.** `a_bus_drives_on_although_its_crate_was_sent_to_a_region_that_was_just_stopping` and those after it, in the same file as above. `region/tests/excursions.rs` has stories, and plays random changes of services and players in two worlds, of which only one has
 excursions that come to nothing. The two must end alike, also after a forced recovery of any region.
+
+We also sorted every refused or waiting change of `churn --scale 0.15 --servers 5 --seconds 60`, with `--faults long-stop` on seeds 26, 261, 262 and 263, and `long-split` on 16, 161, 162 and 163. Each run has 340,000 to 430,000 of them.
+Over 98% were of an object in a stopped region, or of an unused id whose home was stopped. Nearly all others were of an object that was entering or leaving a stopped region, named a parent there, or were queued behind such a change.
+The bench counts some thousands of these as `refused`, since it can't tell where those objects were. The rest were of logins that were turned away as `BUSY` on our shared cores, of sessions that had ended, and one answer that took 1.0 s.
 
 **Cost.** Regions are in format 5. The ancestors' changes are sent again and again while they wait. If a handoff takes over 2 s, such an attachment starts afresh.

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use meridian_region::{Answer, Batch, Command, Operation, Pace, Player, Submission, WriterId};
+use meridian_region::{
+    Answer, Batch, Command, Lead, Operation, Pace, Player, Submission, WriterId,
+};
 use meridian_world::{
     Change, Data, Edit, Land, Moment, ObjectId, Patch, Pose, Refusal, RegionId, ServerId, Stamp,
     Version, limits, timing,
@@ -155,6 +157,21 @@ fn a_child_does_not_even_look_for_its_parent_until_the_creation_is_answered() {
     stage.answer(&search, nothing);
     let [change] = stage.flush();
     assert!(matches!(change.requests[0].operation, Operation::Change(_)));
+}
+
+#[test]
+fn a_parent_is_looked_for_before_its_child_leaves() {
+    let mut stage = Stage::new(None);
+    let [creation] = stage.flush();
+    stage.answer(&creation, vec![Answer::Changed(Ok(Version(1)), RegionId(0))]);
+    stage.now = stage.now + timing::DEADLINE;
+    stage.attach(2);
+    let [search] = stage.flush();
+    assert_eq!(search.requests[0].operation, Operation::Locate(PARENT));
+    stage.answer(&search, vec![Answer::Located(RegionId(4))]);
+    let [change] = stage.flush();
+    let Operation::Change(it) = &change.requests[0].operation else { panic!() };
+    assert_eq!(it.lead, Lead::InOrBeyond(RegionId(4)));
 }
 
 /// A region would remember that it found no parent, though the client may yet have one made by

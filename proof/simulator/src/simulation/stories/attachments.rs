@@ -140,3 +140,26 @@ fn an_attached_object_catches_a_new_parent_that_keeps_changing_regions_in_time()
         assert!(slowest_ms < 250.0, "with luck {luck}, an answer took {slowest_ms} ms");
     });
 }
+
+/// The drone has gone on before the first visit, and a round trip of 120 ms may leave no time for a second.
+#[test]
+#[should_panic(expected = "known issue D2")]
+fn so_does_one_whose_writer_is_far_away() {
+    journey::with_luck(vec![(); 40], |luck, ()| {
+        let mut service = chase_of_a_drone();
+        // Only a client that has an avatar is put at a distance.
+        let mut distant = Role::viewer(after_opening(0), ObjectId(2000), spot(STAGE, 0));
+        let is_attachment = |(at, cue): &mut (Moment, Cue)| {
+            matches!(cue, Cue::Submit(it) if it.edit.parent().is_some())
+                && *at == after_opening(BEGINS_MS)
+        };
+        distant.cues.extend(service.cues.extract_if(.., is_attachment));
+        distant.cues.last_mut().unwrap().0 = after_opening(BEGINS_MS + 2 * luck);
+        let mut scenario = Scenario { links: Links::Fixed(120), ..calm(service, luck) };
+        (scenario.most_latency_us, scenario.most_fsync_us) = (2000, 8000);
+        scenario.roles.push(distant);
+        let verdict = scenario.run();
+        assert!(verdict.harms().iter().all(|it| *it == crate::Harm::MissedDeadline), "{verdict}");
+        assert!(verdict.is_clean(), "known issue D2: {:?}", verdict.failures());
+    });
+}

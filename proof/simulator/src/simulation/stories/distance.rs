@@ -52,3 +52,73 @@ fn a_distant_player_keeps_sight_of_loose_cargo_that_a_service_moves_beside_it() 
         "known issue D5: the cargo went out of sight"
     );
 }
+
+/// Two players walk beside each border, while one server after another is drained.
+#[test]
+fn distant_players_keep_their_deadlines_while_regions_change_owner() {
+    journey::with_luck(vec![(); 4], |luck, ()| {
+        let mut scenario = far_and_calm(luck);
+        for (avatar, region) in (1..).map(ObjectId).zip([0, 0, 1, 1, 2, 2, 3, 3].map(RegionId)) {
+            let start_mm = SIDE_MM / 2 - 10_000 + 15_000 * (avatar.0 % 2) as u32;
+            let mut walker = Role::viewer(OPENING, avatar, spot(region, start_mm));
+            for step in 0..300 {
+                let at = after_opening(2000 + 20 * u64::from(step));
+                walker.move_to(at, avatar, spot(region, start_mm + 10 * step));
+            }
+            scenario.roles.push(walker);
+        }
+        for server in 0..5 {
+            let from = after_opening(2500 + 1000 * server as u64);
+            let drain = Fault::Replan { draining: Some(server) };
+            scenario.faults.push((from..from + Duration::from_millis(900), drain));
+        }
+        (scenario.healed, scenario.quiet) = (after_opening(8000), after_opening(8000));
+        let verdict = scenario.run();
+        assert!(verdict.is_clean(), "with luck {luck}: {verdict}");
+    });
+}
+
+/// Each view that is opened for the rider finds that the van has gone on to another server's land.
+#[test]
+#[should_panic(expected = "known issue D10")]
+fn and_so_does_a_rider_whose_van_jumps_to_another_region_at_every_step() {
+    let (mut scenario, mut service) = (far_and_calm(0), Role::default());
+    let [me, van] = [1, 2].map(ObjectId);
+    service.create(OPENING, van, spot(RegionId(2), 0), 5000);
+    let mut rider = Role::viewer(OPENING, me, spot(RegionId(2), 0));
+    rider.submit(after_opening(1500), me, Edit::Update(Patch::attach(van)));
+    for (ms, region) in (2500..2800).step_by(20).zip([0, 4, 1, 3].into_iter().cycle()) {
+        service.move_to(after_opening(ms), van, spot(RegionId(region), 0));
+    }
+    (scenario.roles, scenario.quiet) = (vec![service, rider], after_opening(3000));
+    let verdict = scenario.run();
+    assert!(verdict.harms().iter().all(|it| *it == crate::Harm::MissedDeadline), "{verdict}");
+    assert!(verdict.is_clean(), "known issue D10: {:?}", verdict.failures());
+}
+
+fn far_and_calm(luck: u64) -> Scenario {
+    Scenario { links: Links::Fixed(120), weather: Weather::Calm, ..Scenario::strip(5, 5, luck) }
+}
+
+/// The rider is far out, over a border from its van. Its session has moved its view to where the
+/// teleport would have led, which is the van's region, and so seems right after the next answer too.
+#[test]
+fn a_rider_whose_teleport_is_refused_is_not_left_without_frames() {
+    let (mut scenario, mut service) = (far_and_calm(0), Role::default());
+    let ([me, van], west) = ([1, 2].map(ObjectId), RegionId(2));
+    service.create(OPENING, van, spot(west, SIDE_MM / 2), 50_000);
+    let mut rider = Role::viewer(OPENING, me, spot(west, SIDE_MM));
+    rider.submit(after_opening(1500), me, Edit::Update(Patch::attach(van)));
+    rider.submit(after_opening(2500), me, Edit::Update(Patch::default()));
+    rider.move_to(after_opening(2500), me, spot(west, 0));
+    for step in 1..100 {
+        service.move_to(
+            after_opening(2000 + 20 * u64::from(step)),
+            van,
+            spot(west, SIDE_MM / 2 - step),
+        );
+    }
+    (scenario.roles, scenario.quiet) = (vec![service, rider], after_opening(4000));
+    let verdict = scenario.run();
+    assert!(verdict.is_clean(), "{verdict}");
+}

@@ -149,34 +149,48 @@ fn and_it_may_cross_borders_and_be_deleted_whichever_step_the_crate_had_got_to()
     });
 }
 
-/// The viewer holds the crate too, of which there is no news. The bus stays in sight, on one side of a
-/// border or by turns on both.
+/// A bus drives on beside a border, or by turns on both sides of it, while its crate is in doubt. A viewer
+/// holds both. After the fault's first 5 s only the crate and the stopped region are excused.
+fn watch_the_bus(crosses: bool, early_ms: u64, distance_mm: u32) -> Report {
+    let mut outage = Outage::new();
+    let [west, east] = *outage.running.array_windows().find(|[a, b]| a.0 + 1 == b.0).unwrap();
+    outage.running = vec![west, east];
+    let (mut writer, bus) = crate_in_doubt(&outage, early_ms);
+    let cargo = outage.scenario.ids_of(west).nth(2).unwrap();
+    let larger = Patch { size_mm: Some(1000), ..Patch::default() };
+    writer.submit(after_opening(500), cargo, Edit::Update(larger));
+    let near_border = |mm: u32| spot(west, SIDE_MM / 2 - 1000 + mm);
+    for step in 0..200 {
+        let mm = step as u32 + if crosses && step % 2 == 1 { 1000 } else { 0 };
+        writer.move_to(after_opening(2000 + 100 * step), bus, near_border(mm));
+    }
+    writer.cues.sort_by_key(|(at, _)| *at);
+    let viewer = Role::viewer(after_opening(0), ObjectId(1000), near_border(distance_mm));
+    outage.scenario.roles = vec![writer, Role { entrance: Some(outage.survivors[0]), ..viewer }];
+    let verdict = outage.scenario.run();
+    assert!(verdict.harms().iter().all(|it| *it == crate::Harm::MissedDeadline), "{verdict}");
+    let mut history = verdict.history.unwrap();
+    let (from, until) = (after_opening(STOPS_MS - early_ms), outage.scenario.healed);
+    let scopes = [Scope::Regions(vec![outage.stopped]), Scope::Objects(vec![cargo])];
+    history.run.excuses = scopes.map(|scope| Excuse { from, until, scope }).into();
+    judge(&history)
+}
+
 #[test]
 fn a_viewer_sees_the_bus_drive_on() {
     let cases = [false, true].into_iter().flat_map(|crosses| [0, 10, 20].map(|ms| (crosses, ms)));
     journey::with_luck(cases.collect(), |_, (crosses, early_ms)| {
-        let mut outage = Outage::new();
-        let [west, east] = *outage.running.array_windows().find(|[a, b]| a.0 + 1 == b.0).unwrap();
-        outage.running = vec![west, east];
-        let (mut writer, bus) = crate_in_doubt(&outage, early_ms);
-        let near_border = |mm: u32| spot(west, SIDE_MM / 2 - 1000 + mm);
-        for step in 0..200 {
-            let mm = step as u32 + if crosses && step % 2 == 1 { 1000 } else { 0 };
-            writer.move_to(after_opening(2000 + 100 * step), bus, near_border(mm));
-        }
-        writer.cues.sort_by_key(|(at, _)| *at);
-        let viewer = Role::viewer(after_opening(0), ObjectId(1000), near_border(0));
-        let viewer = Role { entrance: Some(outage.survivors[0]), ..viewer };
-        let (mut scenario, cargo) = (outage.scenario, outage.running[0]);
-        let cargo = scenario.ids_of(cargo).nth(2).unwrap();
-        scenario.roles = vec![writer, viewer];
-        let verdict = scenario.run();
-        let mut history = verdict.history.unwrap();
-        let (from, until) = (after_opening(STOPS_MS - early_ms), scenario.healed);
-        let scopes = [Scope::Regions(vec![outage.stopped]), Scope::Objects(vec![cargo])];
-        history.run.excuses = scopes.map(|scope| Excuse { from, until, scope }).into();
-        assert_kept(&history, &verdict.complaints, &format!("{crosses}, {early_ms} ms early: "));
+        let report = watch_the_bus(crosses, early_ms, 0);
+        assert!(report.broken().next().is_none(), "{crosses}, {early_ms} ms early: {report}");
     });
+}
+
+/// The bus itself is too small to be seen from there, so it is kept as it was last seen.
+#[test]
+#[should_panic(expected = "known issue W3")]
+fn and_so_does_one_that_has_the_bus_only_for_the_sake_of_the_crate() {
+    let report = watch_the_bus(false, 0, 20_000);
+    assert!(report.broken().next().is_none(), "known issue W3: {report}");
 }
 
 /// The ship's region is the one that runs, and the crate comes from the one that stops.
