@@ -11,8 +11,8 @@ use meridian_world::{HashMap, RegionId, ServerId};
 
 use crate::recovery;
 
-/// A disk that takes this long over one write has hung. Its server still answers heartbeats, so
-/// nothing else would show that its copies are of no use.
+/// A disk that ends no write in good time for this long has hung, or crawls. Its server still answers
+/// heartbeats, so nothing else would show that its copies are of no use.
 const DISK_STUCK_AFTER: Duration = Duration::from_secs(10);
 
 /// Examines one server again and again, and turns its counts into rates.
@@ -142,7 +142,9 @@ impl Monitor {
     fn finds_disk_stuck(&mut self, server: &Server) -> bool {
         let is_stuck = server.saving_for() >= DISK_STUCK_AFTER;
         if !std::mem::replace(&mut self.is_disk_stuck, is_stuck) && is_stuck {
-            tracing::error!("a write to the log has taken {DISK_STUCK_AFTER:?}; check the disk");
+            tracing::error!(
+                "no write to the log has ended in good time for {DISK_STUCK_AFTER:?}; check the disk"
+            );
         }
         is_stuck
     }

@@ -13,6 +13,7 @@
 
 mod clients;
 mod clock;
+mod disk_delay;
 mod folder;
 mod front_thread;
 mod history_keeper;

@@ -92,6 +92,7 @@ impl<O: Outlet> Parts<O> {
             locate: &|id| self.mirror.locate(id),
             overload: self.overload.level(),
             is_late: self.overload.load() > Load::FULL || self.timeouts.stretch() > 1.0,
+            is_slow_to_read: self.overload.is_slow_to_read(),
         };
         act(&mut self.sessions, &mut context)
     }
