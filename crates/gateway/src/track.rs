@@ -21,6 +21,8 @@ const LOOKS_PER_VISIT: u8 = 2;
 /// A visit is over within so many of a gateway's round trips to a region, with room to spare.
 const ROUND_TRIPS_PER_VISIT: u32 = 6;
 const SHORTEST_SUMMONS: Duration = Duration::from_millis(100);
+/// The group may be somebody else's, and a player might summon it with no wish to come.
+const LONGEST_SUMMONS_BY_A_PLAYER: Duration = Duration::from_millis(120);
 
 /// What a track is about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -47,15 +49,15 @@ pub struct Pending {
     /// Once it has been in a batch, it stays as it is.
     pub(crate) was_sent: bool,
     /// The region to which its object's group was last sent for the parent that it names, and how
-    /// often in a row.
-    visited: RegionId,
+    /// often in a row. These few fields are narrow, since every change that waits has them.
+    visited: u16,
     visits: u8,
     /// How often it has found that parent since, and not yet gone there.
     looks: u8,
     /// How often it has gone where the parent was said to be, in vain.
     misses: u8,
-    /// How long the parent is to wait for it once it is found, or 0.
-    summons_ms: u32,
+    /// For how many steps the parent is to wait for it once it is found, or 0.
+    summons_steps: u8,
 }
 
 impl Pending {
@@ -69,11 +71,11 @@ impl Pending {
             is_in_doubt,
             replaced: None,
             was_sent: false,
-            visited: RegionId(0),
+            visited: 0,
             visits: 0,
             looks: 0,
             misses: 0,
-            summons_ms: 0,
+            summons_steps: 0,
         }
     }
 
@@ -87,7 +89,7 @@ impl Pending {
     }
 
     pub(crate) fn note_visit(&mut self, region: RegionId) {
-        let is_again = std::mem::replace(&mut self.visited, region) == region;
+        let is_again = std::mem::replace(&mut self.visited, region.0 as u16) == region.0 as u16;
         self.visits = if is_again { self.visits.saturating_add(1) } else { 1 };
     }
 
@@ -101,8 +103,13 @@ impl Pending {
         // A first lead may just have been old, and has cost nothing unless it led to a visit.
         if self.misses > 1 || self.visits > 0 {
             let wait = (ROUND_TRIPS_PER_VISIT * round_trip).max(SHORTEST_SUMMONS);
-            self.summons_ms =
-                (wait * self.misses.into()).min(timing::EXCURSION_HOLD).as_millis() as u32;
+            let is_players =
+                matches!(&self.operation, Operation::Change(it) if it.player.is_some());
+            let wait = match is_players {
+                true => wait.min(LONGEST_SUMMONS_BY_A_PLAYER),
+                false => (wait * self.misses.into()).min(timing::EXCURSION_HOLD),
+            };
+            self.summons_steps = wait.div_duration_f32(timing::STEP) as u8;
         }
     }
 
@@ -149,6 +156,8 @@ pub(crate) struct Track {
     pub region: RegionId,
     /// Whether a region said so, as against a guess.
     pub is_told: bool,
+    /// The same for the region that it goes back to after a search.
+    pub was_told: bool,
     /// Whether another writer moves the object too, and the newest version that it was followed to.
     pub is_contested: bool,
     pub chased: Version,
@@ -166,6 +175,7 @@ impl Track {
             subject,
             region: guess,
             is_told: false,
+            was_told: false,
             is_contested: false,
             chased: Version(0),
             queue: SmallVec::new(),
@@ -277,10 +287,11 @@ impl Track {
         clock: Stamp,
     ) -> usize {
         if let Some(id) = self.sought() {
-            let search = match self.queue[0].summons_ms {
-                0 => Operation::Read(id),
-                for_ms => Operation::Summon { id, for_ms },
-            };
+            let search =
+                match (timing::STEP * self.queue[0].summons_steps.into()).as_millis() as u32 {
+                    0 => Operation::Locate(id),
+                    for_ms => Operation::Summon { id, for_ms },
+                };
             requests.push(Request::new(writer.id, search));
             return 1;
         }
@@ -306,6 +317,13 @@ impl Track {
         matches!(lead, Lead::SoughtFor(_)).then_some(parent)
     }
 
+    /// Has its first change look for its parent, beginning in the region `first`.
+    pub fn begin_search(&mut self, first: RegionId) {
+        let Some((_, lead)) = self.queue.first_mut().and_then(Pending::parent) else { return };
+        *lead = Lead::SoughtFor(std::mem::replace(&mut self.region, first));
+        self.was_told = std::mem::take(&mut self.is_told);
+    }
+
     /// Whether its first change should look for its parent once more, before it goes to the parent's `region`.
     ///
     /// Groups that are each sent to the next one's region can pass on the way, and do so again for as
@@ -318,7 +336,7 @@ impl Track {
         let Some(first) = self.queue.first_mut() else { return false };
         let goes_up = matches!(first.parent(), Some((_, Lead::SoughtFor(own))) if *own < region);
         let waits = goes_up
-            && first.visited == region
+            && first.visited == region.0 as u16
             && first.looks < LOOKS_PER_VISIT.saturating_mul(first.visits);
         first.looks = if waits { first.looks + 1 } else { 0 };
         waits
@@ -328,7 +346,7 @@ impl Track {
     pub fn end_search(&mut self, writer: &mut Writer, found: Lead) {
         let Some((_, lead)) = self.queue.first_mut().and_then(Pending::parent) else { return };
         if let Lead::SoughtFor(region) = std::mem::replace(lead, found) {
-            (self.region, self.is_told) = (region, true);
+            (self.region, self.is_told) = (region, self.was_told);
             writer.end_detour(self.subject);
         }
     }
