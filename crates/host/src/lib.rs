@@ -11,6 +11,7 @@ mod courier;
 mod expiry;
 mod follower;
 mod host;
+mod lasting_load;
 mod lateness;
 mod message;
 mod ownership;
