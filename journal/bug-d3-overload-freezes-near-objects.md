@@ -16,7 +16,7 @@ And a slow leader read its followers' answers too late to trust any of them with
 - A slow leader hands over to any follower that has all that is committed, prefers one that isn't starved, and tries again at once if that fails.
 - The second slow server often never found itself slow, since the healthy ones were behind with the first one's work. Now a peer that gets eight times as much CPU counts as better off, and one quicker turn doesn't clear a server (`mesh/src/outlier.rs`).
 
-**The results.** These are 16 simulated cities of four servers, two of which are throttled for 20 s. Each cell counts the cities whose near objects paused for over 5 s. The table is from before the last of those changes, which moved no figure beyond its noise.
+**The results.** These are 16 simulated cities of four servers, two of which are throttled for 20 s. Each cell counts the cities whose near objects paused for over 5 s. The table is from before the last of those changes, which we made after tracing cities that paused for all 20 s. Some still do.
 
 | share of its usual CPU | before | after |
 | --- | --- | --- |
@@ -27,6 +27,7 @@ And a slow leader read its followers' answers too late to trust any of them with
 
 On real processes, `bench churn --scale 0.15 --servers 5 --seconds 80 --faults two-slow --seed 15` had near objects up to 48 s behind, trouble for the whole minute, and pauses of up to 14 s. Now there is one pause, at the start.
 On a busy machine it lasted 9.4 s in one run and 4.5 s in another, and 4.7 s with seed 16. The first of those runs also missed deadlines 10 s after the end, which we didn't trace.
+The latest run had a pause of 4.0 s, and no miss. But with two servers beside sixty busy loops, the check of promises still saw pauses of 6 to 12 s as each squeeze began.
 
 **What is left.** The handover and the move take about eight of a slow server's turns, and at a twentieth of its CPU a turn takes a second or more. Such a server may not even get to say that it is slow.
 Two more remedies were built, and changed nothing in the simulator: a slow server's front and views stepped only once in 1 or 3 s, to leave its CPU to the host, and two heartbeats were enough to be found slow if they were seconds apart.
@@ -55,9 +56,9 @@ We traced single changes through the simulator, and profiled squeezed servers. A
 | 0 to 499 | 15 | 15 | 13 |
 | the 102 deepest squeezes among 2000 to 3999 | | 46 | about 40 |
 
-Seed 12 had a pause of 3.8 s at d486b28, 5.6 s at b494d73, and has 4.8 s now. We found no cause for the rise, and didn't bisect it. Between those two commits five seeds began to fail and five to pass, and the median pause stayed at 1.5 s, so we take it for chance.
+Seed 12 had a pause of 3.8 s at d486b28, 5.6 s at b494d73, and has 4.3 s now. We found no cause for the rise, and didn't bisect it. Between those two commits five seeds began to fail and five to pass, and the median pause stayed at 1.5 s, so we take it for chance.
 
-On real processes we had four cores of a busy machine, so the concert was halved, and the bots were late in every run. Each figure is the longest pause in one run, in seconds.
+On real processes we had four cores of a busy machine, so the concert was halved, and the bots were late in every run. Each figure is the longest pause in one run, in seconds. The runs on the right were made as the rules were added, and none had all of them in their final form.
 
     meridian bench concert --scale 0.5 --fans 250 --side 2 --servers 4 --links 40 --seconds 32 --faults squeeze:SHARE:20 --seed 31001
 
@@ -66,10 +67,14 @@ On real processes we had four cores of a busy machine, so the concert was halved
 | a half | 3.7, 5.5 | 2.2, 4.2, 9.1 |
 | a quarter | 15.7, 12.0 | 8.5, 10.8 |
 
+At full size, which doesn't fit on four cores even without a fault, squeezes of 30 s gave 10.7 s at a half, 8.5 s at a quarter and 25 s at an eighth.
+
 **Tried and not kept.** A window of four or eight times as many changes for services took more memory, and made no pause shorter. Holding moves back by the load of the slowest server, and not the median, was a little better in the simulator.
 But it made the other servers look idle, so the busiest was found slow. Writing frames by the clock, more seldom than the CPU allowed, made 52 of the 102 seeds fail. Repeated batches are no cause: with repeats turned off, 14 seeds paused for as long as before.
 
-**The cost.** While most servers are overloaded, a commit waits up to 160 ms for its slot, and a move of a moving object is acknowledged up to 2 s later, even by a server that keeps up.
+Our first version went by the median load at once. One pause of half a second then made moves late for a second afterwards, and slow disks would have done so for good. Now most servers must have been short of CPU for 1.5 s (`host/src/lasting_load.rs`).
+
+**The cost.** While most servers are short of CPU, a commit waits up to 160 ms for its slot, and a move of a moving object is acknowledged up to 2 s later, even by a server that keeps up.
 
 ## What is left, and why
 

@@ -6,7 +6,7 @@ State: fixed.
 
 **Cause.** [A disk counted as hung](bug-h12-failing-disk-counts-as-copy.md) only once a single write had taken 10 s.
 
-**Fix.** Writes that take 2 s or more now add up, until one is quicker (`server/src/disk_delay.rs`). After 10 s of them the server stops giving its health, and is declared lost as one with a hung disk is.
+**Fix.** Writes that take 2 s or more now add up, until one is quicker, and a large write has a second more for each 20 MB (`server/src/disk_delay.rs`). After 10 s of them the server stops giving its health, and is declared lost as one with a hung disk is.
 Our first fix forgave a disk that had been idle for a while. But a lost server's disk is always idle, so it came back and was given copies again. Now the disk's thread makes a small write each second until one is quick.
 
 **Test.** `slow_writes_add_up_until_one_is_quick`, beside the fix.
