@@ -1,12 +1,51 @@
 # A check of every promise
 
-[The list of promises](../docs/promises.md) was checked from outside, by someone who wrote none of the code and didn't read the servers' source.
+[The list of promises](../docs/promises.md) was checked from outside, twice, by readers who wrote none of the code and didn't read the servers' source.
 Every server and the directory ran as a process of its own. Outside clients, written from the documents, recorded what they sent and got.
+The first check went from d486b28 to d16b4db, whose servers are those of b494d73. The second went on from there. Every run is listed, also those that failed or were invalid.
+
+## What the checks found
+
+No valid run of the second check lost data, gave a wrong answer or sent a wrong state. These promises were broken:
+
+- **Near objects pause for over 5 s in an overload** (P8, D3). They paused for up to 20 s when all servers had a fifth of the CPU that they need. With three quarters, most changes were answered within a second, but an object waited 13 s behind an attachment across regions.
+- **A distant player's change is now and then a little late** (P5, P33, P37, P66, D1). With a round trip of 120 ms, two boardings and one move of a rider took 251 to 266 ms to show. Most such runs had no miss.
+
+These were broken, and no longer are:
+
+- **A vehicle froze if its cargo was sent to a region that was just stopping** (H9), in two of three runs before 14401ae. At 4de8b2a it went on, but five viewers that held the cargo saw it stand still for 44 s.
+- **A subscriber got events without their state** (W9), in most runs before 44cbe3b, and in none since.
+- **A viewer that reconnected was told late of what had gone** (D4), by up to 212 ms. Most were objects that had changed layer, or that the viewer had just lost the right to see, or had teleported away from. No run since 44cbe3b has had that.
+- **An overloaded server didn't tell a writer that it was pushed back** (D11), in the first check. Eight writers had 200,000 changes waiting for 20 s.
+- **A borrowed floor was accepted**, at d486b28. A player could claim to hold what only another had been sent. Nothing hidden came of it. It is refused from b1226ae on.
+- **A replaced server that woke froze 16 of 160 viewers for 3 s**, at cf6bba0. No later run of `woken` has had a miss, and one had the same seed.
+- **A fix for W9 sent events to viewers that were out of range**, from b1226ae to bb7ab28. That part of the fix was undone.
+
+### Errors of the checker
+
+Each of these was shown from a saved record, and the checker was then corrected.
+
+- **The `lost` of `storm-dense`, seed 7076**, was no loss. A seed repeats the moves, so a new record of it has the same crate. Its parent is deleted and created again at 51.2 s, and once more at 52.9 s.
+  The first deletion detaches the crate, which takes a version that nobody asked for. If the attachment's answer is held up past that deletion, as a storm can do, the checker had two deletions to choose from, and chose the second.
+  With that one answer delayed in the record, the old rule gives the same report, down to the crate's place. The corrected rule, which excludes a deletion that came after the crate's next acknowledgement, gives none.
+- **Two more reports of `lost`** came from a developer's runs of `crushed`, seed 28708, on an unmerged branch. A record of that seed has an attachment, a plain deletion of the parent and a deletion with children, all waiting in one backlog.
+  The crate was then seen alive and loose, at the place that the plain deletion gives. The checker had blamed that version on the other deletion.
+- **Riders who missed an event as their vehicle changed layer** had no right to it. The run `shy` provoked seven such misses, and in each the rider had just lost the layer that the event was emitted on. The protocol then forbids the event.
+- **A version that nobody saw**, and that either of two deletions could have made, was timed from the first. That made viewers look stale in `planned-80ms` and `disks-120ms`. The second's record shows that the later deletion made it.
+- **A rider's events in a fault** were judged by when its dismount was submitted, and not by the versions that the event could have met.
+- **The new rule for crowds** took an object that two writers pull to and fro for one that is always near, and an event's range was rounded a millimetre too strictly.
+
+Several bursts of misses came while the clients were late themselves. Their garbage collector takes all four cores, so from the first `disks-120ms` on it runs only when memory is short, and each run notes when its cores were full.
+
+### What was not checked
+
+Nothing here checks a whole concert, a world of full size, a real power cut, a real disk's delays or real networks.
 
 ## The runs under load
 
-Each run has five servers, 100 to 240 players and 1,200 to 3,000 objects, and uses every feature unless its name says `loose`. Every viewer and object is judged at every moment.
-The program was a release build at d486b28, and an optimised build with debug assertions after it. Servers and clients shared four cores of a busy machine, often with a light probe beside them. The disks were in memory, so an fsync cost nothing. A seed repeats the moves, and not the timing.
+Most runs have five servers, 100 to 240 players and 1,200 to 3,000 objects, and use every feature unless the name says `loose`. Every viewer and object is judged at every moment.
+The program was a release build at d486b28, and an optimised build with debug assertions after it. Servers and clients shared four cores of a busy machine, in the first check often with a light probe beside them.
+The disks were in memory, so an fsync cost nothing. A seed repeats the moves, and not the timing.
 
 | run | faults |
 | --- | --- |
@@ -23,9 +62,76 @@ The program was a release build at d486b28, and an optimised build with debug as
 | `woken` | Hung servers are replaced, and then wake. A server and the directory go back to before a drain. |
 | `recoveries` | There are four safe recoveries in a row, with the directory emptied or put back, and the missing server returning. |
 | `orderly` | A server is restarted while another is dead. All are stopped, and start without the directory. |
+| `crushed` | All servers run for a twenty-fifth of the time, and then have a fifth of the CPU that they need. |
+| `shy` | There are none. Every vehicle changes layer and emits several times a second. |
+| `giants` | Thirty servers mirror twelve objects of 500 m, which cross a border nine times a second. Servers are killed and paused. |
+| `crowd` | 2,000 to 2,500 moving objects and 80 fans share a square of 60 m. `crowd-faults` adds a kill, a pause, a drain and a restart, and `crowd-big` has 500 fans. |
+| `crowd-helpers`, `crowd-full` | 20 to 40 fans are judged while thousands more log in, until helpers are named, or until a single server refuses logins. |
 
 The findings are named as in [guarantees.md](../docs/guarantees.md). Besides those, `early_event` is an event that reached a subscriber without its state, `lingered` is an avatar or control that ended late,
 `paused` is a near object that stood still for over 5 s in an overload, `crashed` is a server that exited unasked, and `unrecovered` is a cluster that didn't become whole, or a command that failed.
+
+### The second check
+
+| commit | run | seed | million changes | findings |
+| --- | --- | --- | --- | --- |
+| d16b4db | `squeezed` | 8100 | 1.7 | 37 `early_event`, 395 `paused`. This is D3 |
+| b494d73 | `two-down-long` | 12498 | 1.6 | none |
+| b494d73 | `storm-dense` | 7076 | 1.3 | 47 `early_event` |
+| b494d73 | `calm` | 18444 | 1.2 | none |
+| b494d73 | `crowd` | 14661 | 0.9 | 1 `wrong_event`, 1,920 `stale`. All were [the checker's errors](#errors-of-the-checker). The same record has none once they are corrected |
+| b494d73 | `processes-80ms` | 7162 | 2.5 | 12 `early_event`, 74 `late`, 89 `leaked`, 2,086 `stale`, 28 `late_event`. **Doubtful timing:** nearly all came in one second, in which the clients were up to 160 ms late themselves |
+| b494d73 | `calm-loose-120ms` | 10515 | 1.1 | none |
+| b494d73 | `planned-loose-120ms` | 22054 | 2.5 | 2,594 `late`, 3,025 `leaked`, 77,360 `stale`, 6 `missed_event`, 827 `late_event`. **Invalid timing:** another record was being checked on the same cores, and the clients were up to 350 ms late |
+| b494d73 | `disks-120ms` | 7870 | 1.8 | 4 `early_event`, 31 `stale`. The `stale` were the checker's error |
+| b494d73 | `partitions-120ms` | 24855 | 2.7 | 2 `early_event`, 8 `late`. One boarding across regions took 253 ms to show (D1) |
+| 132ad4c | `giants` | 1 | 0.1 | none |
+| 132ad4c | `reconnects` | 3090 | 1.0 | 11 `leaked`, 21 `stale`. This is D4 |
+| 132ad4c | `planned-loose-120ms` | 22054 | 1.9 | none |
+| 65311c4 | `crowd-big` | 3557 | 0.7 | none |
+| 65311c4 | `lost-old` | 6103 | 1.9 | 1 `early_event` |
+| 65311c4 | `crowd-helpers` | 4580 | 1.0 | 32,228 `late`, 13,243 `leaked`, 413,171 `stale`, 2,343 `refused`, 257 `missed_event`, 54,410 `late_event`. **Invalid timing:** 3,000 fans were too many for the cores that they shared with the servers. Later runs have 1,500 |
+| 65311c4 | `processes-80ms` | 7162 | 2.5 | 6 `early_event` |
+| 65311c4 | `two-down-120ms` | 30244 | 1.2 | 3 `early_event`, 9 `late`, 19 `leaked`, 34 `stale`, 435 `refused`. This is H9, but for one boarding that took 251 ms (D1) |
+| 65311c4 | `crowd-faults` | 26959 | 1.4 | none |
+| 53e7509 | `storm-120ms` | 2140 | 1.6 | 10 `early_event` |
+| 53e7509 | `storm` | 27175 | 2.2 | 15 `early_event`, 1 `leaked`, 1 `stale`. The misses are D4 |
+| 53e7509 | `woken` | 25037 | 1.3 | none |
+| 53e7509 | `shy` | 16644 | 0.4 | 3 `early_event`, 7 `missed_event`. The missed events were the checker's error |
+| 53e7509 | `calm-120ms` | 27900 | 1.1 | 1 `stale`. A rider's own move took 266 ms, on a vehicle that crossed a border ten times a second (D1) |
+| 53e7509 | `split` | 27173 | 1.6 | 4 `stale`, 324 `refused`. The refusals are H9. The others, of up to 290 ms, came as the split healed and the cores were full |
+| 53e7509 | `crowd-helpers` | 15315 | 1.0 | none |
+| 53e7509 | `two-slow` | 12997 | 2.8 | 7 `early_event`, 327 `paused`. The longest pause was 6.9 s (D3) |
+| 44cbe3b | `reconnects` | 15743 | 1.0 | none |
+| 44cbe3b | `shy` | 19977 | 0.4 | none |
+| 44cbe3b | `storm-dense` | 24080 | 1.3 | none |
+| 44cbe3b | `calm` | 16446 | 1.2 | none |
+| 44cbe3b | `starved` | 29314 | 2.8 | 6 `late`, 12 `leaked`, 156 `stale`, 2 `late_event`, 71 `paused`. The longest pause was 12.5 s (D3). The other misses came in 3 s in which the cores were full |
+| 14401ae | `crushed` | 28708 | 1.4 | 761 `paused`. The longest pause was 20 s (D3) |
+| 14401ae | `recoveries` | 13589 | 2.4 | none |
+| 4de8b2a | `split` | 28750 | 1.6 | 5 `stale`. Five viewers saw a healthy avatar stand still for 44 s (H9) |
+| 4de8b2a | `two-down-120ms` | 17618 | 1.2 | none |
+| 4de8b2a | `calm-120ms` | 5067 | 1.2 | none |
+| 4de8b2a | `etcd` | 19788 | 1.5 | none |
+| 4de8b2a | `growth` | 11695 | 1.3 | none |
+| 71fd272 | `tempest` | 25373 | 2.7 | none |
+| cdd2722 | `crowd-full` | 22479 | 1.1 | 29,310 `late`, 980 `leaked`, 28,859 `stale`, 1 `refused`, 1,069 `missed_event`, 4,262 `late_event`. **Invalid timing:** the clients filled the cores from the 44th second on, and the checker counted refused logins from their first try. Later runs have 2,200 fans, and not 3,000 |
+| cdd2722 | `storm-dense` | 27396 | 1.2 | none |
+| cdd2722 | `two-down` | 2693 | 1.7 | none |
+| cdd2722 | `storm` | 3867 | 2.4 | none |
+| cdd2722 | `planned-80ms` | 5289 | 1.9 | 400 `late`, 474 `leaked`, 5,608 `stale`, 1 `missed_event`, 196 `late_event`. **Doubtful timing:** other work filled the cores for most of the run |
+| cdd2722 | `blackouts` | 5141 | 1.3 | 8 `late`, 13 `leaked`, 11 `stale`. **Doubtful timing:** other work filled the cores for most of the run. Changes of parent took up to 327 ms |
+| cdd2722 | `racks` | 31691 | 1.9 | 18 `late`, 9 `leaked`, 38 `stale`. **Doubtful timing:** other work filled the cores in both seconds that had misses, of up to 337 ms |
+| 00ce223 | `crowd-full` | 17304 | 0.9 | none |
+| 00ce223 | `planned-80ms` | 5289 | 1.4 | none |
+| 00ce223 | `blackouts` | 5141 | 1.3 | none |
+| 00ce223 | `orderly` | 27227 | 1.3 | none |
+| 603aab8 | `disks` | 13654 | 1.7 | none |
+| 603aab8 | `directory` | 1970 | 1.5 | none |
+| 603aab8 | `woken` | 7638 | 1.4 | none |
+| 603aab8 | `lost-old` | 12871 | 2.0 | none |
+
+### The first check
 
 | commit | run | seed | million changes | findings |
 | --- | --- | --- | --- | --- |
@@ -103,9 +209,11 @@ The findings are named as in [guarantees.md](../docs/guarantees.md). Besides tho
 | d16b4db | `calm` | 18444 | 1.2 | 1 `missed_event`. It was a rider's, just as the vehicle changed layer |
 | d16b4db | `blackouts` | 21830 | 1.3 | 6 `early_event` |
 
+Two runs at cf6bba0 didn't start, for a mistake in the script that launched them.
+
 ## The probes
 
-These are small scripted clusters, with TLS, tokens and the default caps, for the promises that the load doesn't reach.
+These are small scripted clusters, with TLS, tokens and the default caps, for the promises that the load doesn't reach. A bug's cases are those that first showed it.
 
 | probe | what it tries |
 | --- | --- |
@@ -119,6 +227,23 @@ These are small scripted clusters, with TLS, tokens and the default caps, for th
 | extreme requests, garbled sockets, power cuts | Fuzzers against a running cluster, and folders as a power cut at many moments could have left them. |
 | upgrade | The new program opens a world that d486b28 wrote under load, after a SIGTERM, a kill or a forced recovery. |
 | forced recoveries | Writers, readers and viewers are recorded through recoveries that accept loss. After each, the missing servers return, or the directory is emptied or put back, or the survivors die. |
+| endings | In TypeScript, Rust and C#, a session ends while calls are waiting. Rust's calls are left unawaited, and C#'s garbage is counted. |
+| clocks | The servers' wall clocks jump by minutes, hours and a year, while changes are resent again and again. |
+| shedding | One server owns all the regions that take 300,000 changes a second. |
+| cargo in doubt | Cargo is sent from a vehicle to a region that is just stopping. A viewer holds both, while the vehicle drives on and is then deleted. |
+
+### The second check
+
+| commit | held | failed |
+| --- | --- | --- |
+| 132ad4c | clocks, shedding, endings, the cases of H12 | endings: **invalid**, since the probe didn't compile |
+| 44cbe3b | upgrade (recovered), forced recoveries (seed 12, 5 servers), forced recoveries (seed 11, 3 servers) |  |
+| cdd2722 | upgrade (kill, from b494d73), upgrade (term), upgrade (recovered, from b494d73), doors, rights, operating, sundries, borrowed floor, a rider and a private group, a rider that loses a layer, range of events | keys: **invalid**, since the probe lacked an argument |
+| 00ce223 | extreme requests, SDKs, keys, garbled sockets |  |
+| 35b8741 | cargo in doubt, the cases of L1, L3, L5, L6, W2, W3, W4, W8, W9, S6, H5, H8, H9, H10, D1, D2, D4 |  |
+| 4de8b2a | cargo in doubt |  |
+
+### The first check
 
 | commit | held | failed |
 | --- | --- | --- |
@@ -135,8 +260,6 @@ These are small scripted clusters, with TLS, tokens and the default caps, for th
 | cfdec59 | doors, range of events, operating, forced recoveries (seed 7, 3 servers), upgrade (term), SDKs, sundries | overload: eight writers were never told of push-back. rights: it expected a refusal where the fix for S6 now leaves the rider behind. It now accepts either, and checks that the rider stays where it was and is sent nothing hidden |
 | d16b4db | garbled sockets (seed 902), bystanders, a rider and a private group, rights, a rider that loses a layer |  |
 
-## The bugs' own cases
-
 The cases that first showed each bug were run again on real processes, once the bug's fix had been merged. A bug that is listed twice had some cases run on each commit.
 One of H9's failed at bb7ab28, which was before its fix. L9, D3, D5, D6 and D8 have no such case.
 
@@ -152,19 +275,3 @@ One of H9's failed at bb7ab28, which was before its fix. L9, D3, D5, D6 and D8 h
 | c70ac97 | H1, H2 |
 | 7f8172c | L1, L2, L4, L5, L6, W3, H9, T2 |
 | cfdec59 | L6, L7, H13 |
-
-## What the check found
-
-- **A borrowed floor was accepted**, at d486b28. A player could claim to hold what only another had been sent. Nothing hidden came of it. It is refused from b1226ae on.
-- **A replaced server that woke froze 16 of 160 viewers for 3 s**, at cf6bba0. The same seed was clean at 2346479.
-- **A fix for W9 sent events to viewers that were out of range**, from b1226ae to bb7ab28. It took a viewer that moved and set a coarser threshold in the same moment. That part of the fix was undone.
-- **An overloaded server didn't tell a writer that it was pushed back**, at d486b28, b1226ae and cfdec59. In the last, eight writers had 200,000 changes waiting for 20 s, most of them unread in their sockets. All were made in the end. This is not fixed.
-- **One `lost` was reported in a developer's own run** of `storm-dense`, seed 7076, on an unmerged branch. It concerned a version that no client had asked for, of a crate whose parent had been deleted.
-  The checker could blame such a version on the wrong one of two deletions, and now rules out any that came after the crate's next acknowledgement. The record was not kept, so that cause is likely and not proved. The same seed has lost nothing in the runs above.
-- **Two riders each missed an event**, at 7f8172c and d16b4db, just as their vehicle left a private layer. In both, the rider's avatar changed in that moment and six objects left its set, so it had probably lost that layer.
-  The protocol then forbids the event, which the checker overlooks for riders. In a probe, d486b28 and d16b4db both send the event if the rider keeps the layer, and not otherwise.
-
-Two `calm-120ms` runs each had a burst of misses while the clients themselves were late. The same seed was then run with no probe beside it, and had none.
-
-Two runs at cf6bba0 didn't start, for a mistake in the script that launched them. There was no time for partitions, disks or kills with distant players, for `squeezed`, or for two servers that stay dead past the grace period.
-Nothing here checks a crowd, a large cluster, a real power cut, or real networks.
