@@ -684,7 +684,7 @@ Two people who wrote none of these changes read every change to an existing test
 | change | verdict |
 | --- | --- |
 | [The test of known failures](bug-t1-failing-seeds-were-swapped.md) | Stricter. It runs every seed, and fails when a listed one passes or fails in another way. At the reader's request it gained 641 seeds of an earlier list, and no line may excuse `refused`. A line can still excuse an event that never came, since the checker counts that as `late`. One does. |
-| `12 --overload` has a line in that list | **Weaker, and not read by a second person.** The seed passed at d486b28. [The entry](bug-t1-failing-seeds-were-swapped.md) has the figures. Other seeds of the list now miss in other ways than they did. |
+| `12 --overload` has a line in that list | **Weaker.** A later reader accepted it only as an expected failure while D3 is open. The seed passed at d486b28. [The entry](bug-t1-failing-seeds-were-swapped.md) has the figures. Other seeds of the list now miss in other ways than they did. |
 | [Objects that can't be traced](bug-t2-checker-overlooks-a-lost-object.md), and [the narrower excuses](bug-t3-excuses-too-wide.md) | Stricter. The new check of `UNAVAILABLE` was later given 1 s of slack for every arrival, which is more than its reason needs. |
 | `cli/tests/bench.rs` | Stricter, by the exit status, two more promises, and false refusals. |
 | A refused stranger leaves nothing behind (`control_model.rs`) | Weaker, as [W5's fix](bug-w5-refused-term-is-made-later.md) requires: a receipt may stay until the retry limit. It had guarded against a real attack, which now has tests of its own. |
@@ -700,3 +700,18 @@ Two people who wrote none of these changes read every change to an existing test
 | Replication's new stories and wider faults | Two waits before a restart rose to 4 s, since a silent voter is now dropped after 3 s. The wider faults may end with one more order to recover, which is [H19](bug-h19-power-cut-during-forced-recovery.md). |
 | The new test of a hung fsync | It was loosened once. After the disk wakes it waits for `/health`, and no longer for a settled cluster. It still checks that nothing is lost. |
 | The tests of upgrades, recovery, the directory, the regions and the audit's short run | As strict or stricter. |
+
+## The corrections after b494d73
+
+One person who wrote none of these changes read every hunk that removes a line from a test, a checker or the simulator.
+
+| change | verdict |
+| --- | --- |
+| [The narrower excuses](bug-t3-excuses-too-wide.md): lost events, `UNAVAILABLE`, `SUPERSEDED`, riders that are left behind, revocations, and runs with a forced recovery | Stricter, or new. This ends three of the weaknesses in the table above. |
+| The simulated operator no longer forces a recovery over running servers that are cut off | **It plays less.** It follows [the real command's new rule](bug-w13-flicker-in-a-forced-recovery.md), which has tests of its own. Accepted. |
+| A version that was stuck in a stopped region may count from an earlier time ([H9](bug-h9-bus-frozen-by-stopped-region.md)) | **Weaker in a narrow case.** Two readers accepted it. It covers more versions than its reason needs, but neither could make it hide a wrong answer. |
+| The expected failures of [L15](bug-l15-the-wrong-history-stands.md) demanded that the right side win. They now demand that all halt | They follow a new rule, since no server can know which side is right. Less availability is asked, and no less safety. |
+| The expected failure of [D4](bug-d4-reconnection-keeps-deleted-objects.md) now resumes with a bookmark | **It asks something else.** Every client has one, but without it the wait remains, as the entry says. |
+| [Tests that a slow machine could fail](bug-t5-tests-that-can-fail-by-chance.md) | Two were weaker in one point each, and were mended at the reader's request. Now as strict. |
+| The audit's new recoveries | As strict. `WRONG_VERSION` is excused only where a recovery may have made versions leap, which no earlier run had. |
+| The tests of views, attachments, D9, D11 and H19 | As strict or stricter. |
