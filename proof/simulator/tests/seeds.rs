@@ -81,7 +81,7 @@ fn the_hostile_seeds_that_failed_once_keep_every_promise() {
         120396, 205695, 209888, 217352, 228501, 6065837, 6089555, 6089662, 7024858, 9011320,
         9141594, 9252202, 9351463, 9420208, 9451099, 13000299, 13000695, 13002483, 33002446,
     ];
-    let distant = [7500603, 21000038, 21000189, 31000620, 46000041]
+    let distant = [7500603, 21000038, 21000189, 31000620, 46000041, 50001492]
         .map(|seed| format!("{seed} --hostile --links internet"));
     let recipes = seeds.map(|seed| format!("{seed} --hostile")).into_iter().chain(distant);
     check_recipes(recipes.map(|it| it.parse().unwrap()).collect());
