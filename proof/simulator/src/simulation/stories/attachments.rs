@@ -92,6 +92,29 @@ fn roots_that_are_attached_to_each_other_in_a_ring_are_answered_in_time() {
     }
 }
 
+#[test]
+fn a_ship_keeps_its_deadlines_while_it_is_unloaded_across_a_border() {
+    check(|| {
+        let (mut service, [ship, quay]) = (Role::default(), [1, 2].map(ObjectId));
+        service.create(after_opening(0), ship, spot(STAGE, 0), 100_000);
+        service.create(after_opening(0), quay, spot(RegionId(3), 0), 100_000);
+        for (cargo, ms) in (10..210).map(ObjectId).zip((BEGINS_MS..).step_by(4)) {
+            let data = Data::default().with_parent(Some(ship));
+            service.submit(
+                after_opening(500),
+                cargo,
+                Edit::Create(pose(Place::default(), 100), data),
+            );
+            service.submit(after_opening(ms), cargo, hang_from(quay));
+            if ms % 100 == 0 {
+                service.move_to(after_opening(ms), ship, spot(STAGE, ms as u32));
+            }
+        }
+        service.cues.sort_by_key(|(at, _)| *at);
+        service
+    });
+}
+
 /// A drone changes regions every 20 ms, and a bus's cargo is hung on it.
 fn chase_of_a_drone() -> Role {
     let (mut service, [bus, cargo, drone]) = (Role::default(), [1, 2, 3].map(ObjectId));
@@ -115,5 +138,28 @@ fn an_attached_object_catches_a_new_parent_that_keeps_changing_regions_in_time()
         assert!(verdict.harms().iter().all(|it| *it == crate::Harm::MissedDeadline), "{verdict}");
         let slowest_ms = verdict.report.unwrap().ack_ms.max;
         assert!(slowest_ms < 250.0, "with luck {luck}, an answer took {slowest_ms} ms");
+    });
+}
+
+/// The drone has gone on before the first visit, and a round trip of 120 ms may leave no time for a second.
+#[test]
+#[should_panic(expected = "known issue D2")]
+fn so_does_one_whose_writer_is_far_away() {
+    journey::with_luck(vec![(); 40], |luck, ()| {
+        let mut service = chase_of_a_drone();
+        // Only a client that has an avatar is put at a distance.
+        let mut distant = Role::viewer(after_opening(0), ObjectId(2000), spot(STAGE, 0));
+        let is_attachment = |(at, cue): &mut (Moment, Cue)| {
+            matches!(cue, Cue::Submit(it) if it.edit.parent().is_some())
+                && *at == after_opening(BEGINS_MS)
+        };
+        distant.cues.extend(service.cues.extract_if(.., is_attachment));
+        distant.cues.last_mut().unwrap().0 = after_opening(BEGINS_MS + 2 * luck);
+        let mut scenario = Scenario { links: Links::Fixed(120), ..calm(service, luck) };
+        (scenario.most_latency_us, scenario.most_fsync_us) = (2000, 8000);
+        scenario.roles.push(distant);
+        let verdict = scenario.run();
+        assert!(verdict.harms().iter().all(|it| *it == crate::Harm::MissedDeadline), "{verdict}");
+        assert!(verdict.is_clean(), "known issue D2: {:?}", verdict.failures());
     });
 }
