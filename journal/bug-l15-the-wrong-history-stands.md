@@ -59,5 +59,7 @@ In the other there was one, but all that knew of it is off, or was put back from
 
 For the same reason a dispute is forgotten if the directory is emptied, or is down, and only one side is started. That side then serves until it meets the other again.
 
-Two cases are outside this rule. Servers that an operator declared dead, but that only hung and wake with no restart, are passed over as the command said they would be.
+A restored site that meets a later server with no recovery on either side is not yet noticed, which is [L19](bug-l19-restored-site-meets-later-server.md).
+
+Two more cases are outside this rule. Servers that an operator declared dead, but that only hung and wake with no restart, are passed over as the command said they would be.
 And [an old disk of a one-server world](bug-l1-old-disk-rolls-world-back.md) that has taken in no server gives way to the copies that prove it old. It sets aside what it took alone, and the status counts those copies.
