@@ -11,7 +11,7 @@ use meridian_world::{HashMap, RegionId, ServerId};
 
 use crate::recovery;
 
-/// A disk that ends no write in good time for this long has hung, or crawls. Its server still answers
+/// A disk that has held its server up for this long has hung, or crawls. Its server still answers
 /// heartbeats, so nothing else would show that its copies are of no use.
 const DISK_STUCK_AFTER: Duration = Duration::from_secs(10);
 
@@ -143,7 +143,7 @@ impl Monitor {
         let is_stuck = server.saving_for() >= DISK_STUCK_AFTER;
         if !std::mem::replace(&mut self.is_disk_stuck, is_stuck) && is_stuck {
             tracing::error!(
-                "no write to the log has ended in good time for {DISK_STUCK_AFTER:?}; check the disk"
+                "writes to the log have held the server up for {DISK_STUCK_AFTER:?}; check the disk"
             );
         }
         is_stuck

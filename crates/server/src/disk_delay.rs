@@ -4,31 +4,39 @@ use std::time::Duration;
 
 use meridian_world::Moment;
 
-/// A disk on which every write takes this long is of no more use than one that has hung. Its
-/// server can't even vote before an election is given up.
+/// A disk that spends most of its time on writes this long is of no more use than one that has hung.
+/// Its server can't even vote before an election is given up.
 const CRAWLING_WRITE: Duration = Duration::from_secs(2);
 /// A large write has more time, since a sound disk may be this slow.
 const LEAST_BYTES_PER_S: f32 = 20e6;
+/// No more is remembered, so that a disk which is well again is soon trusted.
+const MOST_DELAY: Duration = Duration::from_secs(15);
 
+/// The time spent in crawling writes, less all other time since.
 #[derive(Default)]
 pub struct DiskDelay {
-    /// When the first write began that no quick one has followed.
-    since: Option<Moment>,
+    /// As it was when a write last began or ended.
+    delay: Duration,
+    counted_at: Moment,
+    is_writing: bool,
 }
 
 impl DiskDelay {
     pub fn begin_write(&mut self, now: Moment) {
-        self.since.get_or_insert(now);
+        *self = Self { delay: self.at(now), counted_at: now, is_writing: true };
     }
 
-    pub fn end_write(&mut self, took: Duration, size_bytes: usize) {
+    pub fn end_write(&mut self, now: Moment, size_bytes: usize) {
         let limit = CRAWLING_WRITE + Duration::from_secs_f32(size_bytes as f32 / LEAST_BYTES_PER_S);
-        self.since = self.since.filter(|_| took >= limit);
+        let took = now - self.counted_at;
+        let delay = if took >= limit { self.delay + took } else { self.delay.saturating_sub(took) };
+        *self = Self { delay: delay.min(MOST_DELAY), counted_at: now, is_writing: false };
     }
 
-    /// For how long no write has ended in good time.
+    /// The write that is under way counts in full, since it may never end.
     pub fn at(&self, now: Moment) -> Duration {
-        self.since.map_or(Duration::ZERO, |since| now - since)
+        let since = now - self.counted_at;
+        if self.is_writing { self.delay + since } else { self.delay.saturating_sub(since) }
     }
 }
 
@@ -41,16 +49,17 @@ mod tests {
         let (mut delay, at) = (DiskDelay::default(), |second| Moment(second * 1_000_000));
         for &(began, ended) in writes {
             delay.begin_write(at(began));
-            delay.end_write(at(ended) - at(began), size_bytes);
+            delay.end_write(at(ended), size_bytes);
         }
         delay.at(at(writes[writes.len() - 1].1)).as_secs()
     }
 
     #[test]
-    fn slow_writes_add_up_until_one_is_quick() {
-        assert_eq!(delay_after(9, &[(0, 8), (8, 16), (17, 20)]), 20);
-        assert_eq!(delay_after(9, &[(0, 8), (8, 16), (16, 17)]), 0);
-        assert_eq!(delay_after(9, &[(0, 8), (8, 9), (9, 17)]), 8);
+    fn slow_writes_add_up_even_with_quick_ones_between_and_wear_off_with_time() {
+        assert_eq!(delay_after(9, &[(0, 4), (4, 8), (9, 13)]), 11);
+        assert_eq!(delay_after(9, &[(0, 8), (8, 8), (8, 14), (14, 14)]), 14);
+        assert_eq!(delay_after(9, &[(0, 8), (20, 28)]), 8);
+        assert_eq!(delay_after(9, &[(0, 100), (106, 107)]), 8);
     }
 
     #[test]
