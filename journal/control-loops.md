@@ -22,7 +22,7 @@ unless it has a measure of its own. Paths are under `crates/`.
 | Slow distant objects under overload | `view/src/ration.rs` | the same |
 | Ration a crowded viewer | `view/src/ration.rs` | the same |
 | A quota of changes for each step, and pushing back on writers | `session/src/sessions.rs` | the same |
-| Read only a fifth of the clients in a step | `node/src/front.rs` | the same, until [the gateway spaced out each object's moves](bug-d3-overload-freezes-near-objects.md) instead |
+| Read only a fifth of the clients in a step | `node/src/front.rs` | the same |
 | Merge queued moves | `gateway/src/track.rs` | the same |
 | New views wait in line | `view-server/src/arrivals.rs`, by a learned size of set | `view-server/src/server.rs`, by the time that is left |
 | Less time for a handshake when the server is full | `server/src/clients.rs` | the same |

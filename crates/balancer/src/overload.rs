@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use meridian_mesh::{Load, LoadMeter};
-use meridian_world::{Moment, timing};
+use meridian_world::Moment;
 
-pub(crate) const PUSHING_BACK_FROM: Load = Load(2 * Load::FAR_BEHIND.0);
+const PUSHING_BACK_FROM: Load = Load(2 * Load::FAR_BEHIND.0);
 
 /// Each level also does what those before it do.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -82,18 +82,9 @@ impl Overload {
         self.load.load().max(self.views_load)
     }
 
-    /// Whether steps are so slow that all input has a long wait, however little of it there is.
+    /// Whether steps are so slow that all input waits for about a second or more, however little of it there is.
     pub fn is_slow_to_read(&self) -> bool {
         self.level == OverloadLevel::PushingBack && self.load() >= PUSHING_BACK_FROM
-    }
-
-    /// How seldom each object's moves are to be sent, where servers have this `median` load. No viewer
-    /// of an overloaded server is served more often, so more commits would only take its time.
-    pub fn move_gap(&self, median: Load) -> Duration {
-        match self.load().max(median) {
-            load if load < Load::OVERLOADED => Duration::ZERO,
-            Load(percent) => timing::TICK * percent.into() / Load::FULL.0.into(),
-        }
     }
 
     /// Whether anything has had to give way.

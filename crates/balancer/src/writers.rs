@@ -5,7 +5,6 @@ use meridian_world::{Moment, ServerId, timing};
 
 use crate::{
     busy::{NOISE, TARGET},
-    overload::PUSHING_BACK_FROM,
     routes::Heard,
 };
 
@@ -44,17 +43,11 @@ impl Writers {
         let share =
             (u64::from(own.front_busy.0) * changes).checked_div(self.changes.max(changes))? as i16;
         let busy = own.front_busy.0 as i16 - self.sent_away.1;
-        if busy <= TARGET + NOISE || share == 0 {
+        if busy <= TARGET + NOISE || share == 0 || own.is_starved {
             return None;
         }
-        // A writer that moves sends its backlog again. Where CPU is short, that is worth it only if
-        // the backlog would otherwise keep growing, and the other server is far better off.
-        let is_worth_it = |said: &Presence| {
-            !own.is_starved || (own.load >= PUSHING_BACK_FROM && said.load.0 <= own.load.0 / 3)
-        };
         let has_room = |said: &Presence| {
             said.health == Health::Healthy
-                && is_worth_it(said)
                 && said.front_busy.0 as i16 + share <= TARGET.max(busy - share)
                 && said.host_busy.0 as i16 <= TARGET
         };
@@ -83,19 +76,6 @@ mod tests {
             Writers { changes: 1000, ..Writers::default() }.shed(Moment(0), &own, 100, &heard, 0)
         });
         assert_eq!(refuges, [Some(ServerId(0)), None]);
-    }
-
-    #[test]
-    fn but_it_leaves_one_that_is_far_further_behind_than_another() {
-        let refuges = [[2000, 400], [2000, 1000], [900, 100]].map(|[own, other]| {
-            let starved =
-                Presence { health: Health::Healthy, is_starved: true, ..Presence::default() };
-            let other = Presence { load: Load(other), front_busy: Load(40), ..starved.clone() };
-            let own = Presence { load: Load(own), front_busy: Load::FULL, ..starved };
-            let mut writers = Writers { changes: 1000, ..Writers::default() };
-            writers.shed(Moment(0), &own, 200, &Heard::from([(ServerId(0), other)]), 0)
-        });
-        assert_eq!(refuges, [Some(ServerId(0)), None, None]);
     }
 
     #[test]

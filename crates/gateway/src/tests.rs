@@ -337,32 +337,3 @@ fn an_owners_earlier_silence_does_not_count_towards_a_stop() {
     }
     assert_eq!(stage.front.replies, []);
 }
-
-#[test]
-fn in_an_overload_a_move_waits_to_be_merged_only_if_its_object_has_just_moved() {
-    let (mut stage, gap) = (Stage::new(None), Duration::from_secs(1));
-    let made = |version| vec![Answer::Changed(Ok(Version(version)), LAND.home_of(PARENT))];
-    let step = || Edit::Update(Patch { place: Some(Pose::default().place), ..Patch::default() });
-    stage.gateway.set_move_gap(gap);
-    let [creation] = stage.flush();
-    stage.answer(&creation, made(1));
-
-    stage.now = stage.now + gap;
-    stage.submit(2, PARENT, step());
-    let [first] = stage.flush();
-    stage.answer(&first, made(2));
-    for number in 3..=6 {
-        stage.submit(number, PARENT, step());
-        let [] = stage.flush();
-        stage.now = stage.now + gap / 4;
-    }
-    let [merged] = stage.flush();
-    assert_eq!(merged.requests.len(), 1);
-    stage.answer(&merged, made(6));
-
-    // Nothing could replace any other change, so that takes the move ahead of it along.
-    stage.submit(7, PARENT, step());
-    stage.submit(8, PARENT, Edit::Delete);
-    let [both] = stage.flush();
-    assert_eq!(both.requests.len(), 2);
-}

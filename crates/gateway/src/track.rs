@@ -165,7 +165,6 @@ pub(crate) struct Track {
     /// Answered changes that the client may still retry: the answer's ordinal, and the sequence.
     /// Both rise. An answer is left out once a later one is to an earlier change.
     unread: SmallVec<[(u64, u64); 2]>,
-    /// When it last sent a request, or else when it was made.
     pub used_at: Moment,
 }
 
@@ -242,15 +241,6 @@ impl Track {
             (self.region, self.is_told) = (region, false);
         }
         stop
-    }
-
-    /// Whether all that it has is one new move, which a later one could replace, and a region has
-    /// answered a request that it sent within this `gap`.
-    pub fn is_moving_again(&self, now: Moment, gap: Duration) -> bool {
-        let is_new_move = |it: &Pending| !it.was_sent && Replaced::is_replaceable(&it.operation);
-        now - self.used_at < gap
-            && self.is_told
-            && matches!(&self.queue[..], [it] if is_new_move(it))
     }
 
     /// Whether no region has told it of any version of its object.

@@ -25,9 +25,9 @@ use meridian_world::{
 
 use crate::{
     ForFront, ForHost, Instruction, Message, News, Peers, ToFront, ToHost, ceding::Ceding,
-    courier::Window, expiry::Reach, follower::Unapplied, lasting_load::LastingLoad,
-    lateness::Lateness, ownership::Ownership, pace::Paces, scans::Scans, stand_ins::StandIns,
-    succession::Successions, wall_clocks::WallClocks,
+    courier::Window, expiry::Reach, follower::Unapplied, lateness::Lateness, ownership::Ownership,
+    pace::Paces, scans::Scans, stand_ins::StandIns, succession::Successions,
+    wall_clocks::WallClocks,
 };
 
 /// What a host is told when it starts.
@@ -60,7 +60,6 @@ pub struct Host {
     now: Moment,
     timeouts: TimeoutClock,
     lateness: Lateness,
-    lasting_load: LastingLoad,
     outlier: Outlier,
     /// The hybrid logical clock: at least the wall clock, and every stamp heard of.
     clock: Stamp,
@@ -157,7 +156,6 @@ impl Host {
             now,
             timeouts: TimeoutClock::new(now),
             lateness: Lateness::new(now, timing::STEP),
-            lasting_load: LastingLoad::default(),
             outlier: Outlier::default(),
             clock: newest_stamp(&stored),
             wall_clocks: WallClocks::default(),
@@ -332,7 +330,7 @@ impl Host {
         }
         let is_write_due = self.next_write.take_if(|due| now >= *due).is_some();
         if now >= self.next_slot {
-            let slot = if self.is_hurried() { timing::HURRIED_SLOT } else { self.slot() };
+            let slot = if self.is_hurried() { timing::HURRIED_SLOT } else { self.settings.slot };
             self.next_slot = now.next_beat(slot, timing::SLOT_PHASE);
             // A write waits only once, or slots that close on every hop would keep it from the disk.
             if self.has_waiting && !self.is_hurried() && !is_write_due {
@@ -422,14 +420,6 @@ impl Host {
         }
     }
 
-    /// While most servers are short of CPU, slots are longer, so that fewer fsyncs and packets carry the
-    /// same changes. They grow by powers of two, so that all servers' slots still close together.
-    fn slot(&self) -> Duration {
-        let stretch = self.lasting_load.load().stretch();
-        self.settings.slot
-            * if stretch > 1.0 { 2 * (stretch as u32).next_power_of_two() } else { 1 }
-    }
-
     fn hurry(&mut self) {
         let now = self.timeouts.real_now();
         (self.hurried_until, self.next_slot, self.next_write) = (now + timing::HURRY, now, None);
@@ -438,10 +428,7 @@ impl Host {
     fn tick(&mut self) {
         let real_now = self.timeouts.real_now();
         self.lateness.note_tick(real_now);
-        let load = self.lateness.load(real_now);
-        self.timeouts.set_stretch(self.mesh.median_load(load).stretch());
-        let peers = self.mesh.heard().filter_map(|it| Some((it.working_load()?, it.is_starved)));
-        self.lasting_load.note(real_now, peers.chain([(load, self.lateness.is_starved())]));
+        self.timeouts.set_stretch(self.mesh.median_load(self.lateness.load(real_now)).stretch());
         self.replicas.handle_timeout(self.now);
         self.catch_up();
         self.review_unconsulted();
@@ -500,7 +487,6 @@ impl Host {
             paces: self.paces.recent(self.now),
             millicores: self.lateness.millicores(),
             is_starved: self.lateness.is_starved(),
-            wakes_late: self.lateness.wakes_late(),
             wall_clock: self.wall_clocks.reading(self.timeouts.real_now()),
             ..self.presence.clone()
         });
@@ -562,7 +548,6 @@ impl Host {
             host_load: self.lateness.own_load(),
             host_busy: self.lateness.busy(),
             median_load: self.mesh.median_load(self.lateness.load(self.timeouts.real_now())),
-            lasting_load: self.lasting_load.load(),
             time_of_day: self.wall_clocks.agreed(),
             is_slow: self.outlier.is_slow(),
             is_starved: self.lateness.is_starved(),

@@ -11,7 +11,6 @@ mod courier;
 mod expiry;
 mod follower;
 mod host;
-mod lasting_load;
 mod lateness;
 mod message;
 mod ownership;

@@ -12,8 +12,6 @@ use crate::{Load, Presence};
 /// It must stand out at so many heartbeats in a row. If its peers have all become slow too, that
 /// gives them time to say so, however slow the heartbeats are.
 const HEARTBEATS_TO_CONFIRM: u32 = 3;
-/// A peer that gets over so many times as much CPU is better off, however much it has to do.
-const FAR_MORE_CPU: u16 = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum State {
@@ -40,7 +38,7 @@ pub enum Waiting {
 struct Comparison {
     working: usize,
     resting: usize,
-    /// Those that are behind, or would be with more to do, since they too are kept from their CPUs.
+    /// Those that are behind, or were starved a moment ago and would be again with more to do.
     behind: usize,
     overloaded: usize,
     /// Those that keep up, and have more of what this server waits for. One that keeps up because
@@ -49,10 +47,7 @@ struct Comparison {
 }
 
 impl Comparison {
-    fn new<'a>(
-        (own, waiting): (Load, Option<Waiting>),
-        peers: impl Iterator<Item = &'a Presence>,
-    ) -> Self {
+    fn new<'a>(waiting: Option<Waiting>, peers: impl Iterator<Item = &'a Presence>) -> Self {
         let mut counts = Self::default();
         for peer in peers {
             let Some(load) = peer.working_load() else {
@@ -61,16 +56,7 @@ impl Comparison {
             };
             let has_more = !matches!(waiting, Some(Waiting::Cpu(own)) if peer.millicores <= own);
             counts.working += 1;
-            // It may be behind only because it has just taken on another slow server's work. But a
-            // server that keeps up uses little CPU because it needs little.
-            let has_far_more = |own| peer.millicores / FAR_MORE_CPU > own;
-            if own >= Load::BEHIND && matches!(waiting, Some(Waiting::Cpu(it)) if has_far_more(it))
-            {
-                counts.faster += 1;
-                continue;
-            }
-            let is_behind =
-                load >= Load::BEHIND || peer.is_starved || (peer.wakes_late && !has_more);
+            let is_behind = load >= Load::BEHIND || peer.is_starved;
             counts.behind += usize::from(is_behind);
             counts.overloaded += usize::from(load >= Load::OVERLOADED);
             counts.faster += usize::from(!is_behind && has_more);
@@ -126,15 +112,12 @@ impl Outlier {
         (own, waiting): (Load, Option<Waiting>),
         peers: impl Iterator<Item = &'a Presence>,
     ) {
-        let peers = Comparison::new((own, waiting), peers);
+        let peers = Comparison::new(waiting, peers);
         let settles_at = self.settles_at.get_or_insert(now + timing::RECOVERY);
         if peers.are_mostly_overloaded() {
             *settles_at = (now + timing::SETTLING_AFTER_OVERLOAD).max(*settles_at);
         }
-        // Where heartbeats are seconds apart, one quick turn must not start the count again.
-        let is_suspect = self.state != State::Working { strikes: 0 };
-        let least = if is_suspect { Load::BEHIND } else { Load::OVERLOADED };
-        let is_starved = own >= least && waiting.is_some();
+        let is_starved = own >= Load::OVERLOADED && waiting.is_some();
         let stands_out = is_starved && now >= *settles_at && peers.are_better_off();
         self.state = match self.state {
             State::Resting { .. } if own >= Load::BEHIND => {
@@ -233,34 +216,6 @@ mod tests {
     }
 
     #[test]
-    fn the_busiest_server_is_not_slow_while_its_idle_peers_are_kept_waiting_too() {
-        let peers =
-            |millicores| [(); 3].map(|()| Presence { millicores, wakes_late: true, ..busy(20) });
-        assert!(!is_slow((900, STARVED), &peers(40)));
-        assert!(is_slow((900, STARVED), &peers(200)), "they get more all the same");
-    }
-
-    #[test]
-    fn peers_that_are_behind_with_far_more_cpu_are_still_better_off() {
-        let resting = Presence { health: Health::Slow, ..busy(5) };
-        let peers = [resting, busy(400), busy(400), busy(30)];
-        assert!(is_slow((2000, Some(Waiting::Cpu(20))), &peers));
-        assert!(!is_slow((2000, STARVED), &peers));
-    }
-
-    #[test]
-    fn one_quicker_turn_does_not_clear_a_server() {
-        let is_slow_after = |loads: [u16; 3]| {
-            let mut outlier = settled();
-            for load in loads {
-                outlier.review(Moment(0), (Load(load), STARVED), [busy(30)].iter());
-            }
-            outlier.is_slow()
-        };
-        assert_eq!([[900, 170, 900], [900, 50, 900]].map(is_slow_after), [true, false]);
-    }
-
-    #[test]
     fn the_last_to_start_or_to_come_out_of_an_overload_is_not_slow() {
         let found_slow_at = |mut outlier: Outlier, peers_overloaded_until: u64| {
             (0..200).find(|&tenth| {
@@ -280,10 +235,6 @@ mod tests {
         assert!(is_slow_after_a_while(outlier, (900, STARVED), &[30, 30, 30].map(busy)));
         assert!(is_slow_after_a_while(outlier, (5, None), &[400, 30, 30].map(busy)));
         assert!(!is_slow_after_a_while(outlier, (5, None), &[400, 400, 30].map(busy)));
-
-        let (outlier, idle) = (&mut settled(), (5, Some(Waiting::Cpu(20))));
-        assert!(is_slow_after_a_while(outlier, (900, STARVED), &[30, 30, 30].map(busy)));
-        assert!(!is_slow_after_a_while(outlier, idle, &[400, 400, 30].map(busy)));
     }
 
     #[test]

@@ -187,16 +187,11 @@ impl Views {
     /// A late front is waited for. It has to send every frame, so frames that were written meanwhile
     /// would only grow old. And if the whole process was paused, the feeds have yet to be read.
     pub fn next_step(&self) -> Moment {
-        if self.is_cued() {
+        if self.cue.began >= self.beat {
             self.beat
         } else {
             self.began + timing::WAIT_FOR_FRONT.mul_f32(self.cue.stretch)
         }
-    }
-
-    /// Whether the front has taken its part of the coming step.
-    fn is_cued(&self) -> bool {
-        self.cue.began >= self.beat
     }
 
     /// When to begin on the feeds, so as to have taken most of them in by the next step. That will likely
@@ -220,14 +215,10 @@ impl Views {
         self.server.note_step(now, self.clock, health);
         let grants = Vec::from_iter(self.server.mirror().grants());
         self.tell_feeds(grants);
-        let is_cued = self.is_cued();
         self.keep_time(real_now);
         let review = Review::new(&self.cue.routes, STEPS_PER_REVIEW, self.stride, excess_share);
         self.server.review(now, review, self.steps);
-        // The front has yet to send the last ones, and needs whatever CPU there is.
-        if is_cued || self.meters.load.load() < Load::OVERLOADED {
-            self.server.write_frames(now, workers, load < Load::FULL);
-        }
+        self.server.write_frames(now, workers, load < Load::FULL);
         self.report = Some(self.make_report());
     }
 
@@ -241,18 +232,13 @@ impl Views {
     ///
     /// Steps are the view's clock. After a hiccup, all the viewers who were due meanwhile are served
     /// at once. A server that is a whole tick late lets the time go, but for half a tick that it
-    /// makes up next if it can. So while it is short of CPU, its steps stay small. But where even
-    /// those take so long that near objects would seem to stop, each counts for several.
+    /// makes up next if it can. So however short of CPU it is, its steps stay small.
     fn keep_time(&mut self, now: Moment) {
         let (step, steps_per_tick) = (self.config.step_length(), self.config.steps_per_tick);
         self.lateness = now - self.beat;
         let missed = (self.lateness.as_micros() / step.as_micros()) as u32;
         let (made_up, put_off) =
             if missed >= steps_per_tick { (0, 1 + steps_per_tick / 2) } else { (missed, 0) };
-        // Frames that are written for a front that is still at its last step would only wait.
-        let stride = if self.is_cued() { now - self.began } else { step };
-        let due = (stride * steps_per_tick).div_duration_f32(timing::LONGEST_TICK) as u32;
-        let made_up = made_up.max(due.min(steps_per_tick - 1));
         self.beat = self.beat + step * (1 + missed - put_off);
         (0..made_up).for_each(|_| self.server.view_mut().step(&mut []));
         (self.stride, self.began, self.steps) = (now - self.began, now, self.steps + 1);
@@ -358,20 +344,15 @@ mod tests {
 
     /// How many steps the views take in two seconds, and their load then, if the front steps so seldom.
     fn beside_a_front(stride_ms: u64) -> (usize, Load) {
-        let views = run_beside_a_front(stride_ms, 1.0, 2000);
-        (views.steps, views.meters.load.load())
-    }
-
-    fn run_beside_a_front(stride_ms: u64, stretch: f32, length_ms: u64) -> Views {
         let [peer_address, client_url, domain] = [(); 3].map(|()| "here".to_owned());
         let member = Member { peer_address, client_url, domain, standing: Standing::Serving };
         let world = World::from_toml(WORLD).unwrap();
         let map = Map::found(7, world, [(ServerId(0), member)].into(), BTreeMap::new());
         let mut views = Views::new(&Settings::new(ServerId(0), 0, [7; 32]), &map, Moment(0));
-        for ms in 1..=length_ms {
+        for ms in 1..=2000 {
             let now = Moment(1000 * ms);
             if ms % stride_ms == 0 {
-                let cue = Cue { began: now, stretch, ..views.cue.clone() };
+                let cue = Cue { began: now, ..views.cue.clone() };
                 views.handle_front(now, ToViews(Request::Cue(cue)));
             }
             if now >= views.next_step() {
@@ -379,16 +360,7 @@ mod tests {
                 views.handle_step_times(now, Duration::ZERO, StepTimes::default());
             }
         }
-        views
-    }
-
-    #[test]
-    fn every_viewer_has_its_turn_within_three_seconds_however_slow_the_steps_are() {
-        for stride_ms in [500, 900, 1500] {
-            let views = run_beside_a_front(stride_ms, 8.0, 30_000);
-            let ticks = views.server.view().steps() / u64::from(views.config.steps_per_tick);
-            assert!(ticks >= 10, "{ticks} ticks in 30 s, with steps of {stride_ms} ms");
-        }
+        (views.steps, views.meters.load.load())
     }
 
     #[test]

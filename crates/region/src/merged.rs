@@ -53,11 +53,6 @@ impl Replaced {
         Ok(())
     }
 
-    /// Whether a later move could take the place of this operation.
-    pub fn is_replaceable(operation: &Operation) -> bool {
-        plain_move(operation).is_some()
-    }
-
     /// The lowest of the numbers.
     pub fn first(&self) -> u64 {
         self.first

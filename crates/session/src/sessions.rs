@@ -179,16 +179,9 @@ impl<O: Outlet> Sessions<O> {
                 });
             }
         }
-        // Late steps must not slow the writers too. But no frame is sent while clients are read, and
-        // a server that is very slow would spend seconds on so much.
-        let steps =
-            if cx.is_slow_to_read { 1 } else { limits::MAX_STEPS_OF_INTAKE.min(1 + missed) };
-        self.shared.spare_intake = limits::CHANGES_PER_STEP * steps;
-    }
-
-    /// How many more changes of heavy writers are read in this step.
-    pub fn spare_intake(&self) -> usize {
-        self.shared.spare_intake
+        // Slow steps must not slow the writers too.
+        self.shared.spare_intake =
+            limits::CHANGES_PER_STEP * limits::MAX_STEPS_OF_INTAKE.min(1 + missed);
     }
 
     /// The clock for timeouts now runs so many times slower than real time. Signs of life go by

@@ -28,8 +28,6 @@ pub const DEADLINE: Duration = ms(250);
 /// The deadline is promised up to a round trip of 120 ms, and grows with any longer one. This has
 /// room for jitter too.
 pub const FARTHEST_ROUND_TRIP: Duration = ms(130);
-/// However slow an overload makes the steps, a viewer has its turn about this often.
-pub const LONGEST_TICK: Duration = part(2, RECOVERY);
 /// What a change takes inside the cluster, apart from waiting for the viewer's turn: up to a step
 /// until it is read, two until it is committed and mirrored, and the writing of the frame.
 pub const TIME_INSIDE: Duration = ms(75);
