@@ -66,7 +66,7 @@ On real processes we had four cores of a busy machine, so the concert was halved
 | a quarter | 15.7, 12.0 | 8.5, 10.8 |
 
 The rules also brought faults of their own. A pause of half a second passed for an overload, and made moves late afterwards, which took one more rule to mend. Seeds 16 and 30 began to fail. And in one run of the check of promises,
-two slow servers stopped their regions for all of 60 s, where they had for 7 s before. We didn't find out whether the rules caused that. So we took them all out. Sending services away looked the best on real processes, and deserves a trial on a quiet machine.
+two slow servers stopped their regions for all of 60 s, where they had for 7 s before. Two other runs paused for 4.4 s and 5.8 s, and one without the rules for 10.2 s. So we don't know whether the rules caused that stop, and it may happen without them. So we took them all out. Sending services away looked the best on real processes, and deserves a trial on a quiet machine.
 
 Four more ideas made no pause shorter: a window of four or eight times as many changes for services, writing frames by the clock and more seldom, having a slow server's front and views step only once a second, and finding a server slow after two heartbeats.
 Repeated batches are no cause either: with repeats turned off, 14 seeds paused for as long as before.
