@@ -14,5 +14,5 @@ The checker no longer lets a fault excuse the use of a revoked layer.
 **Tests.** `node/src/front/layer_tests.rs`, and the simulator's `stories/revocations.rs`.
 
 **Cost.** Such a player's whole set stands still while its avatar's region has no owner, even for the second or two of a failover. Before, it went on seeing the neighbouring regions. Its changes that need its view are refused as `UNAVAILABLE` after 2 s.
-An owner that is cut off may take up to 1.2 s to step down, and its successor can commit a revocation after 0.6 s. So a split can still add about 0.6 s to the time that a revocation takes.
+An owner that is cut off still vouched for the layer until it stepped down, which was [S8](bug-s8-deposed-owner-vouches-for-a-layer.md).
 While an overloaded cluster stretches its timeouts, it stretches these too.

@@ -1,10 +1,15 @@
 # S8. An owner that was cut off kept a revoked layer open
 
-State: open.
+State: fixed.
 
-**How it shows.** In `simulate 46000337 --hostile`, a split cut a region's owner off from both its followers. They elected another, which committed a revocation. 685 ms later the player, on the old owner's side, put an object on that layer.
+**How it showed.** In `simulate 46000337 --hostile`, a split cut a region's owner off from both its followers. They elected another, which committed a revocation. 685 ms later the player, on the old owner's side, put an object on that layer.
 A revocation must take effect within 250 ms.
 
-**Cause.** [S2's fix](bug-s2-revoked-layer-in-a-split.md) shows a player nothing private while its avatar's region is silent. But an owner that is cut off goes on speaking until it steps down, after 1.2 s, and announces that later still. Its successor can commit after 0.6 s.
+**Cause.** [S2's fix](bug-s2-revoked-layer-in-a-split.md) shows a player nothing private while its avatar's region is silent. But an owner that is cut off went on speaking until it stepped down, after 1.2 s, and announced that later still. Its successor can commit after 0.6 s.
 
-**Test.** `an_owner_that_is_cut_off_does_not_vouch_for_a_layer_that_its_successor_has_revoked`, in the simulator's `stories/revocations.rs`, is expected to fail.
+**Fix.** An owner that has not heard from a majority for 500 ms, which is less than any follower waits before it votes, says at every step that it is unsure (`disclaim_where_unsure` in `host/src/host.rs`).
+A mirror then takes that region for silent, until 300 ms after the last such word or until another owner speaks. Elections are as they were.
+
+**Tests.** `an_owner_that_is_cut_off_does_not_vouch_for_a_layer_that_its_successor_has_revoked`, in the simulator's `stories/revocations.rs`, failed at each of its twelve moments of splitting. The seed is among those that every change must pass.
+
+**Cost.** Feeds have a new kind of page. A player that sees anything private also gets no frames while both followers of its avatar's region are over 500 ms late with their answers.

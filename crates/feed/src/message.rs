@@ -123,6 +123,9 @@ pub(crate) enum PageKind {
     Continued(Takeover),
     /// What happened in an entry of an earlier owner. A mirror that has passed its stamp skips it.
     Replayed,
+    /// The sender has lost touch with the region's majority, so another owner may be committing by now.
+    /// It says so again at every step for as long as that lasts.
+    Unsure,
 }
 
 /// The part of a region's log that a new owner publishes again.

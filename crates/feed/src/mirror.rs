@@ -56,6 +56,8 @@ struct Feed {
     is_partial: bool,
     /// When an owner was last heard from, or else when one was first missed.
     heard_at: Option<Moment>,
+    /// The last owner to say that it may have been deposed, and when it did.
+    unsure_at: Option<(ServerId, Moment)>,
     /// Whether its owner's stream ended long ago.
     is_stopped: bool,
 }
@@ -232,6 +234,10 @@ impl<K: Copy> Mirror<K> {
                 feed.claimant = None;
                 return false;
             }
+            PageKind::Unsure if feed.owner == Some(sender) => {
+                feed.unsure_at = Some((sender.0, now));
+                return true;
+            }
             PageKind::Resigned if feed.owner.is_some_and(|(owner, _)| owner == sender.0) => {
                 feed.owner = None;
                 return true;
@@ -373,6 +379,8 @@ impl<K: Copy> Mirror<K> {
     pub fn is_current(&self, id: ObjectId, now: Moment, silence: Duration) -> bool {
         let feed = self.merge.next_teller(id).map(|region| &self.feeds[region.index()]);
         let owner = feed.filter(|it| !it.needs_snapshot).and_then(|it| it.owner);
+        let unsure = feed.and_then(|it| it.unsure_at).filter(|&(_, at)| now - at <= silence);
+        let owner = owner.filter(|&(server, _)| unsure.is_none_or(|it| it.0 != server));
         owner.is_some_and(|(server, subscription)| {
             let stream = self.streams.get(&server).filter(|it| it.subscription == subscription);
             stream.is_some_and(|it| now - it.heard_at <= silence)

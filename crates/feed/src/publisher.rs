@@ -147,6 +147,11 @@ impl Publisher {
         self.tell_all(region, PageKind::Changes);
     }
 
+    /// Tells every mirror that this server's silence about `region` is no proof that nothing has changed.
+    pub fn disclaim(&mut self, region: &Region) {
+        self.tell_all(region, PageKind::Unsure);
+    }
+
     /// This server is no longer `region`'s owner.
     pub fn close(&mut self, region: &Region) {
         self.asks.remove(&region.id());

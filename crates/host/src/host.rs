@@ -449,6 +449,7 @@ impl Host {
         self.scans.tidy(self.now);
         let is_open = |id: &RegionId| self.owned.get(id).is_some_and(|owned| owned.is_open);
         self.publisher.handle_tick(|id| self.regions.get(&id).filter(|_| is_open(&id)));
+        self.disclaim_where_unsure();
         let (mut with_handoffs, mut roll_calls) = (Vec::new(), Vec::new());
         for (id, ownership) in self.owned.iter_mut().filter(|(_, it)| it.is_open) {
             let region = &self.regions[id];
@@ -652,11 +653,21 @@ impl Host {
         }
     }
 
+    /// An owner steps down well after its successor can first commit, and that may be a revocation.
+    fn disclaim_where_unsure(&mut self) {
+        for (&id, _) in self.owned.iter().filter(|(_, it)| it.is_open) {
+            if !self.replicas.holds_lease(id) {
+                self.publisher.disclaim(&self.regions[&id]);
+            }
+        }
+    }
+
     fn serve_mirror(&mut self, server: ServerId, request: ToPublisher) {
         match request {
             ToPublisher::Subscribe { subscription, revision, interest } => {
                 let regions = open_regions(&self.owned, &self.regions);
                 self.publisher.subscribe(server, (subscription, revision, interest), regions);
+                self.disclaim_where_unsure();
             }
             ToPublisher::Rewind { stream, number, rewinds } => {
                 self.counters.feed_rewinds += 1;

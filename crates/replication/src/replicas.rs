@@ -360,6 +360,11 @@ impl Replicas {
         self.context.events.pop_front()
     }
 
+    /// Whether this server leads the region, and is sure that no other does.
+    pub fn holds_lease(&self, region: RegionId) -> bool {
+        self.replicas.get(&region).is_some_and(|it| it.holds_lease(&self.context))
+    }
+
     /// The region's leader, if this server has a replica that heard from one lately.
     pub fn leader(&self, region: RegionId) -> Option<ServerId> {
         self.replicas.get(&region)?.leader(&self.context).map(ReplicaId::server)

@@ -310,6 +310,13 @@ impl Replica {
         self.advance(cx);
     }
 
+    /// Whether a majority has answered so lately that no other leader can have been elected.
+    pub fn holds_lease(&self, cx: &Context) -> bool {
+        let Some(leader_state) = &self.leader_state else { return false };
+        let heard = leader_state.voters().filter(|peer| cx.now - peer.heard_at < cx.config.lease());
+        is_majority(1 + heard.count(), 1 + leader_state.voters().count())
+    }
+
     fn has_quorum(&self, cx: &Context) -> bool {
         let Some(leader_state) = &self.leader_state else { return false };
         let servers = |is_counted: fn(&Peer, &Context) -> bool| {

@@ -46,12 +46,15 @@ pub(crate) use self::{
 use crate::{
     History, HistoryError, Promise, Terms,
     findings::Findings,
-    spans::{NEVER, Time, time},
+    spans::{NEVER, SECOND, Time, time},
 };
 
 /// Submissions take more memory than the tracks made of them. So long logs are read several
 /// times, each time for a share of the ids.
 const LOG_BYTES_PER_PASS: u64 = 3 << 30;
+
+/// A session whose avatar a forced recovery has lost is closed after 10 s, in which it may log in again.
+const LOGIN_PATIENCE: Time = 11 * SECOND;
 
 /// One object's submissions.
 type Changes = (ObjectId, Vec<Submission>);
@@ -185,7 +188,9 @@ impl Truth {
             let track = avatar.and_then(|id| self.track(id));
             let excused = terms.normal.excused(track.as_slice());
             terms.note_miss(at..at, track.as_slice(), findings);
-            if at >= time(terms.run.timed_from) && !excused.touches(at..at + 1) {
+            let mut losses = track.iter().flat_map(|it| &it.lost_at);
+            let is_lost = losses.any(|&lost| (lost..lost + LOGIN_PATIENCE).contains(&at));
+            if at >= time(terms.run.timed_from) && !excused.touches(at..at + 1) && !is_lost {
                 let who = avatar.map_or("a writer".to_owned(), |id| format!("avatar {id}"));
                 findings.broke(Promise::Refused, at, || format!("{who} was turned away: {why}"));
             }

@@ -7,7 +7,7 @@ use super::{
     chain::Evidence,
     events::Events,
     ledger::{Submission, Verb},
-    reports::Versions,
+    reports::{Origin, Versions},
     rollbacks::{blur_leapt_answers, lost_attempts, rename_versions},
     skips::{Skips, unseen_lives, waive_expecting_nothing, without_placeholders},
     stored::Record,
@@ -57,6 +57,8 @@ impl Numbering {
         if track.skips.is_in_doubt {
             track.untraced_from = 1;
         }
+        let losses = commits.values().filter(|it| it.origin == Origin::Loss);
+        track.lost_at = losses.filter_map(|it| it.committed).collect();
         track.is_rolled_back = rollbacks.is_some();
         let fork = rollbacks.and_then(|(_, it)| it.forked_from).map(|it| track.skips.close(it));
         Self { track, reports, record, attempts, fork }

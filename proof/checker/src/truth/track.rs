@@ -197,6 +197,8 @@ pub(crate) struct Track {
     pub(super) unseen_lives: Vec<(u64, Time)>,
     /// Whether a forced recovery lost it, or brought an earlier version back.
     pub(super) is_rolled_back: bool,
+    /// When each such loss was.
+    pub(super) lost_at: Vec<Time>,
     /// Whether any login was left unanswered.
     pub has_open_login: bool,
     /// That of its farthest writer. It helps to explain a miss, and no verdict depends on it.
@@ -240,6 +242,7 @@ impl Track {
             sessions: Vec::new(),
             unseen_lives: Vec::new(),
             is_rolled_back: false,
+            lost_at: Vec::new(),
             has_open_login: false,
             round_trip: RoundTrip::default(),
             parents: Vec::new(),

@@ -30,6 +30,11 @@ impl Censuses {
         self.restored.insert((id, version))
     }
 
+    /// When the first census of this `home`'s epoch ended, in any home.
+    pub fn first_end(&self, home: &Region) -> Option<Moment> {
+        self.ended_at.iter().filter(|((_, epoch), _)| *epoch == home.epoch()).map(|it| *it.1).min()
+    }
+
     /// Whether one has ended in every home within `span`.
     pub fn have_ended_in(&self, span: Range<Moment>) -> bool {
         let ended = self.ended_at.iter().filter(|(_, at)| span.contains(at));

@@ -120,13 +120,15 @@ impl Stock {
         if !self.censuses.note_end(now, home) {
             return;
         }
+        // From then on its parent's id may be in use again, and a lost child doesn't hang from that.
+        let since = self.censuses.first_end(home).unwrap_or(now);
         // The same entry may have begun a new record, for a request that was waiting.
         let is_known = |it: &Transition| self.versions.contains_key(&(it.id, it.version));
         let owned = home.owned().filter(is_known).map(|it| it.id);
         let kept = BTreeSet::from_iter(owned.chain(home.affected().restored.iter().copied()));
         for id in BTreeSet::from_iter(self.newest.keys().copied()).difference(&kept) {
             if self.censuses.land.home_of(*id) == home.id() && home.trail(*id).is_none() {
-                self.log.lost(now, *id);
+                self.log.lost(since, *id);
             }
         }
     }

@@ -97,9 +97,8 @@ fn rights_exceeded_beside_a_deposed_owner(split_ms: u64) -> u64 {
 }
 
 #[test]
-#[should_panic(expected = "known issue S8")]
 fn an_owner_that_is_cut_off_does_not_vouch_for_a_layer_that_its_successor_has_revoked() {
     let splits_ms = (SPLIT_MS..SPLIT_MS + 600).step_by(50);
     let exceeded = Vec::from_iter(splits_ms.map(rights_exceeded_beside_a_deposed_owner));
-    assert!(exceeded.iter().all(|&it| it == 0), "known issue S8: {exceeded:?}");
+    assert!(exceeded.iter().all(|&it| it == 0), "{exceeded:?}");
 }
