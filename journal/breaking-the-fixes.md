@@ -40,7 +40,39 @@ We then took out, one at a time, each rule that closes one of the first nine hol
 - **Stopped regions.** Six writers pipelined 130,000 creations, moves and attachments through stops of up to 22 s. Each was answered, in order, and nothing that was refused was made. In a stop of 13 minutes none was told `FORGOTTEN`.
 - **Reconnections.** About 3,500, with riders, layers, faults and false versions, left every set exact.
 
+## The second attack
+
+Two more people then attacked the fixes that the first had not reached, and all that were made after b494d73. Each hole was reproduced on real processes, and its case passed after the repair. Again nearly all came from reading.
+
+| bug | the hole | now |
+| --- | --- | --- |
+| [L16](bug-l16-full-disk-ruins-log.md) | A full disk ruined the log one restart later. That came with the fix for L3. | fixed |
+| [L17](bug-l17-restart-undoes-failed-fsync.md) | A restart after a failed fsync left a hole in the log. | fixed |
+| [L15](bug-l15-the-wrong-history-stands.md) | The new rule for histories had five holes. Two could lose data, and three halted a healthy world. | fixed |
+| [L19](bug-l19-restored-site-meets-later-server.md) | A restored site takes a later server's copy for its own. | **open** |
+| H9 | A safe recovery restored a crate before its bus, and so undid an attachment or a deletion. | fixed |
+| H9 | Overlapping excursions kept a change to their root waiting for 20 s. | fixed |
+| W3 | News of former children wasn't counted in a handoff's bytes, which brought H1 back. | fixed |
+| W9 | A player's events took their states to every mirror, which multiplied them 1,800 times. | fixed |
+| W5 | A hundred accounts' refusals made a bus take 1.9 s at each border. Claims with no view got round the first repair. | fixed |
+| [W14](bug-w14-busy-scans-refused.md) | Busy scans were refused with no fault. That came with the fix for H3. | fixed |
+| H17 | A large set with one object in a stopped region lost its session. | fixed |
+| [H21](bug-h21-slow-watch-never-arrives.md) | A long Watch on a slow line never arrived. | fixed |
+| [H22](bug-h22-crawling-disk-counts-as-a-copy.md) | A disk that crawled still counted as a copy. Two repairs of that had holes too. | fixed |
+| [D12](bug-d12-held-changes-count-as-overload.md) | Changes that waited for a stopped region made their server refuse logins. | fixed |
+| D3 | A pause of half a second passed for an overload. | undone |
+| L13 | TypeScript sent a threshold just over a million, which ended the session. | fixed |
+
+These held.
+
+- **The log.** 150 power cuts and kills, each on the folders that the last had left, and 32 rounds of full disks lost nothing.
+- **Snapshots.** In 10 rounds a wiped server fetched regions of up to 80 MB over slow links, through kills, cuts and blackouts.
+- **A region of 70,000 objects of 5 kB**, at 1 Gbit/s, was imported, exported and copied to a wiped server three times. No other region paused for over 0.8 s in two runs. In the third, on a very busy machine, one paused for 2 s during the import.
+- **Excursions.** 74 rounds of stops, kills and recoveries matched an exact model of parents and deletions. After a recovery that could lose changes, only soundness was checked.
+- **Recoveries that were cut short.** 24 rounds lost none of 48,000 changes, and none needed `--accept-loss`.
+- **The SDKs.** About 200 connections were cut or stalled inside parts and pages, and 14,000 odd calls found only the one hole above.
+
 ## What was not tried
 
-L9, L10, L13, W7, W8, W12, S4, H3, H4, H6, H7, H11 and D9 were only read, or had their old cases run again. H1's handoffs and links, H2, H18 and D7 were not attacked at all.
-Each account can still make the cluster keep about 6,500 receipts. By arithmetic, about a hundred accounts together could slow a large vehicle.
+L9, L10, L18, W7, W8, W13, W16, S4, H11, D7, D9 and D11 were only read, or had their old cases run again. A region of over 2 GiB was not run.
+By reading, claims with a wrong `expected_version` on claimable parts can still weigh a vehicle down, as they could at d486b28.
