@@ -4,7 +4,7 @@ use meridian_feed::{Observation, Scene};
 use meridian_protocol::frame::{Event, Set};
 use meridian_region::Emitted;
 use meridian_view::{Features, HeldSet};
-use meridian_world::{Layer, ObjectId, Offset, Place, RegionId, Stamp};
+use meridian_world::{Bounds, Layer, ObjectId, Offset, Place, RegionId, Stamp};
 
 use crate::{
     stage::{AVATAR, Client, Stage, digest_of, east},
@@ -506,4 +506,28 @@ fn a_parent_from_outside_the_area_is_never_left_in_a_subscribers_set_without_its
 #[test]
 fn and_the_subscriber_has_the_state_in_which_that_child_came_off() {
     assert_eq!(story_of_a_child_that_comes_off().0[1..], [(3, Some(2)), (3, None), (3, Some(0))]);
+}
+
+#[test]
+#[should_panic(expected = "known issue D13")]
+fn nor_is_a_parent_left_without_its_child_if_it_has_emitted_too() {
+    const CLAPPER: u64 = 3;
+    let (mut stage, mut client) = scene();
+    subscribe(&mut stage, [15, 200]);
+    stage.edit(CLAPPER, |it| {
+        (it.pose.place, it.data) =
+            (Offset::new(9000, 0, 0).into(), it.data.clone().with_parent(Some(ObjectId(BELL))));
+    });
+    story_of_a_step(&mut stage, &mut client);
+    let ringing = event(&stage, BELL, 9, 1);
+    let group = Bounds { radius_mm: 9000, ..ringing.pose.into() };
+    stage.view.hear(ObjectId(BELL), Emitted { group: Some(group), ..ringing }, false);
+    stage.edit(CLAPPER, |it| {
+        (it.pose.place, it.data) = (east(19), it.data.clone().with_parent(None))
+    });
+    stage.view.hear(ObjectId(CLAPPER), event(&stage, CLAPPER, 10, 1), false);
+    stage.remove(CLAPPER);
+    let story = story_of_a_step(&mut stage, &mut client);
+    assert!(story.contains(&(BELL, Some(0))) && story.contains(&(CLAPPER, Some(2))));
+    assert_eq!(story[0], (BELL, None), "known issue D13");
 }
