@@ -13,3 +13,5 @@ A mirror then takes that region for silent, until 300 ms after the last such wor
 **Tests.** `an_owner_that_is_cut_off_does_not_vouch_for_a_layer_that_its_successor_has_revoked`, in the simulator's `stories/revocations.rs`, failed at each of its twelve moments of splitting. The seed is among those that every change must pass.
 
 **Cost.** Feeds have a new kind of page. A player that sees anything private also gets no frames while both followers of its avatar's region are over 500 ms late with their answers.
+
+**Limit.** The 500 ms run from when an answer arrives. So by reading, answers that a failing network holds up for over about 350 ms on their way back prolong the owner's word by as much.
