@@ -119,7 +119,11 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [L12](bug-l12-export-drops-revocations.md) | An export reports success, and leaves out a player's revocations. | fixed |
 | [L13](bug-l13-sdks-save-something-else.md) | Two SDKs report success for changes that saved something else. | fixed |
 | [L14](bug-l14-deletion-ignores-term.md) | A deletion ignores the term of control that it names. | fixed |
-| [L15](bug-l15-the-wrong-history-stands.md) | After a restore from a backup, or with a wrong clock, the wrong history can stand. | open |
+| [L15](bug-l15-the-wrong-history-stands.md) | After a restore from a backup, or with a wrong clock, the wrong history can stand. | fixed |
+| [L16](bug-l16-full-disk-ruins-log.md) | A full disk ruined the log, one restart later. | fixed |
+| [L17](bug-l17-restart-undoes-failed-fsync.md) | A restart after a failed fsync left a hole in the log. | fixed |
+| [L18](bug-l18-old-map-hides-domains.md) | A leader with an old map commits in one failure domain. | fixed |
+| [L19](bug-l19-restored-site-meets-later-server.md) | A site that was restored from a backup takes a later server's copy for its own. | open |
 | **Wrong answers** | | |
 | [W1](bug-w1-flipped-ledger-spreads.md) | One flipped bit in a ledger changes the world's threshold on every server. | fixed |
 | [W2](bug-w2-two-servers-one-id.md) | An old or stale directory gives two servers one id. | fixed |
@@ -129,11 +133,14 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [W6](bug-w6-forgotten-too-early.md) | `FORGOTTEN` answered changes that were well inside the retry limit. | fixed |
 | [W7](bug-w7-deletion-forgotten-early.md) | A child that was deleted with its parent was forgotten within 30 s. | fixed |
 | [W8](bug-w8-claim-told-wrong-term.md) | A claim that was resent after a recovery was told a version that was not its term. | fixed |
-| [W9](bug-w9-lost-events.md) | Events were lost with no fault, and no count said so. | partly fixed |
+| [W9](bug-w9-lost-events.md) | Events were lost with no fault, or came without their state. | fixed |
 | [W10](bug-w10-avatars-expire-at-the-wrong-time.md) | Avatars expired too early, too late or never. | fixed |
 | [W11](bug-w11-one-wrong-clock.md) | One wrong clock ended good sessions, or lifted the caps. | fixed |
 | [W12](bug-w12-renewed-token-expires.md) | A token that was renewed in time still ends the session. | fixed |
-| [W13](bug-w13-flicker-in-a-forced-recovery.md) | An object that was shown during a forced recovery left a set, and came back. | open |
+| [W13](bug-w13-flicker-in-a-forced-recovery.md) | A recovery that was forced on a cut-off copy lost changes acknowledged after it. | fixed |
+| [W14](bug-w14-busy-scans-refused.md) | Scans were refused with no fault, if there had been many. | fixed |
+| [W15](bug-w15-departed-object-stays.md) | An object that had left a region just before that stopped stayed where it was. | fixed |
+| [W16](bug-w16-short-silence-counts-as-a-stop.md) | A short silence was answered `UNAVAILABLE`. | fixed |
 | **Security** | | |
 | [S1](bug-s1-forged-parents.md) | One player froze other players' views with false parents in a Watch. | fixed |
 | [S2](bug-s2-revoked-layer-in-a-split.md) | A revoked layer stayed open for as long as a split lasted. | fixed |
@@ -143,6 +150,7 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [S5](bug-s5-strangers-use-up-connections.md) | Strangers with no secret can kill a server, or shut the directory. | fixed |
 | [S6](bug-s6-stowaway.md) | A stowaway had a driver's legal changes refused. | fixed |
 | [S7](bug-s7-unpadded-refusals.md) | The order of two refusals showed that a hidden id was in use. | fixed |
+| [S8](bug-s8-deposed-owner-vouches-for-a-layer.md) | An owner that was cut off kept a revoked layer open. | fixed |
 | **Crashes and hangs** | | |
 | [H1](bug-h1-large-entry-sets-off-elections.md) | One large entry sets off elections without end. | fixed |
 | [H2](bug-h2-snapshot-is-one-packet.md) | A snapshot is one packet, and one write. | fixed |
@@ -152,7 +160,7 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [H6](bug-h6-stuck-views-block-logins.md) | Views that couldn't begin locked players out of healthy regions. | fixed |
 | [H7](bug-h7-neglected-regions.md) | Nobody served the views of a region that had its majority. | fixed |
 | [H8](bug-h8-damaged-log-never-starts.md) | One damaged log file keeps a server from ever starting. | fixed |
-| [H9](bug-h9-bus-frozen-by-stopped-region.md) | Objects in running regions stood still while another region was stopped. | partly fixed |
+| [H9](bug-h9-bus-frozen-by-stopped-region.md) | Objects in running regions stood still while another region was stopped. | fixed |
 | [H10](bug-h10-neither-refused-nor-answered.md) | Requests that needed a stopped region were neither refused nor answered. | fixed |
 | [H11](bug-h11-viewer-waits-for-ever.md) | A viewer waited for ever, and was told nothing. | fixed |
 | [H12](bug-h12-failing-disk-counts-as-copy.md) | A server with a hung or failing disk still counts as a copy. | fixed |
@@ -162,26 +170,30 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [H16](bug-h16-late-report-kills-server.md) | A restarted server exits when a paused etcd wakes. | fixed |
 | [H17](bug-h17-large-watches.md) | A player who saw over 40,300 objects lost its session at any failover. | fixed |
 | [H18](bug-h18-typescript-endless-loops.md) | Two TypeScript calls loop for ever. | fixed |
-| [H19](bug-h19-power-cut-during-forced-recovery.md) | A power cut during a forced recovery leaves the region waiting for the operator. | open |
+| [H19](bug-h19-power-cut-during-forced-recovery.md) | A power cut during a forced recovery leaves the region waiting for the operator. | fixed |
 | [H20](bug-h20-garbage-after-goodbye.md) | A stranger can crash a server that was built with debug assertions. | fixed |
+| [H21](bug-h21-slow-watch-never-arrives.md) | A viewer with a large set and a narrow uplink reconnected for ever. | fixed |
+| [H22](bug-h22-crawling-disk-counts-as-a-copy.md) | A server whose disk crawled still counted as a copy. | fixed |
 | **Deadlines, and other promises** | | |
 | [D1](bug-d1-attachments-wait-a-step-at-each-hop.md) | Attachments missed the 250 ms on an idle cluster. | partly fixed |
 | [D2](bug-d2-mutual-attachments.md) | Roots that attach to each other passed on the way. | partly fixed |
 | [D3](bug-d3-overload-freezes-near-objects.md) | Overload freezes near objects for over 5 s. | partly fixed |
-| [D4](bug-d4-reconnection-keeps-deleted-objects.md) | A reconnection kept a deleted object for 360 ms, and two for 480. | partly fixed |
-| [D5](bug-d5-edge-of-sight.md) | A pair at the edge of sight stays wrong if its writers are at different distances. | open |
+| [D4](bug-d4-reconnection-keeps-deleted-objects.md) | A reconnection kept a deleted object for 360 ms, and two for 480. | fixed |
+| [D5](bug-d5-edge-of-sight.md) | A pair at the edge of sight stays wrong if its writers are at different distances. | tried and failed |
 | [D6](bug-d6-the-concert.md) | The concert misses deadlines at full speed. | open |
 | [D7](bug-d7-smaller-untruths.md) | Smaller untruths. | fixed |
 | [D8](bug-d8-unexplained.md) | Things that were seen and never explained. | partly fixed |
-| [D9](bug-d9-login-dials-only-unfit-servers.md) | A login took a second if none of the three servers that it dialled was fit. | partly fixed |
-| [D10](bug-d10-misses-as-moves-coincide.md) | A viewer can be 10 or 20 ms late when several moves coincide. | open |
-| [D11](bug-d11-writer-not-told-of-push-back.md) | A starved server leaves writers unread, and doesn't tell them. | open |
+| [D9](bug-d9-login-dials-only-unfit-servers.md) | A login took a second if none of the three servers that it dialled was fit. | fixed |
+| [D10](bug-d10-misses-as-moves-coincide.md) | A viewer can be late when several moves coincide. | partly fixed |
+| [D11](bug-d11-writer-not-told-of-push-back.md) | A starved server leaves writers unread, and doesn't tell them. | fixed |
+| [D12](bug-d12-held-changes-count-as-overload.md) | Changes that waited for a stopped region made their server refuse logins. | fixed |
+| [D13](bug-d13-parent-outlasts-child-by-a-frame.md) | A subscriber can hold a parent from outside its area for one frame too long. | open |
 | **Holes in the tests** | | |
 | [T1](bug-t1-failing-seeds-were-swapped.md) | Failing seeds were swapped, and not fixed. | partly fixed |
 | [T2](bug-t2-checker-overlooks-a-lost-object.md) | The checker passed the loss of an object that it could not trace. | fixed |
-| [T3](bug-t3-excuses-too-wide.md) | The checker's excuses were too wide. | partly fixed |
+| [T3](bug-t3-excuses-too-wide.md) | The checker's excuses were too wide. | fixed |
 | [T4](bug-t4-faults-missed-old-maps.md) | Replication's random faults never had an old map or a failure domain. | fixed |
-| [T5](bug-t5-tests-that-can-fail-by-chance.md) | Some tests can fail by chance. | partly fixed |
+| [T5](bug-t5-tests-that-can-fail-by-chance.md) | Some tests can fail by chance. | fixed |
 | **What can't be fixed** | | |
 | | [A narrow link makes a viewer late, and a cluster with no CPU makes no progress](bug-narrow-link-or-no-cpu.md). | impossible |
 | | [After a power cut, a region waits for all three of its servers](bug-power-cut-waits-for-all.md). | impossible |

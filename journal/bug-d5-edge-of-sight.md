@@ -23,7 +23,7 @@ Holding back only the distant player's own view would spare the others, but was 
 
 1. Cargo that is in the set may be at most 250 ms old, plus half of R − 120. A frame takes half of R to arrive. So when it leaves, it must have every stride of the cargo that is over 190 ms old.
 2. It can name no stride of the player that is less than half of R old.
-3. So if R is 580 ms or more, the cargo in any frame is at least one stride ahead of the player, and out of its sight. A frame may not hold what is out of sight from the place that it names.
+3. So if R is 580 ms or more, the cargo in any frame is at least one stride ahead of the player, and out of its sight. A frame may not send a state that is out of sight from the place that it names.
 
 The cargo is therefore either late or stale.
 

@@ -6,8 +6,8 @@ State: partly fixed.
 
 **Cause.** Almost any change to the servers alters what a seed does. The test then failed, and `simulate --refresh-known-failures` put another seed in the place of each.
 
-**Fix.** That flag is gone. [late-seeds.txt](../proof/simulator/tests/late-seeds.txt) has all 2,108 seeds that either list ever held, including those that had been swapped out, and a test runs them all. One has been added: `12 --overload` passed at d486b28, where its longest pause was 3.8 s. With the fixes that has been anywhere from 4.3 to 5.6 s, and the limit is 5.
-The servers are no worse on the whole: of the first 500 seeds with `--overload`, 15 missed a deadline before the fixes, and 15 do now.
+**Fix.** That flag is gone. [late-seeds.txt](../proof/simulator/tests/late-seeds.txt) has all 2,108 seeds that either list ever held, including those that had been swapped out, and a test runs them all. A few have been added. `12 --overload` passed at d486b28, where its longest pause was 3.8 s. With the fixes that has been anywhere from 4.3 to 10.5 s, and the limit is 5.
+`30 --overload` passed at b494d73 with 4.9 s, and now pauses for 5.2 s. It is a crash during a squeeze, which [we tried and failed to mend](bug-d3-overload-freezes-near-objects.md). The servers are no worse on the whole: of the first 500 seeds with `--overload`, 15 missed a deadline at d486b28, and 15 at b494d73.
 Each must keep every promise, unless [known-failures.txt](../proof/simulator/tests/known-failures.txt) names the deadlines that it misses and the open bug behind them. No line can excuse anything graver than a missed deadline.
 The test also fails when a listed seed passes, so no excuse outlives its use. Whether a bug is gone is decided by that bug's own scripted test, which is marked as expected to fail.
 
@@ -15,4 +15,6 @@ The test also fails when a listed seed passes, so no excuse outlives its use. Wh
 
 **Cost.** The tests take about 30 minutes more of one core.
 
-**What is left.** The remaining seeds are tied to bugs by their faults and by the first miss that each reports. Not every one has been traced step by step.
+**What is left.** Twelve of the seeds still miss a deadline. Most were traced to their bugs, but three are tied only by their records.
+In `9451685 --hostile`, an object is deleted, created again and moved over a border at once, and is 1 ms late. In `2000022004760 --links internet`, a distant player's boarding takes 331 ms.
+In `112104693 --links internet`, a near and a distant writer move one object by turns at the edge of sight, which the checker doesn't count as skewed.

@@ -1,6 +1,6 @@
 # T5. Some tests can fail by chance
 
-State: fixed, as far as any cause is known.
+State: fixed. That is as far as any cause is known.
 
 **How it showed.** It was found by reading. The bench's tests draw their seeds at random, the property tests draw their cases, and some tests depended on how much a machine gets done in a few seconds. The tests of real processes had never been run on two cores.
 

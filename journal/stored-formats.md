@@ -51,3 +51,7 @@ The first table's objection to this design was that nothing makes a later change
 tests of `region`. Today's code gave the same state for every one. We then made each condition choose the new rule in turn, and kept the smallest entries that noticed. Those, and one for each kind of outcome, are the 400 in `region/src/format3/recorded.bin`.
 
 A record takes 304 bytes of memory, where it took 240, and each log entry about 3 bytes more.
+
+## Format 5
+
+It is made in the same way, with `since_5`, and the test replays entries that were recorded in format 4 too. Format 4's last 5 s of former children are dropped as they are read (`region/src/format4.rs`). A record takes 312 bytes.
