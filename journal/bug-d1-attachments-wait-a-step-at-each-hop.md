@@ -20,6 +20,7 @@ The gateway asks before the change leaves, unless the parent seems to be beside 
 With every feature and `--links 120`, none of 1,500 did.
 
 **Cost.** The links' format has risen. Fronts wake more often: a trial of that took about a tenth more CPU in `churn`. An attachment within one region, to a parent that the gateway's mirror lacks, takes two or three more hops between servers.
+If that parent's home has just stopped, and the gateway has yet to notice, such an attachment waits for up to 2 s, where it took 50 ms.
 
 **What is left.** One writer's attachments of one object across regions are made in turn, since they must keep their order. So [a long enough queue of them is late](bug-queue-of-attachments.md), and for a distant writer two or three may be enough.
 Such a queue forms while a distant player's connection opens. It is the cause in the seeds 24001856, 28000258, 31001025 and 32000242, with `--hostile --links internet`.

@@ -716,4 +716,4 @@ One person who wrote none of these changes read every hunk that removes a line f
 | The audit's new recoveries | As strict. `WRONG_VERSION` is excused only where a recovery may have made versions leap, which no earlier run had. |
 | The tests of views, attachments, D9, D11 and H19 | As strict or stricter. |
 | A cheat's round in the bench is given up if a change is `UNAVAILABLE` | **Weaker in one point.** A leak that showed only as an occasional `UNAVAILABLE` would be missed. A constant one still fails the bench. |
-| Six seeds that passed at b494d73 have lines in the list of known failures, and ten lines have gone | **Weaker for those six, and not read by a second person.** `30 --overload` is one of the first seeds, which all had to pass. Two are [D13](bug-d13-parent-outlasts-child-by-a-frame.md), which came with the fix of W9. [The entry](bug-t1-failing-seeds-were-swapped.md) has the other three. |
+| Six seeds that passed at b494d73 have lines in the list of known failures, and ten lines have gone | **Weaker for those six.** The reader confirmed that each had passed, but didn't check the bugs that they are tied to. `30 --overload` is one of the first seeds, which all had to pass. Two are [D13](bug-d13-parent-outlasts-child-by-a-frame.md), which came with the fix of W9. [The entry](bug-t1-failing-seeds-were-swapped.md) has the other three. |
