@@ -6,7 +6,7 @@ State: partly fixed.
 
 **Cause.** Almost any change to the servers alters what a seed does. The test then failed, and `simulate --refresh-known-failures` put another seed in the place of each.
 
-**Fix.** That flag is gone. [late-seeds.txt](../proof/simulator/tests/late-seeds.txt) has all 2,108 seeds that either list ever held, including those that had been swapped out, and a test runs them all. A few have been added. `12 --overload` passed at d486b28, where its longest pause was 3.8 s. With the fixes that has been anywhere from 4.3 to 10.5 s, and is now 8.4 s, and the limit is 5.
+**Fix.** That flag is gone. [late-seeds.txt](../proof/simulator/tests/late-seeds.txt) has all 2,108 seeds that either list ever held, including those that had been swapped out, and a test runs them all. A few have been added. `12 --overload` passed at d486b28, where its longest pause was 3.8 s. With the fixes that has been anywhere from 4.3 to 10.5 s. It is now 8.4 s, and the limit is 5.
 `30 --overload` passed at b494d73 with 4.9 s, and now pauses for 5.2 s. It is a crash during a squeeze, which [we tried and failed to mend](bug-d3-overload-freezes-near-objects.md). The servers are no worse on the whole: of the first 500 seeds with `--overload`, 15 missed a deadline at d486b28, and 15 at b494d73.
 Each must keep every promise, unless [known-failures.txt](../proof/simulator/tests/known-failures.txt) names the deadlines that it misses and the open bug behind them. No line can excuse anything graver than a missed deadline.
 The test also fails when a listed seed passes, so no excuse outlives its use. Whether a bug is gone is decided by that bug's own scripted test, which is marked as expected to fail.
