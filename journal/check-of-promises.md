@@ -6,17 +6,24 @@ The first check went from d486b28 to d16b4db, whose servers are those of b494d73
 
 ## What the checks found
 
-No valid run of the second check lost data, gave a wrong answer or sent a wrong state. These promises were broken:
+These promises were broken in the second check. No valid run under load lost data, gave a wrong answer or sent a wrong state.
 
-- **Near objects pause for over 5 s in an overload** (P8, D3). They paused for up to 20 s when all servers had a fifth of the CPU that they need. With three quarters, most changes were answered within a second, but an object waited 13 s behind an attachment across regions.
-- **A distant player's change is now and then a little late** (P5, P33, P37, P66, D1). With a round trip of 120 ms, two boardings and one move of a rider took 251 to 266 ms to show. Most such runs had no miss.
+- **A restored site lost acknowledged objects** (P1, L19). The case that first showed the bug was run again at 851f27f, and 26 of 100 were gone.
+- **A stopped region holds up the parent of cargo that is sent to it** (P46). At 851f27f a healthy vehicle waited 3.0 s, which began over 5 s into a split (H9). A viewer that holds the cargo keeps that parent even once it is deleted (P6, P9, P10, W3).
+  At 4de8b2a five viewers that held an avatar only as such a parent saw it stand still for 44 s.
+- **Near objects pause for over 5 s in an overload** (P8, D3). They paused for up to 20 s when all servers had a fifth of the CPU that they need, and for 11 to 13 s with three quarters.
+  With two slow servers, the longest pause of a set was 4 to 10 s in six runs, and the whole minute in a seventh. That one and three of the six had rules for overload that were taken out again by 851f27f.
+- **A distant player's change is now and then a little late** (P5, P33, P37, P66, D1, D2). With a round trip of 120 ms, two boardings and one move of a rider took 251 to 266 ms to show. No such run since 14401ae has had a miss on quiet cores, but D2 is open.
+- **A one-way partition paused a distant player for 3.1 s** (P45), where the goal is 3 s.
+
+One slow server also made viewers up to 590 ms late in both runs of `starved`, about 8 s after it slowed. The cores were full just then, so we can't say whose fault that was.
 
 These were broken, and no longer are:
 
-- **A vehicle froze if its cargo was sent to a region that was just stopping** (H9), in two of three runs before 14401ae. At 4de8b2a it went on, but five viewers that held the cargo saw it stand still for 44 s.
+- **A vehicle froze for as long as the region that its cargo was sent to was stopped** (H9), in two of three runs before 14401ae. It now waits 3 s.
 - **A subscriber got events without their state** (W9), in most runs before 44cbe3b, and in none since.
 - **A viewer that reconnected was told late of what had gone** (D4), by up to 212 ms. Most were objects that had changed layer, or that the viewer had just lost the right to see, or had teleported away from. No run since 44cbe3b has had that.
-- **An overloaded server didn't tell a writer that it was pushed back** (D11), in the first check. Eight writers had 200,000 changes waiting for 20 s.
+- **An overloaded server didn't tell a writer that it was pushed back** (D11), in the first check. Eight writers had 200,000 changes waiting for 20 s. The same probe passes at 76bd957 and 851f27f.
 - **A borrowed floor was accepted**, at d486b28. A player could claim to hold what only another had been sent. Nothing hidden came of it. It is refused from b1226ae on.
 - **A replaced server that woke froze 16 of 160 viewers for 3 s**, at cf6bba0. No later run of `woken` has had a miss, and one had the same seed.
 - **A fix for W9 sent events to viewers that were out of range**, from b1226ae to bb7ab28. That part of the fix was undone.
@@ -62,6 +69,7 @@ The disks were in memory, so an fsync cost nothing. A seed repeats the moves, an
 | `woken` | Hung servers are replaced, and then wake. A server and the directory go back to before a drain. |
 | `recoveries` | There are four safe recoveries in a row, with the directory emptied or put back, and the missing server returning. |
 | `orderly` | A server is restarted while another is dead. All are stopped, and start without the directory. |
+| `two-slow-20s` | Two servers are short of CPU for 20 s, where `two-slow` has a minute. |
 | `crushed` | All servers run for a twenty-fifth of the time, and then have a fifth of the CPU that they need. |
 | `shy` | There are none. Every vehicle changes layer and emits several times a second. |
 | `giants` | Thirty servers mirror twelve objects of 500 m, which cross a border nine times a second. Servers are killed and paused. |
@@ -109,7 +117,7 @@ The findings are named as in [guarantees.md](../docs/guarantees.md). Besides tho
 | 44cbe3b | `starved` | 29314 | 2.8 | 6 `late`, 12 `leaked`, 156 `stale`, 2 `late_event`, 71 `paused`. The longest pause was 12.5 s (D3). The other misses came in 3 s in which the cores were full |
 | 14401ae | `crushed` | 28708 | 1.4 | 761 `paused`. The longest pause was 20 s (D3) |
 | 14401ae | `recoveries` | 13589 | 2.4 | none |
-| 4de8b2a | `split` | 28750 | 1.6 | 5 `stale`. Five viewers saw a healthy avatar stand still for 44 s (H9) |
+| 4de8b2a | `split` | 28750 | 1.6 | 5 `stale`. Five viewers that held an avatar only as the parent of a crate saw it stand still for 44 s (W3) |
 | 4de8b2a | `two-down-120ms` | 17618 | 1.2 | none |
 | 4de8b2a | `calm-120ms` | 5067 | 1.2 | none |
 | 4de8b2a | `etcd` | 19788 | 1.5 | none |
@@ -130,6 +138,24 @@ The findings are named as in [guarantees.md](../docs/guarantees.md). Besides tho
 | 603aab8 | `directory` | 1970 | 1.5 | none |
 | 603aab8 | `woken` | 7638 | 1.4 | none |
 | 603aab8 | `lost-old` | 12871 | 2.0 | none |
+| 35b8741 | `two-slow` | 12997 | 2.8 | 697 `paused`. Some regions stayed stopped for the whole minute (D3) |
+| 9b895dc | `starved` | 29314 | 2.8 | 5 `late`, 3 `leaked`, 55 `stale`, 47 `paused`. The longest pause was 8.0 s (D3). The other misses, of up to 341 ms, came in one second in which the cores were full |
+| 82f2664 | `two-slow-20s` | 12997 | 1.7 | none |
+| b494d73 | `two-slow-20s` | 12997 | 1.7 | 4 `early_event`, 425 `paused`. A set paused for up to 10.2 s. This was a control |
+| 82f2664 | `storm-dense` | 5574 | 1.3 | none |
+| 76bd957 | `two-slow-20s` | 10319 | 1.7 | 2 `paused`. A set paused for up to 5.8 s (D3) |
+| 76bd957 | `corrupt` | 3847 | 0.5 | none; 38 of 38 corruptions caught |
+| 76bd957 | `squeezed` | 8100 | 1.7 | 873 `paused`. The longest pause was 20 s (D3) |
+| 76bd957 | `calm-120ms` | 14695 | 1.2 | none |
+| 76bd957 | `two-down-120ms` | 12387 | 1.2 | none |
+| 76bd957 | `two-slow-20s` | 6799 | 1.7 | none |
+| 851f27f | `recoveries` | 11803 | 2.4 | none |
+| 851f27f | `storm-dense` | 20388 | 1.4 | none |
+| 851f27f | `two-slow-20s` | 12997 | 1.7 | 373 `paused`. The longest pause was 8.4 s (D3) |
+| 851f27f | `reconnects` | 23917 | 1.0 | none |
+| 851f27f | `split` | 23773 | 1.6 | 13 `refused`. A healthy vehicle waited 3.0 s for its cargo, after the first 5 s (H9) |
+| 851f27f | `racks` | 31691 | 1.9 | none |
+| 851f27f | `calm-120ms` | 30836 | 1.2 | none |
 
 ### The first check
 
@@ -230,6 +256,7 @@ These are small scripted clusters, with TLS, tokens and the default caps, for th
 | endings | In TypeScript, Rust and C#, a session ends while calls are waiting. Rust's calls are left unawaited, and C#'s garbage is counted. |
 | clocks | The servers' wall clocks jump by minutes, hours and a year, while changes are resent again and again. |
 | shedding | One server owns all the regions that take 300,000 changes a second. |
+| restored site | Three servers are restored from backups and take changes, quietly or busily. Then a server starts that had joined after the backups, and before a restart of the first world. |
 | cargo in doubt | Cargo is sent from a vehicle to a region that is just stopping. A viewer holds both, while the vehicle drives on and is then deleted. |
 
 ### The second check
@@ -240,8 +267,11 @@ These are small scripted clusters, with TLS, tokens and the default caps, for th
 | 44cbe3b | upgrade (recovered), forced recoveries (seed 12, 5 servers), forced recoveries (seed 11, 3 servers) |  |
 | cdd2722 | upgrade (kill, from b494d73), upgrade (term), upgrade (recovered, from b494d73), doors, rights, operating, sundries, borrowed floor, a rider and a private group, a rider that loses a layer, range of events | keys: **invalid**, since the probe lacked an argument |
 | 00ce223 | extreme requests, SDKs, keys, garbled sockets |  |
-| 35b8741 | cargo in doubt, the cases of L1, L3, L5, L6, W2, W3, W4, W8, W9, S6, H5, H8, H9, H10, D1, D2, D4 |  |
-| 4de8b2a | cargo in doubt |  |
+| 35b8741 | the cases of L1, L3, L5, L6, W2, W3, W4, W8, W9, S6, H5, H8, H9, H10, D1, D2, D4 | cargo in doubt: **invalid**, since the cargo was refused before it left |
+| 4de8b2a |  | cargo in doubt: **invalid**, since the cargo was refused before it left. cargo in doubt: the viewer kept the deleted vehicle until the region was back (W3) |
+| 9b895dc |  | cargo in doubt: the viewer kept the deleted vehicle until the region was back (W3) |
+| 76bd957 | overload |  |
+| 851f27f | upgrade (kill, from b494d73), upgrade (recovered), rights, operating, doors, forced recoveries (seed 13, 3 servers), restored site (no restart), restored site (quiet), overload | restored site (no restart): **invalid**, since the probe lacked a file. cargo in doubt: the viewer kept the deleted vehicle until the region was back (W3). restored site (busy): 26 of 100 acknowledged objects were gone (L19) |
 
 ### The first check
 
