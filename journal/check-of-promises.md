@@ -156,6 +156,7 @@ The findings are named as in [guarantees.md](../docs/guarantees.md). Besides tho
 | 851f27f | `split` | 23773 | 1.6 | 13 `refused`. A healthy vehicle waited 3.0 s for its cargo, after the first 5 s (H9) |
 | 851f27f | `racks` | 31691 | 1.9 | none |
 | 851f27f | `calm-120ms` | 30836 | 1.2 | none |
+| 851f27f | `planned` | 9401 | 1.5 | none |
 
 ### The first check
 
