@@ -16,7 +16,7 @@ use meridian_directory::{
 use meridian_inspector::Inspector;
 use meridian_placement::{History, Map, Standing};
 use meridian_server::{Config, HistoryKeeper, Server, exit_on_failed_fsync};
-use meridian_world::ServerId;
+use meridian_world::{RegionId, ServerId};
 use rustix::process::{Signal, set_parent_process_death_signal};
 use ureq::http::Uri;
 
@@ -177,6 +177,10 @@ impl HistoryKeeper for Keeper {
 
     fn hear(&self, history: &History) -> Result<()> {
         Ok(self.0.hear(history)?)
+    }
+
+    fn halt_for_fork(&self, region: RegionId, server: ServerId) -> anyhow::Error {
+        self.0.halt_for_fork(region, server).into()
     }
 }
 

@@ -1,4 +1,4 @@
-//! Two histories that contradict each other, and that both have something to lose.
+//! Two groups of servers that have each gone on without the other, and both have something to lose.
 //!
 //! A dispute is written into the directory's ledger, and every server that finds it there halts.
 //! No server saves it, so it ends when the operator empties the directory, and starts one side.
@@ -17,12 +17,17 @@ empty the directory, and start the side that you keep. Then start the others wit
 /// So many regions are named in a description.
 const MAX_NAMED_REGIONS: usize = 16;
 
-/// The two sides.
+/// How the two groups were found out.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Dispute([Side; 2]);
+pub(crate) enum Dispute {
+    /// Their histories contradict each other.
+    Histories(Box<[Side; 2]>),
+    /// The servers with these names hold copies of a region whose log has forked.
+    Copies { region: RegionId, servers: [String; 2] },
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Side {
+pub(crate) struct Side {
     history: History,
     /// The name and address of each server that has said that it is on this side. Both may have a name.
     servers: BTreeSet<(String, String)>,
@@ -30,12 +35,13 @@ struct Side {
 
 impl Dispute {
     pub fn between(histories: [History; 2]) -> Self {
-        Self(histories.map(|history| Side { history, servers: BTreeSet::new() }))
+        Self::Histories(histories.map(|history| Side { history, servers: BTreeSet::new() }).into())
     }
 
     /// Puts a server that goes by `history` on its side, unless it could go on with both or neither.
     pub fn sign(&mut self, history: &History, name: &str, address: &str) {
-        let sides = self.0.iter_mut().filter(|side| !side.history.contradicts(history));
+        let Self::Histories(sides) = self else { return };
+        let sides = sides.iter_mut().filter(|side| !side.history.contradicts(history));
         if let [side] = &mut Vec::from_iter(sides)[..] {
             side.servers.insert((name.to_owned(), address.to_owned()));
         }
@@ -43,12 +49,22 @@ impl Dispute {
 
     /// What has happened, and what to do, for an operator.
     pub fn explain(&self) -> String {
-        let [one, other] = &self.0;
+        let sides = match self {
+            Self::Histories(sides) => {
+                let [one, other] = &**sides;
+                let (ours, theirs) = (one.describe(&other.history), other.describe(&one.history));
+                format!("One side {ours}.\n  The other side {theirs}")
+            }
+            Self::Copies { region, servers: [one, other] } => format!(
+                "{one} and {other} are on different sides: each has a copy of region {} with a past \
+                 that the other's lacks.\n  One side has run from backups of its data folders, \
+                 as after a restore or a test of one, and the other has gone on from the originals",
+                region.0
+            ),
+        };
         format!(
             "all servers have halted, since two groups of them have each gone on without the \
-             other.\n  One side {}.\n  The other side {}.\n  {WHAT_TO_DO}",
-            one.describe(&other.history),
-            other.describe(&one.history)
+             other.\n  {sides}.\n  {WHAT_TO_DO}"
         )
     }
 }

@@ -17,7 +17,7 @@ use std::{
 };
 
 use meridian_placement::{Comparison, History, Map};
-use meridian_world::{Moment, ServerId};
+use meridian_world::{Moment, RegionId, ServerId};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use self::state::{Standing, State};
@@ -170,9 +170,7 @@ impl Member {
             Comparison::NothingNew | Comparison::Overruled => {}
             Comparison::Overruling => return Err(self.halt(Error::Overruled)),
             Comparison::Disputed => {
-                let dispute = Dispute::between([cache.ledger.history, history.clone()]);
-                self.state.lock().dispute.get_or_insert(dispute);
-                return Err(self.halt(Error::Disputed));
+                return Err(self.dispute(Dispute::between([cache.ledger.history, history.clone()])));
             }
             Comparison::Longer => {
                 cache.ledger.history = history.merged_with(&cache.ledger.history);
@@ -180,6 +178,19 @@ impl Member {
             }
         }
         Ok(())
+    }
+
+    /// Halts the world, since the copy of `region` on `server` has forked from this server's.
+    pub fn halt_for_fork(&self, region: RegionId, server: ServerId) -> Error {
+        let listed = self.listings().remove(&server).map(|listing| listing.profile.name);
+        let other = listed.unwrap_or_else(|| format!("the server with id {server}"));
+        self.dispute(Dispute::Copies { region, servers: [self.name.clone(), other] })
+    }
+
+    /// Halts this server, and all others as soon as the directory can be told.
+    fn dispute(&self, dispute: Dispute) -> Error {
+        self.state.lock().dispute.get_or_insert(dispute);
+        self.halt(Error::Disputed)
     }
 
     /// Makes sure that the data folder has all of `history`. Unless that succeeds, the server must stop.

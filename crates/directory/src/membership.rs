@@ -10,7 +10,7 @@ use std::{
 };
 
 use meridian_placement::{History, Map};
-use meridian_world::{Moment, ServerId};
+use meridian_world::{Moment, RegionId, ServerId};
 use parking_lot::{Condvar, Mutex};
 
 use crate::{
@@ -39,6 +39,11 @@ impl SavedHistory {
     /// Takes in the history that another server has told of. An error means this one must stop.
     pub fn hear(&self, history: &History) -> Result<(), Error> {
         self.0.member.hear(history)
+    }
+
+    /// Halts the world, since the copy of `region` on `server` has forked from this server's.
+    pub fn halt_for_fork(&self, region: RegionId, server: ServerId) -> Error {
+        self.0.member.halt_for_fork(region, server)
     }
 }
 

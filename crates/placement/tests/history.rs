@@ -44,16 +44,6 @@ fn of_two_recoveries_that_were_both_built_on_neither_gives_way() {
     assert_eq!(other.compare(&recovered(1)), Comparison::Overruling);
 }
 
-/// Each has restarted once since, and the first has also taken in a server.
-#[test]
-#[should_panic(expected = "known issue L19")]
-fn two_worlds_that_each_went_on_from_one_backup_are_in_dispute() {
-    let (mut first, mut restored) = (grown_onto(&[1, 2, 3, 4]), grown_onto(&[1, 2, 3]));
-    first.note_change(REGION, Run { lineage: 0, restarts: 1 }, 1);
-    restored.note_change(REGION, Run { lineage: 0, restarts: 1 }, 2);
-    assert_eq!(first.compare(&restored), Comparison::Disputed, "known issue L19");
-}
-
 #[test]
 fn old_copies_are_passed_over_unless_they_restarted_and_took_changes() {
     let (old, forced) = (grown_onto(&[1, 2, 3]), with_change(recovered(1), 1, 1));
@@ -185,7 +175,7 @@ fn meet(one: &Folder, other: &Folder) -> Folder {
     use Comparison::*;
     let mut after = one.clone();
     match (one.history.compare(&other.history), other.history.compare(&one.history)) {
-        // No rule can mend that, and it has nothing to do with recoveries.
+        // Only their logs can show that, and it has nothing to do with recoveries.
         (NothingNew | Longer, NothingNew | Longer) if one.has_forked_from(other) => {}
         (NothingNew | Longer, NothingNew | Longer) => {
             after.learn_from(other);

@@ -9,8 +9,8 @@ use meridian_world::{Moment, RegionId, ServerId};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 
 use crate::{
-    Config, Counters, Event, Message, kept::KeptCopies, parts::Uploads, replica::SlowTogether,
-    roster::Roster, writes::Writes,
+    Config, Counters, Event, Fork, Message, kept::KeptCopies, parts::Uploads,
+    replica::SlowTogether, roster::Roster, writes::Writes,
 };
 
 pub(crate) struct Context {
@@ -44,6 +44,8 @@ pub(crate) struct Context {
     pub kept: KeptCopies,
     /// The number of the last forced recovery of each region that has had one.
     pub last_recoveries: BTreeMap<RegionId, u32>,
+    /// The first that was found.
+    pub fork: Option<Fork>,
 }
 
 impl Context {
@@ -68,6 +70,7 @@ impl Context {
             writes: Writes::new(config.max_write_bytes),
             kept: KeptCopies::default(),
             last_recoveries: BTreeMap::new(),
+            fork: None,
             config,
         }
     }

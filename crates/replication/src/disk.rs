@@ -31,7 +31,7 @@ use self::{
 };
 use crate::{Saved, Stored, Write, upkeep::Upkeep};
 
-const FORMAT: u64 = 3;
+const FORMAT: u64 = 4;
 /// The oldest format whose records can still be read.
 const OLDEST_FORMAT: u64 = 2;
 /// The engine's group for facts about the whole disk. No region's number is this large.

@@ -20,7 +20,20 @@ impl Position {
     pub const NONE: Self = Self { term: 0, index: 0 };
     /// Where the founders' snapshot stands.
     pub const GENESIS: Self = Self { term: 1, index: 1 };
+
+    /// Whether no log can have both. Within one, an index has one term, and terms never fall.
+    pub fn conflicts_with(self, other: Self) -> bool {
+        let (earlier, later) = (self.min(other), self.max(other));
+        earlier.term < later.term && earlier.index >= later.index
+    }
 }
+
+/// A restart of the group leaps at least this many terms. A voter that was just being removed isn't
+/// surveyed, and it and the lying disk may have held elections of which nobody else knows.
+pub(crate) const MIN_LEAP: u64 = 1000;
+
+/// The last position before a restart of the group, and the first after it.
+pub(crate) type Leap = [Position; 2];
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Entry {
@@ -39,11 +52,14 @@ pub(crate) enum Payload {
 }
 
 /// Everything up to a committed position.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Snapshot {
     pub position: Position,
     pub voters: Voters,
     pub state: Bytes,
+    /// The latest leaps up to there, the oldest first. Records and messages add them at their ends.
+    #[serde(skip)]
+    pub leaps: Vec<Leap>,
 }
 
 /// Tells a caller's entry, which may be empty, from the library's own empty one.
@@ -91,6 +107,11 @@ impl From<&eraftpb::Entry> for Entry {
 }
 
 impl Snapshot {
+    /// The start of a log.
+    pub fn genesis(voters: Voters, state: Bytes) -> Self {
+        Self { position: Position::GENESIS, voters, state, leaps: Vec::new() }
+    }
+
     /// The library refuses a snapshot that doesn't name its reader, so a stranger is named as a
     /// learner. Learners are otherwise known to their leader alone.
     pub fn for_reader(&self, reader: ReplicaId) -> eraftpb::Snapshot {
@@ -113,6 +134,7 @@ impl From<&eraftpb::Snapshot> for Snapshot {
             position: Position { term: metadata.term, index: metadata.index },
             voters: metadata.get_conf_state().voters.iter().copied().map(ReplicaId).collect(),
             state: snapshot.data.clone(),
+            leaps: Vec::new(),
         }
     }
 }

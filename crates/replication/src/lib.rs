@@ -12,6 +12,7 @@
 //! - When a majority has died, the best of *all* the members' disks starts the group afresh
 //!   (`survey.rs` has the rules, `replica/recovery.rs` the steps).
 //! - A lone voter has nobody to check its disk, so its restart is provisional (`replica/lone.rs`).
+//! - Several old disks can fork a log. That is noticed when the copies meet (`replica/fork.rs`).
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
@@ -45,5 +46,6 @@ pub use disk::{Disk, DiskError, OnDamage};
 pub use kept::KeptCopy;
 pub use message::Message;
 pub use record::{MemoryDisk, Saved, Stored, Write};
+pub use replica::Fork;
 pub use replicas::{Event, ProposeError, Replicas};
 pub use status::{ForceError, Obstacle, Risk, Role, Status};

@@ -2,12 +2,16 @@
 
 use std::collections::VecDeque;
 
+use bytes::Bytes;
 use raft::{GetEntriesContext, RaftState, StorageError, eraftpb};
 
 use crate::{
-    entry::{Entry, Payload, Position, Snapshot},
+    entry::{Entry, Leap, MIN_LEAP, Payload, Position, Snapshot},
     voters::{ReplicaId, Voters},
 };
+
+/// A snapshot remembers this many leaps. A copy that forked before them may pass for one that lags.
+const MAX_LEAPS: usize = 256;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Log {
@@ -55,6 +59,20 @@ impl Log {
         }
     }
 
+    /// The leaps that the snapshot covers.
+    pub fn leaps(&self) -> &[Leap] {
+        self.snapshot.as_ref().map_or(&[], |snapshot| &snapshot.leaps)
+    }
+
+    /// Whether `position` can't be in any log that agrees with this one up to the index `sure_to`.
+    pub fn rules_out(&self, position: Position, sure_to: u64) -> bool {
+        let conflicts = |own: &Position| own.conflicts_with(position);
+        match self.position_at(position.index.min(sure_to)) {
+            Some(own) => conflicts(&own),
+            None => self.leaps().iter().flatten().chain([&self.base]).any(conflicts),
+        }
+    }
+
     /// The entries after `index`, which must lie within the log.
     pub fn after(&self, index: u64) -> impl Iterator<Item = &Entry> {
         self.entries.range((index - self.base.index) as usize..)
@@ -91,6 +109,16 @@ impl Log {
             self.changes.push((index, voters.clone()));
         }
         self.entries.push_back(entry);
+    }
+
+    /// A snapshot with the `state` after `index`, which must lie beyond the present one.
+    pub fn snapshot_at(&self, index: u64, state: Bytes) -> Snapshot {
+        let at = |index| self.position_at(index).expect("the log holds all after its snapshot");
+        let steps = (self.snapshot_index()..index).map(|before| [at(before), at(before + 1)]);
+        let mut leaps = self.leaps().to_vec();
+        leaps.extend(steps.filter(|[before, after]| after.term >= before.term + MIN_LEAP));
+        leaps.drain(..leaps.len().saturating_sub(MAX_LEAPS));
+        Snapshot { position: at(index), voters: self.voters_at(index).into(), state, leaps }
     }
 
     /// Takes a newer snapshot of this same log. Of the entries that it covers, keeps those that a

@@ -6,7 +6,7 @@ use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    entry::{Entry, Position, Snapshot},
+    entry::{Entry, Leap, Position, Snapshot},
     parts::{Part, Receipt},
     replica::AfterSave,
     roster::Sender,
@@ -19,6 +19,8 @@ use crate::{
 pub struct Message {
     pub(crate) region: RegionId,
     pub(crate) lineage: u64,
+    /// How far its sender has committed, which shows whether the two logs have forked.
+    pub(crate) committed: Position,
     pub(crate) from: ReplicaId,
     pub(crate) to: ReplicaId,
     pub(crate) sender: Sender,
@@ -97,6 +99,8 @@ pub(crate) struct RaftMessage {
     context: Bytes,
     entries: Vec<Entry>,
     snapshot: Option<Box<Snapshot>>,
+    /// The snapshot's, for which the library has no place.
+    pub leaps: Vec<Leap>,
 }
 
 /// The kinds that travel. The rest are local commands, or features that we don't use.
@@ -123,12 +127,17 @@ impl From<eraftpb::Message> for RaftMessage {
             rejection: message.reject.then_some(message.reject_hint),
             entries: message.entries.iter().map(Entry::from).collect(),
             snapshot: message.snapshot.as_ref().map(|snapshot| Box::new(snapshot.into())),
+            leaps: Vec::new(),
             context: message.context,
         }
     }
 }
 
 impl RaftMessage {
+    pub fn term(&self) -> u64 {
+        self.term
+    }
+
     pub fn snapshot_bytes(&self) -> usize {
         self.snapshot.as_ref().map_or(0, |snapshot| snapshot.state.len())
     }

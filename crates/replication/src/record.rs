@@ -7,7 +7,7 @@ use meridian_world::RegionId;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    entry::{Entry, Position, Snapshot},
+    entry::{Entry, Leap, Position, Snapshot},
     log::Log,
 };
 
@@ -119,18 +119,27 @@ impl Base {
 }
 
 impl Record {
-    /// What format 3 added to the header comes last. So a log that was begun in format 2 can hold
-    /// records of both kinds.
+    /// What format 3 added to the header comes last, and then what format 4 added to a snapshot. So
+    /// a log that was begun in an earlier format can hold records of each kind.
     pub fn encode(&self) -> postcard::Result<Vec<u8>> {
         let additions = (self.header.alone_since, self.header.newest_revision);
-        postcard::to_extend(&(self, additions), Vec::with_capacity(self.size_bytes()))
+        let leaps: &[Leap] = match &self.base {
+            Base::Snapshot(snapshot) | Base::LastPart(_, snapshot) => &snapshot.leaps,
+            Base::Earlier | Base::Nothing | Base::Part(..) => &[],
+        };
+        postcard::to_extend(&(self, additions, leaps), Vec::with_capacity(self.size_bytes()))
     }
 
     pub fn decode(bytes: &[u8]) -> postcard::Result<Self> {
-        let (mut record, additions): (Self, _) = postcard::take_from_bytes(bytes)?;
-        if !additions.is_empty() {
+        let (mut record, mut rest): (Self, _) = postcard::take_from_bytes(bytes)?;
+        if !rest.is_empty() {
             let header = &mut record.header;
-            (header.alone_since, header.newest_revision) = postcard::from_bytes(additions)?;
+            ((header.alone_since, header.newest_revision), rest) = postcard::take_from_bytes(rest)?;
+        }
+        if let Base::Snapshot(snapshot) | Base::LastPart(_, snapshot) = &mut record.base
+            && !rest.is_empty()
+        {
+            snapshot.leaps = postcard::from_bytes(rest)?;
         }
         Ok(record)
     }

@@ -10,7 +10,7 @@ use meridian_placement::Run;
 use meridian_world::{Moment, RegionId, ServerId};
 
 use crate::{
-    Config, Counters, ForceError, KeptCopy, Message, Saved, Status, Stored, Write,
+    Config, Counters, ForceError, Fork, KeptCopy, Message, Saved, Status, Stored, Write,
     context::{Context, Quota},
     domains::Domains,
     kept::KeptCopies,
@@ -275,6 +275,12 @@ impl Replicas {
     /// Deletes one of those for good.
     pub fn drop_kept_copy(&mut self, copy: KeptCopy) {
         self.context.kept.discard(&mut self.context.writes, copy);
+    }
+
+    /// A copy elsewhere that has forked from one here, if any has been met. Neither has harmed the
+    /// other, but the shell should stop: only an operator can say which is the world's.
+    pub fn fork(&self) -> Option<Fork> {
+        self.context.fork
     }
 
     /// Takes a message from the server `from`.

@@ -36,6 +36,11 @@ impl ReplicaId {
         ServerId(self.0 as u32)
     }
 
+    /// Random, but for a founder's.
+    pub fn tag(self) -> u32 {
+        (self.0 >> 32) as u32
+    }
+
     fn new(tag: u32, server: ServerId) -> Self {
         Self(u64::from(tag) << 32 | u64::from(server.0))
     }

@@ -10,7 +10,6 @@ use meridian_world::RegionId;
 
 use crate::{
     Write,
-    entry::Snapshot,
     record::{Base, Header, Record, WriteId},
 };
 
@@ -58,19 +57,15 @@ impl Writes {
     /// A record with a snapshot makes all before it garbage, entries included. So its own entries
     /// stay with its last part, and a crash leaves either the old log or the whole new one.
     fn push_in_parts(&mut self, mut record: Record) {
-        if let Base::Snapshot(Snapshot { position, voters, state }) = &mut record.base {
-            let mut count = 0;
+        if let Base::Snapshot(snapshot) = &mut record.base {
+            let (state, mut count) = (&mut snapshot.state, 0);
             while state.len() > self.max_bytes {
                 let (header, base) =
                     (Header::default(), Base::Part(count, state.split_to(self.max_bytes)));
                 self.gather(Record { region: record.region, header, base, entries: Vec::new() });
                 count += 1;
             }
-            let rest = Snapshot {
-                position: *position,
-                voters: mem::take(voters),
-                state: mem::take(state),
-            };
+            let rest = mem::take(snapshot);
             record.base =
                 if count == 0 { Base::Snapshot(rest) } else { Base::LastPart(count, rest) };
         }

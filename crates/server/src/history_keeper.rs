@@ -1,7 +1,8 @@
 //! What a server needs of whoever keeps the world's history in its data folder.
 
-use anyhow::Result;
+use anyhow::{Error, Result, anyhow};
 use meridian_placement::History;
+use meridian_world::{RegionId, ServerId};
 
 /// The host's thread waits for these calls, so they may wait for the disk, but not for a network.
 /// An error stops the server.
@@ -11,6 +12,9 @@ pub trait HistoryKeeper: Send {
 
     /// Decides whether the server may go on, now that a peer has told of this `history`.
     fn hear(&self, history: &History) -> Result<()>;
+
+    /// Learns that the copy of `region` on `server` has forked from this server's, which must stop.
+    fn halt_for_fork(&self, region: RegionId, server: ServerId) -> Error;
 }
 
 pub(crate) struct NoKeeper;
@@ -22,5 +26,9 @@ impl HistoryKeeper for NoKeeper {
 
     fn hear(&self, _: &History) -> Result<()> {
         Ok(())
+    }
+
+    fn halt_for_fork(&self, region: RegionId, server: ServerId) -> Error {
+        anyhow!("the copy of region {region} on server {server} has forked from this server's")
     }
 }

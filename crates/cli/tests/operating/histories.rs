@@ -45,8 +45,12 @@ fn start_with_empty_directory(stage: &mut Stage, servers: &[usize]) {
 
 /// Copies the first server's folder and the directory's, and leaves all off.
 fn back_up(stage: &mut Stage) {
+    back_up_folders(stage, &[DIRECTORY, FIRST_SERVER]);
+}
+
+fn back_up_folders(stage: &mut Stage, folders: &[&str]) {
     cut_power(stage);
-    for folder in [DIRECTORY, FIRST_SERVER].map(|it| path(stage, it)) {
+    for folder in folders.iter().map(|it| path(stage, it)) {
         output_of(Command::new("cp").arg("-a").arg(&folder).arg(folder.with_extension("other")))
             .unwrap();
     }
@@ -139,6 +143,34 @@ fn changes_on_copies_that_a_forgotten_recovery_passed_over_stay_until_the_operat
     assert_eq!(objects(&stage), [1, 3]);
     stage.run("salvage --all aside given-up.jsonl").unwrap();
     assert_says(&fs::read_to_string(path(&stage, "given-up.jsonl")).unwrap(), r#""id":2,"#);
+}
+
+#[test]
+fn a_restored_site_that_meets_a_later_server_stops_until_the_operator_chooses() {
+    const SITE: [&str; 4] = [DIRECTORY, FIRST_SERVER, "server-1", "server-2"];
+    let mut stage = Stage::new(3);
+    create(&stage, 1);
+    back_up_folders(&mut stage, &SITE);
+    start(&mut stage, &[0, 1, 2]);
+    add_servers(&mut stage, 1);
+    create(&stage, 2);
+
+    cut_power(&mut stage);
+    SITE.into_iter().for_each(|folder| swap(&stage, folder));
+    start(&mut stage, &[0, 1, 2]);
+    create(&stage, 3);
+    stage.cluster.restart(3).unwrap();
+    eventually("a dispute", || {
+        let Ok(status) = stage.cluster.status() else { return false };
+        status.dispute.is_some_and(|said| said.contains("server-3"))
+            && status.servers.iter().all(|server| server.health.is_none())
+    });
+
+    cut_power(&mut stage);
+    fs::rename(path(&stage, "server-3"), path(&stage, "aside")).unwrap();
+    start_with_empty_directory(&mut stage, &[0, 1, 2, 3]);
+    stage.settle();
+    assert_eq!(objects(&stage), [1, 3]);
 }
 
 /// Recovery is forced on server 0, which is then lost with the directory. It is forced on the others too.

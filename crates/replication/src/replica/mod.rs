@@ -5,6 +5,7 @@
 
 mod congestion;
 mod election;
+mod fork;
 mod leader;
 mod lone;
 mod membership;
@@ -27,6 +28,7 @@ use raft::{
 };
 use smallvec::SmallVec;
 
+pub use self::fork::Fork;
 use self::{
     election::ElectionTimer,
     leader::LeaderState,
@@ -38,7 +40,7 @@ pub(crate) use self::{progress::AfterSave, slow_voters::SlowTogether};
 use crate::{
     Bug, Event, Message, Role, Status,
     context::Context,
-    entry::{Position, Snapshot},
+    entry::{Leap, Position, Snapshot},
     log::Log,
     message::Body,
     record::{Base, Header},
@@ -67,6 +69,8 @@ pub(crate) struct Replica {
     early_votes: BTreeMap<ServerId, eraftpb::Message>,
     /// The last term for which a leader told it to stand.
     summoned_for: u64,
+    /// Those of the last snapshot that it was sent, until the library has taken the snapshot.
+    offered_leaps: Vec<Leap>,
     search: Search,
     witnesses: Witnesses,
     /// Present while the library takes this replica for the leader.
@@ -93,6 +97,7 @@ impl Replica {
             raft_heard_at: cx.now,
             summoned_for: 0,
             early_votes: BTreeMap::new(),
+            offered_leaps: Vec::new(),
             search: Search::default(),
             witnesses: Witnesses::default(),
             leader_state: None,
@@ -107,7 +112,7 @@ impl Replica {
             return;
         }
         let voters = servers.iter().copied().map(ReplicaId::founder).collect();
-        let snapshot = Snapshot { position: Position::GENESIS, voters, state: genesis };
+        let snapshot = Snapshot::genesis(voters, genesis);
         let Position { term, index: commit } = snapshot.position;
         let header = Header { term, commit, ..Header::default() };
         let log = Log::starting_at(Some(snapshot.clone()));
@@ -132,6 +137,10 @@ impl Replica {
             cx.kept.keep(&mut cx.writes, self.region, self.header, self.raft.store());
             self.delete_copy(cx, Header { lineage: message.lineage, ..Header::default() });
         }
+        if self.has_forked_from(cx, &message) {
+            cx.fork.get_or_insert(Fork { region: self.region, server: message.from.server() });
+            return;
+        }
         if cx.is_disk_behind() && message.payload_bytes() > 0 {
             cx.counters.appends_shed += 1;
             return;
@@ -145,7 +154,8 @@ impl Replica {
             _ if self.is_passed_over(cx) => {}
             Body::Fence(fence) => self.handle_fence(cx, from, to, fence),
             _ if to != self.id() => {}
-            Body::Raft(raft) => {
+            Body::Raft(mut raft) => {
+                self.offered_leaps = mem::take(&mut raft.leaps);
                 if let Some(message) = raft.unpack(from, to) {
                     self.handle_raft(cx, message);
                 }
@@ -225,6 +235,7 @@ impl Replica {
             // The library refuses to vote for as long as it believes in a leader.
             self.raft.leader_id = raft::INVALID_ID;
         }
+        self.avoid_learners_term(&mut message);
         let (from, kind, term) = (ReplicaId(message.from), message.msg_type, message.term);
         if !matches!(kind, MessageType::MsgRequestPreVote | MessageType::MsgRequestPreVoteResponse)
         {
@@ -324,7 +335,15 @@ impl Replica {
 
     fn address(&self, cx: &Context, to: ReplicaId, body: Body) -> Message {
         let (region, lineage, sender) = (self.region, self.header.lineage, cx.roster.own);
-        Message { region, lineage, from: self.id(), to, sender, body }
+        Message {
+            region,
+            lineage,
+            committed: self.last_committed(),
+            from: self.id(),
+            to,
+            sender,
+            body,
+        }
     }
 
     fn id(&self) -> ReplicaId {

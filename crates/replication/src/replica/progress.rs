@@ -13,7 +13,7 @@ use crate::{
     context::Context,
     entry::{Entry, Payload, Position, Snapshot},
     log::Log,
-    message::Body,
+    message::{Body, RaftMessage},
     record::{Base, Record, WriteId},
     voters::{ReplicaId, Voters},
 };
@@ -77,8 +77,7 @@ impl Replica {
             return;
         };
         let log = self.raft.mut_store();
-        let position = log.position_at(index).expect("the log holds all after its snapshot");
-        let snapshot = Snapshot { position, voters: log.voters_at(index).into(), state };
+        let snapshot = log.snapshot_at(index, state);
         let rest = log.after(index).cloned().collect();
         log.compact(snapshot.clone());
         self.plan_snapshot(cx, snapshot.state.len());
@@ -134,7 +133,9 @@ impl Replica {
     }
 
     pub(super) fn save_log(&mut self, cx: &mut Context) {
-        if let Some(snapshot) = self.raft.snap().map(Snapshot::from) {
+        if let Some(snapshot) = self.raft.snap() {
+            let snapshot =
+                Snapshot { leaps: mem::take(&mut self.offered_leaps), ..snapshot.into() };
             *self.raft.mut_store() = Log::starting_at(Some(snapshot.clone()));
             self.raft.raft_log.stable_snap(snapshot.position.index);
             self.save(cx, Base::Snapshot(snapshot), Vec::new());
@@ -215,7 +216,11 @@ impl Replica {
             }
             let is_urgent = is_successors_request(&message);
             let is_in_parts = message.get_snapshot().data.len() > cx.config.part_bytes;
-            let body = Body::Raft(message.into());
+            let mut message = RaftMessage::from(message);
+            if kind == MessageType::MsgSnapshot {
+                message.leaps = self.log().leaps().to_vec();
+            }
+            let body = Body::Raft(message);
             match kind {
                 _ if is_urgent => self.send(cx, to, body),
                 MessageType::MsgAppendResponse if cx.config.has_bug(Bug::AckBeforeFsync) => {

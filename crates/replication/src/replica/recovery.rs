@@ -19,7 +19,7 @@ use super::{Replica, set_voters};
 use crate::{
     ForceError, Obstacle, Risk,
     context::Context,
-    entry::{Entry, Payload, Position, Snapshot},
+    entry::{Entry, MIN_LEAP, Payload, Position, Snapshot},
     log::Log,
     message::Body,
     record::{Base, Header},
@@ -27,9 +27,6 @@ use crate::{
     voters::{ReplicaId, Voters},
 };
 
-/// A fence leaps this many terms. A voter that was just being removed isn't surveyed, and it and
-/// the lying disk may have held elections of which nobody else knows.
-const FENCE_LEAP: u64 = 1000;
 /// Voters that could elect a leader, all answer, and still haven't in this many election timeouts
 /// are stuck: one may not know that it was promoted. Recovery is always safe, so it takes over.
 const STALEMATE_TIMEOUTS: u32 = 5;
@@ -279,7 +276,7 @@ impl Replica {
 
     /// The run of the region in which this log ends. Each restart leaps, and so begins another.
     pub fn run(&self) -> Run {
-        Run { lineage: self.lineage_number(), restarts: self.log().last().term / FENCE_LEAP }
+        Run { lineage: self.lineage_number(), restarts: self.log().last().term / MIN_LEAP }
     }
 
     /// The servers that have been heard, if this copy would restart but for having been passed over.
@@ -324,7 +321,7 @@ impl Replica {
 
     fn start_empty(&mut self, cx: &mut Context, state: Bytes) {
         let voters = [self.id()].into_iter().collect();
-        let snapshot = Snapshot { position: Position::GENESIS, voters, state };
+        let snapshot = Snapshot::genesis(voters, state);
         let Position { term, index: commit } = snapshot.position;
         let header = Header { term: term.max(self.raft.term), commit, ..self.header };
         self.begin_life(cx, Log::starting_at(Some(snapshot.clone())), header);
@@ -362,7 +359,7 @@ impl Replica {
 
     fn bid(&mut self, cx: &mut Context, highest_term: u64, awaited: Voters) {
         cx.counters.recoveries_begun += 1;
-        let fence = Fence { term: highest_term + FENCE_LEAP, position: self.log().last() };
+        let fence = Fence { term: self.leap_from(highest_term), position: self.log().last() };
         self.retire(cx, fence.term);
         self.search.bid = Some(Bid { fence, awaited, promised: Voters::new() });
         self.send_fences(cx);

@@ -12,6 +12,7 @@ use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use super::{
     ledger::{ASTRAY, Chain, Ledger},
     map::Map,
+    tree::Tree,
 };
 use crate::{
     Config, Counters, Event, MemoryDisk, Message, Replicas, Role, Saved, Status, Write,
@@ -48,6 +49,8 @@ pub struct Cluster {
     /// they are first committed.
     pub is_redundant: bool,
     pub ledgers: Vec<Ledger>,
+    /// Takes the place of the ledgers, in a run in which so many disks lie that logs may fork.
+    pub tree: Option<Tree>,
     /// The chance that a leader is given an entry at each tick.
     pub load: f64,
     /// How many bytes each snapshot has after its state.
@@ -97,6 +100,8 @@ pub struct Process {
     pub heard_at_ms: BTreeMap<usize, u64>,
     /// The regions that it leads, and the lineage to mark their entries with.
     pub leading: BTreeMap<RegionId, u64>,
+    /// The states of the leaders that have dismissed it from any region.
+    dismissed_from: Vec<Chain>,
     /// The write that the disk is busy with, and when it will be done.
     writing: Option<(Write, u64)>,
 }
@@ -167,6 +172,7 @@ impl Cluster {
             true_domains: "",
             is_redundant: false,
             ledgers: map.placement.iter().map(|_| Ledger::default()).collect(),
+            tree: None,
             load: 1.0,
             padding_bytes: 0,
             checks_disks: false,
@@ -209,6 +215,7 @@ impl Cluster {
             states: BTreeMap::new(),
             heard_at_ms: BTreeMap::new(),
             leading: BTreeMap::new(),
+            dismissed_from: Vec::new(),
             writing: None,
         });
     }
@@ -357,7 +364,7 @@ impl Cluster {
         }
     }
 
-    fn processes(&self) -> impl Iterator<Item = &Process> {
+    pub fn processes(&self) -> impl Iterator<Item = &Process> {
         self.servers.iter().filter_map(|server| server.process.as_ref())
     }
 
@@ -461,7 +468,14 @@ impl Cluster {
                 |write| (write, self.now_ms + self.rng.random_range(fsync_ms / 2..=fsync_ms));
             process.writing = process.replicas.poll_write().map(timed);
         }
+        let is_true = self.tree.is_some() || process.replicas.fork().is_none();
+        assert!(is_true, "a committed entry was lost or forked, or so a server says");
         while let Some((to, message)) = process.replicas.poll_message() {
+            if let (Body::Dismissal(_), Some(dismissed)) =
+                (&message.body, &mut self.servers[to.0 as usize].process)
+            {
+                dismissed.dismissed_from.extend(process.states.get(&message.region));
+            }
             self.send(server, to.0 as usize, message);
         }
     }
@@ -472,18 +486,23 @@ impl Cluster {
                 let (bytes, state) = (state.clone(), Chain::decode(&state));
                 let rest = &bytes[state.encode().len()..];
                 assert!(rest == padding(rest.len()), "a snapshot was garbled");
+                let before = process.states.insert(region, state).unwrap_or_default();
+                if let Some(tree) = &self.tree {
+                    return assert!(tree.extends(state, before), "a copy was overwritten");
+                }
                 let is_known =
                     self.is_astray(server, state) || self.ledgers[region.index()].has(state);
                 assert!(
                     is_known,
                     "a snapshot holds what was never committed, or was lost or forked"
                 );
-                process.states.insert(region, state);
             }
             Event::Committed { region, entry } => {
                 let state = process.states.get_mut(&region).expect("it was restored");
                 let before = std::mem::replace(state, state.then(&entry));
-                if !self.is_astray(server, *state)
+                if let Some(tree) = &mut self.tree {
+                    tree.witness(before, &entry);
+                } else if !self.is_astray(server, *state)
                     && self.ledgers[region.index()].witness(before, *state)
                 {
                     self.check_commit(region, &entry);
@@ -505,7 +524,12 @@ impl Cluster {
             }
             Event::Deposed { region } => assert!(process.leading.remove(&region).is_some()),
             Event::Removed { region } => {
-                assert!(process.states.remove(&region).is_some());
+                let state = process.states.remove(&region).expect("it had a copy");
+                if let Some(tree) = &self.tree {
+                    let is_kept = process.replicas.kept_copies().any(|it| it.region == region);
+                    let is_spare = process.dismissed_from.iter().any(|it| tree.extends(*it, state));
+                    assert!(is_kept || is_spare, "a copy was dismissed by its rival");
+                }
                 assert!(!process.leading.contains_key(&region));
             }
         }

@@ -7,7 +7,6 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use bytes::Bytes;
 use meridian_world::{RegionId, ServerId};
 use raft_engine::Engine;
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
@@ -258,7 +257,7 @@ fn a_log_counts_as_the_only_copy_until_a_second_voter_has_saved_a_commit() {
         disk.write(&[Write { id: WriteId(1), records, size_bytes: 0 }]).unwrap();
         OnDamage::choose(folder.path(), 3)
     };
-    let snapshot = Snapshot { position: position(1), voters: voters(3), state: Bytes::new() };
+    let snapshot = Snapshot { position: position(1), voters: voters(3), ..Snapshot::default() };
     let change = |index, count| Some((index, Payload::Voters(voters(count))));
     assert_eq!(save(1, Base::Snapshot(snapshot), None), OnDamage::SetAside);
     assert_eq!(save(1, Base::Earlier, change(2, 1)), OnDamage::Refuse, "a forced recovery");

@@ -20,8 +20,8 @@ const REGRESSIONS: &[u64] = &[
     99_489, 347_670,
 ];
 
-struct Trial {
-    cluster: Cluster,
+pub struct Trial {
+    pub cluster: Cluster,
     copies: usize,
     backups: Vec<Vec<MemoryDisk>>,
     /// Whether every region has had at least two full copies, without which no disk may lie.
@@ -31,7 +31,7 @@ struct Trial {
 }
 
 impl Trial {
-    fn new(seed: u64, tune: Tune) -> Self {
+    pub fn new(seed: u64, tune: Tune) -> Self {
         let mut rng = SmallRng::seed_from_u64(seed);
         let servers = rng.random_range(3..=6);
         let copies = *[1, 2, 3, 3, 3, 3].choose(&mut rng).unwrap();
@@ -74,7 +74,7 @@ impl Trial {
         });
     }
 
-    fn inject(&mut self) {
+    pub fn inject(&mut self) {
         let cluster = &mut self.cluster;
         let (count, rng) = (cluster.servers.len(), &mut cluster.rng);
         let (server, other) = (rng.random_range(0..count), rng.random_range(0..count));
@@ -123,7 +123,7 @@ impl Trial {
     }
 
     /// Changes a placement, and tells only some of the servers.
-    fn move_region(&mut self) {
+    pub fn move_region(&mut self) {
         let cluster = &mut self.cluster;
         let count = cluster.servers.len();
         let regions = if cluster.rng.random_bool(0.2) {
@@ -142,7 +142,7 @@ impl Trial {
         }
     }
 
-    fn heal(&mut self) {
+    pub fn heal(&mut self) {
         let cluster = &mut self.cluster;
         cluster.network.cuts.clear();
         cluster.network.mishaps = 0.0;

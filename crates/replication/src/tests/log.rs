@@ -1,6 +1,5 @@
 //! One log, alone.
 
-use bytes::Bytes;
 use meridian_world::RegionId;
 use raft::{GetEntriesContext, Storage};
 
@@ -9,11 +8,11 @@ use crate::{
     entry::{Entry, Payload, Position, Snapshot},
     log::Log,
     record::{Base, Header, Record},
-    voters::{ReplicaId, Voters},
+    voters::ReplicaId,
 };
 
 fn snapshot(index: u64) -> Snapshot {
-    Snapshot { position: Position { term: 1, index }, voters: Voters::new(), state: Bytes::new() }
+    Snapshot { position: Position { term: 1, index }, ..Snapshot::default() }
 }
 
 fn entry(index: u64, payload: Payload) -> Entry {
@@ -63,4 +62,20 @@ fn a_record_that_leaves_a_gap_or_goes_under_the_snapshot_is_damage() {
         let record = Record { region: RegionId(0), header: Header::default(), base, entries };
         assert_eq!((stored.replay(record).is_ok(), stored.is_empty()), (fits, !fits));
     }
+}
+
+#[test]
+fn a_snapshot_on_disk_still_rules_out_what_was_committed_past_one_of_its_restarts() {
+    let mut log = Log::starting_at(Some(snapshot(1)));
+    for (index, term) in (2..).zip([1, 1, 5_000, 5_000, 5_001]) {
+        log.append(Entry { position: Position { term, index }, payload: data() });
+    }
+    let (base, entries) = (Base::Snapshot(log.snapshot_at(6, Default::default())), Vec::new());
+    let record = Record { region: RegionId(0), header: Header::default(), base, entries };
+    let mut stored = Stored::default();
+    stored.replay(Record::decode(&record.encode().unwrap()).unwrap()).unwrap();
+    let rules_out =
+        |(term, index)| stored.regions[&RegionId(0)].1.rules_out(Position { term, index }, 6);
+    assert_eq!([(1, 3), (5_000, 4), (5_001, 9)].map(rules_out), [false; 3]);
+    assert_eq!([(1, 4), (3_000, 4), (5_000, 3), (9_000, 5), (5_000, 9)].map(rules_out), [true; 5]);
 }

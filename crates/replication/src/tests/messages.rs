@@ -1,6 +1,5 @@
 //! What one replica makes of a message that was made by hand: a late one, or one that is wrong.
 
-use bytes::Bytes;
 use meridian_world::{Moment, RegionId, ServerId};
 use raft::eraftpb::{self, MessageType};
 
@@ -72,7 +71,15 @@ impl Follower {
 }
 
 fn message(from: ReplicaId, to: ReplicaId, body: Body) -> Message {
-    Message { region: RegionId(0), lineage: 0, from, to, sender: Default::default(), body }
+    Message {
+        region: RegionId(0),
+        lineage: 0,
+        committed: Position::NONE,
+        from,
+        to,
+        sender: Default::default(),
+        body,
+    }
 }
 
 /// From server 4, which holds nothing.
@@ -145,7 +152,7 @@ fn a_snapshot_without_what_was_committed_after_it_does_not_pass_for_a_copy() {
     let mut follower = Follower::new();
     let term = follower.report().term;
     let (position, voters) = (Position { term, index: 500 }, (0..3).map(founder).collect());
-    let snapshot = Snapshot { position, voters, state: Bytes::new() }.for_reader(founder(1));
+    let snapshot = Snapshot { position, voters, ..Snapshot::default() }.for_reader(founder(1));
     let snapshot = eraftpb::Message {
         msg_type: MessageType::MsgSnapshot,
         term,

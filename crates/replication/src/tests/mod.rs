@@ -7,6 +7,7 @@ mod damage;
 mod disk;
 mod domains;
 mod faults;
+mod forks;
 mod fuzz;
 mod impossible;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "a real disk")]
@@ -20,4 +21,5 @@ mod moves;
 mod old_folders;
 mod orderings;
 mod stories;
+mod tree;
 mod wider_faults;
