@@ -50,6 +50,29 @@ The fuzzer also found:
 
 No mutant of a client's bytes broke anything. Stamps and versions now saturate too, as a precaution.
 
+## A whole run
+
+This is `FUZZ_THREADS=6 FUZZ_SEED=3831863961 scripts/fuzz` at dc311fb, which took three minutes.
+
+| ten million | go through | accepted | most held |
+| --- | --- | --- | --- |
+| client requests | a real front and its regions, as a player and as a service | 44% | 0.7 MB |
+| tokens | verifying, both signed afresh and forged | 14% | 3.1 MB |
+| WebSocket upgrades | both ends' parsers | 29% | 15 kB |
+| WebSocket framing | both ends' decoders, in reads of any length | 36% | 60 kB |
+| server messages | a real session, and both readers of frames | 38% | 0.1 MB |
+| links and greetings | splitting, and the greeting's checks | 20% | 31 kB |
+| peer packets | a real host, its regions, and its front's mirror and gateway | 50% | 0.5 MB |
+| Raft messages | decoding, and the checks of their form | 41% | 0.1 MB |
+| log records | decoding and replay | 45% | 0.3 MB |
+| region snapshots | decoding | 44% | 1.6 MB |
+| directory documents | decoding, and then the map, the status and the planner | 12% | 1.4 MB |
+| backup files | reading | 15% | 54 kB |
+| scripts | reading the moves | 9% | 0.1 MB |
+| world configs | reading, and writing again | 12% | 1.3 MB |
+
+That run found the overflow in peer packets. Their row is from the same seed after the fix, and 60 million more then passed. So did all fourteen with `FUZZ_SEED=2958513627`, at about 2edcfad.
+
 ## Coverage guidance
 
 It was added later, for the fifteen targets that keep no state. cargo-fuzz would need a program and a public entry for each. Instead `scripts/fuzz --guided`
