@@ -33,6 +33,8 @@ pub(crate) struct Report {
     pub is_preferred: bool,
     pub is_voter: bool,
     pub has_leader: bool,
+    /// Whether it waits for its disk, as any vote that it has given does.
+    pub is_saving: bool,
     /// The last to have joined the cluster, as far as it knows.
     pub newest_server: ServerId,
 }
@@ -144,6 +146,12 @@ impl Survey<'_> {
         let voters = reports.filter(|report| report.is_voter).map(|report| report.replica.server());
         is_majority(voters.clone().count(), members.len())
             && self.domains.are_spread(voters) == self.domains.are_spread(members.iter().copied())
+    }
+
+    /// Whether every other voter that answers is still saving this replica's term.
+    pub fn awaits_disks(&self) -> bool {
+        let mut voters = self.others.iter().filter(|report| report.is_voter).peekable();
+        voters.peek().is_some() && voters.all(|it| it.is_saving && it.term == self.own.term)
     }
 
     pub fn highest_term(&self) -> u64 {

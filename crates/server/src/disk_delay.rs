@@ -65,5 +65,7 @@ mod tests {
     #[test]
     fn the_parts_of_a_large_snapshot_may_each_take_longer() {
         assert_eq!(delay_after(64 << 20, &[(0, 3), (3, 6), (6, 9), (9, 12)]), 0);
+        // 400 MB and more, at under 20 MB a second.
+        assert_eq!(delay_after(64 << 20, &Vec::from_iter((0..7).map(|n| (4 * n, 4 * n + 4)))), 0);
     }
 }

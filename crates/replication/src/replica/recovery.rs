@@ -112,6 +112,7 @@ impl Replica {
                 == Some(cx.config.me),
             is_voter: self.is_voter(),
             has_leader: self.leader(cx).is_some(),
+            is_saving: !self.unsaved.is_empty(),
             newest_server: cx.servers.iter().copied().fold(cx.config.me, Ord::max),
         }
     }
@@ -371,7 +372,7 @@ impl Replica {
         }
     }
 
-    fn survey<'a>(&'a self, cx: &'a Context) -> Survey<'a> {
+    pub(super) fn survey<'a>(&'a self, cx: &'a Context) -> Survey<'a> {
         let fresh = self.search.reports.iter().filter(|it| cx.now - it.at < cx.config.lease());
         // Voters that aren't known to be committed may be so all the same.
         let later = self.log().voters_after(self.applied()).cloned();

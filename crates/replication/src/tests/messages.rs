@@ -93,6 +93,7 @@ fn question() -> Body {
         is_preferred: false,
         is_voter: false,
         has_leader: false,
+        is_saving: false,
         newest_server: ServerId(4),
     })
 }

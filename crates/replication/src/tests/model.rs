@@ -119,6 +119,7 @@ impl Server {
             is_preferred: false,
             is_voter: false,
             has_leader: false,
+            is_saving: false,
             newest_server: ServerId(0),
         }
     }

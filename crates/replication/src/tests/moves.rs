@@ -150,6 +150,7 @@ impl Moving {
             is_preferred: false,
             is_voter: false,
             has_leader: false,
+            is_saving: false,
             newest_server: ServerId(if is_map_hidden { 0 } else { state.newest[server] as u32 }),
         }
     }

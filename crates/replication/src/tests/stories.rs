@@ -183,6 +183,20 @@ fn an_election_succeeds_on_disks_slower_than_its_timeout() {
 }
 
 #[test]
+fn an_election_waits_for_a_vote_that_is_being_saved_and_does_not_begin_again() {
+    for (seed, slow) in (0..20).zip([1, 2].into_iter().cycle()) {
+        let mut cluster = Cluster::found(seed, 3, &[&[0, 1, 2]], USUAL);
+        cluster.converge(200);
+        cluster.servers[slow].fsync_ms = 2_000;
+        cluster.run(3_000);
+        cluster.kill(0);
+        // One election timeout, the write that is under way, the vote, and the first entry.
+        let limit_ms = 1_000 + 3 * 2_000;
+        assert!(cluster.run_until(limit_ms, |it| it.totals()["leaderships"] == 2), "seed {seed}");
+    }
+}
+
+#[test]
 fn a_stall_of_the_whole_machine_causes_no_election() {
     let mut cluster = running(&[0, 1, 2]);
     for (server, stall_ms) in [(0, 5_100), (1, 5_000), (2, 5_000)] {
