@@ -174,6 +174,7 @@ impl Monitor {
                     .collect(),
                 load,
                 last_recovery: replica.last_recovery,
+                restarts: replica.run.restarts,
                 epoch: condition.map(|it| it.epoch),
                 is_reconciling: condition.is_some_and(|it| it.is_reconciling),
                 duplicates: condition.map_or(0, |it| it.duplicates),

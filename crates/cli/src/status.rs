@@ -42,7 +42,10 @@ fn print(status: &Status) {
     println!();
     match status.kept_copies().count() {
         0 => {}
-        kept => println!("{kept} old copies of regions are set aside; see `meridian recover`."),
+        kept => println!(
+            "{kept} old copies of regions are set aside; see `meridian recover`. They may hold \
+             acknowledged changes that the world lacks, which `meridian salvage` can read."
+        ),
     }
     problems.iter().for_each(|problem| println!("! {problem}"));
     if problems.is_empty() {

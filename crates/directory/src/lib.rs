@@ -22,6 +22,7 @@ mod order;
 mod recovery;
 mod report;
 mod reporter;
+mod running;
 mod status;
 mod store;
 mod tenure;

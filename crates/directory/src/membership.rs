@@ -14,7 +14,7 @@ use meridian_world::{Moment, RegionId, ServerId};
 use parking_lot::{Condvar, Mutex};
 
 use crate::{
-    Directory, Error, Health, KeptCopy, Listing, Permit, Profile, directory::LEDGER,
+    Directory, Error, Health, KeptCopy, Listing, Permit, Profile, cache::Cache, directory::LEDGER,
     election::Candidate, member::Member, reporter::Reporter, store::Revision,
 };
 
@@ -65,6 +65,10 @@ impl Membership {
         incarnation: u64,
     ) -> Result<Self, Error> {
         let (name, started) = (profile.name.clone(), Instant::now());
+        if let Some(cache) = Cache::load(data, &name)? {
+            // Joining meets any trouble with the directory again, and knows what to do about it.
+            _ = directory.note_running_regions(&cache.ledger, rand::random());
+        }
         let member = Member::join(directory.clone(), data, profile, incarnation, rand::random())?;
         let (is_stopping, stopped) = Default::default();
         let shared = Arc::new(Shared { member, directory, name, started, is_stopping, stopped });

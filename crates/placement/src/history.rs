@@ -145,13 +145,17 @@ impl History {
     /// already. `id` is random, and may be shared by the notes that are made together.
     pub fn note_change(&mut self, region: RegionId, run: Run, id: u64) {
         self.last_built_on = self.last_built_on.max(self.last_number());
-        let last = self.changes.get(&region).and_then(|it| it.get(&run.lineage));
-        let (restarts, setbacks) = (run.restarts, self.setbacks);
-        if (restarts, setbacks) > last.map_or((0, 0), |it| (it.restarts, it.setbacks)) {
-            let note = Note { restarts, setbacks, id };
+        if self.needs_note(region, run) {
+            let note = Note { restarts: run.restarts, setbacks: self.setbacks, id };
             self.changes.entry(region).or_default().insert(run.lineage, note);
             self.note_ids.insert(id);
         }
+    }
+
+    /// Whether a change in this `run` of `region` would be the first since a restart or a setback.
+    pub fn needs_note(&self, region: RegionId, run: Run) -> bool {
+        let last = self.changes.get(&region).and_then(|it| it.get(&run.lineage));
+        (run.restarts, self.setbacks) > last.map_or((0, 0), |it| (it.restarts, it.setbacks))
     }
 
     /// For a history that an earlier release wrote, which noted no changes: takes all these

@@ -45,15 +45,14 @@ fn start_with_empty_directory(stage: &mut Stage, servers: &[usize]) {
 
 /// Copies the first server's folder and the directory's, and leaves all off.
 fn back_up(stage: &mut Stage) {
-    back_up_folders(stage, &[DIRECTORY, FIRST_SERVER]);
+    cut_power(stage);
+    [DIRECTORY, FIRST_SERVER].into_iter().for_each(|folder| copy(stage, folder));
 }
 
-fn back_up_folders(stage: &mut Stage, folders: &[&str]) {
-    cut_power(stage);
-    for folder in folders.iter().map(|it| path(stage, it)) {
-        output_of(Command::new("cp").arg("-a").arg(&folder).arg(folder.with_extension("other")))
-            .unwrap();
-    }
+fn copy(stage: &Stage, folder: &str) {
+    let folder = path(stage, folder);
+    output_of(Command::new("cp").arg("-a").arg(&folder).arg(folder.with_extension("other")))
+        .unwrap();
 }
 
 /// Exchanges a folder with its copy.
@@ -150,7 +149,8 @@ fn a_restored_site_that_meets_a_later_server_stops_until_the_operator_chooses() 
     const SITE: [&str; 4] = [DIRECTORY, FIRST_SERVER, "server-1", "server-2"];
     let mut stage = Stage::new(3);
     create(&stage, 1);
-    back_up_folders(&mut stage, &SITE);
+    cut_power(&mut stage);
+    SITE.into_iter().for_each(|folder| copy(&stage, folder));
     start(&mut stage, &[0, 1, 2]);
     add_servers(&mut stage, 1);
     create(&stage, 2);
@@ -171,6 +171,32 @@ fn a_restored_site_that_meets_a_later_server_stops_until_the_operator_chooses() 
     start_with_empty_directory(&mut stage, &[0, 1, 2, 3]);
     stage.settle();
     assert_eq!(objects(&stage), [1, 3]);
+}
+
+#[test]
+fn a_recovery_from_a_test_of_a_backup_does_not_pass_over_the_world_that_ran_on() {
+    let mut stage = Stage::new(3);
+    create(&stage, 1);
+    // The other two are out of the test's reach, and never restart.
+    (1..3).for_each(|server| stage.cluster.pause(server));
+    stage.cluster.kill(0);
+    stage.cluster.directory().kill_all();
+    copy(&stage, DIRECTORY);
+    start(&mut stage, &[0]);
+    force_recovery(&mut stage);
+    stage.cluster.kill(0);
+    stage.cluster.directory().kill_all();
+    swap(&stage, DIRECTORY);
+
+    start(&mut stage, &[]);
+    (1..3).for_each(|server| stage.cluster.resume(server));
+    create(&stage, 2);
+    eventually("every region to be reported", || {
+        stage.cluster.status().is_ok_and(|it| it.regions.iter().all(|it| it.owner.is_some()))
+    });
+    stage.cluster.restart(0).unwrap();
+    eventually("it to halt", || stage.run("status").unwrap().contains("server-0 has halted"));
+    assert_eq!(objects(&stage), [1, 2]);
 }
 
 /// Recovery is forced on server 0, which is then lost with the directory. It is forced on the others too.

@@ -69,7 +69,9 @@ impl Replica {
             Some(since) if cx.now - since < self.patience(cx) => return,
             None if !self.unsaved.is_empty() => return,
             // Another election would void the votes that they are saving.
-            _ if self.raft.state == StateRole::Candidate && self.survey(cx).awaits_disks() => return,
+            _ if self.raft.state == StateRole::Candidate && self.survey(cx).awaits_disks() => {
+                return;
+            }
             _ => self.wait_for_election(cx),
         }
         // With a write in flight, the last election may be waiting for this very disk.
