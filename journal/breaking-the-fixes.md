@@ -49,7 +49,7 @@ Two more people then attacked the fixes that the first had not reached, and all 
 | [L16](bug-l16-full-disk-ruins-log.md) | A full disk ruined the log one restart later. That came with the fix for L3. | fixed |
 | [L17](bug-l17-restart-undoes-failed-fsync.md) | A restart after a failed fsync left a hole in the log. | fixed |
 | [L15](bug-l15-the-wrong-history-stands.md) | The new rule for histories had five holes. Two could lose data, and three halted a healthy world. | fixed |
-| [L19](bug-l19-restored-site-meets-later-server.md) | A restored site takes a later server's copy for its own. | **open** |
+| [L19](bug-l19-restored-site-meets-later-server.md) | A restored site takes a later server's copy for its own. | fixed |
 | H9 | A safe recovery restored a crate before its bus, and so undid an attachment or a deletion. | fixed |
 | H9 | Overlapping excursions kept a change to their root waiting for 20 s. | fixed |
 | W3 | News of former children wasn't counted in a handoff's bytes, which brought H1 back. | fixed |

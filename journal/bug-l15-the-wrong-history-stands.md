@@ -59,7 +59,16 @@ In the other there was one, but all that knew of it is off, or was put back from
 
 For the same reason a dispute is forgotten if the directory is emptied, or is down, and only one side is started. That side then serves until it meets the other again.
 
-A restored site that meets a later server with no recovery on either side is not yet noticed, which is [L19](bug-l19-restored-site-meets-later-server.md).
+In three more cases one side's changes are set aside with no dispute. Every copy is kept for `meridian salvage`, and the status counts those copies, and says that they may hold acknowledged changes.
 
-Two more cases are outside this rule. Servers that an operator declared dead, but that only hung and wake with no restart, are passed over as the command said they would be.
-And [an old disk of a one-server world](bug-l1-old-disk-rolls-world-back.md) that has taken in no server gives way to the copies that prove it old. It sets aside what it took alone, and the status counts those copies.
+- **Recovery is forced while the missing servers run, cut off from the rest and from the directory.** They see just what they would if the rest had died, so they must go on. The rest see just what they would if the missing ones were off, so they must obey.
+  When they meet, only a clock could tell whether the missing ones took their changes before the order or after it. In the first story the operator has given those changes up, and the world must go on. So it goes on in both.
+- **Servers that an operator declared dead had only hung.** This is the same story, with a pause in place of the cut. They stop as soon as they reach the directory or any server that knows of the recovery.
+- **[An old disk of a one-server world](bug-l1-old-disk-rolls-world-back.md) serves alone**, since it looks just like a world that never grew. It then gives way to the copies that prove it old. One of the two sides must, and a single old disk may not stop a healthy world.
+
+Two halts that lose nothing remain, as the price of this rule.
+
+- A note can outlive a change that was never acknowledged. If two servers save a change and die before the answer has left, their disks are just as they would be had it left. So no rule can avoid every such dispute. Ours also has some where a server that isn't one of the region's voters took the note.
+- A restored one-server world that has grown and taken no change has the same history as a true one that took changes after the backup, restarted and then grew. Only their logs differ, and servers with one id on two folders can't be linked to compare those. We left that to the operator.
+
+Two groups with no recovery on either side are found out by their logs, which is [L19](bug-l19-restored-site-meets-later-server.md).

@@ -1,18 +1,50 @@
 # L19. A site that was restored from a backup takes a later server's copy for its own
 
-State: open.
+State: fixed.
 
-**How it shows.** Three servers and their directory are restored from a backup, and take changes. Then a fourth server is switched on, which had joined the first world after the backup. It is admitted.
-At the next failover to it, that region silently becomes the first world's. In one run on real processes, 26 of 100 acknowledged objects were gone, and nothing was set aside. It showed in three runs of three, and in one of three at b494d73.
+## How it showed
 
-It takes a restart of the first world after the backup. Seven runs that lacked that restart, or the failover, lost nothing.
+Three servers and their directory were restored from a backup, and took changes. Then a fourth server was switched on, which had joined the first world after the backup. It was admitted.
+At the next failover to it, that region silently became the first world's. On real processes, 26 of 100 acknowledged objects were gone, and nothing was set aside.
 
-**Cause.** With no forced recovery on either side, the two [histories](bug-l15-the-wrong-history-stands.md) don't contradict each other. Both worlds restarted into the same terms, so Raft takes the fourth server's log for a match, and gives it a vote.
-Unlike with [two old disks](bug-two-old-disks.md), the evidence exists: each side has a note of a run that the other lacks.
+One disk was enough to do the same. A backup was started apart from the live world, as a test, and one of its folders later replaced a dead disk. At the next power cut its log outranked both true ones, and all 100 objects were gone.
 
-**Fixes that have yet to be tried.** Two histories could contradict each other if each has a note for one region that the other lacks. Or a restart could leap by a random number of terms, so that two worlds' logs never match.
-The first must not halt a healthy world whose owners have noted the same run twice.
+## The cause
 
-**What to do meanwhile.** If you restore most of a region's servers from backups, empty every other server of the old world before it starts.
+Raft assumes that a term and an index name one entry, and that a higher term means a better log. Both fail once two groups have gone on from one backup. Each restart leapt by 1,000 terms, so both groups used the same terms, and their logs passed for a match.
+Where the terms differed, one log simply overwrote the other. The [histories](bug-l15-the-wrong-history-stands.md) can't show this, since a world that has just run on leaves no trace in its history.
 
-**Test.** `two_worlds_that_each_went_on_from_one_backup_are_in_dispute`, in `placement/tests/history.rs`, is expected to fail.
+## The fix
+
+The logs themselves now show it. The rule is in `replication/src/replica/fork.rs`.
+
+- A restart leaps by a random number of terms, so two groups never write in the same ones. A leader also leaps past a term that it hears of from a learner, which may have it from the other group.
+- A snapshot remembers the positions on either side of each leap that it covers.
+- Every message says how far its sender has committed. All committed positions of a region lie in one log, where terms rise with indexes. If the sender's can't lie in the receiver's log, the two have *forked*, and the message is ignored.
+- The server then opens a dispute, as for two histories. All servers halt with their copies untouched, and the status names the region and the two servers, and [says how to keep either side](../docs/operations.md#two-histories-that-knew-nothing-of-each-other).
+
+The test can't fail in a healthy world, because it compares only what Raft has committed. Of two forked copies, the one that has committed more always notices, and it does so before it has sent anything that could change the other.
+
+A recovery that was *forced* during the test of a backup needed one more rule, since it passed over the live copies whatever they held. A server that starts with a recovery which the directory doesn't list now first looks whether those regions are running.
+If they are, and their changes would leave no note, it adds that note to the directory's history (`directory/src/running.rs`). The usual rule then has it halt alone, or halts all if it has taken changes too.
+
+We didn't make two histories contradict each other whenever each has a note that the other lacks. That misses every case in which one side never restarted, and healthy owners can each make a note of one run.
+
+## Tests
+
+- `replication/src/tests/forks.rs` has the case with and without restarts of the first world. Its random faults put back any number of disks, from any moments, again and again. No copy may be taken for a match, overwritten or dismissed by the other side, and every fork must be reported.
+  They found that a lone voter's provisional restart could still dismiss a forked copy.
+- The other random faults, and every run of the simulator, now fail if a fork is ever reported.
+- `cli/tests/operating/histories.rs` has the restored site and the test of a backup on real processes.
+
+## The cost
+
+- The log is in format 4, and still reads formats 2 and 3. A snapshot has about 20 bytes more for each of its region's last 256 restarts. A message between replicas has 3 to 10 bytes more, and each term in it takes up to 3 more after a restart.
+- A single folder from a test of a backup stops the whole world until the operator has moved it aside, though two good copies are left. The servers can't tell it from the one true server in a restored site.
+- A server that brings a forced recovery to a directory which has lost it may start 2.5 s later.
+
+## What can't be helped
+
+- **A last entry that no disk knows to be committed.** If that is all that a later server has beyond the backup, its disk is just like one whose leader died before the entry was committed. Raft must overwrite those.
+- **A recovery from a test, if the live world or its directory is down when the folder arrives.** All that runs then looks just as it does when a real recovery was forced, the directory was put back, and the missing servers return. The order is obeyed, and the other copies are set aside.
+- A fork isn't sure to be seen if it is over 256 restarts old, or if an earlier release made both of its sides.
