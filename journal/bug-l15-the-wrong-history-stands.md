@@ -17,7 +17,7 @@ and [four holes](breaking-the-fixes.md) came from adjusting them.
 
 ## The fix
 
-There is now one rule, in `placement/src/history.rs`: **a history gives way only if it has nothing to lose.** No clock and no count of servers has a say.
+There is now one rule, in `placement/src/history.rs`: **a history gives way only if it has nothing to lose.** No clock and no count of servers picks a side.
 
 - A region's life is divided into *runs*. A new one begins whenever its group restarts, as after a power cut. An owner tells its peers of the first change of a run, ahead of the change itself, and they save a *note* of that in their histories.
   So every disk that has the change has the note, and a side with no note has built nothing since it restarted. The owner keeps the note once a peer of another failure domain tells it back, and in any case before it acknowledges anything.
@@ -59,11 +59,9 @@ In the other there was one, but all that knew of it is off, or was put back from
 
 For the same reason a dispute is forgotten if the directory is emptied, or is down, and only one side is started. That side then serves until it meets the other again.
 
-In three more cases one side's changes are set aside with no dispute. Every copy is kept for `meridian salvage`, and the status counts those copies, and says that they may hold acknowledged changes.
+In two more cases one side's changes are set aside with no dispute. Every copy is kept for `meridian salvage`, and the status counts those copies, and says that they may hold acknowledged changes.
 
-- **Recovery is forced while the missing servers run, cut off from the rest and from the directory.** They see just what they would if the rest had died, so they must go on. The rest see just what they would if the missing ones were off, so they must obey.
-  When they meet, only a clock could tell whether the missing ones took their changes before the order or after it. In the first story the operator has given those changes up, and the world must go on. So it goes on in both.
-- **Servers that an operator declared dead had only hung.** This is the same story, with a pause in place of the cut. They stop as soon as they reach the directory or any server that knows of the recovery.
+- **Servers that an operator declared dead had only hung.** They stop as soon as they reach the directory or any server that knows of the recovery. If they run out of reach for over 2 s first, [they disprove the recovery](bug-l22-recovery-from-a-test-of-a-backup.md).
 - **[An old disk of a one-server world](bug-l1-old-disk-rolls-world-back.md) serves alone**, since it looks just like a world that never grew. It then gives way to the copies that prove it old. One of the two sides must, and a single old disk may not stop a healthy world.
 
 Two halts that lose nothing remain, as the price of this rule.

@@ -25,8 +25,7 @@ The logs themselves now show it. The rule is in `replication/src/replica/fork.rs
 
 The test can't fail in a healthy world, because it compares only what Raft has committed. Of two forked copies, the one that has committed more always notices, and it does so before it has sent anything that could change the other.
 
-A recovery that was *forced* during the test of a backup needed one more rule, since it passed over the live copies whatever they held. A server that starts with a recovery which the directory doesn't list now first looks whether those regions are running.
-If they are, and their changes would leave no note, it adds that note to the directory's history (`directory/src/running.rs`). The usual rule then has it halt alone, or halts all if it has taken changes too.
+A recovery that was *forced* during the test of a backup needs a rule of its own, which is [L22](bug-l22-recovery-from-a-test-of-a-backup.md).
 
 We didn't make two histories contradict each other whenever each has a note that the other lacks. That misses every case in which one side never restarted, and healthy owners can each make a note of one run.
 
@@ -35,16 +34,14 @@ We didn't make two histories contradict each other whenever each has a note that
 - `replication/src/tests/forks.rs` has the case with and without restarts of the first world. Its random faults put back any number of disks, from any moments, again and again. No copy may be taken for a match, overwritten or dismissed by the other side, and every fork must be reported.
   They found that a lone voter's provisional restart could still dismiss a forked copy.
 - The other random faults, and every run of the simulator, now fail if a fork is ever reported.
-- `cli/tests/operating/histories.rs` has the restored site and the test of a backup on real processes.
+- `cli/tests/operating/histories.rs` has the restored site on real processes.
 
 ## The cost
 
 - The log is in format 4, and still reads formats 2 and 3. A snapshot has about 20 bytes more for each of its region's last 256 restarts. A message between replicas has 3 to 10 bytes more, and each term in it takes up to 3 more after a restart.
 - A single folder from a test of a backup stops the whole world until the operator has moved it aside, though two good copies are left. The servers can't tell it from the one true server in a restored site.
-- A server that brings a forced recovery to a directory which has lost it may start 2.5 s later.
 
 ## What can't be helped
 
 - **A last entry that no disk knows to be committed.** If that is all that a later server has beyond the backup, its disk is just like one whose leader died before the entry was committed. Raft must overwrite those.
-- **A recovery from a test, if the live world or its directory is down when the folder arrives.** All that runs then looks just as it does when a real recovery was forced, the directory was put back, and the missing servers return. The order is obeyed, and the other copies are set aside.
 - A fork isn't sure to be seen if it is over 256 restarts old, or if an earlier release made both of its sides.

@@ -128,7 +128,7 @@ pub fn run(args: Args) -> Result<()> {
     config.allowed_origins.clone_from(&args.security.allow_origin);
     config.settings.token_keys = token_keys;
     config.settings.caps = args.security.caps();
-    config.history_keeper = Box::new(Keeper(membership.saved_history()));
+    config.history_keeper = Arc::new(Keeper(membership.saved_history()));
     let server = Server::start(config, map.clone())?;
     inspector.attach(id, map.world.clone(), server.probe().clone());
     door.open(&map.world.name);
@@ -177,6 +177,10 @@ impl HistoryKeeper for Keeper {
 
     fn hear(&self, history: &History) -> Result<()> {
         Ok(self.0.hear(history)?)
+    }
+
+    fn disproves(&self, history: &History) -> bool {
+        self.0.disproves(history)
     }
 
     fn halt_for_fork(&self, region: RegionId, server: ServerId) -> anyhow::Error {
@@ -229,6 +233,7 @@ impl Running {
         let Some(vitals) = self.monitor.examine(&self.server, &self.map) else { return Ok(None) };
         let health = vitals.health.clone();
         self.membership.set_health(Health { affected: vitals.affected.clone(), ..health.clone() });
+        self.membership.note_heard(vitals.time_of_day, &vitals.regions_heard);
         let has_directory = self.membership.is_directory_reachable();
         self.admin.publish(self.id, self.map.clone(), vitals, has_directory);
         self.inspector.publish(self.membership.listings(), health.clone());

@@ -48,8 +48,8 @@ impl OldHistory {
             history.add_lineage(region, number);
         }
         for (OldRecovery { id, number, server, regions }, _) in self.recoveries {
-            let (folder, despite) = (None, Vec::new());
-            history.add_recovery(ForcedRecovery { id, number, server, folder, regions, despite });
+            let recovery = ForcedRecovery { id, number, server, regions, ..Default::default() };
+            history.add_recovery(recovery);
         }
         for OldAdmission { folder } in self.admissions {
             history.add_server(Admission { folder, has_world_run: true });

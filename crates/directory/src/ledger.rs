@@ -9,7 +9,7 @@ use meridian_placement::{
     Admission, COPIES, Comparison, DataFolder, ForcedRecovery, History, Map, Member, Servers, Site,
     Standing,
 };
-use meridian_world::{RegionId, ServerId, World};
+use meridian_world::{RegionId, ServerId, Stamp, World};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -327,6 +327,7 @@ impl Ledger {
         orders: &[Recovery],
         server: ServerId,
         id: u64,
+        forced_at: Option<Stamp>,
     ) -> Permit {
         let regions = Vec::from_iter(orders.iter().map(|order| order.stopped.region));
         self.recoveries.retain(|order| !regions.contains(&order.stopped.region));
@@ -345,6 +346,7 @@ impl Ledger {
             folder: self.folder_of(server),
             regions: regions.clone(),
             despite: Vec::from_iter(despite),
+            forced_at,
         });
         Permit { number, regions }
     }

@@ -22,7 +22,7 @@ mod order;
 mod recovery;
 mod report;
 mod reporter;
-mod running;
+mod sightings;
 mod status;
 mod store;
 mod tenure;

@@ -17,13 +17,13 @@ use std::{
 };
 
 use meridian_placement::{Comparison, History, Map};
-use meridian_world::{Moment, RegionId, ServerId};
+use meridian_world::{HashSet, Moment, RegionId, ServerId, Stamp};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use self::state::{Standing, State};
 use crate::{
     Directory, Error, Health, KeptCopy, Ledger, Listing, Permit, Profile, Report, cache::Cache,
-    dispute::Dispute, reporter::Reporter, store::Revision,
+    dispute::Dispute, reporter::Reporter, sightings::Sightings, store::Revision,
 };
 
 pub(crate) struct Member {
@@ -53,7 +53,7 @@ impl Member {
         let cache = Cache::load(data, &name)?;
         let folder = cache.as_ref().map_or(new_folder, |cache| cache.tenure().folder.id);
         let report = Report { folder, ..Report::new(profile, incarnation) };
-        let state = Mutex::new(State::new(report, cache));
+        let state = Mutex::new(State::new(report, cache, Sightings::load(data)));
         let (data, (changed, editing, saving)) = (data.to_owned(), Default::default());
         let member = Self { directory, data, name, folder, state, changed, editing, saving };
         match member.level() {
@@ -95,6 +95,16 @@ impl Member {
             }
         }
         (state.report.health, state.examined_at) = (health, Some(now));
+    }
+
+    pub fn note_heard(&self, now: Moment, time_of_day: Stamp, regions: &HashSet<RegionId>) {
+        let mut state = self.state.lock();
+        let Some(land) = state.cache.as_ref().map(|it| it.ledger.world.land) else { return };
+        state.sightings.look(now, time_of_day, land, regions);
+        let sightings = state.sightings.clone();
+        drop(state);
+        // The next look tries again, and a disk that is full or broken stops the server anyway.
+        _ = sightings.save(&self.data);
     }
 
     pub fn dropped_copies(&self) -> Vec<KeptCopy> {
@@ -144,7 +154,8 @@ impl Member {
             if orders.is_empty() {
                 return Ok(None);
             }
-            let permit = ledger.record_recovery(&orders, ledger.find(&self.name)?, id);
+            let forced_at = self.state.lock().sightings.time_of_recovery();
+            let permit = ledger.record_recovery(&orders, ledger.find(&self.name)?, id, forced_at);
             ledger.revision += 1;
             if self.directory.write_ledger(&ledger, read_at, None)? {
                 self.adopt(&ledger)?;
@@ -160,6 +171,7 @@ impl Member {
 
     /// Keeps the history that another server has told of, and passes it on.
     pub fn hear(&self, history: &History) -> Result<(), Error> {
+        self.note_what_disproves(history);
         let saving = self.saving.lock();
         let Some(mut cache) = self.state.lock().cache.clone() else { return Ok(()) };
         if let Some(ledger) = cache.ledger.having_given_up(history) {
@@ -178,6 +190,30 @@ impl Member {
             }
         }
         Ok(())
+    }
+
+    /// Whether `history` has a recovery of regions that this server has heard run on after it.
+    pub fn disproves(&self, history: &History) -> bool {
+        !self.state.lock().disproved_recoveries(history).is_empty()
+    }
+
+    /// Must come before `history` is compared with this server's, or they would simply be merged.
+    fn note_what_disproves(&self, history: &History) {
+        if !self.disproves(history) {
+            return;
+        }
+        let saving = self.saving.lock();
+        let state = self.state.lock();
+        let Some(mut cache) = state.cache.clone() else { return };
+        for (recovery, regions) in state.disproved_recoveries(history) {
+            cache.ledger.history.note_running_after(recovery, &regions);
+        }
+        let is_new = state.cache.as_ref().is_some_and(|it| it.ledger != cache.ledger);
+        drop(state);
+        if is_new {
+            tracing::warn!("another server has forced the recovery of regions that never stopped");
+            self.extend(&saving, cache);
+        }
     }
 
     /// Halts the world, since the copy of `region` on `server` has forked from this server's.
@@ -335,11 +371,12 @@ impl Member {
 
     /// What the directory should hold instead of `theirs`, by what this server knows.
     fn wanted_ledger(&self, theirs: Option<&Ledger>) -> Result<Option<Ledger>, Error> {
-        let ours = self.state.lock().cache.as_ref().map(|cache| cache.ledger.clone());
-        if let (Some(ours), Some(theirs)) = (&ours, theirs) {
+        let ours = || self.state.lock().cache.as_ref().map(|cache| cache.ledger.clone());
+        if let (Some(ours), Some(theirs)) = (ours(), theirs) {
             ours.check_same_world(theirs)?;
+            self.note_what_disproves(&theirs.history);
         }
-        let mut wanted = match (ours, theirs) {
+        let mut wanted = match (ours(), theirs) {
             (_, Some(theirs)) if theirs.dispute.is_some() => return Err(self.halt(Error::Disputed)),
             (None, None) => return Ok(None),
             (None, Some(theirs)) => theirs.clone(),

@@ -10,11 +10,11 @@ use std::{
 };
 
 use meridian_placement::{History, Map};
-use meridian_world::{Moment, RegionId, ServerId};
+use meridian_world::{HashSet, Moment, RegionId, ServerId, Stamp};
 use parking_lot::{Condvar, Mutex};
 
 use crate::{
-    Directory, Error, Health, KeptCopy, Listing, Permit, Profile, cache::Cache, directory::LEDGER,
+    Directory, Error, Health, KeptCopy, Listing, Permit, Profile, directory::LEDGER,
     election::Candidate, member::Member, reporter::Reporter, store::Revision,
 };
 
@@ -41,6 +41,11 @@ impl SavedHistory {
         self.0.member.hear(history)
     }
 
+    /// Whether `history` has a recovery of regions that this server has heard run on after it.
+    pub fn disproves(&self, history: &History) -> bool {
+        self.0.member.disproves(history)
+    }
+
     /// Halts the world, since the copy of `region` on `server` has forked from this server's.
     pub fn halt_for_fork(&self, region: RegionId, server: ServerId) -> Error {
         self.0.member.halt_for_fork(region, server)
@@ -65,10 +70,6 @@ impl Membership {
         incarnation: u64,
     ) -> Result<Self, Error> {
         let (name, started) = (profile.name.clone(), Instant::now());
-        if let Some(cache) = Cache::load(data, &name)? {
-            // Joining meets any trouble with the directory again, and knows what to do about it.
-            _ = directory.note_running_regions(&cache.ledger, rand::random());
-        }
         let member = Member::join(directory.clone(), data, profile, incarnation, rand::random())?;
         let (is_stopping, stopped) = Default::default();
         let shared = Arc::new(Shared { member, directory, name, started, is_stopping, stopped });
@@ -93,6 +94,12 @@ impl Membership {
     /// Sets what the next report says. A server that stops calling this is taken to be hung.
     pub fn set_health(&self, health: Health) {
         self.shared.member.set_health(self.shared.now(), health);
+    }
+
+    /// Notes which regions the server hears, at this time of the cluster's day. Call it with
+    /// [`Self::set_health`], several times a second.
+    pub fn note_heard(&self, time_of_day: Stamp, regions: &HashSet<RegionId>) {
+        self.shared.member.note_heard(self.shared.now(), time_of_day, regions);
     }
 
     /// Takes up the orders to recover those of the stopped regions in the last health that an

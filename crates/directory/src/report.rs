@@ -115,9 +115,6 @@ pub struct Owned {
     /// is also 0 if the server's history has that recovery.
     #[serde(default)]
     pub last_recovery: u32,
-    /// Rises whenever its group restarts, as in a [`Run`](meridian_placement::Run).
-    #[serde(default)]
-    pub restarts: u64,
     /// Rises with each forced recovery that the region hears of. `None` just after a change of owner.
     #[serde(default)]
     pub epoch: Option<u64>,

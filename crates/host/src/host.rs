@@ -212,6 +212,11 @@ impl Host {
         self.clock
     }
 
+    /// What most of the cluster's wall clocks read, or this server's if it has heard of no other.
+    pub fn time_of_day(&self) -> Stamp {
+        self.wall_clocks.time_of_day(self.timeouts.real_now())
+    }
+
     /// When the next of the entries that were lately committed here was proposed and committed.
     pub fn poll_commit_time(&mut self) -> Option<Commit> {
         self.commit_times.pop()

@@ -99,6 +99,11 @@ impl WallClocks {
         self.agreed
     }
 
+    /// What that reads `now`, or else this server's own clock.
+    pub fn time_of_day(&self, now: Moment) -> Stamp {
+        Stamp(now.0.saturating_add_signed(self.agreed.unwrap_or(self.own).lead_us))
+    }
+
     /// By how many seconds this server's own clock is ahead of that, or 0 if it is right.
     pub fn error_s(&self) -> i64 {
         let agreed = self.agreed.filter(|it| !it.agrees_with(self.own));

@@ -141,7 +141,7 @@ fn a_folder_from_another_server_world_or_format_is_refused() {
 
         let cache = stage.folder.path().join("b/membership.json");
         let text = fs::read_to_string(&cache).unwrap();
-        fs::write(&cache, text.replacen(r#""format":3"#, r#""format":9"#, 1)).unwrap();
+        fs::write(&cache, text.replacen(r#""format":4"#, r#""format":9"#, 1)).unwrap();
         assert!(matches!(stage.join("b", "b"), Err(Error::UnknownFormat { found: 9, .. })));
 
         stage.start_empty_directory();

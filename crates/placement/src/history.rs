@@ -7,16 +7,16 @@
 //!
 //! - each has a forced recovery that the other lacks, or has given one server id to another folder;
 //! - or one has forced a region's recovery, and the other has restarted that region's old copies,
-//!   and has acknowledged changes there.
+//!   and has acknowledged changes there, or has never stopped them.
 //!
 //! The first change after a region's restart or a recovery is noted in the history, on each disk
 //! *before* that disk has the change. **A history gives way only if it has nothing to lose**: it has
 //! no note that the other lacks, so its servers built nothing on what sets it apart. If both have
-//! something to lose, the operator must choose. No clock and no count of servers has a say.
+//! something to lose, the operator must choose. No clock and no count of servers picks a side.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use meridian_world::{RegionId, ServerId};
+use meridian_world::{RegionId, ServerId, Stamp};
 use serde::{Deserialize, Serialize};
 
 /// One server's forced restart of some regions.
@@ -35,6 +35,9 @@ pub struct ForcedRecovery {
     /// The operator was warned that these servers might have gone on from a recovery that the
     /// directory had lost, and accepted the loss of that.
     pub despite: Vec<ServerId>,
+    /// The time of day at which that server found them stopped, if its clock could be trusted.
+    #[serde(default)]
+    pub forced_at: Option<Stamp>,
 }
 
 /// The part of a region's life between two restarts of its group, as after power cuts.
@@ -145,17 +148,28 @@ impl History {
     /// already. `id` is random, and may be shared by the notes that are made together.
     pub fn note_change(&mut self, region: RegionId, run: Run, id: u64) {
         self.last_built_on = self.last_built_on.max(self.last_number());
-        if self.needs_note(region, run) {
-            let note = Note { restarts: run.restarts, setbacks: self.setbacks, id };
+        let last = self.changes.get(&region).and_then(|it| it.get(&run.lineage));
+        let (restarts, setbacks) = (run.restarts, self.setbacks);
+        if (restarts, setbacks) > last.map_or((0, 0), |it| (it.restarts, it.setbacks)) {
+            let note = Note { restarts, setbacks, id };
             self.changes.entry(region).or_default().insert(run.lineage, note);
             self.note_ids.insert(id);
         }
     }
 
-    /// Whether a change in this `run` of `region` would be the first since a restart or a setback.
-    pub fn needs_note(&self, region: RegionId, run: Run) -> bool {
-        let last = self.changes.get(&region).and_then(|it| it.get(&run.lineage));
-        (run.restarts, self.setbacks) > last.map_or((0, 0), |it| (it.restarts, it.setbacks))
+    /// Notes that these `regions` ran on after another history's `recovery` of them. They may have
+    /// changes that its operator never meant to give up, so the two now contradict each other.
+    pub fn note_running_after(&mut self, recovery: &ForcedRecovery, regions: &[RegionId]) {
+        if regions.is_empty() || self.note_ids.contains(&recovery.id) {
+            return;
+        }
+        self.add_setback();
+        for &region in regions {
+            let lineage = self.last_recovery_of(region);
+            let last = self.changes.get(&region).and_then(|it| it.get(&lineage));
+            let restarts = last.map_or(0, |it| it.restarts);
+            self.note_change(region, Run { lineage, restarts }, recovery.id);
+        }
     }
 
     /// For a history that an earlier release wrote, which noted no changes: takes all these

@@ -14,7 +14,11 @@ mod link;
 mod tests;
 
 use std::{
-    collections::BTreeMap, io, mem, net::TcpListener, sync::mpsc::sync_channel, time::Duration,
+    collections::BTreeMap,
+    io, mem,
+    net::TcpListener,
+    sync::{Arc, mpsc::sync_channel},
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -30,7 +34,7 @@ use self::{
     inlet::{Inlet, Lane},
     link::{Batch, Link, MAX_PACKET_BYTES, Stage},
 };
-use crate::{listener::Listener, open_files::OpenFiles};
+use crate::{HistoryKeeper, history_keeper::NoKeeper, listener::Listener, open_files::OpenFiles};
 
 const LISTENER: Token = Token(usize::MAX);
 /// So are those that have waited this long for a link.
@@ -69,9 +73,10 @@ pub struct Peers {
     next_sweep: Moment,
     map_revision: u64,
     is_replaced: bool,
+    keeper: Arc<dyn HistoryKeeper>,
     /// The history, if a peer has told of something in it that this server had not heard of.
     news: Option<History>,
-    /// A peer's history that contradicts this server's, and doesn't give way.
+    /// A peer's history that the keeper disproves, or that contradicts this server's and doesn't give way.
     rival: Option<History>,
 }
 
@@ -122,6 +127,11 @@ impl Peers {
         Ok(Self::with(inlet, (tls, greeting), routes, map, registry)?)
     }
 
+    /// Sets whom to ask about a peer's forced recoveries, also for the lanes that are opened later.
+    pub fn set_keeper(&mut self, keeper: Arc<dyn HistoryKeeper>) {
+        self.keeper = keeper;
+    }
+
     /// The links between this server's front and the others', which `registry` is to watch.
     pub fn open_front_lane(&mut self, map: &Map, registry: &Registry) -> io::Result<Self> {
         self.open_lane(Lane::Fronts, map, registry)
@@ -138,7 +148,9 @@ impl Peers {
             ways.push((lane, way));
         }
         let credentials = (self.tls.clone(), Greeting { lane, ..self.greeting.clone() });
-        Self::with(Inlet::Handed(handed), credentials, self.routes.clone(), map, registry)
+        let peers =
+            Self::with(Inlet::Handed(handed), credentials, self.routes.clone(), map, registry)?;
+        Ok(Self { keeper: self.keeper.clone(), ..peers })
     }
 
     fn with(
@@ -163,6 +175,7 @@ impl Peers {
             next_sweep: Moment(0),
             map_revision: 0,
             is_replaced: false,
+            keeper: Arc::new(NoKeeper),
             news: None,
             rival: None,
         };
@@ -482,12 +495,12 @@ impl Peers {
         let history = offered.filter(is_welcome).unwrap_or(history);
         match history.compare(&self.greeting.history) {
             Comparison::NothingNew => {}
-            Comparison::Longer => {
+            Comparison::Longer if !self.keeper.disproves(&history) => {
                 let history = history.merged_with(&self.greeting.history);
                 self.news = Some(history.clone());
                 self.spread_history(history);
             }
-            Comparison::Overruling | Comparison::Disputed => {
+            Comparison::Longer | Comparison::Overruling | Comparison::Disputed => {
                 self.rival = Some(history);
                 return Err(Mismatch::History);
             }

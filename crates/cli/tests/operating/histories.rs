@@ -1,9 +1,10 @@
 //! Two groups of servers each acknowledge changes while the other is off, and then meet.
 
-use std::{fs, path::PathBuf, process::Command};
+use std::{fs, path::PathBuf, process::Command, time::UNIX_EPOCH};
 
 use meridian_launcher::ServerPlan;
 use meridian_world::{ObjectId, Version};
+use serde_json::Value;
 
 use crate::{
     recovery::preview,
@@ -173,10 +174,23 @@ fn a_restored_site_that_meets_a_later_server_stops_until_the_operator_chooses() 
     assert_eq!(objects(&stage), [1, 3]);
 }
 
-#[test]
-fn a_recovery_from_a_test_of_a_backup_does_not_pass_over_the_world_that_ran_on() {
+/// Waits until servers 1 and 2 have each noted once more that they hear regions run.
+fn await_sightings(stage: &Stage) {
+    let now_us = UNIX_EPOCH.elapsed().unwrap().as_micros() as u64;
+    for server in 1..3 {
+        eventually("a sighting", || {
+            let text = fs::read(stage.cluster.data_dir(server).join("sightings.json"));
+            let file: Value = serde_json::from_slice(&text.unwrap_or_default()).unwrap_or_default();
+            file["body"][0]["until"].as_u64() > Some(now_us)
+        });
+    }
+}
+
+/// Recovery is forced on server 0 with a directory of its own, while the real world takes object 2.
+fn test_a_backup() -> Stage {
     let mut stage = Stage::new(3);
     create(&stage, 1);
+    await_sightings(&stage);
     // The other two are out of the test's reach, and never restart.
     (1..3).for_each(|server| stage.cluster.pause(server));
     stage.cluster.kill(0);
@@ -191,11 +205,40 @@ fn a_recovery_from_a_test_of_a_backup_does_not_pass_over_the_world_that_ran_on()
     start(&mut stage, &[]);
     (1..3).for_each(|server| stage.cluster.resume(server));
     create(&stage, 2);
-    eventually("every region to be reported", || {
-        stage.cluster.status().is_ok_and(|it| it.regions.iter().all(|it| it.owner.is_some()))
-    });
-    stage.cluster.restart(0).unwrap();
+    await_sightings(&stage);
+    stage
+}
+
+fn await_halt_of_the_first(stage: &mut Stage) {
     eventually("it to halt", || stage.run("status").unwrap().contains("server-0 has halted"));
+}
+
+#[test]
+fn a_recovery_from_a_test_of_a_backup_does_not_pass_over_the_world_that_ran_on() {
+    let mut stage = test_a_backup();
+    stage.cluster.restart(0).unwrap();
+    await_halt_of_the_first(&mut stage);
+    assert_eq!(objects(&stage), [1, 2]);
+}
+
+#[test]
+fn nor_if_it_comes_in_a_power_cut_and_the_directory_is_the_last_to_start() {
+    let mut stage = test_a_backup();
+    cut_power(&mut stage);
+    (0..3).for_each(|server| stage.cluster.restart(server).unwrap());
+    let ledger = stage.cluster.data_dir(1).join("membership.json");
+    eventually("the two sides to meet", || {
+        let file: Value = serde_json::from_slice(&fs::read(&ledger).unwrap()).unwrap();
+        let history = &file["body"]["ledger"]["history"];
+        history["note_ids"][0].is_u64() || history["recoveries"][0].is_object()
+    });
+    start(&mut stage, &[]);
+    await_halt_of_the_first(&mut stage);
+
+    stage.cluster.kill(0);
+    fs::rename(path(&stage, FIRST_SERVER), path(&stage, "aside")).unwrap();
+    stage.cluster.restart(0).unwrap();
+    stage.settle();
     assert_eq!(objects(&stage), [1, 2]);
 }
 

@@ -2,10 +2,13 @@
 
 use std::{sync::Arc, time::Duration};
 
-use meridian_placement::{Comparison, History, Map};
-use meridian_world::{Moment, ServerId};
+use meridian_placement::{Comparison, ForcedRecovery, History, Map};
+use meridian_world::{Moment, RegionId, ServerId};
 
-use crate::{Error, Ledger, Phase, Recovery, Report, Stopped, cache::Cache, dispute::Dispute};
+use crate::{
+    Error, Ledger, Phase, Recovery, Report, Stopped, cache::Cache, dispute::Dispute,
+    sightings::Sightings,
+};
 
 /// A server that hasn't given its health for this long falls silent, and is replaced like a dead one.
 const HUNG_AFTER: Duration = Duration::from_secs(10);
@@ -17,6 +20,7 @@ pub(super) struct State {
     /// When the server last gave its health.
     pub examined_at: Option<Moment>,
     pub cache: Option<Cache>,
+    pub sightings: Sightings,
     pub standing: Standing,
     /// Whether the directory has ever told this process that it has the name.
     pub was_listed: bool,
@@ -51,11 +55,12 @@ pub(super) enum Standing {
 }
 
 impl State {
-    pub fn new(report: Report, cache: Option<Cache>) -> Self {
+    pub fn new(report: Report, cache: Option<Cache>, sightings: Sightings) -> Self {
         Self {
             report,
             examined_at: None,
             cache,
+            sightings,
             standing: Standing::Unknown,
             was_listed: false,
             is_running: false,
@@ -109,6 +114,17 @@ impl State {
     pub fn has_saved(&self, history: &History) -> bool {
         let has_it = |it: &Cache| history.compare(&it.ledger.history) == Comparison::NothingNew;
         self.is_saved && self.cache.as_ref().is_some_and(has_it)
+    }
+
+    /// The recoveries that only `history` has and that this server disproves, with the regions that ran on.
+    pub fn disproved_recoveries<'a>(
+        &self,
+        history: &'a History,
+    ) -> Vec<(&'a ForcedRecovery, Vec<RegionId>)> {
+        let Some(Cache { ledger, .. }) = &self.cache else { return Vec::new() };
+        let unknown = history.recoveries_unknown_to(&ledger.history).iter();
+        let with_regions = unknown.map(|it| (it, self.sightings.regions_that_ran_on(it)));
+        with_regions.filter(|(_, regions)| !regions.is_empty()).collect()
     }
 
     pub fn needs_levelling(&self) -> bool {

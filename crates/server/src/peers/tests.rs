@@ -302,6 +302,43 @@ fn servers_that_went_through_different_recoveries_are_not_linked_and_the_one_tha
     );
 }
 
+#[test]
+fn nor_is_a_recovery_taken_in_on_any_lane_if_the_keeper_disproves_it() {
+    struct Witness;
+    impl HistoryKeeper for Witness {
+        fn record(&self, _: &History) -> anyhow::Result<()> {
+            Ok(())
+        }
+        fn hear(&self, _: &History) -> anyhow::Result<()> {
+            Ok(())
+        }
+        fn disproves(&self, history: &History) -> bool {
+            history.recoveries().next().is_some()
+        }
+        fn halt_for_fork(&self, region: RegionId, server: ServerId) -> anyhow::Error {
+            NoKeeper.halt_for_fork(region, server)
+        }
+    }
+    let (listeners, map) = cluster("127.0.0.1");
+    let forced = with_recovery(&map, 1);
+    let [mut a, mut b] =
+        [(0, &map), (1, &forced)].map(|(me, it)| End::new(me, SECRET, &listeners, it));
+    a.peers.set_keeper(Arc::new(Witness));
+    let mut fronts = [a.front(&map), b.front(&forced)];
+    run(&mut a, &mut b, |a, b| {
+        b.send(b"follow me");
+        for front in &mut fronts {
+            front.send(b"follow me");
+            front.turn();
+        }
+        a.peers.rival.is_some() && fronts[0].peers.rival.is_some()
+    });
+    for end in [&mut a, &mut fronts[0]] {
+        assert!(end.received.is_empty() && *end.peers.history() == map.history);
+        assert_eq!(end.peers.poll_history().as_ref(), Some(&forced.history));
+    }
+}
+
 fn with_change(map: &Map) -> History {
     let mut history = map.history.clone();
     history.note_change(RegionId(0), Run { lineage: 0, restarts: 1 }, 9);

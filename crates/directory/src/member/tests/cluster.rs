@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, fs, path::PathBuf, sync::Arc, time::Duration};
 
 use meridian_placement::{Map, Run};
-use meridian_world::{Moment, RegionId, ServerId};
+use meridian_world::{HashSet, Moment, RegionId, ServerId, Stamp};
 use rand::{RngExt, SeedableRng, rngs::SmallRng, seq::SliceRandom};
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -22,6 +22,7 @@ use crate::{
 };
 
 const STEP: Duration = Duration::from_millis(500);
+const NOON: Stamp = Stamp(1 << 50);
 pub const REGION: RegionId = RegionId(0);
 
 pub struct Cluster {
@@ -46,6 +47,9 @@ pub struct Process {
     pub is_paused: bool,
     /// What it says of itself once it has a map.
     pub health: Health,
+    /// The regions that it hears then.
+    pub heard: HashSet<RegionId>,
+    pub clock_error_s: i64,
     started: Moment,
     reporter: Reporter,
     candidate: Candidate,
@@ -103,6 +107,8 @@ impl Cluster {
                     map: None,
                     is_paused: false,
                     health: Health { is_ready: true, copies: 1, ..Health::default() },
+                    heard: HashSet::default(),
+                    clock_error_s: 0,
                     started: self.now,
                     reporter: Reporter::new(directory.clone()),
                     candidate: Candidate::new(directory, profile(server).name),
@@ -269,7 +275,8 @@ impl Process {
                 Thread::Watch => {}
                 Thread::Coordinate => _ = self.candidate.take_turn(uptime),
                 Thread::Serve => {
-                    self.serve(uptime)?;
+                    let error_us = self.clock_error_s * 1_000_000;
+                    self.serve(uptime, Stamp((NOON.0 + now.0).saturating_add_signed(error_us)))?;
                     permit = self.member.claim_recoveries(uptime, rng.random());
                 }
             }
@@ -277,7 +284,7 @@ impl Process {
         Ok(permit)
     }
 
-    fn serve(&mut self, uptime: Moment) -> Result<(), Error> {
+    fn serve(&mut self, uptime: Moment, time_of_day: Stamp) -> Result<(), Error> {
         match self.member.next_map(Duration::ZERO) {
             Err(why) if why.is_halt() => self.map = None,
             news if !self.member.is_halted() => self.map = news?.or(self.map.take()),
@@ -285,6 +292,7 @@ impl Process {
         }
         if self.map.is_some() {
             self.member.set_health(uptime, self.health.clone());
+            self.member.note_heard(uptime, time_of_day, &self.heard);
         }
         Ok(())
     }

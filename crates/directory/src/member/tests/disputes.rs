@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use super::cluster::{Cluster, REGION, in_any_order};
 use crate::{Error, document, store::Entry};
 
-fn serving<const N: usize>(cluster: &mut Cluster, machines: [usize; N]) -> [bool; N] {
+pub fn serving<const N: usize>(cluster: &mut Cluster, machines: [usize; N]) -> [bool; N] {
     machines.map(|machine| cluster.id_on(machine).is_some())
 }
 
@@ -29,7 +29,7 @@ fn recover_on_the_second(cluster: &mut Cluster) {
 }
 
 /// All have halted, the status names both sides, and the operator can keep either.
-fn check_dispute(cluster: &mut Cluster) {
+pub fn check_dispute(cluster: &mut Cluster) {
     cluster.run(5);
     assert_eq!(serving(cluster, [0, 1, 2]), [false; 3]);
     let said = &cluster.status().unwrap().problems[0];

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod disputes;
+mod drills;
 mod faults;
 mod names;
 mod orders;

@@ -1,0 +1,117 @@
+//! When this server has heard each region run, which can show that a recovery was forced elsewhere.
+//!
+//! A recovery is ordered on the word that the missing servers are off. A test of a backup leaves
+//! just such a recovery in a data folder, while the real region runs on and has no restart to note.
+//! Nothing but the time tells the two apart. So a recovery lists when it was forced, and **a process
+//! that ran then, and heard the region later on without knowing of the recovery, disproves it**.
+//!
+//! The clock never chooses a side. It only makes two histories contradict each other, and the
+//! usual rule then keeps whichever has something to lose.
+
+use std::{collections::BTreeMap, path::Path, time::Duration};
+
+use meridian_placement::ForcedRecovery;
+use meridian_world::{HashSet, Land, Moment, RegionId, Stamp};
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, folder};
+
+const FILE: &str = "sightings.json";
+/// A region that has stopped is still heard for less than this.
+const ECHO: Duration = Duration::from_secs(2);
+/// A process that hasn't looked for so long was paused, and goes by what it heard before that.
+const STALL: Duration = Duration::from_secs(1);
+/// The shortest lives are forgotten first.
+const MAX_LIVES: usize = 64;
+
+#[derive(Clone, Default)]
+pub(crate) struct Sightings {
+    /// Of the processes that ran on this data folder before.
+    past: Vec<Life>,
+    /// Of this one, once it has heard any region.
+    present: Option<Life>,
+    last_look: Option<Look>,
+}
+
+/// What one process has heard. All is by the cluster's time of day.
+#[derive(Clone, Serialize, Deserialize)]
+struct Life {
+    /// When it first heard any region.
+    began: Stamp,
+    /// When it last did.
+    until: Stamp,
+    /// The regions that it didn't hear then, and when it last had.
+    unheard: BTreeMap<RegionId, Stamp>,
+}
+
+#[derive(Clone, Copy)]
+struct Look {
+    at: Moment,
+    time_of_day: Stamp,
+    awake_since: Moment,
+}
+
+impl Sightings {
+    /// What the folder `data` remembers. Without it, a server only takes every recovery on trust.
+    pub fn load(data: &Path) -> Self {
+        let loaded = folder::load(&data.join(FILE)).inspect_err(|error| tracing::warn!("{error}"));
+        let (mut past, _): (Vec<Life>, _) = match loaded {
+            Ok(Some(loaded)) => loaded,
+            Ok(None) | Err(_) => return Self::default(),
+        };
+        past.sort_by_key(|life| std::cmp::Reverse(life.until.0.saturating_sub(life.began.0)));
+        past.truncate(MAX_LIVES - 1);
+        Self { past, ..Self::default() }
+    }
+
+    /// It doesn't wait for the disk, so a power cut can lose the last half minute.
+    pub fn save(&self, data: &Path) -> Result<(), Error> {
+        folder::overwrite(&data.join(FILE), &Vec::from_iter(self.lives()))
+    }
+
+    /// Notes which of the regions of `land` are `heard` just now.
+    pub fn look(&mut self, now: Moment, time_of_day: Stamp, land: Land, heard: &HashSet<RegionId>) {
+        let unbroken = self.last_look.filter(|last| now - last.at <= STALL);
+        let awake_since = unbroken.map_or(now, |last| last.awake_since);
+        self.last_look = Some(Look { at: now, time_of_day, awake_since });
+        if now - awake_since < ECHO || heard.is_empty() {
+            return;
+        }
+        let before = self.present.take();
+        let last_heard = |region| before.as_ref().map_or(Stamp(0), |it| it.last_heard(region));
+        let unheard = land.regions().filter(|region| !heard.contains(region));
+        self.present = Some(Life {
+            began: before.as_ref().map_or(time_of_day, |it| it.began),
+            until: time_of_day,
+            unheard: unheard.map(|region| (region, last_heard(region))).collect(),
+        });
+    }
+
+    /// The time to list for a recovery of regions that were stopped at the last look. A clock that
+    /// has gone back gives none, since it would put the recovery at a time when they still ran.
+    pub fn time_of_recovery(&self) -> Option<Stamp> {
+        let now = self.last_look?.time_of_day;
+        let mut times = self.lives().flat_map(|it| it.unheard.values().chain([&it.until]));
+        times.all(|&time| time <= now).then_some(now)
+    }
+
+    /// Those of the regions of `recovery` that ran on after it was forced.
+    pub fn regions_that_ran_on(&self, recovery: &ForcedRecovery) -> Vec<RegionId> {
+        let Some(forced) = recovery.forced_at else { return Vec::new() };
+        let later = Stamp(forced.0.saturating_add(ECHO.as_micros() as u64));
+        let ran_on = |&region: &RegionId| {
+            self.lives().any(|life| life.began <= forced && life.last_heard(region) > later)
+        };
+        recovery.regions.iter().copied().filter(ran_on).collect()
+    }
+
+    fn lives(&self) -> impl Iterator<Item = &Life> {
+        self.past.iter().chain(&self.present)
+    }
+}
+
+impl Life {
+    fn last_heard(&self, region: RegionId) -> Stamp {
+        self.unheard.get(&region).copied().unwrap_or(self.until)
+    }
+}
