@@ -264,7 +264,15 @@ impl Status {
                 problems.push(format!("regions {what}: {first:?}{more}"));
             }
         };
-        list("stopped, with no owner", &|region| region.owner.is_none());
+        // A server that is ready hears from every region.
+        let all_run =
+            self.servers.iter().any(|it| it.health.as_ref().is_some_and(|it| it.is_ready));
+        let ownerless = if all_run {
+            "that run, though no owner reports them"
+        } else {
+            "stopped, with no owner"
+        };
+        list(ownerless, &|region| region.owner.is_none());
         list("short of a copy", &|r| r.owner.is_some() && r.voters.len() < r.placement.len());
         list("whose copies share a failure domain", &|region| {
             let voters = self.servers.iter().filter(|server| region.voters.contains(&server.id));
@@ -384,6 +392,18 @@ mod tests {
         all.extend(ledger.world.land.regions().map(owned));
         (all[5].voters, all[5].absent) = (ids(voters), ids(absent));
         Status::new(&ledger, reports, None).problems
+    }
+
+    #[test]
+    fn regions_whose_owner_is_silent_are_not_called_stopped_while_others_hear_them() {
+        let mut reports = Vec::from_iter((0..3).map(|server| Report::new(profile(server), 0)));
+        let ledger = Ledger::found(7, town(), &reports);
+        reports.remove(0);
+        for (is_ready, words) in [(false, "regions stopped"), (true, "regions that run")] {
+            reports[0].health.is_ready = is_ready;
+            let problems = Status::new(&ledger, reports.clone(), None).problems;
+            assert!(problems.last().unwrap().starts_with(words), "{problems:?}");
+        }
     }
 
     #[test]
