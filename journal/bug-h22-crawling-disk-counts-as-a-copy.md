@@ -6,7 +6,7 @@ State: fixed.
 
 **Cause.** [A disk counted as hung](bug-h12-failing-disk-counts-as-copy.md) only once a single write had taken 10 s.
 
-**Fix.** The time of writes that take 2 s or more now adds up, to at most 15 s, and all other time is taken off again. A large write has a second more for each 20 MB (`server/src/disk_delay.rs`). At 10 s the server stops giving its health, and is declared lost as one with a hung disk is.
+**Fix.** The time of writes that take 2 s or more now adds up, to at most 15 s, and all other time is taken off again. A write counts from when the host hands it over, so a thread that sticks between two writes is noticed too. A large write has a second more for each 20 MB (`server/src/disk_delay.rs`). At 10 s the server stops giving its health, and is declared lost as one with a hung disk is.
 Our first fix forgave a disk that had been idle for a while. But a lost server's disk is always idle, so it came back and was given copies again. Now the disk's thread makes a small write each second until nothing is left. Our second fix started afresh at any quick write, and so missed a disk on which only every other fsync took 8 s.
 
 **Test.** `slow_writes_add_up_even_with_quick_ones_between_and_wear_off_with_time`, beside the fix.

@@ -22,8 +22,11 @@ pub struct DiskDelay {
 }
 
 impl DiskDelay {
+    /// The first call for a write counts, which is when the host hands it over.
     pub fn begin_write(&mut self, now: Moment) {
-        *self = Self { delay: self.at(now), counted_at: now, is_writing: true };
+        if !self.is_writing {
+            *self = Self { delay: self.at(now), counted_at: now, is_writing: true };
+        }
     }
 
     pub fn end_write(&mut self, now: Moment, size_bytes: usize) {
@@ -60,6 +63,24 @@ mod tests {
         assert_eq!(delay_after(9, &[(0, 8), (8, 8), (8, 14), (14, 14)]), 14);
         assert_eq!(delay_after(9, &[(0, 8), (20, 28)]), 8);
         assert_eq!(delay_after(9, &[(0, 100), (106, 107)]), 8);
+    }
+
+    #[test]
+    fn a_write_counts_from_when_it_is_handed_over() {
+        let (mut delay, at) = (DiskDelay::default(), |second: u64| Moment(second * 1_000_000));
+        delay.begin_write(at(0));
+        assert_eq!(delay.at(at(12)).as_secs(), 12);
+        delay.begin_write(at(12));
+        delay.end_write(at(12), 9);
+        assert_eq!(delay.at(at(12)).as_secs(), 12);
+
+        // Waits that are short add up no more than quick writes do.
+        for second in 12..30 {
+            delay.begin_write(at(second));
+            delay.begin_write(at(second + 1));
+            delay.end_write(at(second + 1), 9);
+        }
+        assert!(delay.at(at(30)).is_zero());
     }
 
     #[test]
