@@ -1,6 +1,6 @@
 //! The proof that a change is allowed. Nothing else can make a writer's change.
 
-use std::collections::BTreeSet;
+use std::{cmp::Reverse, collections::BTreeSet};
 
 use meridian_world::{Edit, Land, ObjectId, Outcome, Patch, Refusal, Version};
 
@@ -41,6 +41,12 @@ impl<'a> Permit<'a> {
             (Some(rights), Plan::Put(state)) => rights.check_effects(state)?,
             _ => Charges::new(),
         };
+        if let Plan::Put(state) = &mut plan
+            && rules.are_since_5()
+        {
+            // The lowest come off first, since one that is off the land would take another to its edge.
+            state.left_behind.sort_by_key(|&it| Reverse(forest.root_of(it).depth));
+        }
         Ok(Self { attempt, plan, charges })
     }
 

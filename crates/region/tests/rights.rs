@@ -850,3 +850,22 @@ fn a_rider_on_what_a_player_carries_does_not_keep_it_out_of_a_private_place() {
         );
     }
 }
+
+/// Bob sits below the ground, and is lifted as he comes off. Cy rides on a tray that Bob carries.
+#[test]
+fn a_rider_on_what_another_rider_carries_is_left_behind_where_it_was() {
+    const CY: u64 = 300;
+    let stage = &mut town();
+    let seat =
+        |on, z_mm| Patch::attach_at(ObjectId(on), Offset::new(0, 0, z_mm), Rotation::default());
+    stage.update(CART, put_on(ROOM)).unwrap();
+    by(stage, ADA, |it| it.edit(ADA + 1, create_in(B))).unwrap();
+    by(stage, BOB, |it| it.edit(BOB + 1, create_in(B))).unwrap();
+    by(stage, CY, |it| it.board(CY, BOB + 1)).unwrap();
+    by(stage, BOB, |it| it.update(BOB + 1, seat(BOB, 900))).unwrap();
+    by(stage, BOB, |it| it.update(BOB, seat(ADA + 1, -500))).unwrap();
+
+    by(stage, ADA, |it| it.update(ADA + 1, attach(CART))).unwrap();
+    assert_eq!([BOB, CY].map(|id| state(stage, id).0), [0, 0]);
+    assert_eq!([BOB, CY].map(|id| stage.find(id).unwrap().1.pose.place.z), [0, 400]);
+}
