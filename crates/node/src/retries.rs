@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use meridian_client::{Action, Event};
 use meridian_region::MAX_PLAYER_RECEIPTS;
-use meridian_world::{Change, Data, Edit, ObjectId, Outcome, Patch, Refusal, Version};
+use meridian_world::{Change, Data, Edit, ObjectId, Outcome, Patch, Refusal, Version, timing};
 
 use crate::{
     Host,
@@ -86,6 +86,20 @@ fn a_refusal_by_a_stopped_region_stands_if_it_was_not_read_and_a_later_change_wa
         );
         assert!(is_true, "{answers:?}");
     }
+}
+
+#[test]
+fn the_time_for_which_a_server_was_paused_does_not_count_towards_a_regions_stop() {
+    let mut town = started();
+    town.step_apart(150);
+    for id in 501..=505 {
+        let change = Change { id: ObjectId(id), edit: create(), expected: None };
+        town.guests[SERVICE].session.submit(change).unwrap();
+    }
+    town.step_apart(20);
+    town.now = town.now + timing::REGION_STOPPED_AFTER;
+    run(&mut town, 3000);
+    assert_eq!(reconnect(&mut town, SERVICE), [Ok(Version(1)); 5]);
 }
 
 #[test]
