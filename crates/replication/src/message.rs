@@ -41,7 +41,11 @@ pub(crate) enum Body {
     SnapshotPart(Part),
     PartReceipt(Receipt),
     /// "I am still here, in this term." Between a leader and its follower, when heartbeats are held up.
-    SignOfLife(u64),
+    /// The follower echoes the leader's `probe`.
+    SignOfLife {
+        term: u64,
+        probe: Bytes,
+    },
 }
 
 impl Message {
@@ -64,7 +68,7 @@ impl Message {
             [MsgRequestPreVote, MsgRequestPreVoteResponse, MsgRequestVote, MsgRequestVoteResponse];
         match &self.body {
             Body::Raft(raft) => votes.iter().any(|&kind| kind as u8 == raft.kind),
-            body => matches!(body, Body::SignOfLife(_)),
+            body => matches!(body, Body::SignOfLife { .. }),
         }
     }
 

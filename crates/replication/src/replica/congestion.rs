@@ -3,6 +3,7 @@
 //! Copies of the heartbeats themselves won't do. For each answer the library sends a follower that
 //! lags another megabyte, so answers that passed the backlog would only lengthen it.
 
+use bytes::Bytes;
 use raft::{StateRole, eraftpb::MessageType};
 
 use super::Replica;
@@ -14,19 +15,32 @@ const CONGESTED_TIMEOUTS: u32 = 5;
 
 impl Replica {
     /// A leader calls it with each heartbeat, and a follower for each that it gets.
-    pub(super) fn give_sign_of_life_if_congested(&self, cx: &mut Context, to: ReplicaId) {
+    pub(super) fn give_sign_of_life_if_congested(
+        &self,
+        cx: &mut Context,
+        to: ReplicaId,
+        probe: &Bytes,
+    ) {
         if cx.congested.contains(&to.server()) {
-            self.send(cx, to, Body::SignOfLife(self.raft.term));
+            self.send(cx, to, Body::SignOfLife { term: self.raft.term, probe: probe.clone() });
         }
     }
 
-    pub(super) fn handle_sign_of_life(&mut self, cx: &mut Context, from: ReplicaId, term: u64) {
+    pub(super) fn handle_sign_of_life(
+        &mut self,
+        cx: &mut Context,
+        from: ReplicaId,
+        term: u64,
+        probe: Bytes,
+    ) {
         if term != self.raft.term {
             return;
         }
         if let Some(leader_state) = &mut self.leader_state {
-            let peers = leader_state.peers.iter_mut().filter(|peer| peer.id == from);
-            peers.for_each(|peer| peer.heard_at = cx.now);
+            if let Some(peer) = leader_state.peers.iter_mut().find(|peer| peer.id == from) {
+                peer.heard_at = cx.now;
+                peer.note_echo(&probe);
+            }
         } else if self.raft.state == StateRole::Follower
             && self.leader_is_or_may_be(from)
             && cx.now - self.raft_heard_at < cx.config.election_timeout * CONGESTED_TIMEOUTS
@@ -34,7 +48,7 @@ impl Replica {
             // Only a leader begins this exchange, and its first entry may be held up too.
             self.raft.leader_id = from.0;
             self.note_word_from(cx, from, MessageType::MsgHeartbeat);
-            self.send(cx, from, Body::SignOfLife(term));
+            self.send(cx, from, Body::SignOfLife { term, probe });
         }
     }
 

@@ -10,7 +10,7 @@ use raft::{
 };
 use smallvec::SmallVec;
 
-use super::{Replica, recovery::Reopening, transfer::Transfer};
+use super::{Replica, lease, recovery::Reopening, transfer::Transfer};
 use crate::{
     Bug, Event, ProposeError,
     context::Context,
@@ -43,6 +43,8 @@ pub(super) struct LeaderState {
 pub(super) struct Peer {
     pub id: ReplicaId,
     pub heard_at: Moment,
+    /// When the leader sent the newest word that it is known to have had.
+    pub reached_at: Moment,
     pub beats_kept_up: u32,
     has_answered_beat: bool,
     /// Whether it has been sent a snapshot since the last heartbeat.
@@ -57,6 +59,7 @@ impl Peer {
         Self {
             id,
             heard_at: now,
+            reached_at: now,
             beats_kept_up: 0,
             has_answered_beat: false,
             has_had_snapshot: false,
@@ -249,12 +252,14 @@ impl Replica {
     }
 
     /// Takes a message of this leader's own term.
-    pub(super) fn hear_follower(&mut self, cx: &Context, message: eraftpb::Message) {
-        let from = ReplicaId(message.from);
+    pub(super) fn hear_follower(&mut self, cx: &Context, mut message: eraftpb::Message) {
+        // The library would take the echo for a request to read.
+        let (from, echo) = (ReplicaId(message.from), mem::take(&mut message.context));
         let mut peers =
             self.leader_state.iter_mut().flat_map(|leader_state| &mut leader_state.peers);
         if let Some(peer) = peers.find(|peer| peer.id == from) {
             peer.heard_at = cx.now;
+            peer.note_echo(&echo);
             // The library sends a lagging follower up to a megabyte for each answer to a heartbeat,
             // and one that has been paused answers a long queue of them all at once.
             if message.msg_type == MessageType::MsgHeartbeatResponse
@@ -298,7 +303,7 @@ impl Replica {
             self.transfer_when_due(cx);
             self.raft.ping();
             for peer in self.leader_state.iter().flat_map(|leader_state| &leader_state.peers) {
-                self.give_sign_of_life_if_congested(cx, peer.id);
+                self.give_sign_of_life_if_congested(cx, peer.id, &lease::probe(cx.now));
             }
             if let Some(since) = self.leader_state.as_ref().and_then(|it| it.awaits_second_voter) {
                 self.seek_second_voter(cx, since);
@@ -308,13 +313,6 @@ impl Replica {
             self.step_down(cx);
         }
         self.advance(cx);
-    }
-
-    /// Whether a majority has answered so lately that no other leader can have been elected.
-    pub fn holds_lease(&self, cx: &Context) -> bool {
-        let Some(leader_state) = &self.leader_state else { return false };
-        let heard = leader_state.voters().filter(|peer| cx.now - peer.heard_at < cx.config.lease());
-        is_majority(1 + heard.count(), 1 + leader_state.voters().count())
     }
 
     fn has_quorum(&self, cx: &Context) -> bool {

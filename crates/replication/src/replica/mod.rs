@@ -6,6 +6,7 @@
 mod congestion;
 mod election;
 mod leader;
+mod lease;
 mod lone;
 mod membership;
 mod next_voters;
@@ -152,7 +153,7 @@ impl Replica {
             }
             Body::Promise(_) => self.handle_promise(cx, from),
             Body::SnapshotPart(_) | Body::PartReceipt(_) => {}
-            Body::SignOfLife(term) => self.handle_sign_of_life(cx, from, term),
+            Body::SignOfLife { term, probe } => self.handle_sign_of_life(cx, from, term, probe),
             Body::Refusal => self.handle_refusal(cx),
             Body::Dismissal(position) => self.handle_dismissal(cx, position),
         }
@@ -241,7 +242,7 @@ impl Replica {
             // The library would panic on being told to commit what it doesn't hold.
             message.commit = message.commit.min(self.log().last().index);
             if term == self.raft.term {
-                self.give_sign_of_life_if_congested(cx, from);
+                self.give_sign_of_life_if_congested(cx, from, &message.context);
             }
         }
         if kind == MessageType::MsgTimeoutNow {

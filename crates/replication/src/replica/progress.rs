@@ -7,7 +7,7 @@ use raft::eraftpb::MessageType;
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
-use super::{Replica, set_voters, transfer::is_successors_request};
+use super::{Replica, lease, set_voters, transfer::is_successors_request};
 use crate::{
     Bug, Event, Message,
     context::Context,
@@ -210,6 +210,8 @@ impl Replica {
             let (to, kind) = (ReplicaId(message.to), message.msg_type);
             if kind == MessageType::MsgSnapshot {
                 (message.commit, message.commit_term) = self.raft.raft_log.commit_info();
+            } else if kind == MessageType::MsgHeartbeat {
+                message.context = lease::probe(cx.now);
             } else if kind == MessageType::MsgHeartbeatResponse {
                 message.commit = self.voters_saved_to();
             }

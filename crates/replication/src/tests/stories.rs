@@ -106,6 +106,41 @@ fn but_a_leader_whose_links_stay_so_is_replaced_in_time() {
 }
 
 #[test]
+fn signs_of_life_keep_up_a_leaders_lease() {
+    for links in [[(0, 1), (0, 2)], [(1, 0), (2, 0)]] {
+        let mut cluster = running(&[0, 1, 2]);
+        for (from, to) in links {
+            cluster.network.congested_until_ms.insert((from, to), cluster.now_ms + 2_500);
+            let congested = links.iter().filter(|link| link.0 == from);
+            cluster.replicas(from).set_congested(congested.map(|link| ServerId(link.1 as u32)));
+        }
+        for _ in 0..240 {
+            cluster.run(10);
+            assert!(cluster.replicas(0).holds_lease(RegionId(0)));
+        }
+    }
+}
+
+/// The followers' last answers are held up, and then the leader is cut off.
+#[test]
+fn but_answers_that_come_late_do_not() {
+    for late_ms in (300..1_000).step_by(100) {
+        let mut cluster = running(&[0, 1, 2]);
+        let until_ms = cluster.now_ms + late_ms;
+        cluster.network.congested_until_ms.extend([1, 2].map(|from| ((from, 0), until_ms)));
+        cluster.run(120);
+        cluster.isolate(0);
+        let has_successor =
+            |it: &Cluster| (1..3).any(|server| it.status(server, 0).unwrap().role == Role::Leader);
+        assert!(cluster.run_until(2_000, has_successor));
+        for _ in 0..100 {
+            assert!(!cluster.replicas(0).holds_lease(RegionId(0)), "{late_ms} ms late");
+            cluster.run(10);
+        }
+    }
+}
+
+#[test]
 fn the_next_server_takes_over_from_a_dead_leader_within_a_second() {
     let mut cluster = running(&[0, 1, 2]);
     cluster.kill(0);
