@@ -246,6 +246,11 @@ impl StateLog {
         self.0.word("state").state(object).details(object).end_line();
     }
 
+    /// An operator has forced the recovery of a region.
+    pub fn forced(&mut self, at: Moment) {
+        self.0.word("forced").number(at.0).end_line();
+    }
+
     /// The census after a forced recovery has brought an earlier record of `id` back, at this `version`.
     pub fn restored(&mut self, at: Moment, id: ObjectId, version: Version) {
         self.0.word("restored").number(at.0).number(id.0).number(version.0).end_line();

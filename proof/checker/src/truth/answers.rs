@@ -60,7 +60,7 @@ pub(super) fn check(
                 }
                 is_owed.then(|| (Promise::Refused, "was never answered".to_owned()))
             }
-            Answer::Leapt | Answer::Undone => None,
+            Answer::Leapt | Answer::Undone { .. } => None,
             Answer::Contradictory => {
                 Some((Promise::Replayed, "got two different answers".to_owned()))
             }

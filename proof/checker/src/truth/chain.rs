@@ -6,7 +6,7 @@ use super::{
     End, Presence, State, Ties, Track, Truth,
     contact::{Contact, expiry_times},
     guess::{Guess, flaws},
-    ledger::{Sessions, Submission, Verb},
+    ledger::{Answer, Sessions, Submission, Verb},
     numbering::Numbering,
     reports::{Origin, Reports, Versions},
     rollbacks::{Rollbacks, is_leapt_term, leapt_term},
@@ -384,7 +384,11 @@ impl Chain<'_> {
                 if (before..after.saturating_sub(1)).contains(&version)
                     && guess.allows(change, if is_unused { 0 } else { version })
                 {
-                    next.extend(guess.after(change, version + 1, &mut self.track.settings));
+                    let mut after = guess.after(change, version + 1, &mut self.track.settings);
+                    if self.has_outlived_its_refusal(change, at) {
+                        after.iter_mut().for_each(|it| it.is_undone = guess.is_undone);
+                    }
+                    next.extend(after);
                 }
             }
         }
@@ -392,6 +396,13 @@ impl Chain<'_> {
         let is_found = keep_reported(&mut next, &self.reports, version + 1);
         self.guesses = if is_found { next } else { guesses };
         is_found
+    }
+
+    /// A recovery commits all that its copy has. That may be an `attempt` at a change whose refusal is
+    /// in the part of the log that it loses.
+    fn has_outlived_its_refusal(&self, attempt: &Submission, committed_at: Time) -> bool {
+        matches!(attempt.answer, Answer::Undone { refused_at: Some(refused_at) }
+            if self.evidence.reports.was_forced_between(refused_at, committed_at))
     }
 
     /// Moves the guesses on to what a forced recovery left of the id, `at` some time.

@@ -169,7 +169,7 @@ impl Guess {
         };
         (self.scheduled, self.allowance) = (change.scheduled, change.allowance);
         (self.author, self.is_unasked) = (change.player.as_ref().map(|it| it.avatar), false);
-        self.is_undone |= change.answer == Answer::Undone;
+        self.is_undone |= matches!(change.answer, Answer::Undone { .. });
         self.complete = self.complete.max(Some(change.scheduled));
         self.progress.retain(|(writer, _)| *writer != change.writer);
         if change.is_open() {

@@ -53,7 +53,9 @@ pub(super) enum Answer {
     /// It was accepted at a version that a forced recovery has raised.
     Leapt,
     /// This is no answer, but an attempt at the change that a forced recovery may have undone.
-    Undone,
+    Undone {
+        refused_at: Option<Time>,
+    },
 }
 
 impl Answer {
@@ -62,7 +64,7 @@ impl Answer {
         match self {
             Self::Accepted(_) => false,
             Self::Refused(refusal) => refusal == Refusal::Forgotten,
-            Self::None | Self::Contradictory | Self::Leapt | Self::Undone => true,
+            Self::None | Self::Contradictory | Self::Leapt | Self::Undone { .. } => true,
         }
     }
 }

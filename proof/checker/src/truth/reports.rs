@@ -65,6 +65,8 @@ pub(super) struct Reports {
     /// Whether the history has every commit, so that no object has a version beyond its reports.
     pub is_complete: bool,
     rollbacks: HashMap<ObjectId, Rollbacks>,
+    /// When each recovery was forced.
+    forced_at: Vec<Time>,
 }
 
 impl Reports {
@@ -76,6 +78,7 @@ impl Reports {
                     b"commit" => Some(line.time()?),
                     b"state" => None,
                     b"restored" | b"lost" | b"forked" => return reports.take_rollback(word, line),
+                    b"forced" => return line.time().map(|at| reports.forced_at.push(at)),
                     b"stuck" => return reports.read_stuck(line),
                     _ => return Err(UNKNOWN_WORD),
                 };
@@ -118,6 +121,11 @@ impl Reports {
     pub fn rollbacks_of(&self, id: ObjectId) -> Option<&Rollbacks> {
         static NONE: Rollbacks = Rollbacks::NONE;
         self.rollbacks.get(&id).or(has_leapt(self.of(id)).then_some(&NONE))
+    }
+
+    /// Whether a recovery was forced after one time, and no later than another.
+    pub fn was_forced_between(&self, after: Time, until: Time) -> bool {
+        self.forced_at.iter().any(|&at| after < at && at <= until)
     }
 
     fn read_stuck(&mut self, line: &mut Line) -> Result<(), Problem> {

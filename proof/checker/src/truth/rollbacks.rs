@@ -106,7 +106,8 @@ pub(super) fn lost_attempts(changes: &[Submission], forced: &Span) -> Vec<Submis
     let is_in_doubt = |it: &&Submission| it.scheduled <= forced.end && it.answered >= forced.start;
     let attempt = |change: &Submission| {
         let mut attempt = change.clone();
-        (attempt.answer, attempt.answered) = (Answer::Undone, NEVER);
+        let refused_at = matches!(change.answer, Answer::Refused(_)).then_some(change.answered);
+        (attempt.answer, attempt.answered) = (Answer::Undone { refused_at }, NEVER);
         attempt
     };
     changes.iter().filter(is_in_doubt).map(attempt).collect()

@@ -197,6 +197,8 @@ pub(crate) struct Track {
     pub(super) unseen_lives: Vec<(u64, Time)>,
     /// Whether a forced recovery lost it, or brought an earlier version back.
     pub(super) is_rolled_back: bool,
+    /// The versions that are such earlier ones.
+    pub(super) restorations: BTreeSet<u64>,
     /// When each such loss was.
     pub(super) lost_at: Vec<Time>,
     /// Whether any login was left unanswered.
@@ -242,6 +244,7 @@ impl Track {
             sessions: Vec::new(),
             unseen_lives: Vec::new(),
             is_rolled_back: false,
+            restorations: BTreeSet::new(),
             lost_at: Vec::new(),
             has_open_login: false,
             round_trip: RoundTrip::default(),

@@ -1,11 +1,12 @@
 //! A run in which a recovery was forced at 4 s has a checker of its own, which must fail too.
 
 use meridian_checker::{
-    Fault, Player,
+    Excuse, Fault, Player,
     Promise::{self, *},
+    Scope,
 };
 use meridian_world::{
-    ControlChange, Edit, Emission, ExtrasPatch, Layer, ObjectId, Refusal, Version,
+    ControlChange, Edit, Emission, ExtrasPatch, Layer, Object, ObjectId, Refusal, Version,
 };
 
 use crate::story::*;
@@ -33,6 +34,11 @@ fn check(story: &Story, broken: &[Promise]) {
 
 #[track_caller]
 fn check_forced(story: &Story, first_ms: u64, broken: &[Promise]) {
+    check_two(story, [first_ms, 4000], broken);
+}
+
+#[track_caller]
+fn check_two(story: &Story, [first_ms, last_ms]: [u64; 2], broken: &[Promise]) {
     let mut story = story.clone();
     story.report_commits();
     // Any other version that is stored was made by the last recovery, or after it.
@@ -45,11 +51,15 @@ fn check_forced(story: &Story, first_ms: u64, broken: &[Promise]) {
             story.rollbacks.extend(has_leapt.then_some((at_ms, object.id, Some(object.version))));
         }
     }
+    story.forced_ms = vec![first_ms, last_ms];
     story.run.faults.push(Fault { at: ms(first_ms), what: "recovery".into() });
     let objects = story.stored.iter().map(|(_, it)| (it.id, it.clone())).collect();
-    let report =
-        meridian_checker::check_recovered(&story.history(), &(ms(first_ms)..=ms(4000)), &objects)
-            .unwrap();
+    let report = meridian_checker::check_recovered(
+        &story.history(),
+        &(ms(first_ms)..=ms(last_ms)),
+        &objects,
+    )
+    .unwrap();
     assert_eq!(report.broken().collect::<Vec<_>>(), broken, "{report}");
 }
 
@@ -214,6 +224,60 @@ fn an_event_may_come_twice_only_if_it_was_under_way_during_the_recovery() {
         heard_ms
             .iter()
             .for_each(|&at| story.frame(at).events.push(Event::Heard(lamp.id, payload.into())));
+        check(&story, broken);
+    }
+}
+
+/// The second of two recoveries chooses a copy that has the creation, and lacks its refusal.
+#[test]
+fn a_refused_change_may_be_made_only_by_a_recovery_that_came_after_its_refusal() {
+    const BOX: u64 = 5;
+    for (refused_ms, made_ms, broken) in
+        [(8000, 9010, &[][..]), (8000, 8500, &[Replayed]), (9005, 9010, &[Replayed])]
+    {
+        let mut story = street();
+        story.submit(1500, BOX, create(250_000), None).answer =
+            Some((refused_ms, Err(Refusal::Unavailable)));
+        let version = story.happen(made_ms, BOX, &create(250_000));
+        story.commits.push((made_ms, ObjectId(BOX), version, Some(story.version(BOX, 1))));
+        let mut story = story.serve();
+        story.stored.last_mut().unwrap().1.version = Version(LEAP + 1);
+        story.run.excuses.push(Excuse {
+            from: ms(1000),
+            until: ms(9100),
+            scope: Scope::Everything,
+        });
+        check_two(&story, [2000, 9000], broken);
+    }
+}
+
+/// The census restores a bulb that was away from its stand, at 251 m. It then finds that the stand has
+/// been restored too, to a place 10 m away, and no longer knows of it.
+#[test]
+fn a_child_that_is_restored_apart_from_its_parent_comes_off_exactly_where_it_was() {
+    const STAND: u64 = 5;
+    const BULB: u64 = 6;
+    for (is_stand_restored, x_mm, broken) in
+        [(true, 251_000, &[][..]), (true, 251_001, &[WrongState]), (false, 251_000, &[WrongState])]
+    {
+        let mut story = street();
+        story.write(500, STAND, create(240_000));
+        story.write(600, STAND, move_to(250_000));
+        story.write(700, BULB, crate::groups::child_of(STAND, 1000));
+        let (stand, bulb) = (story.version(STAND, 1), story.version(BULB, 1));
+        let mut story = story.serve();
+        let mut commit = |at_ms, version, object: &Object, is_restored: bool| {
+            let object = Object { version: Version(version), ..object.clone() };
+            story.commits.push((at_ms, object.id, object.version, Some(object.clone())));
+            story.rollbacks.extend(is_restored.then_some((at_ms, object.id, Some(object.version))));
+            story.stored.iter_mut().find(|it| it.1.id == object.id).unwrap().1 = object.clone();
+        };
+        if is_stand_restored {
+            commit(4100, LEAP + 1, &stand, true);
+        }
+        commit(4110, LEAP + 1, &bulb, true);
+        let loose = Object { pose: at_x(x_mm), data: bulb.data.with_parent(None), ..bulb };
+        commit(4150, LEAP + 2, &loose, false);
         check(&story, broken);
     }
 }

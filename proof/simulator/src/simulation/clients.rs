@@ -420,7 +420,7 @@ impl Simulation<'_> {
 
     fn take_answer(&mut self, index: usize, sequence: u64, id: ObjectId, outcome: Outcome) {
         self.clients.log.answer(index as u64, sequence, self.agenda.now, outcome);
-        self.clients.outages.note_answer(index, sequence, self.agenda.now);
+        self.clients.outages.note_answer(index, sequence, self.agenda.now, outcome);
         self.clients.terms.note_answer((index, sequence), id, outcome);
         let client = &mut self.clients.all[index];
         client.needs.retain(|(waiting, _)| *waiting != sequence);

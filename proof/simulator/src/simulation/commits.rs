@@ -24,7 +24,7 @@ pub(super) struct Commits {
     shadows: BTreeMap<(usize, RegionId), [Region; 2]>,
     pub stock: Stock,
     /// A recovery has been forced.
-    pub is_recovering: bool,
+    is_recovering: bool,
     #[cfg(feature = "planted-bugs")]
     pub bug: Option<meridian_region::Bug>,
 }
@@ -53,6 +53,11 @@ impl Commits {
             #[cfg(feature = "planted-bugs")]
             bug: None,
         }
+    }
+
+    pub fn note_recovery(&mut self, now: Moment) {
+        self.is_recovering = true;
+        self.stock.log.forced(now);
     }
 
     /// The regions that a follower would have in another state than an owner, after the same entries.

@@ -54,7 +54,7 @@ impl Simulation<'_> {
             self.operator.chosen.insert(region, process.incarnation);
             let first = self.operator.forced.take().map_or(self.agenda.now, |it| *it.start());
             self.operator.forced = Some(first..=self.agenda.now);
-            self.commits.is_recovering = true;
+            self.commits.note_recovery(self.agenda.now);
             self.publish(map);
         }
     }

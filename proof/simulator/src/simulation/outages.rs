@@ -5,7 +5,8 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use meridian_world::{
-    Change, ControlChange, HashMap, Layer, Moment, ObjectId, RegionId, timing::REGION_STOPPED_AFTER,
+    Change, ControlChange, Edit, HashMap, Layer, Moment, ObjectId, Outcome, Refusal, RegionId,
+    timing::REGION_STOPPED_AFTER,
 };
 
 use super::{Simulation, contacts::GLANCE};
@@ -32,19 +33,23 @@ struct Submitted {
     change: Change,
     at: Moment,
     answered_at: Option<Moment>,
+    was_unavailable: bool,
 }
 
 impl Outages {
     pub fn note_change(&mut self, client: usize, sequence: u64, at: Moment, change: &Change) {
-        let submitted = Submitted { sequence, change: change.clone(), at, answered_at: None };
+        let change = change.clone();
+        let submitted =
+            Submitted { sequence, change, at, answered_at: None, was_unavailable: false };
         self.submitted.entry(client).or_default().push(submitted);
     }
 
-    pub fn note_answer(&mut self, client: usize, sequence: u64, now: Moment) {
+    pub fn note_answer(&mut self, client: usize, sequence: u64, now: Moment, outcome: Outcome) {
         let mut own = self.submitted.get_mut(&client).into_iter().flatten();
-        own.rfind(|it| it.sequence == sequence)
-            .into_iter()
-            .for_each(|it| it.answered_at = Some(now));
+        if let Some(it) = own.rfind(|it| it.sequence == sequence) {
+            (it.answered_at, it.was_unavailable) =
+                (Some(now), outcome == Err(Refusal::Unavailable));
+        }
     }
 }
 
@@ -53,6 +58,17 @@ fn may_wait_for_a_view(Change { edit, .. }: &Change) -> bool {
     edit.parent().is_some()
         || edit.layer().is_some_and(Layer::is_private)
         || matches!(edit.control(), Some(ControlChange::Claim(_)))
+}
+
+/// Whether a change names a parent whose creation, among the `earlier` ones, was refused as unavailable
+/// without its writer knowing yet. It may be refused too, even if the region is back by then.
+fn names_a_refused_creation(refused: &Submitted, earlier: &[Submitted]) -> bool {
+    earlier.iter().any(|it| {
+        Some(it.change.id) == refused.change.edit.parent()
+            && matches!(it.change.edit, Edit::Create(..) | Edit::Login(..))
+            && it.was_unavailable
+            && it.answered_at >= Some(refused.at)
+    })
 }
 
 impl Simulation<'_> {
@@ -86,7 +102,10 @@ impl Simulation<'_> {
         let own = outages.submitted[&client].as_slice();
         let own = &own[..own.partition_point(|it| it.sequence <= sequence)];
         let Some(refused) = own.last() else { return };
-        if self.scenario.roles[client].grant.is_some() && may_wait_for_a_view(&refused.change) {
+        let is_player = self.scenario.roles[client].grant.is_some();
+        if is_player && may_wait_for_a_view(&refused.change)
+            || names_a_refused_creation(refused, own)
+        {
             return;
         }
         let needed = self.regions_needed(refused, own);
@@ -125,5 +144,38 @@ impl Simulation<'_> {
         let visited = |id: &ObjectId| self.commits.stock.visits.regions_since(*id, Moment(since));
         regions.extend(ids.iter().flat_map(visited).chain(ids.iter().map(|&it| land.home_of(it))));
         regions
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meridian_world::{Patch, Version};
+
+    use super::*;
+
+    #[test]
+    fn only_an_unread_refusal_of_its_own_parents_creation_excuses_a_change() {
+        let (create, unavailable) =
+            (Edit::Create(Default::default(), Default::default()), Err(Refusal::Unavailable));
+        for (id, edit, outcome, read_at, is_excused) in [
+            (1, create.clone(), unavailable, 30, true),
+            (1, create.clone(), unavailable, 10, false),
+            (1, create.clone(), Ok(Version(1)), 30, false),
+            (1, Edit::Delete, unavailable, 30, false),
+            (3, create, unavailable, 30, false),
+        ] {
+            let change = |id, edit| Change { id: ObjectId(id), edit, expected: None };
+            let mut outages = Outages::default();
+            outages.note_change(0, 1, Moment(0), &change(id, edit));
+            outages.note_change(
+                0,
+                2,
+                Moment(20),
+                &change(2, Edit::Update(Patch::attach(ObjectId(1)))),
+            );
+            outages.note_answer(0, 1, Moment(read_at), outcome);
+            let own = &outages.submitted[&0];
+            assert_eq!(names_a_refused_creation(&own[1], own), is_excused);
+        }
     }
 }
