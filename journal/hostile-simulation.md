@@ -18,6 +18,9 @@ A *replay* here is an old change that is submitted again, or a connection that t
 **How long a stop lasts.** The retry limit is ten minutes, and a usual seed covers about 20 s. But regions count the limit in collections, so the simulator's hosts collect every 1.5 s and not every 30 s. They then forget after 33 s.
 One seed in five stops a region for about 40 s, by killing, pausing or cutting off two of its servers. Ids are deleted there just before, created again elsewhere once their homes have forgotten them, some as children, and created once more afterwards.
 
+**Where faults fall among attachments.** From the seed 200,000,000 on, a service also shifts crates between vehicles on both sides of a border, above all in the last 50 ms before each fault begins or ends (`scenario/hostile/docks.rs`).
+The vehicles meanwhile drive on, hide, and are deleted and made again, in front of four more players.
+
 **When an avatar may expire.** Every 50 ms the simulator notes whether each client has a working connection to a server that can reach its avatar's region, and whether that region runs. The checker counts the grace from that.
 
 **How secrecy is compared.** Hidden objects share logs, links and stamps with all others, so two runs never keep the same times.

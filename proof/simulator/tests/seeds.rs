@@ -2,9 +2,9 @@
 
 use meridian_checker::Promise;
 use meridian_simulator::{
-    Bug, FIRST_SEED_WITH_CROWDS, FIRST_SEED_WITH_FEATURES, FIRST_SEED_WITH_FORCED_RECOVERY,
-    FIRST_SEED_WITH_GROUPS, FIRST_SEED_WITH_LARGE_FEEDS, FIRST_SEED_WITH_REVOCATION, Recipe,
-    Scenario, Weather, giveaway,
+    Bug, FIRST_SEED_WITH_CROWDS, FIRST_SEED_WITH_DOCKS, FIRST_SEED_WITH_FEATURES,
+    FIRST_SEED_WITH_FORCED_RECOVERY, FIRST_SEED_WITH_GROUPS, FIRST_SEED_WITH_LARGE_FEEDS,
+    FIRST_SEED_WITH_REVOCATION, Recipe, Scenario, Weather, giveaway,
     known_failures::{Failure, KnownFailure, entries},
 };
 use rayon::prelude::*;
@@ -73,6 +73,11 @@ fn the_first_seeds_with_a_revocation_in_a_split_keep_every_promise() {
     check_recipes(first.onward().filter(|it| it.scenario().has_long_split()).take(8).collect());
 }
 
+#[test]
+fn the_first_seeds_with_crates_between_vehicles_keep_every_promise() {
+    check_first(12, &format!("{FIRST_SEED_WITH_DOCKS} --hostile"));
+}
+
 /// Each showed a fault in the servers or in the checker.
 #[test]
 fn the_hostile_seeds_that_failed_once_keep_every_promise() {
@@ -80,7 +85,7 @@ fn the_hostile_seeds_that_failed_once_keep_every_promise() {
         1239, 1491, 1811, 3618, 4047, 4468, 11679, 11773, 20080, 101860, 105029, 113360, 117861,
         120396, 205695, 209888, 217352, 228501, 6065837, 6089555, 6089662, 7024858, 9011320,
         9141594, 9252202, 9351463, 9420208, 9451099, 13000299, 13000695, 13002483, 46000044,
-        46000337, 33002446, 53000983,
+        46000337, 33002446, 53000983, 54001608,
     ];
     let distant = [
         7500603, 21000038, 21000189, 31000620, 46000041, 50001492, 50070319, 50080230, 52000610,

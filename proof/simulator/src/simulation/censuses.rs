@@ -12,12 +12,15 @@ pub(super) struct Censuses {
     pub land: Land,
     /// By home and epoch.
     ended_at: BTreeMap<(RegionId, u64), Moment>,
+    /// When each region had had the verdicts of all other homes too.
+    settled_at: BTreeMap<(RegionId, u64), Moment>,
     restored: BTreeSet<(ObjectId, Version)>,
 }
 
 impl Censuses {
     pub fn new(land: Land) -> Self {
-        Self { land, ended_at: BTreeMap::new(), restored: BTreeSet::new() }
+        let (ended_at, settled_at, restored) = Default::default();
+        Self { land, ended_at, settled_at, restored }
     }
 
     /// Returns whether that is news.
@@ -30,15 +33,23 @@ impl Censuses {
         self.restored.insert((id, version))
     }
 
+    /// Takes a `region` as it is after an entry.
+    pub fn note_entry(&mut self, now: Moment, region: &Region) {
+        let key = (region.id(), region.epoch());
+        if self.ended_at.contains_key(&key) && region.awaited_regions().next().is_none() {
+            self.settled_at.entry(key).or_insert(now);
+        }
+    }
+
     /// When the first census of this `home`'s epoch ended, in any home.
     pub fn first_end(&self, home: &Region) -> Option<Moment> {
         self.ended_at.iter().filter(|((_, epoch), _)| *epoch == home.epoch()).map(|it| *it.1).min()
     }
 
-    /// Whether one has ended in every home within `span`.
-    pub fn have_ended_in(&self, span: Range<Moment>) -> bool {
-        let ended = self.ended_at.iter().filter(|(_, at)| span.contains(at));
-        BTreeSet::from_iter(ended.map(|((home, _), _)| home)).len() == self.land.region_count()
+    /// Whether every region has heard the last of one within `span`. Until then its doubtful records wait.
+    pub fn have_settled_in(&self, span: Range<Moment>) -> bool {
+        let settled = self.settled_at.iter().filter(|(_, at)| span.contains(at));
+        BTreeSet::from_iter(settled.map(|((it, _), _)| it)).len() == self.land.region_count()
     }
 
     pub fn last_end(&self) -> Option<Moment> {

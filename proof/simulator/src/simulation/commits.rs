@@ -39,7 +39,7 @@ pub(super) struct Stock {
     pub changed_at: Moment,
     pub visits: Visits,
     pub censuses: Censuses,
-    excursions: Excursions,
+    pub excursions: Excursions,
 }
 
 impl Commits {
@@ -94,6 +94,7 @@ impl Commits {
                 if listener.has_ended_census {
                     stock.note_census(now, owner);
                 }
+                stock.censuses.note_entry(now, owner);
                 stock.excursions.end_entry();
             }
             _ => {}

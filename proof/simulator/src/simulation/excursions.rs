@@ -21,6 +21,9 @@ pub(super) struct Excursions {
     away: BTreeMap<ObjectId, Excursion>,
     /// Those whose excursions this entry has ended, if they were on any.
     landed: Vec<ObjectId>,
+    /// How many have ended, and how many of those after their ancestors had gone on.
+    pub ended: u64,
+    pub ended_late: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -70,7 +73,10 @@ impl Excursions {
     }
 
     pub fn end_entry(&mut self) {
-        self.landed.drain(..).for_each(|id| _ = self.away.remove(&id));
+        for excursion in self.landed.drain(..).filter_map(|id| self.away.remove(&id)) {
+            self.ended += 1;
+            self.ended_late += u64::from(excursion.lapsed_at.is_some());
+        }
     }
 }
 

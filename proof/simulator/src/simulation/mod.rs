@@ -125,6 +125,8 @@ impl<'a> Simulation<'a> {
         }
         let run = self.account();
         (0..self.servers.len()).for_each(|server| self.tally(server));
+        self.count("excursions", self.commits.stock.excursions.ended);
+        self.count("excursions: outlasted their hold", self.commits.stock.excursions.ended_late);
         let recovered = self.operator.forced.clone().map(|at| (at, self.take_stock()));
         drop((self.clients, self.commits));
         Verdict {

@@ -127,7 +127,7 @@ impl Simulation<'_> {
     fn regions_needed(&self, refused: &Submitted, earlier: &[Submitted]) -> BTreeSet<RegionId> {
         let land = self.scenario.world.land;
         if let Some(forced) = &self.operator.forced
-            && !self.commits.stock.censuses.have_ended_in(*forced.end()..refused.at)
+            && !self.commits.stock.censuses.have_settled_in(*forced.end()..refused.at)
         {
             // It may wait for the census, which needs them all.
             return land.regions().collect();

@@ -3,6 +3,7 @@
 //! A seed decides when each of them acts, and with what luck. What a player then does depends on the
 //! world, all of which it knows: hidden ids, others' objects, and who holds what in which term.
 
+mod docks;
 mod improviser;
 mod long_stop;
 mod revocation;
@@ -16,8 +17,8 @@ use meridian_world::{Change, Data, Edit, Layer, MAX_SIZE_MM, Moment, ObjectId, P
 pub(crate) use self::improviser::{Deed, Improviser};
 pub(crate) use self::long_stop::LongStop;
 use super::{
-    FIRST_SEED_WITH_GROUPS, FIRST_SEED_WITH_LARGE_FEEDS, FIRST_SEED_WITH_REVOCATION, OPENING,
-    Scenario,
+    FIRST_SEED_WITH_DOCKS, FIRST_SEED_WITH_GROUPS, FIRST_SEED_WITH_LARGE_FEEDS,
+    FIRST_SEED_WITH_REVOCATION, OPENING, Scenario,
     workload::{Cue, Role},
 };
 use crate::dice::Dice;
@@ -51,6 +52,9 @@ impl Scenario {
         {
             let region = stop.region(&scenario.world);
             scenario.roles.extend(revocation::roles(&mut Dice::new(!seed), &scenario, region));
+        }
+        if seed >= FIRST_SEED_WITH_DOCKS {
+            scenario.roles.extend(docks::roles(&mut Dice::new(seed), &scenario));
         }
         scenario
     }

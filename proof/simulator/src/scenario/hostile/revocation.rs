@@ -76,7 +76,7 @@ pub(super) fn roles(dice: &mut Dice, scenario: &Scenario, region: RegionId) -> V
 }
 
 /// A place at the edge of `region`, and the next one, which is in a neighbour.
-fn border(dice: &mut Dice, world: &World, region: RegionId) -> [Place; 2] {
+pub(super) fn border(dice: &mut Dice, world: &World, region: RegionId) -> [Place; 2] {
     let area = world.land.area_of(region);
     let y = dice.roll(area.min[1]..=area.max[1]);
     let x = if area.min[0] > 0 {

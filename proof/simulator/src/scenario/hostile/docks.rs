@@ -1,0 +1,180 @@
+//! Crates go from one vehicle straight to another across borders, above all just as each fault begins.
+//!
+//! Meanwhile the vehicles drive on, hide, and are deleted and made again. So excursions get stuck in
+//! stopped regions and in censuses, and viewers hold children whose former parents have changed.
+
+use std::{ops::Range, time::Duration};
+
+use meridian_access::{Grant, Role as TokenRole};
+use meridian_world::{
+    Change, Data, Edit, Emission, ExtrasPatch, Layer, Moment, ObjectId, Offset, Patch, Pose,
+    Rotation, World,
+};
+
+use super::{Stage, revocation::border};
+use crate::{
+    dice::Dice,
+    scenario::{
+        OPENING, Scenario,
+        workload::{Cue, Role},
+    },
+};
+
+const VEHICLES: Range<u64> = 840_000..840_004;
+const CRATES: Range<u64> = 841_000..841_012;
+const VIEWERS: Range<u64> = 842_000..842_004;
+/// By then all has been created, and all have logged in.
+const LOADING: Duration = Duration::from_millis(400);
+/// Every other viewer may see it.
+const HOLD: Layer = Layer(15);
+
+pub(super) fn roles(dice: &mut Dice, scenario: &Scenario) -> Vec<Role> {
+    let world = &scenario.world;
+    let mut stage = Stage::draw(dice, world);
+    if let Some(stop) = &scenario.long_stop {
+        let [inside, _] = border(dice, world, stop.region(world));
+        stage.middle = [inside.x, inside.y];
+    }
+    let faults = scenario.faults.iter().flat_map(|(span, _)| [span.start, span.end]);
+    let mut docks = Docks {
+        span: OPENING..scenario.quiet,
+        turns: faults.filter(|at| (OPENING + LOADING..scenario.quiet).contains(at)).collect(),
+        world,
+        stage,
+        dice,
+    };
+    let mut roles = vec![
+        docks.writer(VEHICLES, [Docks::launch, Docks::drive, Docks::drive]),
+        docks.writer(CRATES, [Docks::load, Docks::shift, Docks::rehang]),
+    ];
+    roles.extend(VIEWERS.map(|id| docks.viewer(ObjectId(id))));
+    roles
+}
+
+struct Docks<'a> {
+    dice: &'a mut Dice,
+    world: &'a World,
+    stage: Stage,
+    span: Range<Moment>,
+    /// When faults begin and end.
+    turns: Vec<Moment>,
+}
+
+impl Docks<'_> {
+    /// It makes each object, changes it now and then, and again within a few commits of most turns.
+    fn writer(
+        &mut self,
+        ids: Range<u64>,
+        [first, later, aimed]: [fn(&mut Self) -> Edit; 3],
+    ) -> Role {
+        let mut role = Role::default();
+        for id in ids.map(ObjectId) {
+            role.cues.push((self.span.start, submit(id, first(self))));
+            for at in self.moments() {
+                role.cues.push((at, submit(id, later(self))));
+            }
+            for turn in self.turns.clone() {
+                let at = Moment(turn.0 - self.dice.millis(0..50).as_micros() as u64);
+                role.cues.extend(self.dice.chance(70).then(|| (at, submit(id, aimed(self)))));
+            }
+        }
+        role.cues.sort_by_key(|(at, _)| *at);
+        role
+    }
+
+    fn moments(&mut self) -> Vec<Moment> {
+        let (most_gap_ms, end) = (self.dice.pick(&[1000, 3000, 8000]), self.span.end);
+        let first = self.span.start + LOADING + self.dice.millis(0..most_gap_ms);
+        let next = |&at: &Moment| Some(at + self.dice.millis(0..most_gap_ms));
+        std::iter::successors(Some(first), next).take_while(|&at| at < end).collect()
+    }
+
+    fn launch(&mut self) -> Edit {
+        Edit::Create(self.pose(), Data::default())
+    }
+
+    fn drive(&mut self) -> Edit {
+        match self.dice.roll(0..=19) {
+            0 => Edit::Delete,
+            1 => Edit::DeleteWithChildren,
+            2..=7 => self.launch(),
+            8..=11 => {
+                let layer = Some(self.dice.pick(&[Layer::PUBLIC, Layer::PUBLIC, HOLD]));
+                Edit::Update(ExtrasPatch { layer, ..ExtrasPatch::default() }.into())
+            }
+            _ => {
+                let Pose { place, rotation, .. } = self.pose();
+                Edit::Update(Patch {
+                    place: Some(place),
+                    rotation: Some(rotation),
+                    ..Patch::default()
+                })
+            }
+        }
+    }
+
+    fn load(&mut self) -> Edit {
+        let pose = Pose { place: self.offset().into(), ..self.pose() };
+        Edit::Create(pose, Data::default().with_parent(Some(self.parent())))
+    }
+
+    fn shift(&mut self) -> Edit {
+        match self.dice.roll(0..=19) {
+            0 => Edit::Delete,
+            1 => Edit::Update(Patch::detach()),
+            2..=4 => self.load(),
+            5 => Edit::Update(Patch::move_to_offset(self.offset())),
+            6 => {
+                let payload = self.dice.any().to_le_bytes()[..].into();
+                Edit::Emit(Emission { payload, ..Emission::default() }.into())
+            }
+            _ => self.rehang(),
+        }
+    }
+
+    fn rehang(&mut self) -> Edit {
+        Edit::Update(match self.dice.chance(50) {
+            true => Patch::attach(self.parent()),
+            false => Patch::attach_at(self.parent(), self.offset(), Rotation::default()),
+        })
+    }
+
+    /// It stays where it logs in, or else boards what it can.
+    fn viewer(&mut self, avatar: ObjectId) -> Role {
+        let (pose, rides) = (self.pose(), self.dice.chance(30));
+        let grant = Grant {
+            avatar: Some(avatar),
+            layers: avatar.0.is_multiple_of(2).then_some(HOLD).into_iter().collect(),
+            ..Grant::new(avatar.to_string(), TokenRole::Player)
+        };
+        let mut cues = vec![(self.span.start, submit(avatar, Edit::Login(pose, Data::default())))];
+        for at in if rides { self.moments() } else { Vec::new() } {
+            let patch =
+                if self.dice.chance(30) { Patch::detach() } else { Patch::attach(self.parent()) };
+            cues.push((at, submit(avatar, Edit::Update(patch))));
+        }
+        Role { avatar: Some((avatar, pose.place)), grant: Some(grant), cues, ..Role::default() }
+    }
+
+    fn parent(&mut self) -> ObjectId {
+        let ids = if self.dice.chance(75) { VEHICLES } else { CRATES };
+        ObjectId(self.dice.pick(&Vec::from_iter(ids)))
+    }
+
+    /// Some are so small that they are seen only for the sake of what hangs from them.
+    fn pose(&mut self) -> Pose {
+        let size_mm =
+            if self.dice.chance(25) { 1 } else { self.stage.size_mm(self.dice, self.world) };
+        let rotation = Rotation { yaw: self.dice.any() as u16, ..Rotation::default() };
+        Pose { place: self.stage.place(self.dice, self.world), size_mm, rotation }
+    }
+
+    fn offset(&mut self) -> Offset {
+        let [x, y, z] = [(); 3].map(|()| self.dice.roll(0..=4000) as i32 - 2000);
+        Offset::new(x, y, z)
+    }
+}
+
+fn submit(id: ObjectId, edit: Edit) -> Cue {
+    Cue::Submit(Change { id, edit, expected: None })
+}
