@@ -169,8 +169,10 @@ impl Docks<'_> {
         Pose { place: self.stage.place(self.dice, self.world), size_mm, rotation }
     }
 
+    /// Two long ones are too much for one group, so a change may depend on whether a child comes back.
     fn offset(&mut self) -> Offset {
         let [x, y, z] = [(); 3].map(|()| self.dice.roll(0..=4000) as i32 - 2000);
+        let z = if self.dice.chance(20) { -260_000 } else { z };
         Offset::new(x, y, z)
     }
 }
