@@ -32,8 +32,8 @@ The narrower check of `UNAVAILABLE` found [W16](bug-w16-short-silence-counts-as-
 
 **False alarms of the narrower checks.** Large sweeps showed these, each less than once in 1,000 hostile seeds. The first three have tests that the nearest real violation is still reported.
 
-- `52002696 --hostile --links internet`. A region refused a creation. A later forced recovery chose an older copy, which had an earlier attempt at that creation and not the refusal, and so made it. That copy looks the same if the attempt was acknowledged,
-  so no server can do better without losing more. The checker accepts such a version only if a recovery was forced between the refusal and the commit.
+- `52002696 --hostile --links internet`. A region refused a creation. A later forced recovery chose an older copy, which had an earlier attempt at that creation and not the refusal, and so made it. [No rule can do better without losing more](bug-lost-refusal.md).
+  The checker accepts such a version only if the entry that made it was committed by the recovery itself, if that could lose entries, and if it was forced after the refusal.
 - `53000983 --hostile`. A census restored a child that was on [an excursion](bug-h9-bus-frozen-by-stopped-region.md), and lost its parent. The child was detached where it had stood, as it must be, but one version after its restoration. The checker now works that pose out.
 - `55000572 --hostile --links internet`. A writer named a parent whose creation had been refused as `UNAVAILABLE`, before it had read that answer, and after the region was back. [The documents](../docs/attachments.md#changes) let that be refused too.
-- `54001608 --hostile`, at 851f27f. A change was refused as `UNAVAILABLE` after the census had ended in every home, but before the last verdict had reached its object's region. It did need that home. A census now counts until every region has all its verdicts.
+- `54001608 --hostile`, at 851f27f. A change was refused as `UNAVAILABLE` after the census had ended in every home, but before the last verdict had reached its object's region. It did need that home. A census now counts until every region has all its verdicts, and a run that ends before that fails.

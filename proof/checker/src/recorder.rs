@@ -246,9 +246,10 @@ impl StateLog {
         self.0.word("state").state(object).details(object).end_line();
     }
 
-    /// An operator has forced the recovery of a region.
-    pub fn forced(&mut self, at: Moment) {
-        self.0.word("forced").number(at.0).end_line();
+    /// A version whose commit has been recorded was made by an old entry, which only a recovery has
+    /// committed. That recovery could lose entries, and was `forced_at` this time.
+    pub fn revived(&mut self, forced_at: Moment, id: ObjectId, version: Version) {
+        self.0.word("revived").number(forced_at.0).number(id.0).number(version.0).end_line();
     }
 
     /// The census after a forced recovery has brought an earlier record of `id` back, at this `version`.

@@ -69,3 +69,30 @@ fn two_old_disks_of_three_leave_no_trace_of_what_only_they_had() {
     let state = guilty.servers[1].process.as_ref().unwrap().states[&RegionId(0)];
     assert!(state.length < guilty.ledgers[0].head().length);
 }
+
+/// Server 0 proposes one entry, and never hears from the others again. They go on without it for a
+/// while, and are then lost.
+fn lone_survivor(is_entry_delivered: bool) -> Cluster {
+    let mut cluster = Cluster::found(1, 3, &[&[0, 1, 2]], USUAL);
+    cluster.converge(200);
+    cluster.load = 0.0;
+    cluster.run(500);
+    cluster.network.cuts.extend([(1, 0), (2, 0)]);
+    if !is_entry_delivered {
+        cluster.isolate(0);
+    }
+    cluster.replicas(0).propose(RegionId(0), u64::MAX.to_le_bytes().to_vec().into()).unwrap();
+    cluster.run(100);
+    cluster.isolate(0);
+    cluster.run(5_000);
+    (1..3).for_each(|server| cluster.kill(server));
+    cluster
+}
+
+#[test]
+fn a_lone_survivor_can_not_tell_whether_its_last_entry_was_committed_or_dropped() {
+    let [committed, dropped] = [true, false].map(lone_survivor);
+    assert_eq!(committed.ledgers[0].head().length, dropped.ledgers[0].head().length + 1);
+    assert_eq!(contents(&committed.servers[0].disk), contents(&dropped.servers[0].disk));
+    assert_eq!(committed.status(0, 0), dropped.status(0, 0));
+}

@@ -365,6 +365,7 @@ impl Chain<'_> {
         let may_be_forgotten =
             may_skip(self.changes, version, commit.unwrap_or(time(run.end)), run);
         let at = commit.unwrap_or(time(run.end));
+        let revived_at = self.reports.get(&(version + 1)).and_then(|it| it.revived_at);
         for guess in &guesses {
             next.extend(guess.orphaned());
             next.extend(
@@ -385,7 +386,7 @@ impl Chain<'_> {
                     && guess.allows(change, if is_unused { 0 } else { version })
                 {
                     let mut after = guess.after(change, version + 1, &mut self.track.settings);
-                    if self.has_outlived_its_refusal(change, at) {
+                    if has_outlived_its_refusal(change, revived_at) {
                         after.iter_mut().for_each(|it| it.is_undone = guess.is_undone);
                     }
                     next.extend(after);
@@ -396,13 +397,6 @@ impl Chain<'_> {
         let is_found = keep_reported(&mut next, &self.reports, version + 1);
         self.guesses = if is_found { next } else { guesses };
         is_found
-    }
-
-    /// A recovery commits all that its copy has. That may be an `attempt` at a change whose refusal is
-    /// in the part of the log that it loses.
-    fn has_outlived_its_refusal(&self, attempt: &Submission, committed_at: Time) -> bool {
-        matches!(attempt.answer, Answer::Undone { refused_at: Some(refused_at) }
-            if self.evidence.reports.was_forced_between(refused_at, committed_at))
     }
 
     /// Moves the guesses on to what a forced recovery left of the id, `at` some time.
@@ -687,4 +681,11 @@ fn distinct<'a, T: Clone + PartialEq + 'a>(all: impl Iterator<Item = &'a T>) -> 
         kept.extend((!kept.contains(it)).then(|| it.clone()));
         kept
     })
+}
+
+/// A recovery commits all that its copy has. That may be an `attempt` at a change whose refusal is in
+/// the part of the log that it loses.
+fn has_outlived_its_refusal(attempt: &Submission, revived_at: Option<Time>) -> bool {
+    matches!(attempt.answer, Answer::Undone { refused_at: Some(refused_at) }
+        if revived_at.is_some_and(|it| refused_at < it))
 }

@@ -26,6 +26,8 @@ pub(super) struct Reported {
     pub committed: Option<Time>,
     /// If it was stuck on its way to that: the time from which it may have been in effect.
     pub stuck_since: Option<Time>,
+    /// If only a recovery that could lose entries has committed it: when that was forced.
+    pub revived_at: Option<Time>,
     /// Absent if the id has no object at this version.
     pub body: Option<Body>,
     /// In the commit of an avatar, what it sees by.
@@ -65,8 +67,6 @@ pub(super) struct Reports {
     /// Whether the history has every commit, so that no object has a version beyond its reports.
     pub is_complete: bool,
     rollbacks: HashMap<ObjectId, Rollbacks>,
-    /// When each recovery was forced.
-    forced_at: Vec<Time>,
 }
 
 impl Reports {
@@ -78,8 +78,7 @@ impl Reports {
                     b"commit" => Some(line.time()?),
                     b"state" => None,
                     b"restored" | b"lost" | b"forked" => return reports.take_rollback(word, line),
-                    b"forced" => return line.time().map(|at| reports.forced_at.push(at)),
-                    b"stuck" => return reports.read_stuck(line),
+                    b"stuck" | b"revived" => return reports.read_remark(word, line),
                     _ => return Err(UNKNOWN_WORD),
                 };
                 reports.is_complete |= committed.is_some();
@@ -90,6 +89,7 @@ impl Reports {
                 let reported = Reported {
                     committed,
                     stuck_since: None,
+                    revived_at: None,
                     body,
                     settings,
                     origin: Origin::Usual,
@@ -123,15 +123,15 @@ impl Reports {
         self.rollbacks.get(&id).or(has_leapt(self.of(id)).then_some(&NONE))
     }
 
-    /// Whether a recovery was forced after one time, and no later than another.
-    pub fn was_forced_between(&self, after: Time, until: Time) -> bool {
-        self.forced_at.iter().any(|&at| after < at && at <= until)
-    }
-
-    fn read_stuck(&mut self, line: &mut Line) -> Result<(), Problem> {
-        let (since, id, version) = (line.time()?, ObjectId(line.number()?), line.number()?);
-        let reported = self.objects.get_mut(&id).and_then(|it| it.get_mut(&version));
-        reported.into_iter().for_each(|it| it.stuck_since = Some(since));
+    /// Reads a line that says more about a version whose commit has been read.
+    fn read_remark(&mut self, word: &[u8], line: &mut Line) -> Result<(), Problem> {
+        let (at, id, version) = (line.time()?, ObjectId(line.number()?), line.number()?);
+        if let Some(reported) = self.objects.get_mut(&id).and_then(|it| it.get_mut(&version)) {
+            match word {
+                b"stuck" => reported.stuck_since = Some(at),
+                _ => reported.revived_at = Some(at),
+            }
+        }
         Ok(())
     }
 

@@ -57,7 +57,14 @@ impl Rollbacks {
             let (committed, origin) = (Some(at), Origin::Loss);
             Some((
                 version + 1,
-                Reported { committed, origin, stuck_since: None, body: None, settings: None },
+                Reported {
+                    committed,
+                    origin,
+                    stuck_since: None,
+                    revived_at: None,
+                    body: None,
+                    settings: None,
+                },
             ))
         }));
         woven.extend(losses);

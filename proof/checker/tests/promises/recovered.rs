@@ -51,7 +51,6 @@ fn check_two(story: &Story, [first_ms, last_ms]: [u64; 2], broken: &[Promise]) {
             story.rollbacks.extend(has_leapt.then_some((at_ms, object.id, Some(object.version))));
         }
     }
-    story.forced_ms = vec![first_ms, last_ms];
     story.run.faults.push(Fault { at: ms(first_ms), what: "recovery".into() });
     let objects = story.stored.iter().map(|(_, it)| (it.id, it.clone())).collect();
     let report = meridian_checker::check_recovered(
@@ -230,16 +229,20 @@ fn an_event_may_come_twice_only_if_it_was_under_way_during_the_recovery() {
 
 /// The second of two recoveries chooses a copy that has the creation, and lacks its refusal.
 #[test]
-fn a_refused_change_may_be_made_only_by_a_recovery_that_came_after_its_refusal() {
+fn a_refused_change_may_be_made_only_by_a_lossy_recovery_that_came_after_its_refusal() {
     const BOX: u64 = 5;
-    for (refused_ms, made_ms, broken) in
-        [(8000, 9010, &[][..]), (8000, 8500, &[Replayed]), (9005, 9010, &[Replayed])]
-    {
+    for (refused_ms, made_ms, revived_ms, broken) in [
+        (8000, 9010, Some(9000), &[][..]),
+        (8000, 9010, None, &[Replayed]),
+        (8000, 8500, Some(2000), &[Replayed]),
+        (9005, 9010, Some(9000), &[Replayed]),
+    ] {
         let mut story = street();
         story.submit(1500, BOX, create(250_000), None).answer =
             Some((refused_ms, Err(Refusal::Unavailable)));
         let version = story.happen(made_ms, BOX, &create(250_000));
         story.commits.push((made_ms, ObjectId(BOX), version, Some(story.version(BOX, 1))));
+        story.revivals.extend(revived_ms.map(|it| (it, ObjectId(BOX), version)));
         let mut story = story.serve();
         story.stored.last_mut().unwrap().1.version = Version(LEAP + 1);
         story.run.excuses.push(Excuse {

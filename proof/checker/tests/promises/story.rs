@@ -75,8 +75,8 @@ pub struct Story {
     pub commits: Vec<(u64, ObjectId, Version, Option<Object>)>,
     /// When a census restored each id at a version, or else found it lost.
     pub rollbacks: Vec<(u64, ObjectId, Option<Version>)>,
-    /// When an operator forced each recovery.
-    pub forced_ms: Vec<u64>,
+    /// The versions that only a lossy recovery has committed, and when it was forced.
+    pub revivals: Vec<(u64, ObjectId, Version)>,
     /// The sessions that are players.
     pub players: BTreeMap<u64, Player>,
     /// Each is a session, a time, and how the session stands with its avatar's region from then.
@@ -102,7 +102,7 @@ impl Story {
             budget: 0,
             commits: Vec::new(),
             rollbacks: Vec::new(),
-            forced_ms: Vec::new(),
+            revivals: Vec::new(),
             players: BTreeMap::new(),
             contacts: Vec::new(),
             round_trips_ms: BTreeMap::new(),
@@ -285,8 +285,8 @@ impl Story {
             }
         }
 
-        for &at_ms in &self.forced_ms {
-            states.get_or_insert_with(|| recorder.states()).forced(ms(at_ms));
+        for &(at_ms, id, version) in &self.revivals {
+            states.get_or_insert_with(|| recorder.states()).revived(ms(at_ms), id, version);
         }
 
         let mut witness = recorder.witness(ObjectId(AVATAR), ms(1000));

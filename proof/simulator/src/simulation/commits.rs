@@ -9,7 +9,7 @@ use meridian_checker::StateLog;
 use meridian_region::{
     Admission, Affected, Answer, Effects, Emitted, Emitter, Entry, Region, Transition, Unheard,
 };
-use meridian_replication::Event;
+use meridian_replication::{Event, Risk};
 use meridian_world::{
     HashMap, Hashing, Land, Moment, Object, ObjectId, RegionId, ServerId, Version,
 };
@@ -25,6 +25,9 @@ pub(super) struct Commits {
     pub stock: Stock,
     /// A recovery has been forced.
     is_recovering: bool,
+    /// The regions that are committing what their chosen copies had, in a recovery that can lose
+    /// entries. Each has the time of its order.
+    reviving: BTreeMap<RegionId, Moment>,
     #[cfg(feature = "planted-bugs")]
     pub bug: Option<meridian_region::Bug>,
 }
@@ -49,15 +52,18 @@ impl Commits {
         Self {
             shadows: BTreeMap::new(),
             is_recovering: false,
+            reviving: BTreeMap::new(),
             stock: Stock { log, versions, newest, changed_at, visits, censuses, excursions },
             #[cfg(feature = "planted-bugs")]
             bug: None,
         }
     }
 
-    pub fn note_recovery(&mut self, now: Moment) {
+    pub fn note_recovery(&mut self, now: Moment, region: RegionId, risk: Risk) {
         self.is_recovering = true;
-        self.stock.log.forced(now);
+        if risk != Risk::MinorityAbsent {
+            self.reviving.insert(region, now);
+        }
     }
 
     /// The regions that a follower would have in another state than an owner, after the same entries.
@@ -88,8 +94,9 @@ impl Commits {
                     Entry::stamp_after(owner.stamp(), &entry),
                 );
                 let outdated = stock.outdated_in(self.is_recovering.then_some(owner));
+                let revived_at = self.reviving.get(&region).copied();
                 let mut listener =
-                    Listener { now, region, stock, outdated, has_ended_census: false };
+                    Listener { now, region, stock, outdated, revived_at, has_ended_census: false };
                 owner.apply(&entry, &mut listener);
                 if listener.has_ended_census {
                     stock.note_census(now, owner);
@@ -97,6 +104,7 @@ impl Commits {
                 stock.censuses.note_entry(now, owner);
                 stock.excursions.end_entry();
             }
+            Event::Leading { region, .. } => _ = self.reviving.remove(&region),
             _ => {}
         }
     }
@@ -154,6 +162,8 @@ struct Listener<'a> {
     stock: &'a mut Stock,
     /// The versions, before this entry, of those records that are known to have had later ones.
     outdated: HashMap<ObjectId, Version>,
+    /// When the recovery was forced that has committed this entry, if it could lose others.
+    revived_at: Option<Moment>,
     has_ended_census: bool,
 }
 
@@ -170,12 +180,16 @@ impl Effects for Listener<'_> {
         }
         // A replica that lags only repeats what is known.
         let is_behind = stock.newest.get(&id).is_some_and(|newest| version < newest.0);
+        let is_new = !stock.versions.contains_key(&(id, version));
         if let Some(before) = self.outdated.get(&id).or(is_behind.then_some(&Version(0)))
-            && !stock.versions.contains_key(&(id, version))
+            && is_new
         {
             stock.log.forked(self.now, id, before.next());
         }
         stock.note(self.now, (id, version), object);
+        if let Some(forced_at) = self.revived_at.filter(|_| is_new) {
+            stock.log.revived(forced_at, id, version);
+        }
         stock.excursions.note(&step);
         // A group changes its region with no new version, when its root moves.
         let newest = stock.newest.entry(id).or_insert((version, region));

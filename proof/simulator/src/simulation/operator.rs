@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 
 use meridian_placement::{ForcedRecovery, Map};
-use meridian_replication::{MemoryDisk, Role, Status};
+use meridian_replication::{MemoryDisk, Risk, Role, Status};
 use meridian_world::{Moment, Object, ObjectId, RegionId, ServerId};
 
 use super::{Simulation, agenda::Event};
@@ -35,11 +35,13 @@ impl Simulation<'_> {
         let mut orders: Vec<_> = regions.filter_map(|it| Some((it, self.survivor(it)?))).collect();
         // Some are left for a later order, which then falls in the middle of this one's census.
         orders.retain(|_| self.dice.chance(70));
-        orders.into_iter().for_each(|(region, server)| self.force_recovery(region, server));
+        orders
+            .into_iter()
+            .for_each(|(region, (server, risk))| self.force_recovery(region, server, risk));
     }
 
     /// The directory lists the recovery, so that the other copies take no more part once they hear of it.
-    fn force_recovery(&mut self, region: RegionId, server: usize) {
+    fn force_recovery(&mut self, region: RegionId, server: usize, risk: Risk) {
         let Some(process) = &mut self.servers[server].process else { return };
         let mut map = Map::clone(&self.map);
         let number = map.history.add_recovery(ForcedRecovery {
@@ -50,18 +52,18 @@ impl Simulation<'_> {
             ..ForcedRecovery::default()
         });
         if process.host.force_recovery(region, number.into()).is_ok() {
-            tracing::debug!(%region, server, "recovery is forced");
+            tracing::debug!(%region, server, ?risk, "recovery is forced");
             self.operator.chosen.insert(region, process.incarnation);
             let first = self.operator.forced.take().map_or(self.agenda.now, |it| *it.start());
             self.operator.forced = Some(first..=self.agenda.now);
-            self.commits.note_recovery(self.agenda.now);
+            self.commits.note_recovery(self.agenda.now, region, risk);
             self.publish(map);
         }
     }
 
-    /// The server with the best copy of a stopped region. As the guide demands, the operator first
-    /// makes sure that the region isn't running somewhere out of sight.
-    fn survivor(&self, region: RegionId) -> Option<usize> {
+    /// The server with the best copy of a stopped region, and what that may lack. As the guide demands,
+    /// the operator first makes sure that the region isn't running somewhere out of sight.
+    fn survivor(&self, region: RegionId) -> Option<(usize, Risk)> {
         let mut replicas: Vec<(usize, Status)> = Vec::new();
         for (server, process) in self.servers.iter().enumerate() {
             let Some(process) = &process.process else { continue };
@@ -87,15 +89,20 @@ impl Simulation<'_> {
         let (server, best) = offers.max_by_key(|(_, it)| it.last)?;
         // `meridian recover` refuses a copy whose server can't hear one that reports to the directory.
         let runs = |it: usize| self.servers[it].process.is_some() && is_awake(it);
-        (!best.unheard.iter().any(|it| runs(it.0 as usize))).then_some(*server)
+        (!best.unheard.iter().any(|it| runs(it.0 as usize))).then_some((*server, best.risk?))
     }
 
-    /// All that the regions hold. It complains of any id that its home doesn't lead to, and of any
-    /// that a home thinks is elsewhere and that no region has.
+    /// All that the regions hold. It complains of a census that hasn't ended, of any id that its home
+    /// doesn't lead to, and of any that a home thinks is elsewhere and that no region has.
     pub(super) fn take_stock(&mut self) -> BTreeMap<ObjectId, Object> {
         let hosts = self.servers.iter().flat_map(|server| &server.process).map(|it| &it.host);
         let regions: BTreeMap<_, _> =
             hosts.flat_map(|host| host.owned_regions()).map(|it| (it.id(), it)).collect();
+        for (id, region) in &regions {
+            if let Some(awaited) = region.awaited_regions().next() {
+                self.complaints.push(format!("the census in region {id} still awaits {awaited}"));
+            }
+        }
         let mut objects = BTreeMap::new();
         for id in self.scenario.roles.iter().flat_map(|role| role.ids()) {
             let home = self.scenario.world.land.home_of(id);
