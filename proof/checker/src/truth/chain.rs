@@ -411,9 +411,9 @@ impl Chain<'_> {
         let (count, mut next) = (self.track.skips.open(version) as u32, Vec::new());
         for (its, guess) in self.past.iter().filter(|it| !(is_alone && it.1.is_undone)) {
             next.extend((*its == count).then(|| guess.restored(at)));
-            // An object whose parent was not restored with it is detached.
-            let orphans = if its + 1 == count { guess.orphaned() } else { Vec::new() };
-            next.extend(orphans.iter().filter(|it| it.is_present()).map(|it| it.restored(at)));
+            if its + 1 == count {
+                next.extend(guess.restored_as_orphan(at));
+            }
         }
         // A record that no change had reached is only a new beginning.
         next.extend(next.is_empty().then(|| Guess::default().restored(at)));

@@ -200,6 +200,16 @@ impl Guess {
         Self { scheduled: at, is_unasked: true, allowance, step, loss, ..self.clone() }
     }
 
+    /// It is restored `at` some time, and loses its parent in the same entry.
+    pub fn restored_as_orphan(&self, at: Time) -> Vec<Self> {
+        let restore = |it: Self| match it.is_present() {
+            true => it.restored(at),
+            // Only a deletion of its parent may do that, which is checked later.
+            false => Self { step: it.step.clone(), loss: it.loss.clone(), ..it.restored(at) },
+        };
+        self.orphaned().into_iter().map(restore).collect()
+    }
+
     /// The same with another number for its term of control, if it has one.
     pub fn with_term(&self, renumber: impl Fn(u64) -> u64) -> Option<Self> {
         let mut next = self.clone();

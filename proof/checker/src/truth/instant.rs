@@ -24,6 +24,8 @@ pub(crate) struct Instant<'a> {
     span: Span,
     /// What each object that was asked about may still be.
     open: Vec<(ObjectId, Vec<Candidate<'a>>)>,
+    /// The objects that are taken to be in a certain state, whenever it is.
+    supposed: Vec<(ObjectId, Candidate<'a>)>,
     choices: &'a mut Choices,
     /// The limits that were set leave no such instant.
     is_impossible: bool,
@@ -39,9 +41,16 @@ impl Truth {
         mut test: impl FnMut(&mut Instant) -> bool,
     ) -> bool {
         Choices::any(|choices| {
-            let (span, open) = (span.clone(), Vec::new());
-            let mut instant =
-                Instant { truth: self, span, open, choices, is_impossible: false, is_blind: false };
+            let (span, open, supposed) = (span.clone(), Vec::new(), Vec::new());
+            let mut instant = Instant {
+                truth: self,
+                span,
+                open,
+                supposed,
+                choices,
+                is_impossible: false,
+                is_blind: false,
+            };
             let holds = test(&mut instant);
             instant.is_blind || holds && !instant.is_impossible
         })
@@ -58,12 +67,23 @@ impl<'a> Instant<'a> {
         }
     }
 
+    /// Takes `id` to be at `version`, in the state of the version `like`, whatever it was at the time.
+    pub fn suppose(&mut self, id: ObjectId, version: u64, like: u64) {
+        match self.truth.track(id).map_or(&[][..], |it| it.possible(like)) {
+            [] => self.is_impossible = true,
+            all => self.supposed.push((id, (version, Some(&all[self.choices.pick(all.len())])))),
+        }
+    }
+
     /// What `key` says of the version and the state of `id`.
     pub fn ask<K: PartialEq>(
         &mut self,
         id: ObjectId,
         key: impl Fn(u64, Option<&'a State>) -> K,
     ) -> K {
+        if let Some(&(_, (version, state))) = self.supposed.iter().find(|it| it.0 == id) {
+            return key(version, state);
+        }
         let Some(track) = self.truth.track(id) else { return key(0, None) };
         let (at, error) = (self.open_up(track), self.truth.clock_error);
         let (span, candidates) = (&self.span, &mut self.open[at].1);

@@ -284,3 +284,39 @@ fn a_child_that_is_restored_apart_from_its_parent_comes_off_exactly_where_it_was
         check(&story, broken);
     }
 }
+
+/// The census restores a bulb that was away from its stand, after the stand has been deleted at 3 s.
+#[test]
+fn a_child_that_is_restored_while_away_catches_up_only_with_what_befell_its_parent() {
+    const STAND: u64 = 5;
+    const BULB: u64 = 6;
+    for (deletion, put_down_mm, is_reported_at_once, broken) in [
+        (Some(Edit::DeleteWithChildren), None, false, &[][..]),
+        (Some(Edit::DeleteWithChildren), None, true, &[]),
+        (Some(Edit::Delete), Some(246_000), false, &[]),
+        (Some(Edit::Delete), Some(251_000), false, &[WrongState]),
+        (Some(Edit::Delete), None, false, &[Lost]),
+        (Some(Edit::Delete), None, true, &[Lost]),
+        (None, None, false, &[Lost]),
+        (None, None, true, &[Lost]),
+    ] {
+        let mut story = street();
+        story.write(500, STAND, create(250_000));
+        story.write(700, BULB, crate::groups::child_of(STAND, 1000));
+        story.write(2500, STAND, move_to(245_000));
+        deletion.into_iter().for_each(|it| _ = story.write(3000, STAND, it));
+        let bulb = Object { version: Version(LEAP + 1), ..story.version(BULB, 1) };
+        let mut story = story.serve();
+        story.rollbacks.push((4100, bulb.id, Some(bulb.version)));
+        if !is_reported_at_once {
+            story.commits.push((4100, bulb.id, bulb.version, Some(bulb.clone())));
+        }
+        let (version, data) = (Version(LEAP + 2), bulb.data.with_parent(None));
+        let loose = put_down_mm.map(|it| Object { id: bulb.id, version, pose: at_x(it), data });
+        story.commits.push((4150, bulb.id, version, loose.clone()));
+        let at = story.stored.iter().position(|it| it.1.id == bulb.id).unwrap();
+        let (region, _) = story.stored.remove(at);
+        story.stored.extend(loose.map(|it| (region, it)));
+        check(&story, broken);
+    }
+}

@@ -3,6 +3,8 @@
 //! Each object is traced by itself, and takes such a version's pose and layer from a report. Once all
 //! are traced, the version must follow from the world as it was at some instant of its commit.
 
+mod restored;
+
 use std::sync::Arc;
 
 use meridian_world::{ObjectId, Place, Rotation};
@@ -156,7 +158,7 @@ pub(in crate::truth) fn check_steps(truth: &Truth, track: &Track, findings: &mut
         if steps
             .iter()
             .any(|step| step.as_ref().is_none_or(|it| holds(it, |it, at| it.follows(at))))
-            || steps.iter().flatten().any(|it| is_restored_apart(truth, track, version, it))
+            || steps.iter().flatten().any(|it| restored::explains(truth, track, version, it))
         {
             continue;
         }
@@ -177,28 +179,6 @@ pub(in crate::truth) fn check_steps(truth: &Truth, track: &Track, findings: &mut
             format!("object {id} {what}: version {version} ({after}) after ({before}), by {step:?}")
         });
     }
-}
-
-/// Whether `version` took the object off a parent that a forced recovery had lost or put back. A child
-/// that was away just then is restored first, and then comes off where the earlier version stood.
-fn is_restored_apart(truth: &Truth, track: &Track, version: u64, step: &Step) -> bool {
-    let &Step::Rehung { cause: Cause::ParentDeleted, kept, was: Some(was) } = step else {
-        return false;
-    };
-    let Some(restored) = track.possible(version - 1).first() else { return false };
-    let is_apart = track.restorations.contains(&(version - 1))
-        && truth.track(ObjectId(restored.parent)).is_some_and(|it| it.is_rolled_back);
-    let is_original =
-        |&it: &u64| track.possible(it).iter().any(|it| it.fingerprint == restored.fingerprint);
-    let stood_there = |original: u64| {
-        track.possible(version).iter().any(|after| {
-            truth.at_some_instant(&track.era(original, truth.clock_error), |instant| {
-                instant.limit(track.id, original..original + 1);
-                Version { track, step, after: Some(after) }.is_kept(instant, after, kept, was)
-            })
-        })
-    };
-    is_apart && (1..version - 1).filter(is_original).any(stood_there)
 }
 
 /// One version, and one way in which it may have come about.
