@@ -15,6 +15,9 @@ One that drops it loses an acknowledged change in the first, though the chosen c
 
 **Which is given up.** A recovery keeps all that its copy has. A copy learns of a commit a moment after the entry, so under load the last entries of a survivor have nearly always been acknowledged. Dropping them would lose changes in most recoveries, to avoid a rare case.
 
+**A second way, by reading.** A server that was cut off may still hold a copy of the change, which its writer then sent elsewhere. If the recovery has lost the refusal's receipt, that copy can be made.
+The region could refuse as `FORGOTTEN` all that was submitted before the recovery. We didn't build that: every change that was waiting for the region would get an answer that says nothing, and the first way would remain.
+
 **What is still promised.** A recovery that "loses nothing" has every committed entry, and so every refusal. The checker accepts a refused change only if the recovery could lose entries, was forced after the refusal, and itself committed the entry that made the change.
 
 **The tests.** `a_lone_survivor_can_not_tell_whether_its_last_entry_was_committed_or_dropped`, in `replication/src/tests/impossible.rs`, plays both runs and finds A the same.

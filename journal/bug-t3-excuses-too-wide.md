@@ -30,10 +30,14 @@ The narrower check of `UNAVAILABLE` found [W16](bug-w16-short-silence-counts-as-
 - A change that was under way during a forced recovery may have been made in the lost part of the log. If it is answered with a version that has leapt, it counts as unanswered.
 - If a recovery commits a version again with another content, or several unanswered changes make an id's first version, the id is not traced from there on. That befalls one or two objects in each such run. The smaller checker still holds its frames and its loss to the promises.
 
-**False alarms of the narrower checks.** Large sweeps showed these, each less than once in 1,000 hostile seeds. The first three have tests that the nearest real violation is still reported.
+**False alarms of the narrower checks.** Large sweeps showed these, none more than about once in 500 hostile seeds. All but the last have tests that the nearest real violation is still reported.
 
 - `52002696 --hostile --links internet`. A region refused a creation. A later forced recovery chose an older copy, which had an earlier attempt at that creation and not the refusal, and so made it. [No rule can do better without losing more](bug-lost-refusal.md).
   The checker accepts such a version only if the entry that made it was committed by the recovery itself, if that could lose entries, and if it was forced after the refusal.
 - `53000983 --hostile`. A census restored a child that was on [an excursion](bug-h9-bus-frozen-by-stopped-region.md), and lost its parent. The child was detached where it had stood, as it must be, but one version after its restoration. The checker now works that pose out.
 - `55000572 --hostile --links internet`. A writer named a parent whose creation had been refused as `UNAVAILABLE`, before it had read that answer, and after the region was back. [The documents](../docs/attachments.md#changes) let that be refused too.
+- `260000277 --hostile`, and `261000262` with `--links internet`. A census restored such a child after its parent had been deleted with its children, so the child was deleted as it came back.
+  The checker now asks that this is just what some deletion above it would have made of the restored state (`truth/groups/steps/restored.rs`).
+- `260000709 --hostile`. A server that was cut off held copies of changes that their writer had then sent elsewhere. A recovery onto that server lost those changes, and it made them again, so each was in effect once.
+  The checker accepts that only of a change that the recovery undid, that had waited long enough to be sent twice, and that overtakes nothing which its writer has changed since.
 - `54001608 --hostile`, at 851f27f. A change was refused as `UNAVAILABLE` after the census had ended in every home, but before the last verdict had reached its object's region. It did need that home. A census now counts until every region has all its verdicts, and a run that ends before that fails.

@@ -58,8 +58,7 @@ pub(super) fn trace(
         Numbering::new(id, changes, evidence);
     findings.untraced_objects += u64::from(track.untraced_from != u64::MAX);
     let is_legal = |change| flaws(id, change, terms).next().is_none();
-    let last_rollback = reports.iter().rfind(|(_, it)| it.origin != Origin::Usual);
-    let undone = attempts.iter().map(|it| (it, [0, last_rollback.map_or(0, |it| *it.0)]));
+    let undone = attempts.iter().map(|it| (it, [0, version_after(it, changes, &reports)]));
     let open = bounded(changes).chain(undone);
     let open = open.filter(|(change, _)| change.is_open() && is_legal(change)).collect();
     let mut chain = Chain {
@@ -119,6 +118,17 @@ pub(super) fn trace(
 /// When `version` was committed, if that is known. One that was not reported shares an entry with the next.
 fn committed(reports: &Versions, version: u64) -> Option<Time> {
     reports.range(version..).next()?.1.committed
+}
+
+/// The first version that must come after an extra `attempt` at one of the `changes`.
+fn version_after(attempt: &Submission, changes: &[Submission], reports: &Versions) -> u64 {
+    if matches!(attempt.answer, Answer::Undone { .. }) {
+        return reports.iter().rfind(|(_, it)| it.origin != Origin::Usual).map_or(0, |it| *it.0);
+    }
+    // A stale copy can't overtake what its writer has changed since the recovery.
+    let own = changes.iter().filter(|it| it.writer == attempt.writer);
+    let later = own.filter(|it| it.sequence > attempt.sequence).filter_map(Submission::version);
+    later.filter(|&it| committed(reports, it) >= Some(attempt.scheduled)).min().unwrap_or(u64::MAX)
 }
 
 /// Such a version may have been in effect before its commit, though not before the one that it follows.

@@ -8,7 +8,7 @@ use super::{
     events::Events,
     ledger::{Submission, Verb},
     reports::{Origin, Versions},
-    rollbacks::{blur_leapt_answers, lost_attempts, rename_versions},
+    rollbacks::{blur_leapt_answers, lost_attempts, rename_versions, stale_copies},
     skips::{Skips, unseen_lives, waive_expecting_nothing, without_placeholders},
     stored::Record,
 };
@@ -19,7 +19,7 @@ pub(super) struct Numbering {
     pub reports: Versions,
     /// What was read back.
     pub record: Option<Record>,
-    /// Those that a forced recovery may have undone.
+    /// Those that a forced recovery may have undone, or may have let be made again.
     pub attempts: Vec<Submission>,
     /// The first version that a forced recovery made again.
     pub fork: Option<u64>,
@@ -35,7 +35,7 @@ impl Numbering {
         let mut attempts = rollbacks.map_or(Vec::new(), |(forced, _)| {
             blur_leapt_answers(changes, commits, forced);
             rename_versions(changes, commits);
-            lost_attempts(changes, forced)
+            [lost_attempts(changes, forced), stale_copies(changes, commits)].concat()
         });
         let own = without_placeholders(commits, changes, &attempts, terms.run);
         let skips = match reports.is_complete {

@@ -10,7 +10,7 @@ use super::{
     reports::{Origin, Reported, Versions},
     skips::is_lost,
 };
-use crate::spans::{NEVER, Span, Time};
+use crate::spans::{DEADLINE, NEVER, Span, Time};
 
 /// A recovery raises only the upper half of a version.
 fn epoch(version: u64) -> u64 {
@@ -118,6 +118,26 @@ pub(super) fn lost_attempts(changes: &[Submission], forced: &Span) -> Vec<Submis
         attempt
     };
     changes.iter().filter(is_in_doubt).map(attempt).collect()
+}
+
+/// The copies that a server may still hold of those `changes` that a recovery has undone. With its
+/// receipt gone, each may be made once more, as if it had been sent then and never answered.
+pub(super) fn stale_copies(changes: &[Submission], commits: &Versions) -> Vec<Submission> {
+    // One that was answered in time was sent only once.
+    let was_resent = |it: &&Submission| it.answered - it.scheduled > DEADLINE;
+    let copy = |change: &Submission| {
+        let Answer::Accepted(made) = change.answer else { return None };
+        let mut later = commits.range(made + 1..);
+        let (_, rollback) = later.find(|&(&version, it)| match it.origin {
+            Origin::Usual => false,
+            Origin::Restoration => (version as u32) < made as u32,
+            Origin::Loss => true,
+        })?;
+        let mut copy = change.clone();
+        (copy.scheduled, copy.answer, copy.answered) = (rollback.committed?, Answer::None, NEVER);
+        Some(copy)
+    };
+    changes.iter().filter(was_resent).filter_map(copy).collect()
 }
 
 /// A name for what the term that began at version `term` is called, if it leaps with the `restoration`.

@@ -320,3 +320,33 @@ fn a_child_that_is_restored_while_away_catches_up_only_with_what_befell_its_pare
         check(&story, broken);
     }
 }
+
+/// A move is acknowledged, and a server that was cut off makes it again after the recovery.
+#[test]
+fn a_change_may_be_made_again_only_if_it_was_resent_and_a_recovery_has_undone_it() {
+    const BOX: u64 = 5;
+    for (answered_ms, restored, broken) in
+        [(3000, 1, &[][..]), (2030, 1, &[Replayed]), (3000, 2, &[Replayed])]
+    {
+        let mut story = street();
+        story.write(500, BOX, create(250_000));
+        story.write(2000, BOX, move_to(245_000)).answer = Some((answered_ms, Ok(Version(2))));
+        let leapt = |version, count| Object {
+            version: Version(LEAP + count as u64),
+            ..story.version(BOX, version)
+        };
+        let [restored, again] = [leapt(restored, restored), leapt(2, restored + 1)];
+        let mut story = story.serve();
+        story.rollbacks.push((4100, restored.id, Some(restored.version)));
+        for (at_ms, object) in [(4100, restored), (4200, again.clone())] {
+            story.commits.push((at_ms, object.id, object.version, Some(object)));
+        }
+        story.stored.iter_mut().find(|it| it.1.id == again.id).unwrap().1 = again.clone();
+        story.run.excuses.push(Excuse {
+            from: ms(1900),
+            until: ms(4200),
+            scope: Scope::Everything,
+        });
+        check(&story, broken);
+    }
+}
