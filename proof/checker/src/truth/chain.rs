@@ -6,7 +6,7 @@ use super::{
     End, Presence, State, Ties, Track, Truth,
     contact::{Contact, expiry_times},
     guess::{Guess, flaws},
-    ledger::{Sessions, Submission, Verb},
+    ledger::{Answer, Sessions, Submission, Verb},
     numbering::Numbering,
     reports::{Origin, Reports, Versions},
     rollbacks::{Rollbacks, is_leapt_term, leapt_term},
@@ -58,8 +58,7 @@ pub(super) fn trace(
         Numbering::new(id, changes, evidence);
     findings.untraced_objects += u64::from(track.untraced_from != u64::MAX);
     let is_legal = |change| flaws(id, change, terms).next().is_none();
-    let last_rollback = reports.iter().rfind(|(_, it)| it.origin != Origin::Usual);
-    let undone = attempts.iter().map(|it| (it, [0, last_rollback.map_or(0, |it| *it.0)]));
+    let undone = attempts.iter().map(|it| (it, [0, version_after(it, changes, &reports)]));
     let open = bounded(changes).chain(undone);
     let open = open.filter(|(change, _)| change.is_open() && is_legal(change)).collect();
     let mut chain = Chain {
@@ -119,6 +118,17 @@ pub(super) fn trace(
 /// When `version` was committed, if that is known. One that was not reported shares an entry with the next.
 fn committed(reports: &Versions, version: u64) -> Option<Time> {
     reports.range(version..).next()?.1.committed
+}
+
+/// The first version that must come after an extra `attempt` at one of the `changes`.
+fn version_after(attempt: &Submission, changes: &[Submission], reports: &Versions) -> u64 {
+    if matches!(attempt.answer, Answer::Undone { .. }) {
+        return reports.iter().rfind(|(_, it)| it.origin != Origin::Usual).map_or(0, |it| *it.0);
+    }
+    // A stale copy can't overtake what its writer has changed since the recovery.
+    let own = changes.iter().filter(|it| it.writer == attempt.writer);
+    let later = own.filter(|it| it.sequence > attempt.sequence).filter_map(Submission::version);
+    later.filter(|&it| committed(reports, it) >= Some(attempt.scheduled)).min().unwrap_or(u64::MAX)
 }
 
 /// Such a version may have been in effect before its commit, though not before the one that it follows.
@@ -365,6 +375,7 @@ impl Chain<'_> {
         let may_be_forgotten =
             may_skip(self.changes, version, commit.unwrap_or(time(run.end)), run);
         let at = commit.unwrap_or(time(run.end));
+        let revived_at = self.reports.get(&(version + 1)).and_then(|it| it.revived_at);
         for guess in &guesses {
             next.extend(guess.orphaned());
             next.extend(
@@ -384,7 +395,11 @@ impl Chain<'_> {
                 if (before..after.saturating_sub(1)).contains(&version)
                     && guess.allows(change, if is_unused { 0 } else { version })
                 {
-                    next.extend(guess.after(change, version + 1, &mut self.track.settings));
+                    let mut after = guess.after(change, version + 1, &mut self.track.settings);
+                    if has_outlived_its_refusal(change, revived_at) {
+                        after.iter_mut().for_each(|it| it.is_undone = guess.is_undone);
+                    }
+                    next.extend(after);
                 }
             }
         }
@@ -406,9 +421,9 @@ impl Chain<'_> {
         let (count, mut next) = (self.track.skips.open(version) as u32, Vec::new());
         for (its, guess) in self.past.iter().filter(|it| !(is_alone && it.1.is_undone)) {
             next.extend((*its == count).then(|| guess.restored(at)));
-            // An object whose parent was not restored with it is detached.
-            let orphans = if its + 1 == count { guess.orphaned() } else { Vec::new() };
-            next.extend(orphans.iter().filter(|it| it.is_present()).map(|it| it.restored(at)));
+            if its + 1 == count {
+                next.extend(guess.restored_as_orphan(at));
+            }
         }
         // A record that no change had reached is only a new beginning.
         next.extend(next.is_empty().then(|| Guess::default().restored(at)));
@@ -676,4 +691,11 @@ fn distinct<'a, T: Clone + PartialEq + 'a>(all: impl Iterator<Item = &'a T>) -> 
         kept.extend((!kept.contains(it)).then(|| it.clone()));
         kept
     })
+}
+
+/// A recovery commits all that its copy has. That may be an `attempt` at a change whose refusal is in
+/// the part of the log that it loses.
+fn has_outlived_its_refusal(attempt: &Submission, revived_at: Option<Time>) -> bool {
+    matches!(attempt.answer, Answer::Undone { refused_at: Some(refused_at) }
+        if revived_at.is_some_and(|it| refused_at < it))
 }
