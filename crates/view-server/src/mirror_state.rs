@@ -183,7 +183,8 @@ impl MirrorState {
             return;
         };
         tracing::debug!(%id, is_found = found.is_some(), "has read an object by id");
-        self.view.handle_reading(id, Reading { found: Observation::of_read(found), asked, clock });
+        let reading = Reading { found: Observation::of_read(found), asked, clock };
+        self.view.handle_reading(id, reading, found.map(|it| it.object.clone()));
         if let Some(orphan) = orphan {
             self.mirror.resolve(now, orphan, (found, clock), &mut self.view);
         }

@@ -17,16 +17,18 @@
 
 mod former_parents;
 mod held_groups;
+mod kept_parents;
 
 use std::num::NonZeroU32;
 
 use meridian_feed::Observation;
 use meridian_index::{Eye, Index, Look, Slot};
-use meridian_protocol::frame::Carry;
+use meridian_protocol::frame::{Carry, Handle};
 use meridian_region::FormerChild;
 use meridian_world::{HashMap, HashSet, Object, ObjectId, RegionId, Stamp, Viewpoint};
 
-use self::held_groups::HeldGroups;
+pub(crate) use self::kept_parents::Newest;
+use self::{held_groups::HeldGroups, kept_parents::Sent};
 use crate::{
     HeldObjects, HeldSet, Key, Known, Source, Step,
     extra_frame::{Member, Name},
@@ -36,6 +38,8 @@ use crate::{
 
 /// Time enough for a read that goes to an id's home and on from there, and still within the deadline.
 const READ_STEPS: Step = 8;
+/// By then a child's own read has been answered, unless something has failed.
+pub(crate) const PATIENCE_STEPS: Step = 25;
 /// A search of the brought objects costs about as much as looking up so many ids in the mirror.
 const SEARCH_OVER_LOOKUP: usize = 2;
 
@@ -59,6 +63,8 @@ pub(crate) struct Awaited {
 pub(crate) struct Moves {
     pub drops: Vec<u32>,
     pub dropped_ids: Vec<ObjectId>,
+    /// Brought parents that leave, and that have been given handles which are no keys.
+    pub released: Vec<(ObjectId, Handle)>,
     /// The brought children that are dropped or rebound, each with the parent that the client has for it.
     pub named_children: Vec<(ObjectId, ObjectId)>,
     pub leaves: Vec<Key>,
@@ -66,6 +72,10 @@ pub(crate) struct Moves {
     pub enters: Vec<Key>,
     /// Objects that stay, with another parent than before.
     pub restated: Vec<Key>,
+    /// For the frames after the main one: later states of pinned parents that are out of view.
+    pub kept_parents: Vec<Newest>,
+    /// Those that no longer hang where the client has them, each with its new ancestors.
+    pub rehung_parents: Vec<Vec<Newest>>,
 }
 
 impl Moves {
@@ -77,6 +87,14 @@ impl Moves {
         self.rebinds.clear();
         self.enters.clear();
         self.restated.clear();
+        self.released.clear();
+        self.kept_parents.clear();
+        self.rehung_parents.clear();
+    }
+
+    /// The brought objects that leave.
+    pub fn gone_ids(&self) -> impl Iterator<Item = ObjectId> {
+        self.dropped_ids.iter().copied().chain(self.released.iter().map(|&(id, _)| id))
     }
 }
 
@@ -124,6 +142,8 @@ pub(crate) struct Admission {
     floor: Stamp,
     /// What that was as the viewer came.
     first_floor: Stamp,
+    /// The highest floor of any kept parent. It holds up no other object in this view.
+    read_floor: Stamp,
     /// The objects that the viewer came with, until frames have named them all.
     held: HeldObjects,
     /// Those that no frame has named yet, in order of id. They are listed only at the first look,
@@ -133,6 +153,9 @@ pub(crate) struct Admission {
     groups: Option<Box<HeldGroups>>,
     /// The last step before the viewer came.
     began: Step,
+    /// It came with a child that had already waited too long for its news.
+    has_waited_before: bool,
+    is_reading_parents: bool,
     is_replayable: bool,
     is_holding_back: bool,
 }
@@ -154,10 +177,13 @@ struct Brought {
     read: Option<Box<(Step, Option<Reading>)>>,
     /// What a former parent knows of it, which is no older than what the client has.
     news: Option<Box<FormerChild>>,
+    /// For a parent that is [kept up to date](kept_parents) while it is out of view.
+    sent: Option<Box<Sent>>,
 }
 
-/// A pinned parent that has a handle is out of view. Only a new view can keep it in the set.
-pub(crate) struct PinnedParentLeaves;
+/// A pinned parent has gone out of view or come into it, and has a handle of the wrong kind for that. Only a
+/// new view can keep it in the set.
+pub(crate) struct MustReopen;
 
 /// What admission needs to know of the mirror, and where it notes what it waits for.
 pub(crate) struct Gate<'a> {
@@ -194,6 +220,9 @@ impl Admission {
         Self {
             floor: held.floor,
             first_floor: held.floor,
+            read_floor: Stamp(0),
+            has_waited_before: held.has_overdue_child,
+            is_reading_parents: false,
             groups: HeldGroups::new(&held.parents),
             is_replayable: held.is_replayable,
             held: held.objects.clone(),
@@ -209,7 +238,16 @@ impl Admission {
     }
 
     pub fn floor(&self) -> Stamp {
-        self.floor
+        self.floor.max(self.read_floor)
+    }
+
+    /// Whether a brought child has waited for so long that something must have failed.
+    pub fn has_overdue_child(&self, now: Step) -> bool {
+        self.has_unnamed_children() && (self.has_waited_before || self.has_waited_here(now))
+    }
+
+    fn has_waited_here(&self, now: Step) -> bool {
+        now >= self.began + PATIENCE_STEPS
     }
 
     /// The floor that the viewer came with.
@@ -243,7 +281,11 @@ impl Admission {
 
     /// One of them, as the client has it.
     pub fn member(&self, id: ObjectId) -> Option<Member> {
-        let name = Name::Position(self.brought[self.position_of(id)?].position);
+        let brought = &self.brought[self.position_of(id)?];
+        let name = match brought.sent {
+            Some(_) => Name::Handle(brought.spare_handle()),
+            None => Name::Position(brought.position),
+        };
         Some(Member { name, parent: self.groups.as_ref().and_then(|it| it.parent_of(id)) })
     }
 
@@ -257,9 +299,14 @@ impl Admission {
         self.groups.iter().flat_map(|groups| groups.parents())
     }
 
-    /// Whether any brought child has yet to be named, so that [`Self::admit`] may fail.
+    /// Whether any brought child has yet to be named.
     pub fn has_unnamed_children(&self) -> bool {
         self.groups.is_some()
+    }
+
+    /// Whether [`Self::admit`] may fail.
+    pub fn may_fail(&self) -> bool {
+        self.has_unnamed_children() || self.brought.iter().any(|it| it.sent.is_some())
     }
 
     /// Works out which brought children the mirror can speak for. Call it before each look.
@@ -273,7 +320,7 @@ impl Admission {
                 .filter(|&key| gate.objects.placed(key, gate.index).is_some());
             self.brought[at].is_mirrored = key.is_some_and(|key| self.allows(key, eye, gate));
         }
-        if self.has_unnamed_children() {
+        if self.has_overdue_child(gate.now) {
             self.ask_former_parents(gate);
         }
     }
@@ -296,6 +343,7 @@ impl Admission {
             is_carried: false,
             read: None,
             news: None,
+            sent: None,
         }));
     }
 
@@ -303,9 +351,10 @@ impl Admission {
     pub fn allows(&self, key: Key, eye: &Eye, gate: &mut Gate) -> bool {
         gate.index.upward(key).all(|key| {
             let entry = gate.objects.entry(key);
-            let known =
-                self.position_of(entry.object.id).map(|at| self.brought[at].known(&self.held));
-            is_current((key, entry), known, self.floor, gate) || known.is_none() && eye.has(key)
+            let brought = self.position_of(entry.object.id).map(|at| &self.brought[at]);
+            let known = brought.map(|it| it.known(&self.held));
+            let floor = brought.map_or(self.floor, |it| it.floor(self.floor));
+            is_current((key, entry), known, floor, gate) || known.is_none() && eye.has(key)
         })
     }
 
@@ -322,8 +371,9 @@ impl Admission {
         eye: &mut Eye,
         gate: &mut Gate,
         (claims, moves): (&mut Claims, &mut Moves),
-    ) -> Result<(), PinnedParentLeaves> {
-        self.is_holding_back = false;
+    ) -> Result<(), MustReopen> {
+        (self.is_holding_back, self.is_reading_parents) = (false, false);
+        let mut has_wrong_handle = false;
         let entered = look.entered_slots();
         if !entered.is_empty() && !self.brought.is_empty() {
             claims.note(&self.brought, entered, gate.objects);
@@ -333,7 +383,8 @@ impl Admission {
             if let Some(brought) = claims.find(key).map(|at| &mut self.brought[at]) {
                 let known = brought.known(&self.held);
                 brought.is_in_view = true;
-                if is_current((key, entry), Some(known), self.floor, gate) {
+                if is_current((key, entry), Some(known), brought.floor(self.floor), gate) {
+                    has_wrong_handle |= brought.sent.is_some();
                     moves.rebinds.push((brought.position, key, lack(known, entry)));
                     brought.is_rebound = true;
                     continue;
@@ -354,11 +405,14 @@ impl Admission {
         }
         let pinned = self.pinned(gate);
         let is_pinned = |&key: &Key| pinned.contains(&gate.objects.entry(key).object.id);
-        if !pinned.is_empty() && moves.leaves.iter().any(is_pinned) {
-            return Err(PinnedParentLeaves);
+        if has_wrong_handle || !pinned.is_empty() && moves.leaves.iter().any(is_pinned) {
+            return Err(MustReopen);
         }
         self.drop_what_is_gone(&pinned, gate, moves);
         self.forget_named_children(moves);
+        if self.has_overdue_child(gate.now) {
+            self.seek_news_of_parents(&pinned, eye, gate, moves);
+        }
         Ok(())
     }
 
@@ -405,8 +459,12 @@ impl Admission {
                 return true;
             };
             self.floor = self.floor.max(gone_by);
-            moves.drops.push(brought.position);
-            moves.dropped_ids.push(brought.id);
+            if brought.sent.is_some() {
+                moves.released.push((brought.id, brought.spare_handle()));
+            } else {
+                moves.drops.push(brought.position);
+                moves.dropped_ids.push(brought.id);
+            }
             false
         });
         if self.brought.is_empty() {
@@ -417,16 +475,30 @@ impl Admission {
     fn forget_named_children(&mut self, moves: &mut Moves) {
         let Some(mut groups) = self.groups.take() else { return };
         moves.named_children.extend(groups.forget(|id| !self.has_unnamed(id)));
-        for id in groups.hanging_from(|id| !self.has_unnamed(id)) {
+        let carried = groups.hanging_from(|id| !self.has_unnamed(id));
+        self.mark_carried(carried);
+        self.groups = Some(groups).filter(|it| !it.is_empty());
+    }
+
+    /// The client has been sent a later state of `id`, which may have carried the children that wait below it.
+    pub fn note_moved(&mut self, id: ObjectId) {
+        let carried = self.groups.as_ref().map(|groups| groups.hanging_from(|it| it == id));
+        self.mark_carried(carried.unwrap_or_default());
+    }
+
+    fn mark_carried(&mut self, children: Vec<ObjectId>) {
+        for id in children {
             self.position_of(id).into_iter().for_each(|at| self.brought[at].is_carried = true);
         }
-        self.groups = Some(groups).filter(|it| !it.is_empty());
     }
 }
 
 impl Brought {
     #[inline(always)]
     fn known(&self, held: &HeldObjects) -> Known {
+        if let Some(sent) = &self.sent {
+            return sent.known();
+        }
         match held.known(self.position as usize) {
             known @ Known::Observed { last, .. } if self.is_carried && last.pose.is_some() => {
                 Known::AtLeast(known.least_version())
@@ -460,6 +532,7 @@ impl Brought {
         began: Step,
         gate: &mut Gate,
     ) -> Option<Stamp> {
+        let (floor, began) = (self.floor(floor), self.held_since(began));
         match self.is_mirrored || self.is_out_of_sight(held, gate) {
             true => Some(floor),
             false => self.seek_evidence(held, floor, began, gate).or_else(|| {

@@ -3,6 +3,8 @@
 //! The child's region has stopped, so the news may be long out of date, and is not for the mirror or for any
 //! other viewer. It goes to this client in an extra frame. The view then ends, since what has a handle must be
 //! in the mirror. In the next view the child waits as it now is, and its former parent is free to leave.
+//!
+//! A parent that is kept for such a child is corrected in the same way, if it gets another parent of its own.
 
 use std::ops::Range;
 
@@ -14,6 +16,7 @@ use meridian_world::{
 
 use crate::{
     Key, Known, View, Viewer,
+    admission::{Moves, Newest},
     extra_frame::{ExtraFrame, Member, Name},
 };
 
@@ -42,14 +45,20 @@ impl View {
         &self,
         viewer: &mut Viewer,
         from: &Viewpoint,
+        Moves { rehung_parents, .. }: &Moves,
         out: &mut Vec<u8>,
     ) -> Option<Range<usize>> {
         let mut news = Vec::from_iter(viewer.admission.children_with_new_parents().cloned());
         // Two children may have gone to one parent, of which the later state must be sent.
         news.sort_by_key(|it| std::cmp::Reverse(it.stamp));
-        let mut corrections = news.first().map(|_| Corrections::new(self, viewer, from))?;
+        if news.is_empty() && rehung_parents.is_empty() {
+            return None;
+        }
+        let mut corrections = Corrections::new(self, viewer, from);
+        let rehung = rehung_parents.iter().filter(|line| corrections.rehang(line).is_some());
+        let floor = rehung.flatten().map(|it| it.floor).max();
         let shown = news.iter().filter(|child| corrections.add(child).is_some());
-        let stamp: Stamp = shown.map(|it| it.stamp).max()?;
+        let stamp: Stamp = shown.map(|it| it.stamp).chain(floor).max()?;
 
         let (mut frame, mut digest) = (ExtraFrame::default(), viewer.digest);
         for (state, spare) in corrections.states.iter().zip(self.objects.key_count() as Handle..) {
@@ -60,7 +69,10 @@ impl View {
         viewer.corrected = corrected
             .map(|it| Corrected { id: it.id, version: it.version, parent: it.data.parent() })
             .collect();
-        viewer.corrected.iter().for_each(|it| viewer.sent_versions.forget(it.id));
+        for &Corrected { id, .. } in &viewer.corrected {
+            viewer.sent_versions.forget(id);
+            viewer.admission.note_moved(id);
+        }
         viewer.digest = digest;
         viewer.admission.raise_floor(stamp);
         viewer.hearing.shown = viewer.hearing.shown.max(stamp);
@@ -99,6 +111,25 @@ impl<'a> Corrections<'a> {
         self.states.iter().copied().find(|it| it.id == id)
     }
 
+    /// Adds the state of a kept parent, which is the first of `line`, and its new ancestors that the client lacks.
+    fn rehang(&mut self, line: &'a [Newest]) -> Option<()> {
+        let state = Some(&line[0].object).filter(|it| self.sent(it.id).is_none())?;
+        let (mut lacking, mut next) = (vec![state], state.data.parent());
+        for _ in 0..MAX_GROUP_DEPTH {
+            // A client that has the new parent may have it hanging from this very object.
+            let Some(id) = next.filter(|&id| id != state.id) else { break };
+            next = match (self.held_state(id)?, self.member(id)) {
+                (Some(held), _) => held.data.parent(),
+                (None, Some(member)) => member.parent,
+                (None, None) => {
+                    lacking.push(line.iter().map(|it| &it.object).find(|it| it.id == id)?);
+                    lacking.last()?.data.parent()
+                }
+            };
+        }
+        next.is_none().then(|| self.states.extend(lacking))
+    }
+
     /// Adds a child's state, and what the client lacks of its new ancestors', if all that may be shown.
     fn add(&mut self, child: &'a FormerChild) -> Option<()> {
         let (line, (_, layer)) =
@@ -134,7 +165,7 @@ impl<'a> Corrections<'a> {
             (None, Some(&(key, is_current))) => {
                 is_current.then(|| Some(&self.view.objects.entry(key).object))
             }
-            (sent, _) => Some(sent),
+            (sent, _) => Some(sent.or_else(|| Some(self.viewer.admission.sent_state(id)?.0))),
         }
     }
 

@@ -28,7 +28,7 @@ impl View {
                 parents.extend(parent.map(|parent| (entry.object.id, parent)));
                 let is_owed = are_owed.next() == Some(true);
                 let since = if is_owed { oldest } else { *looked };
-                (entry.object.id, self.known(key, entry, since, is_owed))
+                (entry.object.id, self.known((key, entry), [*looked, since], is_owed))
             });
         let is_as_known = |id| viewer.corrected.iter().all(|it| it.id != id);
         let corrected = viewer.corrected.iter().map(|it| (it.id, Known::AtLeast(it.version)));
@@ -39,6 +39,8 @@ impl View {
         let (heard, is_replayable) =
             (Some(viewer.hearing.export(&self.events)), admission.is_replayable());
         let (trail, versions) = (viewer.trail, viewer.sent_versions.export());
+        let has_overdue_child =
+            admission.has_overdue_child(self.now) || self.has_overdue_child_among(&keys);
         Some(HeldSet {
             floor,
             objects,
@@ -47,14 +49,16 @@ impl View {
             trail,
             versions,
             is_replayable,
+            has_overdue_child,
             bookmark: None,
         })
     }
 
-    /// What is known of an object whose client had its newest state at step `since`, or later.
+    /// What is known of an object whose client had its newest state at step `since`, or later, and
+    /// whose viewer last `looked` then or later.
     #[inline(always)]
-    fn known(&self, key: Key, entry: &Entry, since: Step, is_owed: bool) -> Known {
-        let last = self.objects.observe_key(key, &self.index);
+    fn known(&self, (key, entry): (Key, &Entry), [looked, since]: [Step; 2], is_owed: bool) -> Known {
+        let last = self.last_true_observation(key, looked);
         let is_gone = self.objects.is_removed(key);
         // One that was only carried out of the mirror's reach is still as the mirror last had it.
         let is_as_it_was = last.pose.is_some() && last.version == entry.object.version;

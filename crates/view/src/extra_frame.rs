@@ -1,8 +1,8 @@
-//! A frame with states that the mirror doesn't have, since they came with an event or from a former parent.
+//! A frame with states that the mirror doesn't have, since they came with an event or from a read.
 
 use std::ops::Range;
 
-use meridian_protocol::frame::{Carry, Handle, Rebind, Writer};
+use meridian_protocol::frame::{Carry, Drift, Handle, Rebind, Writer};
 use meridian_world::{Object, ObjectId};
 
 use crate::{DigestKey, Features};
@@ -28,6 +28,8 @@ pub(crate) struct ExtraFrame<'a> {
     restated: Vec<(Handle, &'a Object)>,
     rebinds: Vec<Rebind<'a>>,
     enters: Vec<(Handle, &'a Object)>,
+    /// Each with how far it has moved, and whether its data has changed.
+    updates: Vec<(Handle, &'a Object, Drift, bool)>,
     /// What it adds to the client's digest.
     digest: u64,
 }
@@ -58,6 +60,12 @@ impl<'a> ExtraFrame<'a> {
         Member { name: Name::Handle(handle), parent: object.data.parent() }
     }
 
+    /// Takes an object from the `old` state that the client has to a `new` one, with the same parent.
+    pub fn update(&mut self, handle: Handle, old: &Object, new: &'a Object) {
+        let drift = Drift::between(old, new.version, &new.pose);
+        self.updates.push((handle, new, drift, old.data != new.data));
+    }
+
     /// Has a `member` leave.
     pub fn remove(&mut self, id: ObjectId, member: Member, key: DigestKey) {
         match member.name {
@@ -81,15 +89,18 @@ impl<'a> ExtraFrame<'a> {
         out: &mut Vec<u8>,
     ) -> Range<usize> {
         let start = out.len();
-        Writer::new(out, avatar.version, features)
+        let mut writer = Writer::new(out, avatar.version, features)
             .for_viewer(avatar.id)
             .drops(&self.drops)
             .leaves(&self.leaves)
             .rebinds_and_restatements(self.rebinds.iter().copied(), self.restated.iter().copied())
             .enters(self.enters.iter().copied())
-            .updates(0)
-            // It may be the first frame of a view, or the first from this version of the avatar.
-            .settings(&avatar.data.extras().settings);
+            .updates(self.updates.len());
+        for &(handle, object, drift, with_data) in &self.updates {
+            writer.update(handle, object, drift, with_data);
+        }
+        // It may be the first frame of a view, or the first from this version of the avatar.
+        writer.settings(&avatar.data.extras().settings);
         *digest = digest.wrapping_add(self.digest);
         start..out.len()
     }

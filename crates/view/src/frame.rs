@@ -138,7 +138,7 @@ impl View {
             viewer.reopen();
             return Written::default();
         }
-        let eye_before = viewer.admission.has_unnamed_children().then(|| viewer.eye.clone());
+        let eye_before = viewer.admission.may_fail().then(|| viewer.eye.clone());
         scratch.moves.clear();
         self.index.look_and_fetch(&mut viewer.eye, &mut scratch.look, &viewer.owed);
         scratch.moves.leaves.extend(scratch.look.left());
@@ -166,7 +166,7 @@ impl View {
         self.list_updates(viewer, since, scratch);
         self.choose_events(viewer, from, scratch);
         let (start, sent) = (out.len(), SentParents::new(self, viewer.looked));
-        let has_drops = !scratch.moves.drops.is_empty();
+        let has_drops = scratch.moves.gone_ids().next().is_some();
         let mut digest = viewer.digest.wrapping_add(self.digest_of_moves(&scratch.moves, &sent));
         match from.area {
             Some(_) => {
@@ -179,9 +179,13 @@ impl View {
         if has_drops {
             viewer.hearing.shown = viewer.hearing.shown.max(viewer.admission.floor());
         }
+        // From here on, leaves are only handles.
+        scratch.moves.leaves.extend(scratch.moves.released.iter().map(|&(_, handle)| handle));
         let written = self.write(viewer, (avatar, from.place), since, scratch, out);
-        if viewer.admission.has_unnamed_children() {
-            let corrections = self.write_corrections(viewer, from, out);
+        if viewer.admission.has_overdue_child(self.now) {
+            let updates = self.write_kept_parents(viewer, &scratch.moves.kept_parents, out);
+            scratch.frames.extend(updates.map(|range| (range, viewer.digest)));
+            let corrections = self.write_corrections(viewer, from, &scratch.moves, out);
             scratch.frames.extend(corrections.map(|range| (range, viewer.digest)));
         }
         if out.len() > start {

@@ -67,6 +67,16 @@ impl Groups {
         self.children.get(&id).into_iter().flatten().map(|child| child.id)
     }
 
+    /// Visits all that hangs from `id`, so many `levels` down.
+    pub fn visit_descendants(&self, id: ObjectId, levels: usize, visit: &mut impl FnMut(Key)) {
+        for child in self.children.get(&id).into_iter().flatten().filter(|_| levels > 0) {
+            visit(child.key);
+            if child.has_children {
+                self.visit_descendants(child.id, levels - 1, visit);
+            }
+        }
+    }
+
     /// An object's pose with its place in the world, and the layer on which it is seen there. One that
     /// has just been deleted is where it would be if it still hung from its parent.
     pub fn last_seen(&self, key: Key, objects: &Objects, index: &Index) -> Option<(Pose, Layer)> {

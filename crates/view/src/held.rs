@@ -27,6 +27,8 @@ pub struct HeldSet {
     pub versions: Vec<(ObjectId, Version)>,
     /// Whether it came in a `Watch`, which a client may keep and send again to see what is dropped.
     pub is_replayable: bool,
+    /// Whether one of its children has waited for news for so long that something must have failed.
+    pub has_overdue_child: bool,
     /// The frame that left it so, if it is straight from a `Watch` whose floor says that.
     pub bookmark: Option<Bookmark>,
 }
@@ -65,6 +67,7 @@ impl HeldSet {
             trail: [None; 2],
             versions: Vec::new(),
             is_replayable: false,
+            has_overdue_child: false,
             bookmark: None,
         }
     }

@@ -60,9 +60,10 @@ impl<'a> Prelude<'a> {
         let brought_parents = HashMap::from_iter(moves.named_children.iter().copied());
         let rebound = moves.rebinds.iter().map(|&(position, key, _)| (id_of(key), position));
         let dropped = moves.dropped_ids.iter().copied().zip(moves.drops.iter().copied());
-        for (id, position) in rebound.chain(dropped) {
-            let parent = brought_parents.get(&id).copied();
-            members.insert(id, Member { name: Name::Position(position), parent });
+        let by_position = rebound.chain(dropped).map(|(id, it)| (id, Name::Position(it)));
+        let released = moves.released.iter().map(|&(id, handle)| (id, Name::Handle(handle)));
+        for (id, name) in by_position.chain(released) {
+            members.insert(id, Member { name, parent: brought_parents.get(&id).copied() });
         }
         let staying = staying.into_iter().map(id_of).collect();
         let (sent, frames, spare) =
@@ -237,7 +238,7 @@ impl<'a> Prelude<'a> {
             entered.map(|key| self.view.digest_key.terms(object(key))).fold(0, u64::wrapping_add);
         moves.rebinds.retain(|(_, key, _)| is_untouched(key));
         updates.iter_mut().chain([&mut moves.restated]).for_each(|keys| keys.retain(is_untouched));
-        (moves.drops, moves.leaves) = Default::default();
+        (moves.drops, moves.leaves, moves.released) = Default::default();
         for (id, member) in &self.members {
             match (member.name, self.staying.contains(id)) {
                 (Name::Position(position), false) => moves.drops.push(position),

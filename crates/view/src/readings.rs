@@ -2,7 +2,7 @@
 
 use meridian_feed::Observation;
 use meridian_region::FormerChild;
-use meridian_world::{HashMap, ObjectId, Stamp};
+use meridian_world::{HashMap, Object, ObjectId, Stamp};
 
 use crate::Step;
 
@@ -20,7 +20,8 @@ pub struct Reading {
 /// Each is kept until every viewer has had its turn. Then whoever still needs one asks again.
 #[derive(Debug, Default)]
 pub(crate) struct Readings {
-    objects: HashMap<ObjectId, (Reading, Step)>,
+    /// Each with the state that it has found.
+    objects: HashMap<ObjectId, ((Reading, Option<Object>), Step)>,
     /// By the parent.
     former_children: HashMap<ObjectId, (FormerChildren, Step)>,
 }
@@ -35,7 +36,7 @@ pub struct FormerChildren {
 }
 
 impl Readings {
-    pub fn insert(&mut self, id: ObjectId, reading: Reading, keep_until: Step) {
+    pub fn insert(&mut self, id: ObjectId, reading: (Reading, Option<Object>), keep_until: Step) {
         self.objects.insert(id, (reading, keep_until));
     }
 
@@ -50,7 +51,13 @@ impl Readings {
 
     /// A reading that began after step `since`, and so is no older than what was held then.
     pub fn after(&self, id: ObjectId, since: Step) -> Option<Reading> {
-        self.objects.get(&id).map(|(reading, _)| *reading).filter(|reading| reading.asked > since)
+        self.objects.get(&id).map(|((reading, _), _)| *reading).filter(|reading| reading.asked > since)
+    }
+
+    /// The same with the object's state, if it has found one.
+    pub fn state_after(&self, id: ObjectId, since: Step) -> Option<(Reading, &Object)> {
+        let ((_, state), _) = self.objects.get(&id)?;
+        self.after(id, since).zip(state.as_ref())
     }
 
     /// The same for the former children of `parent`.

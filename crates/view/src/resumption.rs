@@ -75,7 +75,7 @@ impl View {
         let Note { looked, unnamed } = self.frame_notes.0.get(&(avatar, frame)).unwrap_or(&plain);
         self.now.checked_sub(*looked).filter(|&age| age < YOUNG_STEPS)?;
         let observed = |(id, claimed)| {
-            (id, self.observed(id, claimed).filter(|_| !unnamed.contains(&id)).unwrap_or(claimed))
+            (id, self.observed(id, claimed, *looked).filter(|_| !unnamed.contains(&id)).unwrap_or(claimed))
         };
         Some(HeldSet {
             // The next view may drop an object for this news, and must then not show it as it was before.
@@ -87,9 +87,9 @@ impl View {
         })
     }
 
-    fn observed(&self, id: ObjectId, claimed: Known) -> Option<Known> {
+    fn observed(&self, id: ObjectId, claimed: Known, looked: Step) -> Option<Known> {
         let key = self.objects.last_key(id)?;
-        let last = self.objects.observe_key(key, &self.index);
+        let last = self.last_true_observation(key, looked);
         if self.objects.is_removed(key) {
             return Some(Known::Observed { last, lacks: Carry::StateAndData });
         }

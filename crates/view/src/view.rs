@@ -13,10 +13,11 @@ use meridian_world::{
 use crate::{
     Bug, Config, DigestKey, Features, FormerChildren, Heard, HeldSet, Key, Reading, Source, Step,
     Viewer,
-    admission::{Admission, Feeds},
+    admission::{Admission, Feeds, PATIENCE_STEPS},
     event_log::{EventLog, Logged},
     groups::Groups,
     hearing::Hearing,
+    last_places::LastPlaces,
     objects::{LINGER, Objects},
     property_changes::PropertyChanges,
     ration::{Delays, Ration},
@@ -40,6 +41,8 @@ const JUMP_MM: u64 = 4_000;
 const EVENTS_KEPT_MS: u32 = 1_000;
 /// In normal operation, an event reaches two mirrors and their viewers within this much of each other.
 const MIRRORS_DIFFER_MS: u32 = 160;
+/// The tick of a viewer whose frames each send what the last one has had read.
+const READING_TICK: Step = 3;
 /// So many viewers are fetched at a time.
 const LOOKAHEAD: usize = 16;
 
@@ -69,6 +72,7 @@ pub struct View {
     arrived_parents: Vec<ObjectId>,
     /// Children that are in mid-handoff without their parents, on the way to another parent or back.
     lone_children: BTreeSet<Key>,
+    last_places: LastPlaces,
     /// One for each length of tick, from 1 step up.
     staggers: Vec<Stagger>,
     has_an_avatar_jumped: bool,
@@ -102,6 +106,7 @@ impl View {
             leaving: BTreeMap::new(),
             arrived_parents: Vec::new(),
             lone_children: BTreeSet::new(),
+            last_places: LastPlaces::default(),
             staggers: (1..=config.tick()).map(Stagger::new).collect(),
             has_an_avatar_jumped: false,
             came_back_unchanged: 0,
@@ -133,9 +138,9 @@ impl View {
     }
 
     /// Takes the answer to a read that [`Scratch::drain_missing`](crate::Scratch::drain_missing)
-    /// asked for.
-    pub fn handle_reading(&mut self, id: ObjectId, reading: Reading) {
-        self.readings.insert(id, reading, self.now + 2 * self.config.tick());
+    /// asked for, with the `state` that it has found.
+    pub fn handle_reading(&mut self, id: ObjectId, reading: Reading, state: Option<Object>) {
+        self.readings.insert(id, (reading, state), self.now + 2 * self.config.tick());
     }
 
     /// Takes the answer to a read that [`Scratch::drain_parents`](crate::Scratch::drain_parents)
@@ -189,6 +194,24 @@ impl View {
     pub(crate) fn has_true_place(&self, key: Key) -> bool {
         self.objects.placed(key, &self.index).is_some()
             && !self.index.upward(key).any(|it| self.is_left_behind(it))
+    }
+
+    /// The newest news of an object that a viewer held when it last `looked`. For a child that has lost its
+    /// place since, that is where it last really was.
+    #[inline(always)]
+    pub(crate) fn last_true_observation(&self, key: Key, looked: Step) -> Observation {
+        let last = self.objects.observe_key(key, &self.index);
+        match last.pose.is_none() && !self.objects.is_removed(key) {
+            true => self.last_places.since(looked, key, &self.objects).unwrap_or(last),
+            false => last,
+        }
+    }
+
+    /// Whether any of these has been on its way to another parent for so long that something must have failed.
+    pub(crate) fn has_overdue_child_among(&self, keys: &[Key]) -> bool {
+        let patience_us = PATIENCE_STEPS * u64::from(self.config.step_ms) * 1000;
+        let is_overdue = |key| self.objects.entry(key).source.stamp.0 + patience_us < self.horizon.0;
+        self.lone_children.iter().any(|key| is_overdue(*key) && keys.contains(key))
     }
 
     /// Whether the viewer's client holds this object, and the mirror can't yet say where it is.
@@ -327,6 +350,7 @@ impl View {
         self.remove_leaving_parents();
         self.unplace_children_left_behind();
         self.now += 1;
+        self.keep_last_places();
         for viewers in due.chunks_mut(LOOKAHEAD) {
             viewers.iter().for_each(|viewer| prefetch::<Viewer>(viewer));
             viewers.iter().for_each(|viewer| self.expect_place_of(viewer));
@@ -349,6 +373,7 @@ impl View {
     fn shrink_if_unused(&mut self) {
         if self.viewer_count == 0 && self.objects.are_all_gone() {
             self.objects = Objects::default();
+            self.last_places = LastPlaces::default();
             self.index.clear();
             self.records.clear();
             self.property_changes = PropertyChanges::default();
@@ -380,6 +405,9 @@ impl View {
         viewer.due = turn.next_step(self.now);
         if self.is_riding(viewer, place) && tick == self.config.tick() {
             viewer.due = self.now + tick - 1;
+        }
+        if viewer.admission.is_reading_parents() {
+            viewer.due = viewer.due.min(self.now + READING_TICK);
         }
     }
 
@@ -454,9 +482,26 @@ impl View {
         self.events.push(Logged { id, event, bytes, came, is_repeat, is_in_step, is_fresh });
     }
 
-    fn note_arrival(&mut self, id: ObjectId) {
+    /// Call it before the news is taken in. The object has a `key` unless it is new to the mirror.
+    fn note_arrival(&mut self, id: ObjectId, key: Option<Key>) {
         if self.groups.children_of(id).next().is_some() {
             self.arrived_parents.push(id);
+            key.into_iter().for_each(|key| self.note_places_below(key));
+        }
+    }
+
+    fn note_places_below(&mut self, parent: Key) {
+        self.last_places.note_below(parent, &self.groups, &self.objects, &self.index);
+    }
+
+    /// Keeps the places that children have lost in this step. Those that are on their own may lose theirs
+    /// at any news of an ancestor.
+    fn keep_last_places(&mut self) {
+        let Self { last_places, lone_children, groups, objects, index, .. } = self;
+        last_places.settle(self.now, objects, index);
+        for &key in &*lone_children {
+            last_places.note(key, objects, index);
+            last_places.note_below(key, groups, objects, index);
         }
     }
 
@@ -469,7 +514,7 @@ impl View {
             let Some(child) = self.objects.find(child, None) else { continue };
             self.objects.set_outrun(child, self.objects.entry(child).source.region.is_none());
         }
-        self.note_arrival(id);
+        self.note_arrival(id, Some(key));
     }
 
     /// An object has gone into a handoff, or come out of one. A parent that went with it was told of first.
@@ -589,7 +634,7 @@ impl Scene for View {
             self.update(key, object.version, &object.pose, Some(object.data), source);
             key
         } else {
-            self.note_arrival(object.id);
+            self.note_arrival(object.id, None);
             let key = self.objects.add(object, source, self.now + 1);
             self.records.add(key);
             self.property_changes.forget(key);
@@ -615,7 +660,7 @@ impl Scene for View {
         if old.region.is_none() && old != source {
             self.note_end_of_handoff(key);
         } else if old.region != source.region || self.is_snapshot_between(old.stamp, source) {
-            self.note_arrival(self.objects.entry(key).object.id);
+            self.note_arrival(self.objects.entry(key).object.id, Some(key));
         }
         let entry = self.objects.entry_mut(key);
         let old_parent = entry.object.data.parent();
@@ -676,6 +721,7 @@ impl Scene for View {
         self.objects.set_was_read(key, false);
         self.objects.note_vanished(key, stamp, self.now + 1);
         if self.groups.children_of(self.objects.entry(key).object.id).next().is_some() {
+            self.note_places_below(key);
             self.orphan(key);
             self.leaving.insert(key, (last, stamp));
         } else {

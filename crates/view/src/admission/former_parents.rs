@@ -7,23 +7,20 @@
 //! - The client has the child on that very parent, and the parent was read after the view began.
 //!   The child is not back, so its last leaving came after any version in which it hung there.
 //! - The same holds for one of the child's ancestors, and the child's news is no older than that one's.
+//!
+//! If the news names a new parent, that is asked too, since the child may have left it as well.
 
 use meridian_region::FormerChild;
 use meridian_world::{HashMap, HashSet, ObjectId};
 
 use super::{Admission, Gate};
-use crate::Step;
-
-/// By then a child's own read has been answered, unless something has failed.
-const PATIENCE_STEPS: Step = 25;
 
 impl Admission {
     /// Asks the ancestors of the children that still wait, and takes what they have answered.
     pub(super) fn ask_former_parents(&mut self, gate: &mut Gate) {
-        if gate.now < self.began + PATIENCE_STEPS {
-            return;
-        }
-        for parent in HashSet::from_iter(self.unnamed_parents().map(|(_, parent)| parent)) {
+        let held = self.unnamed_parents().map(|(_, parent)| parent);
+        let new = self.children_with_new_parents().filter_map(|it| it.line.0[0].data.parent());
+        for parent in HashSet::from_iter(held.chain(new)) {
             match gate.readings.former_children_after(parent, self.began) {
                 Some(children) => self.take_former_children(parent, children),
                 None => gate.awaited.parents.push(parent),
@@ -38,13 +35,14 @@ impl Admission {
                 continue;
             };
             let left_at = groups.branch_of(parent, child.id).and_then(|top| stamps.get(&top));
-            let is_news =
-                child.stamp > self.first_floor || left_at.is_some_and(|&it| it <= child.stamp);
             let brought = &mut self.brought[at];
-            if is_news
-                && child.version >= brought.known(&self.held).least_version()
-                && brought.news.as_ref().is_none_or(|old| old.stamp < child.stamp)
-            {
+            let is_news = match &brought.news {
+                Some(old) => old.stamp < child.stamp,
+                None => {
+                    child.stamp > self.first_floor || left_at.is_some_and(|&it| it <= child.stamp)
+                }
+            };
+            if is_news && child.version >= brought.known(&self.held).least_version() {
                 brought.news = Some(Box::new(child.clone()));
             }
         }

@@ -144,7 +144,7 @@ impl Cluster {
         for (at, ids) in missing.iter().enumerate() {
             for &id in ids {
                 let reading = self.stages[0].reading(id, self.stages[at].view.steps());
-                self.stages[at].view.handle_reading(id, reading);
+                self.stages[at].view.handle_reading(id, reading, None);
             }
         }
         missing.iter().any(|ids| !ids.is_empty())

@@ -11,17 +11,17 @@ use crate::{
     stage::{AVATAR, Client, Stage, east},
 };
 
-const BYSTANDER: u64 = 4;
+pub const BYSTANDER: u64 = 4;
 const NEWCOMER: u64 = 5;
 
-fn watch(stage: &mut Stage, avatar: u64) -> Client {
+pub fn watch(stage: &mut Stage, avatar: u64) -> Client {
     let mut client = stage.connect(avatar, 0, Set::default());
     size_after_a_step(stage, &mut client);
     client
 }
 
 /// Brings the client's set back in a Watch, which has this floor.
-fn reconnect(stage: &mut Stage, client: &mut Client, floor: Stamp) {
+pub fn reconnect(stage: &mut Stage, client: &mut Client, floor: Stamp) {
     let held = watch_of(client, floor);
     stage.open(client, &held);
 }
@@ -35,13 +35,13 @@ fn watch_of(client: &mut Client, floor: Stamp) -> HeldSet {
 }
 
 /// The mirror loses the friend, and can't say when. No read of it is ever answered.
-fn lose_the_friend(stage: &mut Stage) {
+pub fn lose_the_friend(stage: &mut Stage) {
     let (key, _) = stage.live.remove(&FRIEND).unwrap();
     stage.view.remove_as_read(key, Observation::of(None), stage.source.stamp);
 }
 
 #[track_caller]
-fn assert_current(stage: &Stage, client: &Client, id: u64) {
+pub fn assert_current(stage: &Stage, client: &Client, id: u64) {
     assert_eq!(client.set.get(ObjectId(id)), Some(&stage.live[&id].1));
 }
 
@@ -221,6 +221,31 @@ fn a_new_parent_enters_only_if_the_client_can_have_had_no_later_news_of_it() {
         wait_with_news(&mut stage, &mut client, &news);
         assert_eq!([BARGE, VAN].map(|id| client.ids().contains(&id)), [is_shown, !is_shown]);
     }
+}
+
+#[test]
+fn a_new_parent_that_cannot_be_shown_is_asked_whether_the_child_has_left_that_too() {
+    let (mut stage, _) = ride(Layer::PUBLIC);
+    stage.remove(AVATAR);
+    stage.put(BYSTANDER, east(1));
+    (0..5).for_each(|_| stage.tick_clock());
+    let mut client = watch(&mut stage, BYSTANDER);
+    let barge = Object { id: ObjectId(BARGE), version: Version(1), ..moved(&stage, VAN, None) };
+    let ashore = Object { version: Version(3), ..moved(&stage, FRIEND, None) };
+    let news = [
+        (VAN, leaving(Stamp(3), vec![moved(&stage, FRIEND, Some(BARGE)), barge])),
+        (BARGE, leaving(Stamp(4), vec![ashore.clone()])),
+    ];
+    stage.remove(VAN);
+    for _ in 0..100 {
+        size_after_a_step(&mut stage, &mut client);
+        for parent in Vec::from_iter(stage.scratch.drain_parents()) {
+            let found = news.iter().filter(|it| it.0 == parent.0).map(|it| it.1.clone()).collect();
+            let children = FormerChildren { found, asked: stage.view.steps() };
+            stage.view.handle_former_children(parent, children);
+        }
+    }
+    assert_eq!((client.ids(), client.set.get(ashore.id)), (vec![FRIEND, BYSTANDER], Some(&ashore)));
 }
 
 #[test]

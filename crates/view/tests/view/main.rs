@@ -3,6 +3,7 @@
 mod arrivals;
 mod events;
 mod exactness;
+mod kept_parents;
 mod late_children;
 mod moves;
 mod properties;

@@ -185,8 +185,13 @@ impl Stage {
     /// Answers those reads from what this mirror has been told.
     pub fn answer_reads(&mut self) {
         for id in self.missing() {
-            self.view.handle_reading(id, self.reading(id, self.view.steps()));
+            self.answer_read(id);
         }
+    }
+
+    pub fn answer_read(&mut self, id: ObjectId) {
+        let state = self.live.get(&id.0).map(|(_, object)| object.clone());
+        self.view.handle_reading(id, self.reading(id, self.view.steps()), state);
     }
 
     /// Connects a client that holds `set`.

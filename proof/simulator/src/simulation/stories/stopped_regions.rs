@@ -149,11 +149,22 @@ fn and_it_may_cross_borders_and_be_deleted_whichever_step_the_crate_had_got_to()
     });
 }
 
-/// A bus drives on beside a border, or by turns on both sides of it, while its crate is in doubt. A viewer
-/// holds both. After the fault's first 5 s only the crate and the stopped region are excused.
-fn watch_the_bus(crosses: bool, early_ms: u64, distance_mm: u32) -> Report {
+#[derive(Clone, Copy, Debug)]
+enum Route {
+    BesideBorder,
+    /// By turns on both sides of that border.
+    OverBorder,
+    /// It stands still until no fault excuses anything. Then it goes by turns to the viewer and far beyond the
+    /// mirror's reach, and stays at each for two seconds.
+    FarAndBack,
+}
+
+/// A bus drives on while its crate is in doubt. A viewer holds both. After the fault's first 5 s only the crate
+/// and the stopped region are excused.
+fn watch_the_bus(route: Route, early_ms: u64, distance_mm: u32) -> Report {
     let mut outage = Outage::new();
     let [west, east] = *outage.running.array_windows().find(|[a, b]| a.0 + 1 == b.0).unwrap();
+    let far = *outage.running.iter().max_by_key(|it| it.0.abs_diff(west.0)).unwrap();
     outage.running = vec![west, east];
     let (mut writer, bus) = crate_in_doubt(&outage, early_ms);
     let cargo = outage.scenario.ids_of(west).nth(2).unwrap();
@@ -161,8 +172,16 @@ fn watch_the_bus(crosses: bool, early_ms: u64, distance_mm: u32) -> Report {
     writer.submit(after_opening(500), cargo, Edit::Update(larger));
     let near_border = |mm: u32| spot(west, SIDE_MM / 2 - 1000 + mm);
     for step in 0..200 {
-        let mm = step as u32 + if crosses && step % 2 == 1 { 1000 } else { 0 };
-        writer.move_to(after_opening(2000 + 100 * step), bus, near_border(mm));
+        let (ms, mm) = (2000 + 100 * u64::from(step), step);
+        let place = match route {
+            Route::BesideBorder => near_border(mm),
+            Route::OverBorder => near_border(mm + step % 2 * 1000),
+            Route::FarAndBack if step > 0 && ms < LATER_MS => continue,
+            Route::FarAndBack => {
+                [near_border(mm), spot(far, mm), near_border(distance_mm + mm)][step as usize / 20 % 3]
+            }
+        };
+        writer.move_to(after_opening(ms), bus, place);
     }
     writer.cues.sort_by_key(|(at, _)| *at);
     let viewer = Role::viewer(after_opening(0), ObjectId(1000), near_border(distance_mm));
@@ -178,19 +197,21 @@ fn watch_the_bus(crosses: bool, early_ms: u64, distance_mm: u32) -> Report {
 
 #[test]
 fn a_viewer_sees_the_bus_drive_on() {
-    let cases = [false, true].into_iter().flat_map(|crosses| [0, 10, 20].map(|ms| (crosses, ms)));
-    journey::with_luck(cases.collect(), |_, (crosses, early_ms)| {
-        let report = watch_the_bus(crosses, early_ms, 0);
-        assert!(report.broken().next().is_none(), "{crosses}, {early_ms} ms early: {report}");
+    let routes = [Route::BesideBorder, Route::OverBorder];
+    let cases = routes.into_iter().flat_map(|route| [0, 10, 20].map(|ms| (route, ms)));
+    journey::with_luck(cases.collect(), |_, (route, early_ms)| {
+        let report = watch_the_bus(route, early_ms, 0);
+        assert!(report.broken().next().is_none(), "{route:?}, {early_ms} ms early: {report}");
     });
 }
 
-/// The bus itself is too small to be seen from there, so it is kept as it was last seen.
+/// The bus itself is too small to be seen from there.
 #[test]
-#[should_panic(expected = "known issue W3")]
 fn and_so_does_one_that_has_the_bus_only_for_the_sake_of_the_crate() {
-    let report = watch_the_bus(false, 0, 20_000);
-    assert!(report.broken().next().is_none(), "known issue W3: {report}");
+    for route in [Route::BesideBorder, Route::OverBorder, Route::FarAndBack] {
+        let report = watch_the_bus(route, 0, 20_000);
+        assert!(report.broken().next().is_none(), "{route:?}: {report}");
+    }
 }
 
 /// The ship's region is the one that runs, and the crate comes from the one that stops.

@@ -1,0 +1,181 @@
+//! A van that is in a set only for a rider of whom no news comes.
+
+use meridian_feed::{Observation, Scene};
+use meridian_view::Source;
+use meridian_world::{Layer, ObjectId, Offset, RegionId};
+
+use crate::{
+    late_children::{BYSTANDER, assert_current, lose_the_friend, reconnect, watch},
+    riders::{FRIEND, ROOM, VAN, ride, size_after_a_step},
+    stage::{AVATAR, Client, Stage, east},
+};
+
+const FERRY: u64 = 6;
+
+/// A bystander holds a van on this layer, and the friend in it.
+fn scene(layer: Layer) -> (Stage, Client) {
+    let (mut stage, _) = ride(layer);
+    stage.remove(AVATAR);
+    stage.put(BYSTANDER, east(1));
+    set_layers(&mut stage, vec![ROOM]);
+    let client = watch(&mut stage, BYSTANDER);
+    (stage, client)
+}
+
+/// The same, but the friend has set out for a parent in a region that has stopped.
+fn in_doubt(layer: Layer) -> (Stage, Client) {
+    let (mut stage, mut client) = scene(layer);
+    stage.tick_clock();
+    let (key, friend) = &stage.live[&FRIEND];
+    let away = Source { region: None, ..stage.source };
+    stage.view.update(*key, friend.version, &friend.pose, None, away);
+    pass(&mut stage, &mut client, 1);
+    stage.tick_clock();
+    (stage, client)
+}
+
+fn set_layers(stage: &mut Stage, layers: Vec<Layer>) {
+    stage.edit(BYSTANDER, |it| it.data.edit_extras(|it| it.settings.layers = layers.into()));
+}
+
+fn put_on_layer(stage: &mut Stage, id: u64, layer: Layer) {
+    stage.edit(id, |it| it.data.edit_extras(|extras| extras.layer = layer));
+}
+
+/// Takes so many steps. Every read is answered but the friend's.
+fn pass(stage: &mut Stage, client: &mut Client, steps: usize) {
+    for _ in 0..steps {
+        size_after_a_step(stage, client);
+        stage.missing().into_iter().filter(|it| it.0 != FRIEND).for_each(|id| stage.answer_read(id));
+    }
+}
+
+/// The van goes on where only a read can find it.
+fn drive_beyond_reach(stage: &mut Stage, metres: i32) {
+    stage.tick_clock();
+    let (key, van) = stage.live.get_mut(&VAN).unwrap();
+    (van.version, van.pose.place) = (van.version.next(), east(metres));
+    stage.versions.insert(VAN, van.version);
+    if stage.view.get(van.id).is_some() {
+        stage.view.remove(*key, Observation::of(Some(van)), stage.source.stamp);
+    }
+}
+
+#[test]
+fn it_is_kept_up_to_date_in_sight_and_out_of_it_until_it_can_leave_with_the_rider() {
+    let (mut stage, mut client) = in_doubt(Layer::PUBLIC);
+    stage.put(VAN, east(2));
+    pass(&mut stage, &mut client, 30);
+    for metres in [300, 301, 3, 302, 303] {
+        stage.put(VAN, east(metres));
+        pass(&mut stage, &mut client, 1);
+        assert_current(&stage, &client, VAN);
+    }
+    stage.edit(VAN, |van| van.data = b"dented"[..].into());
+    pass(&mut stage, &mut client, 1);
+    assert_current(&stage, &client, VAN);
+
+    stage.tick_clock();
+    stage.remove(FRIEND);
+    size_after_a_step(&mut stage, &mut client);
+    assert_eq!(client.ids(), [BYSTANDER]);
+}
+
+#[test]
+fn and_so_it_is_beyond_the_mirrors_reach_and_no_mirror_then_takes_it_back() {
+    let (mut stage, mut client) = in_doubt(Layer::PUBLIC);
+    stage.put(VAN, east(2));
+    pass(&mut stage, &mut client, 30);
+    let (old, stamp) = (stage.live[&VAN].1.clone(), stage.source.stamp.next());
+    for metres in 400..405 {
+        drive_beyond_reach(&mut stage, metres);
+        pass(&mut stage, &mut client, 2);
+        assert_current(&stage, &client, VAN);
+    }
+    // A feed that lags tells of the van as it was on its way.
+    let lagging = Source { region: Some(RegionId(1)), stamp };
+    stage.view.insert(meridian_world::Object { version: old.version.next(), ..old }, lagging);
+    pass(&mut stage, &mut client, 5);
+    assert_current(&stage, &client, VAN);
+}
+
+#[test]
+fn and_if_it_boards_a_ferry_that_the_viewer_has_never_seen() {
+    let (mut stage, mut client) = in_doubt(Layer::PUBLIC);
+    stage.put(VAN, east(2));
+    pass(&mut stage, &mut client, 30);
+    stage.put(FERRY, east(300));
+    stage.edit(VAN, |it| {
+        it.pose.place = Offset::default().into();
+        it.data = it.data.clone().with_parent(Some(ObjectId(FERRY)));
+    });
+    for metres in 301..305 {
+        stage.put(FERRY, east(metres));
+        stage.put(VAN, Offset::new(metres, 0, 0).into());
+        pass(&mut stage, &mut client, 2);
+        [VAN, FERRY].into_iter().for_each(|id| assert_current(&stage, &client, id));
+    }
+}
+
+#[test]
+fn nothing_more_is_sent_of_it_once_it_is_hidden_or_its_layer_is_revoked() {
+    let ways: [fn(&mut Stage); 2] =
+        [|it| put_on_layer(it, VAN, Layer(8)), |it| set_layers(it, vec![])];
+    for (hide, is_mirrored) in ways.into_iter().flat_map(|it| [(it, true), (it, false)]) {
+        let (mut stage, mut client) = in_doubt(ROOM);
+        stage.put(VAN, east(2));
+        pass(&mut stage, &mut client, 30);
+        stage.put(VAN, east(300));
+        pass(&mut stage, &mut client, 1);
+        assert_current(&stage, &client, VAN);
+
+        let last_seen = stage.live[&VAN].1.clone();
+        hide(&mut stage);
+        for metres in [301, 2, 302] {
+            match is_mirrored {
+                true => stage.put(VAN, east(metres)),
+                false => drive_beyond_reach(&mut stage, metres),
+            }
+            pass(&mut stage, &mut client, 30);
+            assert!(client.set.get(ObjectId(VAN)).is_none_or(|it| *it == last_seen));
+        }
+    }
+}
+
+#[test]
+fn a_watch_that_is_sent_again_does_not_find_out_where_a_van_has_gone() {
+    let (mut stage, mut client) = scene(Layer::PUBLIC);
+    let (floor, last_seen) = (stage.source.stamp, stage.live[&VAN].1.clone());
+    stage.tick_clock();
+    lose_the_friend(&mut stage);
+    stage.put(VAN, east(300));
+    reconnect(&mut stage, &mut client, floor);
+    for _ in 0..30 {
+        size_after_a_step(&mut stage, &mut client);
+        stage.answer_reads();
+        assert!(client.set.get(ObjectId(VAN)).is_none_or(|it| *it == last_seen));
+    }
+    assert_eq!(client.ids(), [BYSTANDER]);
+}
+
+#[test]
+fn a_deleted_or_hidden_van_leaves_once_the_riders_last_place_is_out_of_sight() {
+    let ends: [fn(&mut Stage); 2] = [|it| it.remove(VAN), |it| put_on_layer(it, VAN, Layer(8))];
+    let causes: [fn(&mut Stage); 2] =
+        [|it| it.put(BYSTANDER, east(300)), |it| set_layers(it, vec![])];
+    for (end, cause) in ends.into_iter().flat_map(|end| causes.map(|cause| (end, cause))) {
+        for (mut stage, mut client) in [scene(ROOM), in_doubt(ROOM)] {
+            // Another region tells of the van, so the friend's own news is late in either case.
+            stage.tick_clock();
+            let source = stage.source;
+            stage.source.region = Some(RegionId(1));
+            end(&mut stage);
+            stage.source = source;
+            pass(&mut stage, &mut client, 40);
+            assert_eq!(client.ids(), [VAN, FRIEND, BYSTANDER]);
+            cause(&mut stage);
+            pass(&mut stage, &mut client, 1);
+            assert_eq!(client.ids(), [BYSTANDER]);
+        }
+    }
+}
