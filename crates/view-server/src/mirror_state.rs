@@ -146,7 +146,7 @@ impl MirrorState {
     /// Asks for the mirror's orphans, and for the objects that each viewer holds and the mirror lacks.
     pub fn look_up(&mut self, missing: impl Iterator<Item = Vec<Query>>) {
         let asked = self.view.steps();
-        self.lookups.end_rests(asked);
+        self.lookups.forget_old(asked);
         for orphan in self.mirror.orphans() {
             self.lookups.ask(Query::State(orphan.id), Lookup { asked, orphan: Some(orphan) });
         }
@@ -161,7 +161,7 @@ impl MirrorState {
             }
             (Query::State(id), _) => self.handle_state(clocks, id, None),
             (Query::FormerChildren(parent), answer) => {
-                let lookup = self.lookups.finish(query, self.view.steps(), |_| true);
+                let lookup = self.lookups.finish(query, self.view.steps(), answer.is_some());
                 if let Some((Lookup { asked, .. }, Answer::FormerChildren(found))) =
                     lookup.zip(answer)
                 {
@@ -177,8 +177,7 @@ impl MirrorState {
         id: ObjectId,
         found: Option<Option<&Found>>,
     ) {
-        let in_vain = |lookup: &Lookup| found.is_none() || lookup.orphan.is_some();
-        let lookup = self.lookups.finish(Query::State(id), self.view.steps(), in_vain);
+        let lookup = self.lookups.finish(Query::State(id), self.view.steps(), found.is_some());
         let Some((Lookup { asked, orphan }, found)) = lookup.zip(found) else {
             return;
         };
