@@ -57,7 +57,12 @@ impl View {
     /// What is known of an object whose client had its newest state at step `since`, or later, and
     /// whose viewer last `looked` then or later.
     #[inline(always)]
-    fn known(&self, (key, entry): (Key, &Entry), [looked, since]: [Step; 2], is_owed: bool) -> Known {
+    fn known(
+        &self,
+        (key, entry): (Key, &Entry),
+        [looked, since]: [Step; 2],
+        is_owed: bool,
+    ) -> Known {
         let last = self.last_true_observation(key, looked);
         let is_gone = self.objects.is_removed(key);
         // One that was only carried out of the mirror's reach is still as the mirror last had it.

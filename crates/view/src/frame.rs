@@ -198,7 +198,7 @@ impl View {
     }
 
     /// Sends a subscriber the last states of what emits and leaves, and notes the versions that it will have.
-    /// Returns the digest of the enters that the main frame has lost by that.
+    /// Returns what that adds to the digest before the main frame's enters.
     fn write_prelude(
         &self,
         viewer: &mut Viewer,
@@ -219,7 +219,7 @@ impl View {
             prelude.show(audible.iter(&self.events));
             prelude.write(frames, out);
             digest = prelude.take_out_of(moves, keys);
-            audible.retain(&self.events, |it| prelude.has_state_of(it));
+            audible.retain(&self.events, |it| prelude.is_for_main_frame(it));
         }
         viewer.sent_versions.apply(changes);
         digest

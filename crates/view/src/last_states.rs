@@ -9,7 +9,7 @@
 
 use std::ops::Range;
 
-use meridian_protocol::frame::Handle;
+use meridian_protocol::frame::{Handle, append_events};
 use meridian_world::{HashMap, HashSet, Object, ObjectId, Version, Viewpoint};
 
 use crate::{
@@ -31,10 +31,21 @@ pub(crate) struct Prelude<'a> {
     staying: HashSet<ObjectId>,
     /// The newest version that the prelude has of each object.
     sent: HashMap<ObjectId, Version>,
-    /// Its frames, each with the objects that it places. A later state of one would move what it shows.
-    frames: Vec<(ExtraFrame<'a>, HashSet<ObjectId>)>,
+    /// The version at which it has let each parent go.
+    left: HashMap<ObjectId, Version>,
+    parts: Vec<Part<'a>>,
     /// A handle that is no key and has not been given out.
     spare: Handle,
+}
+
+/// One frame of a prelude.
+#[derive(Default)]
+struct Part<'a> {
+    frame: ExtraFrame<'a>,
+    /// The objects that it places or removes. A later state of one would alter what it shows.
+    placed: HashSet<ObjectId>,
+    /// Those of the parents that leave in it.
+    events: Vec<&'a Logged>,
 }
 
 impl<'a> Prelude<'a> {
@@ -66,42 +77,44 @@ impl<'a> Prelude<'a> {
             members.insert(id, Member { name, parent: brought_parents.get(&id).copied() });
         }
         let staying = staying.into_iter().map(id_of).collect();
-        let (sent, frames, spare) =
-            (HashMap::default(), Vec::new(), view.objects.key_count() as Handle);
-        Self { view, viewer, from, members, staying, sent, frames, spare }
+        let ((sent, left, parts), spare) = (Default::default(), view.objects.key_count() as Handle);
+        Self { view, viewer, from, members, staying, sent, left, parts, spare }
+    }
+
+    /// Whether an event may be sent, and the prelude has not done that.
+    pub fn is_for_main_frame(&self, logged: &Logged) -> bool {
+        let mut early = self.parts.iter().flat_map(|part| &part.events);
+        self.has_state_of(logged) && !early.any(|&it| std::ptr::eq(it, logged))
     }
 
     /// Whether the client will have the state that an event came from, or a later one, by the main frame's end.
-    pub fn has_state_of(&self, Logged { id, event, .. }: &Logged) -> bool {
+    fn has_state_of(&self, Logged { id, event, .. }: &Logged) -> bool {
         self.staying.contains(id)
             || self.version_held(*id).unwrap_or_default() >= event.origin.version
     }
 
     /// Shows the states that the client lacks for these `events`.
     pub fn show(&mut self, events: impl Iterator<Item = &'a Logged> + Clone) {
-        let emitters = HashSet::from_iter(events.clone().map(|it| it.id));
-        let lacking = events.filter(|it| !self.has_state_of(it));
+        let lacking = events.clone().filter(|it| !self.has_state_of(it));
         let mut lines =
             Vec::from_iter(lacking.filter_map(|it| Some((it, it.event.origin.line.whole()?))));
         // Repeats come object by object, and the versions of a common root must rise.
         lines
             .sort_by_key(|(it, line)| (it.event.order.stamp, line.last().map(|root| root.version)));
-        for (at, &(logged, line)) in lines.iter().enumerate() {
+        for (logged, line) in lines {
             if self.has_state_of(logged) || !self.may_show(logged, line) {
                 continue;
             }
-            let former_parents =
-                Vec::from_iter(line.iter().filter_map(|it| self.members.get(&it.id)?.parent));
-            self.send_line(line);
+            let former_parent = |it: &Object| {
+                self.members.get(&it.id)?.parent.filter(|&old| it.data.parent() != Some(old))
+            };
+            let former_parents = Vec::from_iter(line.iter().filter_map(former_parent));
+            self.send_line(line, &former_parents);
             if !self.from.reaches(&logged.event.pose) {
                 // The emitter is shown only for what hangs from it, which must still do so after the frame.
                 self.hold_in_frame(Vec::from_iter(self.children_of(logged.id)));
             }
-            let is_needed = |id| {
-                emitters.contains(&id)
-                    || lines[at..].iter().any(|(_, line)| line.iter().any(|it| it.id == id))
-            };
-            former_parents.into_iter().for_each(|id| self.let_go(id, &is_needed));
+            former_parents.into_iter().for_each(|id| self.let_go(id, events.clone()));
         }
     }
 
@@ -138,6 +151,9 @@ impl<'a> Prelude<'a> {
             (Some(held), _) => held < state.version,
             (None, Some(Name::Handle(_))) => false,
             (None, Some(Name::Position(_))) => stamp > hearing.shown_before(),
+            (None, None) if self.left.contains_key(&state.id) => {
+                self.left[&state.id] <= state.version
+            }
             (None, None) => {
                 (is_fresh || stamp > hearing.listened)
                     && stamp > hearing.shown
@@ -156,15 +172,12 @@ impl<'a> Prelude<'a> {
         last.version >= state.version && (is_gone || self.staying.contains(&state.id))
     }
 
-    fn send_line(&mut self, line: &'a [Object]) {
+    fn send_line(&mut self, line: &'a [Object], former_parents: &[ObjectId]) {
         let lacking =
             Vec::from_iter(line.iter().filter(|it| self.version_held(it.id) != Some(it.version)));
-        if self
-            .frames
-            .last()
-            .is_none_or(|(_, placed)| lacking.iter().any(|it| placed.contains(&it.id)))
-        {
-            self.frames.push(Default::default());
+        let mut altered = lacking.iter().map(|it| &it.id).chain(former_parents);
+        if self.parts.is_empty() || altered.any(|&id| self.is_placed(id)) {
+            self.parts.push(Part::default());
         }
         // Every frame is seen from the camera as it is now.
         let camera = self.view.get(self.viewer.avatar).filter(|it| self.lacks_camera(it));
@@ -172,9 +185,13 @@ impl<'a> Prelude<'a> {
         self.hold_in_frame(line.iter().map(|it| it.id));
     }
 
+    fn is_placed(&self, id: ObjectId) -> bool {
+        self.parts.last().is_some_and(|part| part.placed.contains(&id))
+    }
+
     fn hold_in_frame(&mut self, ids: impl IntoIterator<Item = ObjectId>) {
-        if let Some((_, placed)) = self.frames.last_mut() {
-            placed.extend(ids);
+        if let Some(part) = self.parts.last_mut() {
+            part.placed.extend(ids);
         }
     }
 
@@ -189,7 +206,7 @@ impl<'a> Prelude<'a> {
     }
 
     fn send(&mut self, state: &'a Object) {
-        let Some((frame, _)) = self.frames.last_mut() else { return };
+        let Some(Part { frame, .. }) = self.parts.last_mut() else { return };
         let key = self.view.objects.last_key(state.id).filter(|_| self.staying.contains(&state.id));
         self.spare += 1;
         let (member, handle) = (self.members.get(&state.id).copied(), key.unwrap_or(self.spare));
@@ -198,44 +215,66 @@ impl<'a> Prelude<'a> {
     }
 
     /// A parent that is in the set only for one child's sake must leave in the frame in which that comes off.
-    fn let_go(&mut self, id: ObjectId, is_needed: &impl Fn(ObjectId) -> bool) {
-        let is_placed = self.frames.last().is_some_and(|(_, placed)| placed.contains(&id));
+    /// It enters again if it is needed later. Unless the main frame has it, its `events` go with it.
+    fn let_go(&mut self, id: ObjectId, events: impl Iterator<Item = &'a Logged> + Clone) {
         let View { groups, objects, index, .. } = self.view;
         let last_seen = objects.last_key(id).and_then(|key| groups.last_seen(key, objects, index));
         let is_in_area = last_seen.is_some_and(|(pose, _)| self.from.reaches(&pose));
-        if self.staying.contains(&id)
-            || is_in_area
-            || is_placed
-            || is_needed(id)
-            || self.has_children(id)
-        {
+        let is_pinned = || self.viewer.admission.unnamed_parents().any(|(_, parent)| parent == id);
+        // No state may follow a leave whose only cause may be a deletion.
+        let needs_it = |it: &Logged| {
+            !self.has_state_of(it) && it.event.origin.line.0.iter().any(|state| state.id == id)
+        };
+        let is_lost =
+            last_seen.is_none() && self.view.observe(id).is_none_or(|it| it.pose.is_none());
+        if is_lost && events.clone().any(needs_it) {
             return;
         }
-        let Some((member, (frame, _))) = self.members.remove(&id).zip(self.frames.last_mut())
-        else {
+        if is_in_area || self.is_placed(id) || self.has_children(id) || is_pinned() {
+            return;
+        }
+        let is_due = |it: &&Logged| it.id == id && self.is_for_main_frame(it);
+        let due = Vec::from_iter(events.clone().filter(is_due));
+        let version = self.version_held(id);
+        let Some((member, part)) = self.members.remove(&id).zip(self.parts.last_mut()) else {
             return;
         };
-        frame.remove(id, member, self.view.digest_key);
-        member.parent.into_iter().for_each(|parent| self.let_go(parent, is_needed));
+        part.frame.remove(id, member, self.view.digest_key);
+        part.placed.insert(id);
+        part.events.extend(due.into_iter().filter(|_| !self.staying.contains(&id)));
+        self.left.extend(version.map(|version| (id, version)));
+        member.parent.into_iter().for_each(|parent| self.let_go(parent, events.clone()));
     }
 
     /// Appends its frames, and notes in `frames` where each is, with the digest after it.
     pub fn write(&self, frames: &mut Vec<(Range<usize>, u64)>, out: &mut Vec<u8>) {
         let Some(camera) = self.view.get(self.viewer.avatar) else { return };
         let mut digest = self.viewer.digest;
-        for (frame, _) in &self.frames {
-            let range = frame.write(camera, self.viewer.features, &mut digest, out);
-            frames.push((range, digest));
+        for Part { frame, events, .. } in &self.parts {
+            let start = frame.write(camera, self.viewer.features, &mut digest, out).start;
+            if !events.is_empty() {
+                append_events(events.iter().map(|it| (it.id, &*it.event.payload)), 0, out);
+            }
+            frames.push((start..out.len(), digest));
         }
     }
 
-    /// Leaves to the main frame only what is still to do. Returns the digest of the enters that it loses.
+    /// Leaves to the main frame only what is still to do. Returns the digest of the enters that it loses, less
+    /// that of those that it gains.
     pub fn take_out_of(&self, moves: &mut Moves, updates: &mut [Vec<Key>; 2]) -> u64 {
         let object = |key: Key| &self.view.objects.entry(key).object;
-        let is_untouched = |key: &Key| !self.sent.contains_key(&object(*key).id);
-        let entered = moves.enters.extract_if(.., |key| !is_untouched(key));
-        let digest =
-            entered.map(|key| self.view.digest_key.terms(object(key))).fold(0, u64::wrapping_add);
+        let digest_of = |enters: &[Key]| {
+            enters
+                .iter()
+                .map(|&key| self.view.digest_key.terms(object(key)))
+                .fold(0, u64::wrapping_add)
+        };
+        let is_member = |key: &Key| self.members.contains_key(&object(*key).id);
+        let is_untouched = |key: &Key| is_member(key) && !self.sent.contains_key(&object(*key).id);
+        let Viewer { eye, .. } = self.viewer;
+        let enters = eye.seen().iter().map(|slot| eye.key(slot)).filter(|key| !is_member(key));
+        let planned = std::mem::replace(&mut moves.enters, enters.collect());
+        let digest = digest_of(&planned).wrapping_sub(digest_of(&moves.enters));
         moves.rebinds.retain(|(_, key, _)| is_untouched(key));
         updates.iter_mut().chain([&mut moves.restated]).for_each(|keys| keys.retain(is_untouched));
         (moves.drops, moves.leaves, moves.released) = Default::default();

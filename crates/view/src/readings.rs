@@ -51,7 +51,10 @@ impl Readings {
 
     /// A reading that began after step `since`, and so is no older than what was held then.
     pub fn after(&self, id: ObjectId, since: Step) -> Option<Reading> {
-        self.objects.get(&id).map(|((reading, _), _)| *reading).filter(|reading| reading.asked > since)
+        self.objects
+            .get(&id)
+            .map(|((reading, _), _)| *reading)
+            .filter(|reading| reading.asked > since)
     }
 
     /// The same with the object's state, if it has found one.

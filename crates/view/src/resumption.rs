@@ -75,7 +75,12 @@ impl View {
         let Note { looked, unnamed } = self.frame_notes.0.get(&(avatar, frame)).unwrap_or(&plain);
         self.now.checked_sub(*looked).filter(|&age| age < YOUNG_STEPS)?;
         let observed = |(id, claimed)| {
-            (id, self.observed(id, claimed, *looked).filter(|_| !unnamed.contains(&id)).unwrap_or(claimed))
+            (
+                id,
+                self.observed(id, claimed, *looked)
+                    .filter(|_| !unnamed.contains(&id))
+                    .unwrap_or(claimed),
+            )
         };
         Some(HeldSet {
             // The next view may drop an object for this news, and must then not show it as it was before.

@@ -56,8 +56,7 @@ impl View {
     ) -> VersionChanges {
         let state =
             |key| (self.objects.entry(key).object.id, self.objects.entry(key).object.version);
-        let left =
-            moves.leaves.iter().map(|&key| state(key).0).chain(moves.gone_ids());
+        let left = moves.leaves.iter().map(|&key| state(key).0).chain(moves.gone_ids());
         let sent = if viewer.sent_versions.0.is_some() {
             let rebound = moves.rebinds.iter().map(|(_, key, _)| key);
             let keys = updates.iter().flatten().chain(&moves.enters).chain(&moves.restated);

@@ -210,7 +210,8 @@ impl View {
     /// Whether any of these has been on its way to another parent for so long that something must have failed.
     pub(crate) fn has_overdue_child_among(&self, keys: &[Key]) -> bool {
         let patience_us = PATIENCE_STEPS * u64::from(self.config.step_ms) * 1000;
-        let is_overdue = |key| self.objects.entry(key).source.stamp.0 + patience_us < self.horizon.0;
+        let is_overdue =
+            |key| self.objects.entry(key).source.stamp.0 + patience_us < self.horizon.0;
         self.lone_children.iter().any(|key| is_overdue(*key) && keys.contains(key))
     }
 

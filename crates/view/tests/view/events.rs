@@ -509,7 +509,6 @@ fn and_the_subscriber_has_the_state_in_which_that_child_came_off() {
 }
 
 #[test]
-#[should_panic(expected = "known issue D13")]
 fn nor_is_a_parent_left_without_its_child_if_it_has_emitted_too() {
     const CLAPPER: u64 = 3;
     let (mut stage, mut client) = scene();
@@ -529,5 +528,42 @@ fn nor_is_a_parent_left_without_its_child_if_it_has_emitted_too() {
     stage.remove(CLAPPER);
     let story = story_of_a_step(&mut stage, &mut client);
     assert!(story.contains(&(BELL, Some(0))) && story.contains(&(CLAPPER, Some(2))));
-    assert_eq!(story[0], (BELL, None), "known issue D13");
+    assert_eq!(story[0], (BELL, None));
+    assert_eq!(story.iter().filter(|it| **it == (BELL, Some(0))).count(), 1);
+}
+
+#[test]
+fn nor_if_it_is_about_to_have_another() {
+    const CLAPPER: u64 = 3;
+    const ROPE: u64 = 4;
+    let hang = |stage: &mut Stage, id| {
+        stage.edit(id, |it| {
+            it.pose.place = Offset::new(9000, 0, 0).into();
+            it.data = it.data.clone().with_parent(Some(ObjectId(BELL)));
+        });
+    };
+    for (has_view_moved, does_rope_go) in [(false, false), (true, false), (false, true)] {
+        let (mut stage, mut client) = scene();
+        subscribe(&mut stage, [15, 200]);
+        hang(&mut stage, CLAPPER);
+        stage.put(ROPE, east(19));
+        story_of_a_step(&mut stage, &mut client);
+        stage.tick_clock();
+        stage.edit(CLAPPER, |it| {
+            (it.pose.place, it.data) = (east(19), it.data.clone().with_parent(None))
+        });
+        stage.view.hear(ObjectId(CLAPPER), event(&stage, CLAPPER, 10, 1), false);
+        stage.remove(CLAPPER);
+        hang(&mut stage, ROPE);
+        stage.view.hear(ObjectId(ROPE), event(&stage, ROPE, 11, 1), false);
+        does_rope_go.then(|| stage.remove(ROPE));
+        if has_view_moved {
+            let held = stage.export(&client);
+            stage.open(&mut client, &held);
+        }
+        let story = story_of_a_step(&mut stage, &mut client);
+        assert_eq!(story[..2], [(BELL, None), (CLAPPER, Some(2))]);
+        assert!([CLAPPER, ROPE].iter().all(|&id| story.contains(&(id, Some(0)))));
+        assert_eq!(client.ids(), [AVATAR, BELL, ROPE][..if does_rope_go { 1 } else { 3 }]);
+    }
 }

@@ -46,7 +46,11 @@ fn put_on_layer(stage: &mut Stage, id: u64, layer: Layer) {
 fn pass(stage: &mut Stage, client: &mut Client, steps: usize) {
     for _ in 0..steps {
         size_after_a_step(stage, client);
-        stage.missing().into_iter().filter(|it| it.0 != FRIEND).for_each(|id| stage.answer_read(id));
+        stage
+            .missing()
+            .into_iter()
+            .filter(|it| it.0 != FRIEND)
+            .for_each(|id| stage.answer_read(id));
     }
 }
 

@@ -177,9 +177,8 @@ fn watch_the_bus(route: Route, early_ms: u64, distance_mm: u32) -> Report {
             Route::BesideBorder => near_border(mm),
             Route::OverBorder => near_border(mm + step % 2 * 1000),
             Route::FarAndBack if step > 0 && ms < LATER_MS => continue,
-            Route::FarAndBack => {
-                [near_border(mm), spot(far, mm), near_border(distance_mm + mm)][step as usize / 20 % 3]
-            }
+            Route::FarAndBack => [near_border(mm), spot(far, mm), near_border(distance_mm + mm)]
+                [step as usize / 20 % 3],
         };
         writer.move_to(after_opening(ms), bus, place);
     }
