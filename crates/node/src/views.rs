@@ -228,6 +228,14 @@ impl Views {
         self.ask_feeds();
     }
 
+    /// Writes the first frames of views that can't wait for the next step, for as long as it `has_time`. Call it
+    /// after the front has been heard.
+    pub fn admit_chasing(&mut self, workers: &impl Workers, has_time: impl Fn() -> bool + Sync) {
+        if !self.cue.is_overloaded && self.cue.load < Load::FULL {
+            self.server.admit_chasing(self.timeouts.now(), workers, has_time);
+        }
+    }
+
     /// Plans the next step.
     ///
     /// Steps are the view's clock. After a hiccup, all the viewers who were due meanwhile are served

@@ -87,6 +87,8 @@ pub struct Opening {
     pub place: Place,
     /// Older news of the avatar is no reason for the view to end.
     pub version: Version,
+    /// The last view wrote no frame, since the avatar had gone on by its first step. So this one must not wait for a step.
+    pub is_chasing: bool,
     /// What a player may be shown. A service may be shown anything.
     pub clearance: Option<Box<Clearance>>,
     /// What the client holds.

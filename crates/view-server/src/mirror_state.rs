@@ -22,6 +22,8 @@ pub(crate) struct MirrorState {
     pub lookups: Lookups,
     /// What the feeds have brought since the last step.
     deliveries: Vec<(ServerId, Delivery)>,
+    /// Whether the mirror may have changed since the views last took a step.
+    pub has_changed: bool,
     /// When the last step began, and the cluster's clock then.
     last_step: (Moment, Stamp),
     /// The mirror may hold objects from before an outage that ended at about this stamp.
@@ -47,6 +49,7 @@ impl MirrorState {
             coverage: Coverage::new(world.land),
             lookups: Lookups::default(),
             deliveries: Vec::new(),
+            has_changed: true,
             last_step: (now, Stamp(0)),
             outage_ended: Stamp(0),
             woke: None,
@@ -60,6 +63,7 @@ impl MirrorState {
     }
 
     pub fn take_feeds(&mut self, now: Moment) {
+        self.has_changed |= !self.deliveries.is_empty();
         for (from, delivery) in self.deliveries.drain(..) {
             self.mirror.handle_delivery(now, from, &delivery, &mut self.view);
         }
@@ -78,6 +82,11 @@ impl MirrorState {
             self.outage_ended = self.outage_ended.max(clock);
         }
         self.last_step = (now, clock);
+    }
+
+    /// Whether the last step is still under way, so that a new view can join it.
+    pub fn is_step_open(&self, now: Moment) -> bool {
+        !self.has_changed && now - self.last_step.0 < timing::STEP
     }
 
     fn is_waking(&self, now: Moment) -> bool {
@@ -185,6 +194,7 @@ impl MirrorState {
         let reading = Reading { found: Observation::of_read(found), asked, clock };
         self.view.handle_reading(id, reading, found.map(|it| it.object.clone()));
         if let Some(orphan) = orphan {
+            self.has_changed = true;
             self.mirror.resolve(now, orphan, (found, clock), &mut self.view);
         }
     }

@@ -76,6 +76,8 @@ pub struct ViewServer {
     writer: FrameWriter,
     /// The slots of the views that may have their first frames in this step, in order.
     line: Vec<usize>,
+    /// The views that have just opened in the chase of an avatar.
+    chasing: Vec<Name>,
     /// About how many views lack only time for their first frames, and since when a login has. Those that
     /// wait for an avatar or a feed take no time, and may be any number.
     unserved: usize,
@@ -106,6 +108,7 @@ impl ViewServer {
             views: ViewTable::default(),
             writer: FrameWriter::default(),
             line: Vec::new(),
+            chasing: Vec::new(),
             unserved: 0,
             oldest_login: None,
             weights: BTreeMap::new(),
@@ -168,6 +171,7 @@ impl ViewServer {
             .insert(view)
             .into_iter()
             .for_each(|old| self.state.view.remove_viewer(old.into_viewer()));
+        self.chasing.extend(opening.is_chasing.then(|| name_of(session)));
         self.counters.opened += 1;
         self.unserved += 1;
         None
@@ -284,6 +288,8 @@ impl ViewServer {
         let running = due.iter_mut().map(|due| due.view.viewer_mut());
         let arriving = new.iter_mut().map(|(_, view)| view.viewer_mut());
         state.view.step(&mut Vec::from_iter(running.chain(arriving)));
+        state.has_changed = false;
+        self.chasing.clear();
         due.sort_by_cached_key(|due| due.view.viewer().neighbourhood());
         self.counters.turns += due.len() as u64;
         let written = self.writer.write(state, &mut due, workers, neighbours);
@@ -316,6 +322,32 @@ impl ViewServer {
             }
             self.send(written);
         }
+    }
+
+    /// Between two steps: writes the first frames of views that chase their avatars, for as long as there is time.
+    ///
+    /// An avatar that jumps at every step is in each mirror for just one step, and its view opens there just
+    /// after that has begun. So the view joins that step, before the mirror hears of the next jump.
+    pub fn admit_chasing(
+        &mut self,
+        now: Moment,
+        workers: &impl Workers,
+        has_time: impl Fn() -> bool + Sync,
+    ) {
+        let slots = self.chasing.drain(..).filter_map(|name| self.views.slot_of(name));
+        let (slots, state) = (Vec::from_iter(slots), &mut self.state);
+        if slots.is_empty() || !state.is_step_open(now) {
+            return;
+        }
+        let mut views = self.views.at(&slots);
+        views.retain_mut(|it| {
+            it.footing(state) == Footing::Firm && it.has_credit() && it.is_cleared(now, state)
+        });
+        state.view.join_step(&mut Vec::from_iter(views.iter_mut().map(|it| it.viewer_mut())));
+        // A read that began in this step might be older than what the clients have. So none is asked for yet.
+        let mut due = Vec::from_iter(views.into_iter().map(|view| Due { view, is_fed: false }));
+        let written = self.writer.write(state, &mut due, workers, |_| has_time().into());
+        self.send(written);
     }
 
     /// Whether so many views wait for their first frames, or for so long, that no login should join them.
@@ -486,8 +518,18 @@ mod tests {
         let (writer, version) = (WriterId::new(1, false), Version(1));
         let held = HeldSet::claimed(Stamp(0), Default::default()).into();
         let terms = Default::default();
-        let opening =
-            Opening { writer, avatar, place, version, clearance: None, held, credit: 12, terms };
+        let (clearance, is_chasing) = (None, false);
+        let opening = Opening {
+            writer,
+            avatar,
+            place,
+            version,
+            is_chasing,
+            clearance,
+            held,
+            credit: 12,
+            terms,
+        };
         let conditions = Conditions { now, config: &config, is_overloaded: false };
         let session = (me, ViewId { connection: ConnectionId::SERVER, number: 1 });
         server.handle(&conditions, session, ToView::Open(Box::new(opening)));
@@ -543,6 +585,7 @@ mod tests {
                 avatar,
                 place,
                 version,
+                is_chasing: false,
                 clearance: None,
                 held,
                 credit: 12,

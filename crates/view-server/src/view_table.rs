@@ -34,6 +34,10 @@ impl ViewTable {
         self.slots.get(&name).map(|&slot| &mut self.views[slot])
     }
 
+    pub fn slot_of(&self, name: Name) -> Option<usize> {
+        self.slots.get(&name).copied()
+    }
+
     /// Gives a view to another connection of its session.
     pub fn rename(&mut self, now: Moment, old: Name, session: (ServerId, ViewId)) {
         if let Some(slot) = self.slots.remove(&old) {

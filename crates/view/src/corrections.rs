@@ -55,10 +55,12 @@ impl View {
             return None;
         }
         let mut corrections = Corrections::new(self, viewer, from);
-        let rehung = rehung_parents.iter().filter(|line| corrections.rehang(line).is_some());
-        let floor = rehung.flatten().map(|it| it.floor).max();
         let shown = news.iter().filter(|child| corrections.add(child).is_some());
-        let stamp: Stamp = shown.map(|it| it.stamp).chain(floor).max()?;
+        let stamp: Stamp = shown.map(|it| it.stamp).max().or_else(|| {
+            // It goes alone, since any other correction may take away the child that it is shown for.
+            let line = rehung_parents.iter().find(|line| corrections.rehang(line).is_some())?;
+            line.iter().map(|it| it.floor).max()
+        })?;
 
         let (mut frame, mut digest) = (ExtraFrame::default(), viewer.digest);
         for (state, spare) in corrections.states.iter().zip(self.objects.key_count() as Handle..) {
@@ -113,7 +115,7 @@ impl<'a> Corrections<'a> {
 
     /// Adds the state of a kept parent, which is the first of `line`, and its new ancestors that the client lacks.
     fn rehang(&mut self, line: &'a [Newest]) -> Option<()> {
-        let state = Some(&line[0].object).filter(|it| self.sent(it.id).is_none())?;
+        let state = &line[0].object;
         let (mut lacking, mut next) = (vec![state], state.data.parent());
         for _ in 0..MAX_GROUP_DEPTH {
             // A client that has the new parent may have it hanging from this very object.

@@ -357,9 +357,8 @@ impl View {
             viewers.iter().for_each(|viewer| self.expect_place_of(viewer));
             viewers.iter_mut().for_each(|viewer| self.aim(viewer));
         }
-        let aimed = due.iter_mut().filter(|viewer| viewer.aimed == self.now);
         self.index.advance();
-        self.index.prepare(&mut Vec::from_iter(aimed.map(|viewer| &mut viewer.eye)));
+        self.prepare_eyes(due);
         self.objects.free_old_keys(self.now);
         self.readings.forget_old(self.now);
         self.frame_notes.forget_old(self.now);
@@ -367,6 +366,18 @@ impl View {
         self.events.forget_before(self.now.saturating_sub(self.config.steps_in(EVENTS_KEPT_MS)));
         self.records.begin(self.now + 1);
         self.shrink_if_unused();
+    }
+
+    /// Gets ready to write the first frames of viewers that have come since the last step, as if they had been
+    /// in that. The mirror must not have changed since, and the frames of the others must have been written.
+    pub fn join_step(&mut self, late: &mut [&mut Viewer]) {
+        late.iter_mut().for_each(|viewer| self.aim(viewer));
+        self.prepare_eyes(late);
+    }
+
+    fn prepare_eyes(&mut self, viewers: &mut [&mut Viewer]) {
+        let aimed = viewers.iter_mut().filter(|viewer| viewer.aimed == self.now);
+        self.index.prepare(&mut Vec::from_iter(aimed.map(|viewer| &mut viewer.eye)));
     }
 
     /// Keys are used again, so the tables are as large as the mirror has ever been. Viewers know

@@ -1,12 +1,12 @@
 //! A van that is in a set only for a rider of whom no news comes.
 
 use meridian_feed::{Observation, Scene};
-use meridian_view::Source;
+use meridian_view::{FormerChildren, Source};
 use meridian_world::{Layer, ObjectId, Offset, RegionId};
 
 use crate::{
-    late_children::{BYSTANDER, assert_current, lose_the_friend, reconnect, watch},
-    riders::{FRIEND, ROOM, VAN, ride, size_after_a_step},
+    late_children::{BYSTANDER, assert_current, leaving, lose_the_friend, moved, reconnect, watch},
+    riders::{FRIEND, ROOM, VAN, ride, size_after_a_step, step},
     stage::{AVATAR, Client, Stage, east},
 };
 
@@ -52,6 +52,14 @@ fn pass(stage: &mut Stage, client: &mut Client, steps: usize) {
             .filter(|it| it.0 != FRIEND)
             .for_each(|id| stage.answer_read(id));
     }
+}
+
+fn board_the_ferry(stage: &mut Stage) {
+    stage.put(FERRY, east(300));
+    stage.edit(VAN, |it| {
+        it.pose.place = Offset::default().into();
+        it.data = it.data.clone().with_parent(Some(ObjectId(FERRY)));
+    });
 }
 
 /// The van goes on where only a read can find it.
@@ -108,17 +116,30 @@ fn and_if_it_boards_a_ferry_that_the_viewer_has_never_seen() {
     let (mut stage, mut client) = in_doubt(Layer::PUBLIC);
     stage.put(VAN, east(2));
     pass(&mut stage, &mut client, 30);
-    stage.put(FERRY, east(300));
-    stage.edit(VAN, |it| {
-        it.pose.place = Offset::default().into();
-        it.data = it.data.clone().with_parent(Some(ObjectId(FERRY)));
-    });
+    board_the_ferry(&mut stage);
     for metres in 301..305 {
         stage.put(FERRY, east(metres));
         stage.put(VAN, Offset::new(metres, 0, 0).into());
         pass(&mut stage, &mut client, 2);
         [VAN, FERRY].into_iter().for_each(|id| assert_current(&stage, &client, id));
     }
+}
+
+#[test]
+fn but_not_in_the_frame_that_takes_its_last_rider_off() {
+    let (mut stage, mut client) = in_doubt(Layer::PUBLIC);
+    stage.put(VAN, east(2));
+    pass(&mut stage, &mut client, 30);
+    stage.put(VAN, east(300));
+    pass(&mut stage, &mut client, 1);
+    board_the_ferry(&mut stage);
+    let found = [leaving(stage.source.stamp, vec![moved(&stage, FRIEND, None)])].into();
+    let children = FormerChildren { found, asked: stage.view.steps() };
+    stage.view.handle_former_children(ObjectId(VAN), children);
+    let (sent, _) = step(&mut stage, &mut client.viewer, &mut client.set);
+    assert_eq!(Vec::from_iter(sent.iter().map(|it| it.id.0)), [FRIEND]);
+    pass(&mut stage, &mut client, 1);
+    assert_eq!(client.ids(), [FRIEND, BYSTANDER]);
 }
 
 #[test]

@@ -160,7 +160,7 @@ fn a_client_that_was_away_drops_a_deleted_parent_whose_child_the_mirror_saw_leav
 const BARGE: u64 = 6;
 
 /// The van's news that a rider has left it at `stamp`, and is in sight in the first of these states.
-fn leaving(stamp: Stamp, line: Vec<Object>) -> FormerChild {
+pub fn leaving(stamp: Stamp, line: Vec<Object>) -> FormerChild {
     let seen = Some((Pose { place: east(2), ..line[0].pose }, Layer::PUBLIC));
     FormerChild {
         id: line[0].id,
@@ -173,7 +173,7 @@ fn leaving(stamp: Stamp, line: Vec<Object>) -> FormerChild {
 }
 
 /// The next version of an object, on this parent or else on the ground.
-fn moved(stage: &Stage, id: u64, parent: Option<u64>) -> Object {
+pub fn moved(stage: &Stage, id: u64, parent: Option<u64>) -> Object {
     let old = stage.live[&id].1.clone();
     let place = if parent.is_some() { Offset::default().into() } else { east(2) };
     let data = old.data.with_parent(parent.map(ObjectId));

@@ -78,9 +78,8 @@ fn distant_players_keep_their_deadlines_while_regions_change_owner() {
     });
 }
 
-/// Each view that is opened for the rider finds that the van has gone on to another server's land.
+/// By the first step of each view that is opened for the rider, the van has gone on to another server's land.
 #[test]
-#[should_panic(expected = "known issue D10")]
 fn and_so_does_a_rider_whose_van_jumps_to_another_region_at_every_step() {
     let (mut scenario, mut service) = (far_and_calm(0), Role::default());
     let [me, van] = [1, 2].map(ObjectId);
@@ -92,8 +91,28 @@ fn and_so_does_a_rider_whose_van_jumps_to_another_region_at_every_step() {
     }
     (scenario.roles, scenario.quiet) = (vec![service, rider], after_opening(3000));
     let verdict = scenario.run();
-    assert!(verdict.harms().iter().all(|it| *it == crate::Harm::MissedDeadline), "{verdict}");
-    assert!(verdict.is_clean(), "known issue D10: {:?}", verdict.failures());
+    assert!(verdict.is_clean(), "{verdict}");
+}
+
+/// That goes on for two seconds, while a tower that is seen from everywhere is built, moved and pulled down.
+#[test]
+fn and_it_keeps_sight_of_the_rest_of_the_world_meanwhile() {
+    journey::with_luck(vec![10, 20, 20, 30, 40, 60], |luck, gap_ms| {
+        let (mut scenario, mut service) = (far_and_calm(luck), Role::default());
+        let ([me, van, tower], mut builder) = ([1, 2, 3].map(ObjectId), Role::default());
+        service.create(OPENING, van, spot(RegionId(2), 0), 5000);
+        let mut rider = Role::viewer(OPENING, me, spot(RegionId(2), 0));
+        rider.submit(after_opening(1500), me, Edit::Update(Patch::attach(van)));
+        for (ms, region) in (2500..4500).step_by(gap_ms).zip([0, 4, 1, 3].into_iter().cycle()) {
+            service.move_to(after_opening(ms), van, spot(RegionId(region), 0));
+        }
+        builder.create(after_opening(2800), tower, spot(RegionId(2), 0), 400_000);
+        builder.move_to(after_opening(3400), tower, spot(RegionId(2), 1000));
+        builder.submit(after_opening(4000), tower, Edit::Delete);
+        (scenario.roles, scenario.quiet) = (vec![service, rider, builder], after_opening(4500));
+        let verdict = scenario.run();
+        assert!(verdict.is_clean(), "every {gap_ms} ms, with luck {luck}: {verdict}");
+    });
 }
 
 fn far_and_calm(luck: u64) -> Scenario {
