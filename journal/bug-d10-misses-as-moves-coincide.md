@@ -18,10 +18,16 @@ A few seeds missed a deadline by 10 or 20 ms, though nothing had failed and no a
 
 **Fix.** A session now gives up a view that waits for a version which none of its changes is about to make. The test is `a_rider_whose_teleport_is_refused_is_not_left_without_frames`, in `proof/simulator/src/simulation/stories/distance.rs`.
 
-## An avatar that jumps again before its view has opened: open
+## An avatar that jumped again before its view had opened: fixed
 
-A view takes a step or two to open on the server that mirrors the avatar's new place. If the avatar has jumped to another server's land by then, that view ends with no frame, and the next must be opened. Two jumps within 40 ms made `24001265 --hostile --links internet` 2 ms late.
-A rider whose vehicle jumps at every step gets no frames until that ends. `and_so_does_a_rider_whose_van_jumps_to_another_region_at_every_step` is expected to fail. No fix has been tried: a frame would have to come from a mirror that the avatar has already left.
+**How it showed.** Two jumps within 40 ms made `24001265 --hostile --links internet` 2 ms late. A rider whose vehicle jumped to another server's land at every step got no frames until that ended.
+
+**Cause.** The old view tells of the jump at one step, and the new one opened just after that step had begun on its own server. It waited for the next, and by then the avatar had gone on.
+
+**Fix.** If a view has ended so, with no frame, the session marks the next as *chasing*. Such a view joins the step that is under way, if its mirror has not changed since that began (`admit_chasing`, in `view-server/src/server.rs`). An overloaded server doesn't do that.
+The tests are `and_so_does_a_rider_whose_van_jumps_to_another_region_at_every_step` and the one after it, in `distance.rs`.
+
+**Cost.** The message that opens a view has one more field.
 
 ## A region that changes owner in a drain: not reproduced
 

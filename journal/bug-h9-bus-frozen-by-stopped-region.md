@@ -41,7 +41,6 @@ No design can answer it: the ship's region may have acknowledged the attachment 
 
 For the same reason, a viewer that holds both keeps the bus, as it was last seen, if that is deleted or goes out of sight while the crate is in doubt. Take two runs. In one, the ship's region stops before it has the crate. In the other it commits the attachment,
 with the crate in the viewer's sight, and stops before it has told any server that still runs. The first calls for the crate to leave with the bus. In the second that would be a leave with no cause. And no set may have the crate without the parent that it names.
-A viewer that sees only the crate, and has the bus for its sake, gets no updates of the bus meanwhile. Those could be sent, but no fix has been tried. `and_so_does_one_that_has_the_bus_only_for_the_sake_of_the_crate` is expected to fail.
 
 **Failed attempt.** In the first version the ancestors didn't wait at all. Then the crate's new offset came from the bus at one moment and the ship at a later one, and the checker found such a version in 12 of 300 hostile seeds.
 A reservation in the ship's region was not built. It leaves the same doubt with the ship instead, and adds two commits to each such attachment.

@@ -14,18 +14,20 @@ A viewer that was reconnecting also kept a deleted bus, if a crate had been thro
 2. Each handoff and each snapshot repeats the newest 8 kB of that news to mirrors. A mirror that lacks it takes it, and treats the child as an orphan until the child's own feed speaks.
 3. A view whose child has waited for half a second reads the former children of the child's ancestors, by their ids (`view/src/admission/former_parents.rs`). If the child was deleted or went out of sight, it is dropped.
    Otherwise that one client is sent the child's new state (`view/src/corrections.rs`). Either way the parent is free to leave.
+4. A parent that must stay is kept up to date, even out of sight and beyond the mirror's reach, by reads of its id (`view/src/admission/kept_parents.rs`). It used to stand still for as long as the child's region was stopped.
+5. A viewer that goes away drops both for the last place that the child really had (`view/src/last_places.rs`).
 
 Our first fix had only the second step, for 5 s and 8 kB, and only for a child that was put on the ground. It did nothing for a viewer that came back later, or to another mirror.
 
 **Tests.** The simulator's `stories/former_children.rs` has a child of over 8 kB that is put down, moved to another parent, put out of sight or deleted. Its parent comes to the viewer at once, late or never, or the viewer is away for 7 s.
-`view/tests/view/late_children.rs` and `region/tests/former_children.rs` have the rest. The stories also found [W15](bug-w15-departed-object-stays.md).
+`view/tests/view/late_children.rs`, `kept_parents.rs` beside it, and `region/tests/former_children.rs` have the rest. The stories also found [W15](bug-w15-departed-object-stays.md).
 
 **Cost.** A group's records and handoffs grow by about 40 bytes for each object that has left it in the last ten minutes, and by its state for two. That is at most 1,024 objects and 64 kB of states, beyond those of the newest commit.
 Things that players hang count for at most 256 and 8 kB of those. At first the news didn't count towards [the window of handoffs](bug-h1-large-entry-sets-off-elections.md), and 3,000 chests that crossed a border together made one entry of 180 MB.
 
 ## What is left
 
-A viewer that holds both keeps the parent, even if that is deleted, hidden or far away, while the child's region is stopped, if no running server has a state of the child that the viewer can be sent. That is so if:
+A viewer that holds both keeps the parent, even if that is deleted or hidden, while the child's region is stopped, if no running server has a state of the child that the viewer can be sent. That is so if:
 
 - the child was on its way to a parent in the region that stopped, so that nobody knows whether it came off;
 - the parent's record is in a stopped region too, and the viewer's mirror didn't get the news with a handoff;
