@@ -15,6 +15,7 @@ A viewer that was reconnecting also kept a deleted bus, if a crate had been thro
 3. A view whose child has waited for half a second reads the former children of the child's ancestors, by their ids (`view/src/admission/former_parents.rs`). If the child was deleted or went out of sight, it is dropped.
    Otherwise that one client is sent the child's new state (`view/src/corrections.rs`). Either way the parent is free to leave.
 4. A parent that must stay is kept up to date, even out of sight and beyond the mirror's reach, by reads of its id (`view/src/admission/kept_parents.rs`). It used to stand still for as long as the child's region was stopped.
+   That is not done for a set that came in a Watch. At first it was, and a player who replayed an old Watch could follow another player across the world.
 5. A viewer that goes away drops both for the last place that the child really had (`view/src/last_places.rs`).
 
 Our first fix had only the second step, for 5 s and 8 kB, and only for a child that was put on the ground. It did nothing for a viewer that came back later, or to another mirror.

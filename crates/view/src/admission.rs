@@ -243,11 +243,8 @@ impl Admission {
 
     /// Whether a brought child has waited for so long that something must have failed.
     pub fn has_overdue_child(&self, now: Step) -> bool {
-        self.has_unnamed_children() && (self.has_waited_before || self.has_waited_here(now))
-    }
-
-    fn has_waited_here(&self, now: Step) -> bool {
-        now >= self.began + PATIENCE_STEPS
+        self.has_unnamed_children()
+            && (self.has_waited_before || now >= self.began + PATIENCE_STEPS)
     }
 
     /// The floor that the viewer came with.

@@ -44,13 +44,14 @@ impl Admission {
         gate: &mut Gate,
         moves: &mut Moves,
     ) {
+        // An old Watch names children that may be long gone. Sending it again must not follow their parents.
+        if self.is_replayable {
+            return;
+        }
         let asked = gate.awaited.missing.len();
         for &id in pinned {
             let Some((at, held)) = self.position_of(id).zip(self.member(id)) else { continue };
             let brought = &self.brought[at];
-            if brought.is_probe && !self.has_waited_here(gate.now) {
-                continue;
-            }
             let Some(line) = self.newest_line(id, eye, gate) else { continue };
             if line[0].object.version > brought.known(&self.held).least_version() {
                 match line[0].object.data.parent() == held.parent {

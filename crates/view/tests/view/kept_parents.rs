@@ -183,6 +183,23 @@ fn a_watch_that_is_sent_again_does_not_find_out_where_a_van_has_gone() {
     assert_eq!(client.ids(), [BYSTANDER]);
 }
 
+/// The rider may have been deleted long ago, and the van may have been in sight as the Watch came.
+#[test]
+fn nor_does_it_if_no_read_of_the_rider_is_answered() {
+    for metres in [2, 300] {
+        let (mut stage, mut client) = scene(Layer::PUBLIC);
+        let floor = stage.source.stamp;
+        stage.tick_clock();
+        lose_the_friend(&mut stage);
+        stage.put(VAN, east(metres));
+        reconnect(&mut stage, &mut client, floor);
+        pass(&mut stage, &mut client, 30);
+        stage.put(VAN, east(301));
+        pass(&mut stage, &mut client, 60);
+        assert!(client.set.get(ObjectId(VAN)).is_none_or(|it| it.pose.place.x < east(300).x));
+    }
+}
+
 #[test]
 fn a_deleted_or_hidden_van_leaves_once_the_riders_last_place_is_out_of_sight() {
     let ends: [fn(&mut Stage); 2] = [|it| it.remove(VAN), |it| put_on_layer(it, VAN, Layer(8))];
