@@ -55,3 +55,7 @@ A record takes 304 bytes of memory, where it took 240, and each log entry about 
 ## Format 5
 
 It is made in the same way, with `since_5`, and the test replays entries that were recorded in format 4 too. Format 4's last 5 s of former children are dropped as they are read (`region/src/format4.rs`). A record takes 312 bytes.
+
+## Format 6
+
+It is made in the same way again, with `since_6`. It adds [the checksums of handoffs](bug-l20-regions-restored-to-different-moments.md). 78aefb7 recorded 15,792 distinct entries of format 5 in the tests of `region`, and today's code gave the same state for every one. The test keeps 150 of them.

@@ -15,6 +15,7 @@ pub(crate) fn stopped(replica: &Status) -> Option<Stopped> {
         replication::Risk::MajorityAbsent => Risk::MajorityAbsent,
         replication::Risk::Outdated => Risk::Outdated,
         replication::Risk::PassedOver => Risk::PassedOver,
+        replication::Risk::OutOfStep => Risk::OutOfStep,
         replication::Risk::NoCopy => Risk::NoCopy,
     };
     let missing = match &replica.obstacle {

@@ -1,6 +1,9 @@
 //! `meridian export`: writes every object of a live world to a file.
 
-use std::path::PathBuf;
+use std::{
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+};
 
 use anyhow::Context;
 
@@ -23,6 +26,17 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     })?;
     meridian_files::replace(&args.file, |file| backup.write(&world, file))
         .with_context(|| format!("can't write {}", args.file.display()))?;
-    println!("Exported {} objects to {}.", backup.items.len(), args.file.display());
+    announce(&args.file, &format!("Exported {} objects", backup.items.len()));
     Ok(())
+}
+
+/// Says that `file` has been written. It may be the standard output, which this line would spoil.
+pub fn announce(file: &Path, what: &str) {
+    let line = format!("{what} to {}.", file.display());
+    if is_standard_output(file) { eprintln!("{line}") } else { println!("{line}") }
+}
+
+fn is_standard_output(file: &Path) -> bool {
+    let identity = |path: &Path| path.metadata().ok().map(|it| (it.dev(), it.ino()));
+    identity(file) == identity(Path::new("/dev/stdout"))
 }

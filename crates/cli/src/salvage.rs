@@ -52,7 +52,7 @@ pub fn run(Args { data, file, all, console }: Args) -> anyhow::Result<()> {
     meridian_files::replace(&file, |file| backup.write(&world, file))
         .with_context(|| format!("can't write {}", file.display()))?;
     let objects = backup.items.len();
-    println!("Salvaged {objects} objects from {copies} copies to {}.", file.display());
+    crate::export::announce(&file, &format!("Salvaged {objects} objects from {copies} copies"));
     Ok(())
 }
 

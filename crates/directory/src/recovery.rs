@@ -50,6 +50,8 @@ pub enum Risk {
     Outdated,
     /// An earlier forced recovery chose another copy, which may have acknowledged anything since.
     PassedOver,
+    /// The regions were put back to different moments, so some have lost the end of their logs.
+    OutOfStep,
     /// There is no copy, so the region would start empty.
     NoCopy,
 }

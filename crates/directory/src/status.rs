@@ -10,12 +10,15 @@ use meridian_world::{RegionId, ServerId, World};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Directory, Error, Health, KeptCopy, Ledger, Listing, Phase, Profile, Report, Stopped,
+    Directory, Error, Health, KeptCopy, Ledger, Listing, Phase, Profile, Report, Risk, Stopped,
     dispute::Dispute,
 };
 
 /// A server that hasn't reported for this long is shown as silent.
 const WAIT: Duration = Duration::from_millis(2500);
+
+const OUT_OF_STEP: &str = "the regions were put back to different moments, as from backups of their \
+disks: start every server, and run `meridian recover` to make them agree";
 
 /// What `meridian status` shows.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -276,6 +279,10 @@ impl Status {
         list("that have met two records for one id, which their owners' logs show", &|r| {
             r.duplicates > 0
         });
+        let healths = self.servers.iter().filter_map(|server| server.health.as_ref());
+        if healths.flat_map(|health| &health.stopped).any(|it| it.risk == Risk::OutOfStep) {
+            problems.push(OUT_OF_STEP.into());
+        }
         problems.extend(self.servers.iter().filter_map(wrong_clock));
         problems
     }

@@ -199,8 +199,8 @@ impl Run {
             self.commit(to, &Command::Admit(shipment).encode());
         }
         if self.random.random_bool(0.3) {
-            let admitted = self.owners[to].region.admitted(RegionId(source as u32));
-            self.commit(source, &Command::Confirm { target, admitted }.encode());
+            let tally = self.owners[to].region.tally_for(RegionId(source as u32));
+            self.commit(source, &Command::Confirm(tally).encode());
         }
     }
 

@@ -210,16 +210,18 @@ mod tests {
         let land = Land { columns: 3, rows: 3, region_side_mm: 1000 };
         let mut regions =
             Vec::from_iter((1..9).map(|id| (crowded_exit(land, RegionId(id)), Courier::default())));
-        let mut handed_off = 0;
+        let (mut handed_off, mut neighbour) = (0, Region::new(RegionId(0), land));
         while handed_off < 8000 {
             let mut window = Window::default();
             for (region, courier) in &mut regions {
                 let is_done = region.targets().next().is_none();
                 let shipments = courier.dispatch(Moment(0), region, &mut window);
                 assert_eq!(shipments.is_empty(), is_done);
-                for (target, shipment) in shipments {
+                for (_, shipment) in shipments {
                     handed_off += shipment.carried_bytes() / 1000;
-                    let confirm = Command::Confirm { target, admitted: shipment.end() };
+                    let admit = Command::Admit(shipment).encode();
+                    neighbour.apply(&Entry::encode(Stamp(0), &admit), &mut Unheard);
+                    let confirm = Command::Confirm(neighbour.tally_for(region.id()));
                     region.apply(&Entry::encode(Stamp(0), &confirm.encode()), &mut Unheard);
                 }
             }

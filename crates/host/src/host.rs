@@ -5,6 +5,7 @@ mod leaders;
 mod log;
 mod membership;
 pub(crate) mod search;
+mod tallies;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -78,6 +79,10 @@ pub struct Host {
     are_runs_noted: bool,
     /// The runs that it may have no note of, though changes in them have just been proposed.
     runs_to_note: BTreeMap<RegionId, Run>,
+    /// The number of the last forced recovery that it has heard of, or 0.
+    last_recovery: u32,
+    /// What that was when two regions were last found at odds, by any server.
+    out_of_step_since: Option<u32>,
     handoff_window: Window,
     successions: Successions,
     /// For each region, the owner as last heard.
@@ -168,6 +173,8 @@ impl Host {
             owned: BTreeMap::new(),
             are_runs_noted: false,
             runs_to_note: BTreeMap::new(),
+            last_recovery: 0,
+            out_of_step_since: None,
             handoff_window: Window::default(),
             successions: Successions::default(),
             ownerless: BTreeSet::new(),
@@ -234,6 +241,7 @@ impl Host {
     pub fn handle_history(&mut self, history: &History) {
         self.are_runs_noted = false;
         for (region, number) in history.recoveries() {
+            self.last_recovery = self.last_recovery.max(number);
             self.replicas.set_last_recovery(region, number);
         }
     }
@@ -296,7 +304,10 @@ impl Host {
                 for (region, owner) in owners {
                     self.ownerless.remove(&region);
                     if self.owners[region.index()].replace(owner) != Some(owner) || are_new {
-                        self.owned.values_mut().for_each(|owned| owned.courier.start_over(region));
+                        for owned in self.owned.values_mut() {
+                            owned.courier.start_over(region);
+                            owned.tallies_due.insert(region);
+                        }
                         self.next_tick = now;
                     }
                 }
@@ -448,6 +459,7 @@ impl Host {
         self.handoff_window.used_bytes =
             self.owned.values().map(|it| it.courier.unconfirmed_bytes()).sum();
         with_handoffs.into_iter().for_each(|region| self.dispatch_handoffs(region));
+        self.send_tallies();
         for (servers, call) in roll_calls {
             let ask = |to| self.send(to, Message::Front(ForFront::RollCall(call.clone())));
             servers.into_iter().for_each(ask);
@@ -506,6 +518,7 @@ impl Host {
         self.reach.is_majority = self.map.compare_to_half(is_in_reach).is_gt();
         self.replicas.handle_reachable(reachable.iter().copied());
         self.reachable = reachable;
+        self.tell_if_out_of_step();
         let is_unready = |it: &Presence| it.health < Health::OnProbation || !it.loading.is_empty();
         let unready = peers.iter().filter(|(.., said)| is_unready(said));
         self.replicas.set_unready(unready.map(|(id, ..)| *id));
@@ -622,6 +635,10 @@ impl Host {
                 self.rush(region, command, quarry)
             }
             Message::Host(ForHost::Search(region, search)) => self.search(region, search),
+            Message::Host(ForHost::Tallies(tallies)) => self.check_tallies(tallies),
+            Message::Host(ForHost::OutOfStep { last_recovery }) => {
+                self.stop_until_recovered(last_recovery)
+            }
             Message::Host(ForHost::Propose(region, command)) => {
                 self.enqueue(region, &command, false)
             }

@@ -1,6 +1,9 @@
 //! What a server keeps for a region only while it is the owner.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
 
 use meridian_feed::Edition;
 use meridian_placement::Run;
@@ -39,6 +42,8 @@ pub(crate) struct Ownership {
     /// By the steady clock, for each entry that is not yet committed. Replication bounds those.
     pub proposed_at: VecDeque<Moment>,
     pub courier: Courier,
+    /// The regions that are to be sent this one's tally.
+    pub tallies_due: BTreeSet<RegionId>,
     pub expiry: Expiry,
     pub stopwatch: Stopwatch,
     /// What the region has cost since it was owned here, counted in changes.
@@ -67,6 +72,7 @@ impl Ownership {
             later_slots: VecDeque::new(),
             proposed_at: VecDeque::new(),
             courier: Courier::default(),
+            tallies_due: world.land.regions().collect(),
             work: 0,
             report_at: now + REPORT_INTERVAL,
             expiry: Expiry::new(now, grace),
@@ -117,6 +123,7 @@ impl Ownership {
         }
         if real_now >= self.collect_at && self.enqueue(&Command::Collect.encode()) {
             self.collect_at = real_now + self.collection_interval;
+            self.tallies_due.extend(region.land().regions());
         }
     }
 
@@ -146,6 +153,7 @@ pub(crate) struct Consequences<'a> {
     pub edition: Edition<'a>,
     pub answers: Vec<(ServerId, u64, Vec<Answer>)>,
     pub sources: Vec<RegionId>,
+    pub at_odds_with: Option<RegionId>,
     pub pursuits: Vec<(RegionId, Command)>,
     /// The next entry's stamp must be above this.
     pub awaited: Stamp,
@@ -191,6 +199,10 @@ impl Effects for Consequences<'_> {
                 tracing::warn!(fate, ?ids, "objects were affected by a forced recovery");
             }
         }
+    }
+
+    fn at_odds_with(&mut self, other: RegionId) {
+        self.at_odds_with = Some(other);
     }
 
     fn set_aside(&mut self, id: ObjectId, object: Option<&Object>) {

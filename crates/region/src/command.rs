@@ -4,7 +4,7 @@ use meridian_world::{Land, ObjectId, RegionId, ServerId, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AbsenceCheck, HolderCheck, Operation, Request, Roll, Shipment,
+    AbsenceCheck, HolderCheck, Operation, Request, Roll, Shipment, Tally,
     batch_reader::{BatchReader, Garbled},
     format::{MARK, Stored},
     format3,
@@ -53,8 +53,8 @@ pub enum Command {
     Serve(Batch),
     /// Take over what another region has given up.
     Admit(Shipment),
-    /// Forget handoffs that their target has admitted.
-    Confirm {
+    /// Found only in entries of formats 3 to 5.
+    OldConfirm {
         /// The target.
         target: RegionId,
         /// How many handoffs it has ever admitted from here.
@@ -105,6 +105,8 @@ pub enum Command {
     },
     /// Find out whether a child that set out for another parent has stayed there, and tell its old parent.
     CheckAbsence(AbsenceCheck),
+    /// Forget the handoffs that another region has admitted, if they are the ones that it was sent.
+    Confirm(Tally),
 }
 
 impl Command {
@@ -169,13 +171,13 @@ impl Command {
                 batch.requests.iter().all(|request| request.fits(land))
             }
             Self::Admit(shipment) => shipment.fits(land),
-            Self::Confirm { target, admitted } => land.has(*target) && *admitted < MAX_HANDOFFS,
+            Self::Confirm(tally) => tally.fits(land),
             Self::Recover { lineage } => *lineage < MAX_HANDOFFS,
             Self::CheckHolder(check) => land.has(check.origin()),
             Self::Report | Self::Collect | Self::RollCall { .. } => true,
             Self::CheckAbsence(check) => check.fits(land),
             // No server sends these to another.
-            Self::Elapse { .. } | Self::OldRollCall(_) => false,
+            Self::Elapse { .. } | Self::OldRollCall(_) | Self::OldConfirm { .. } => false,
         }
     }
 }

@@ -302,7 +302,8 @@ impl<E: Effects> Commit<'_, E> {
     fn send_record(&mut self, id: ObjectId, came_from: Option<Bounds>, target: RegionId) {
         let record = Box::new(self.forest.take(id));
         let came_from = came_from.filter(|_| self.rules.are_since_5());
-        self.hand_off(target, Handoff::Record { id, record, departed: self.stamp, came_from });
+        let (departed, is_summed) = (self.stamp, self.rules.are_since_6());
+        self.hand_off(target, Handoff::Record { id, record, departed, came_from, is_summed });
     }
 
     fn send_group(
@@ -327,7 +328,8 @@ impl<E: Effects> Commit<'_, E> {
             }
         }
         let came_from = came_from.filter(|_| self.rules.are_since_5());
-        self.hand_off(target, Handoff::Group { group, departed: self.stamp, visit, came_from });
+        let (departed, is_summed) = (self.stamp, self.rules.are_since_6());
+        self.hand_off(target, Handoff::Group { group, departed, visit, came_from, is_summed });
     }
 
     fn hand_off(&mut self, target: RegionId, mut handoff: Handoff) {

@@ -30,6 +30,8 @@ pub trait Effects {
     fn waits_for_stamp(&mut self, _stamp: Stamp) {}
     /// A shipment came from `source`.
     fn received(&mut self, source: RegionId, admission: Admission);
+    /// The region has forgotten handoffs that the `other` remembers. See [`Tally`](crate::Tally).
+    fn at_odds_with(&mut self, _other: RegionId) {}
     /// This home has heard from every region since a forced recovery, and has settled its ids.
     fn census_ended(&mut self, _affected: &Affected) {}
     /// A census has chosen this region's doubtful record of an id, which has leapt to `version`.

@@ -7,7 +7,7 @@ use meridian_world::{LOSSES_IN_LINEAGE, Land, Object, ObjectId, RegionId, Stamp,
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Admission, Affected, Contents, Departure, Shipment, Transition,
+    Admission, Affected, Contents, Departure, Shipment, Tally, Transition,
     census::{Census, News, Origin},
     doubtful::Doubtful,
     forest::Forest,
@@ -31,7 +31,6 @@ pub(crate) struct Exchange {
     doubtful: Doubtful,
 }
 
-/// Handoffs and pointers.
 /// The region's own log has been recovered by force.
 #[derive(Clone, Copy)]
 struct Recovered {
@@ -39,6 +38,7 @@ struct Recovered {
     is_lossy: bool,
 }
 
+/// Handoffs and pointers.
 impl Exchange {
     pub fn new(here: RegionId, land: Land) -> Self {
         let (outbox, inbox, whereabouts, census, doubtful) = Default::default();
@@ -153,6 +153,23 @@ impl Exchange {
         for (id, hint) in hints.into_iter().filter(|(_, hint)| hint.region != self.here) {
             self.whereabouts.hear(id, hint, self.census.is_incomplete() && !forest.has(id));
         }
+    }
+
+    /// What this region has had to do with the `other`.
+    pub fn tally_for(&self, other: RegionId) -> Tally {
+        let epoch = self.inbox.epoch();
+        Tally {
+            from: self.here,
+            epoch,
+            lineage: (epoch == self.census.newest_epoch()).then(|| self.census.lineage_of(other)),
+            admitted: self.inbox.admitted(other),
+            checksum: self.inbox.checksum(other),
+            confirmed: self.outbox.confirmed(other),
+        }
+    }
+
+    pub fn is_at_odds_with(&self, tally: &Tally) -> bool {
+        tally.is_at_odds_with(self.lineage(), &self.inbox, &self.outbox)
     }
 
     /// `target` has admitted all handoffs below this number.

@@ -72,6 +72,7 @@ mod revocations;
 mod rights;
 mod serving;
 mod snapshot;
+mod tally;
 mod toll;
 mod whereabouts;
 
@@ -98,3 +99,4 @@ pub use pages::{Cursor, Page};
 pub use receipts::MAX_PLAYER_RECEIPTS;
 pub use region::Region;
 pub use request::{Lead, Operation, Player, Request, Submission, WriterId};
+pub use tally::Tally;

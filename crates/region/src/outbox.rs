@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Departure, Shipment, Transition,
+    format::since_6,
     group::Group,
     handoff::{Handoff, Note},
 };
@@ -42,6 +43,27 @@ pub(crate) struct Outbox {
     waiting: BTreeMap<RegionId, VecDeque<Handoff>>,
     /// How many of the waiting handoffs belong to a census.
     census_notes: usize,
+    /// For each target, of all the handoffs that it has confirmed.
+    #[serde(with = "since_6")]
+    checksums: Checksums,
+}
+
+/// One for each channel. Those that are 0 are left out.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Checksums(BTreeMap<RegionId, u64>);
+
+impl Checksums {
+    /// What the one for `region` would be with some `more` handoffs.
+    fn with<'a>(&self, region: RegionId, more: impl IntoIterator<Item = &'a Handoff>) -> u64 {
+        let so_far = self.0.get(&region).copied().unwrap_or(0);
+        more.into_iter().fold(so_far, |checksum, handoff| handoff.add_to(checksum))
+    }
+
+    fn add(&mut self, region: RegionId, handoffs: &[Handoff]) {
+        if let checksum @ 1.. = self.with(region, handoffs) {
+            self.0.insert(region, checksum);
+        }
+    }
 }
 
 impl Outbox {
@@ -64,6 +86,14 @@ impl Outbox {
         self.confirmed(target) + self.waiting.get(&target).map_or(0, VecDeque::len) as u64
     }
 
+    /// The checksum of the handoffs for `target` before a `number`, which it has not confirmed.
+    /// `None` if there have not been so many.
+    pub fn checksum_before(&self, target: RegionId, number: u64) -> Option<u64> {
+        let count = number.checked_sub(self.confirmed(target))? as usize;
+        let waiting = self.waiting.get(&target).into_iter().flatten().take(count);
+        (number <= self.next_sequence(target)).then(|| self.checksums.with(target, waiting))
+    }
+
     pub fn post(&mut self, target: RegionId, handoff: Handoff) {
         self.census_notes += usize::from(is_of_census(&handoff));
         self.waiting.entry(target).or_default().push_back(handoff);
@@ -79,6 +109,7 @@ impl Outbox {
         self.confirmed.insert(target, admitted);
         let Some(queue) = self.waiting.get_mut(&target) else { return Vec::new() };
         let done: Vec<_> = queue.drain(..count).collect();
+        self.checksums.add(target, &done);
         self.census_notes -= done.iter().filter(|handoff| is_of_census(handoff)).count();
         if queue.is_empty() {
             self.waiting.remove(&target);
@@ -156,16 +187,23 @@ fn is_of_census(handoff: &Handoff) -> bool {
 pub(crate) struct Inbox {
     epoch: u64,
     admitted: BTreeMap<RegionId, u64>,
+    #[serde(with = "since_6")]
+    checksums: Checksums,
 }
 
 impl Inbox {
     /// A source that is not in `admitted` has sent nothing in this epoch.
     pub fn new(epoch: u64, admitted: BTreeMap<RegionId, u64>) -> Self {
-        Self { epoch, admitted }
+        Self { epoch, admitted, checksums: Checksums::default() }
     }
 
     pub fn admitted(&self, source: RegionId) -> u64 {
         self.admitted.get(&source).copied().unwrap_or(self.epoch)
+    }
+
+    /// Of all the handoffs that have been admitted from `source`.
+    pub fn checksum(&self, source: RegionId) -> u64 {
+        self.checksums.with(source, [])
     }
 
     pub fn epoch(&self) -> u64 {
@@ -181,7 +219,9 @@ impl Inbox {
             (Admission::Repeat, Vec::new())
         } else {
             self.admitted.insert(shipment.source, shipment.end());
-            (Admission::Admitted, shipment.handoffs.split_off((expected - shipment.first) as usize))
+            let new = shipment.handoffs.split_off((expected - shipment.first) as usize);
+            self.checksums.add(shipment.source, &new);
+            (Admission::Admitted, new)
         }
     }
 

@@ -42,7 +42,7 @@ impl<'a> Permit<'a> {
             _ => Charges::new(),
         };
         if let Plan::Put(state) = &mut plan
-            && rules.are_since_5()
+            && rules.are_since_6()
         {
             // The lowest come off first, since one that is off the land would take another to its edge.
             state.left_behind.sort_by_key(|&it| Reverse(forest.root_of(it).depth));

@@ -4,8 +4,8 @@ use meridian_world::{Bounds, Land, Object, ObjectId, RegionId, Stamp, Version};
 use serde::Deserialize;
 
 use crate::{
-    AbsenceCheck, Affected, Command, Contents, Effects, Entry, HolderCheck, Shipment, Transition,
-    WriterId, append,
+    AbsenceCheck, Affected, Command, Contents, Effects, Entry, HolderCheck, Shipment, Tally,
+    Transition, WriterId, append,
     arrival::{Arrivals, Duplicates},
     batch_reader::BatchReader,
     commit::Commit,
@@ -226,7 +226,12 @@ fn carry_out(command: Command, commit: &mut Commit<impl Effects>, duplicates: &m
         Command::Serve(batch) => serving::serve(commit, batch),
         Command::Pursue { batch, hops_left } => serving::pursue(commit, batch, hops_left),
         Command::Admit(shipment) => Arrivals { commit, duplicates }.admit(shipment),
-        Command::Confirm { target, admitted } => {
+        Command::Confirm(tally) if commit.exchange.is_at_odds_with(&tally) => {
+            commit.effects.at_odds_with(tally.from)
+        }
+        Command::Confirm(Tally { epoch, .. }) if epoch != commit.exchange.inbox().epoch() => {}
+        Command::Confirm(Tally { from: target, admitted, .. })
+        | Command::OldConfirm { target, admitted } => {
             commit.exchange.confirm(target, admitted, commit.rules)
         }
         Command::Report => commit.exchange.report(commit.forest, commit.rules),
@@ -316,6 +321,11 @@ impl Region {
         self.duplicates.iter()
     }
 
+    /// The land that it is a part of.
+    pub fn land(&self) -> Land {
+        self.land
+    }
+
     /// The regions for which handoffs are waiting, each with how many it has confirmed so far.
     pub fn targets(&self) -> impl Iterator<Item = (RegionId, u64)> {
         self.targets_from(RegionId(0))
@@ -351,6 +361,16 @@ impl Region {
         self.exchange.inbox().admitted(source)
     }
 
+    /// What this region has had to do with the `other`, for that one's [`Command::Confirm`].
+    pub fn tally_for(&self, other: RegionId) -> Tally {
+        self.exchange.tally_for(other)
+    }
+
+    /// Whether another region's `tally` shows that this one lacks some of its own past.
+    pub fn is_at_odds_with(&self, tally: &Tally) -> bool {
+        self.exchange.is_at_odds_with(tally)
+    }
+
     /// Whether a [`Command::Report`] would do anything.
     pub fn wants_report(&self) -> bool {
         self.exchange.wants_report()
@@ -372,6 +392,11 @@ impl Region {
     /// The lineage in which this region was last recovered by force, or 0.
     pub fn lineage(&self) -> u64 {
         self.old.as_ref().map_or(self.exchange.lineage(), OldRegion::lineage)
+    }
+
+    /// The number of the last forced recovery, of any region, that this one has acted on, or 0.
+    pub fn last_recovery(&self) -> u32 {
+        (self.exchange.version_floor().0 >> 32) as u32
     }
 
     /// Rises with each forced recovery, of any region, once this one has acted on it.

@@ -152,7 +152,7 @@ fn a_command_or_an_answer_that_does_not_fit_the_land_is_unsound() {
         batch(1, [change(1, create_in(B))]),
         shipment(A, B),
         shipment(B, A),
-        Command::Confirm { target: B, admitted: 5 },
+        Command::Confirm(regions()[B.index()].tally_for(A)),
     ] {
         let encoded = [absence_of(CUP).encode(), command.encode()].concat();
         let soundness = [LAND, narrow].map(|land| Command::is_sound(&encoded, &land));
@@ -160,7 +160,7 @@ fn a_command_or_an_answer_that_does_not_fit_the_land_is_unsound() {
     }
     for command in [
         batch(1, [change(1, set_data(MAX_DATA_BYTES + 1))]),
-        Command::Confirm { target: B, admitted: u64::MAX },
+        Command::OldConfirm { target: B, admitted: u64::MAX },
     ] {
         assert!(!Command::is_sound(&command.encode(), &LAND));
     }

@@ -107,8 +107,7 @@ impl Model for Groups {
             }
             Step::Commit(_, command) => {
                 for (source, _) in commit(region, &command).admissions {
-                    let confirm =
-                        Command::Confirm { target: at, admitted: region.admitted(source) };
+                    let confirm = Command::Confirm(region.tally_for(source));
                     state.sent.insert((source, confirm.encode()));
                 }
             }

@@ -120,8 +120,7 @@ impl Model for Handoff {
                 state.is_wrong |=
                     region.owned().count() > held_before && heard.repeated != state.emitted;
                 for (source, _) in heard.admissions {
-                    let confirm =
-                        Command::Confirm { target: at, admitted: region.admitted(source) };
+                    let confirm = Command::Confirm(region.tally_for(source));
                     state.sent.insert((source, confirm.encode()));
                 }
             }

@@ -7,12 +7,12 @@
 mod kit;
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     hash::{Hash, Hasher},
 };
 
 use kit::*;
-use meridian_region::{Answer, Command, Operation, Region};
+use meridian_region::{Answer, Command, Operation, Region, Tally};
 use meridian_world::{Edit, Land, RegionId, Version};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use stateright::{Checker, Expectation, Model, Property};
@@ -38,14 +38,19 @@ struct State {
     /// The version that must not be lost: the last acknowledged since the last recovery, or else
     /// the one that a region held which that recovery didn't touch.
     safe: Option<Version>,
+    /// Shipments, by their targets and their bytes.
     sent: BTreeSet<(RegionId, Vec<u8>)>,
+    /// By who is told, who has admitted, and up to which number. Later ones would confirm the same.
+    confirmations: BTreeMap<(RegionId, RegionId, u64), Tally>,
+    was_at_odds: bool,
 }
 
 impl Hash for State {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
         self.regions.iter().chain(&self.old_copy).for_each(|it| it.snapshot().hash(hasher));
         (self.recoveries, self.answered, self.made, self.has_reused_a_version).hash(hasher);
-        (self.safe, &self.sent).hash(hasher);
+        (self.safe, &self.sent, self.was_at_odds).hash(hasher);
+        self.confirmations.keys().for_each(|it| it.hash(hasher));
     }
 }
 
@@ -104,6 +109,8 @@ impl Model for Recoveries {
         steps.extend(state.old_copy.iter().map(|copy| Step::Recover(copy.id())));
         let decode = |command| postcard::from_bytes(command).unwrap();
         steps.extend(state.sent.iter().map(|(to, command)| Step::Commit(*to, decode(command))));
+        let confirmations = state.confirmations.iter();
+        steps.extend(confirmations.map(|((to, ..), it)| Step::Commit(*to, Command::Confirm(*it))));
     }
 
     fn next_state(&self, old: &State, step: Step) -> Option<State> {
@@ -115,8 +122,13 @@ impl Model for Recoveries {
             Step::FallBehind(_) => state.old_copy = Some(state.regions[at.index()].clone()),
             Step::Recover(_) => self.recover(&mut state, at),
             Step::Commit(_, command) => {
-                let confirmation = deliver(&mut state.regions[at.index()], &command);
-                state.sent.extend(confirmation.map(|(to, command)| (to, command.encode())));
+                let region = &mut state.regions[at.index()];
+                let heard = commit_even_at_odds(region, &command);
+                state.was_at_odds |= self.is_told && heard.at_odds_with.is_some();
+                for (source, _) in heard.admissions {
+                    let key = (source, at, region.admitted(source));
+                    state.confirmations.entry(key).or_insert(region.tally_for(source));
+                }
             }
         }
         let region = &mut state.regions[at.index()];
@@ -131,6 +143,7 @@ impl Model for Recoveries {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always("at most one owner", |_, s: &State| versions(&s.regions).len() <= 1),
+            Property::always("a census leaves none at odds", |_, s: &State| !s.was_at_odds),
             Property::always("no version is made twice", |_, s: &State| !s.has_reused_a_version),
             Property::always(
                 "nothing later is lost, and every read ends",
@@ -159,7 +172,7 @@ impl Model for Recoveries {
 /// Commits `command`, and returns the confirmation that it calls for.
 fn deliver(region: &mut Region, command: &Command) -> Option<(RegionId, Command)> {
     let (source, _) = commit(region, command).admissions.pop()?;
-    Some((source, Command::Confirm { target: region.id(), admitted: region.admitted(source) }))
+    Some((source, Command::Confirm(region.tally_for(source))))
 }
 
 /// The regions once every handoff has been delivered, unless some never can be.
@@ -174,7 +187,7 @@ fn at_rest(state: &State) -> Option<Vec<Region>> {
             for (target, _) in regions[source].targets().collect::<Vec<_>>() {
                 let shipment = Command::Admit(regions[source].ship(target, 0)?);
                 if let Some((_, confirm)) = deliver(&mut regions[target.index()], &shipment) {
-                    commit(&mut regions[source], &confirm);
+                    commit_even_at_odds(&mut regions[source], &confirm);
                 }
             }
         }

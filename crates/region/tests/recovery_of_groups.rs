@@ -48,8 +48,8 @@ impl Walk {
             }
             ..25 => _ = commit(&mut self.regions[source.index()], &Command::Report),
             25..35 => {
-                let admitted = self.regions[target.index()].admitted(source);
-                commit(&mut self.regions[source.index()], &Command::Confirm { target, admitted });
+                let tally = self.regions[target.index()].tally_for(source);
+                commit(&mut self.regions[source.index()], &Command::Confirm(tally));
             }
             _ => {
                 if let Some(shipment) = self.regions[source.index()].ship(target, 0) {

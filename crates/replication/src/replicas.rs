@@ -255,6 +255,12 @@ impl Replicas {
         replica.force_recovery(context, order, genesis)
     }
 
+    /// Has the region's leader count it as stopped, for as long as it leads, so that recovery can be
+    /// forced here. The caller proposes nothing more.
+    pub fn halt(&mut self, region: RegionId) {
+        self.replicas.entry(region).and_modify(Replica::halt);
+    }
+
     /// Says that a recovery of the region has been forced, or is about to be, by the `order` with
     /// this number. A copy from before it takes no more part, unless recovery is forced on it again.
     pub fn set_last_recovery(&mut self, region: RegionId, order: u32) {

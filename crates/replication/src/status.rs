@@ -53,6 +53,8 @@ pub enum Risk {
     Outdated,
     /// An earlier forced recovery chose another copy, which may have committed anything since.
     PassedOver,
+    /// Another region remembers more of this one's past, or a third's, than that region's copies hold.
+    OutOfStep,
     /// No server that answers has a copy, so the region would start empty.
     NoCopy,
 }
@@ -108,6 +110,9 @@ pub enum Obstacle {
          force recovery and lose what only that held"
     )]
     RolledBack(ServerId),
+    /// This is the leader, and it has been [halted](crate::Replicas::halt).
+    #[error("the regions were put back to different moments; force recovery of all of them")]
+    OutOfStep,
 }
 
 /// Why recovery wasn't forced.

@@ -19,6 +19,13 @@ What may be lost, in the regions that are marked above:
     the failure, or more if the copy had fallen behind;
   - objects that were created in the region, or entered it, in that time.";
 
+const WHAT_THE_BACKUPS_LACK: &str = "\
+If the servers' own disks still exist, stop every server and start them all on those instead: then
+nothing is lost. Otherwise keep the backups, since `meridian salvage --all` can read what goes.
+
+An object that crossed a border between the backups' moments may be gone, or lose what has been
+changed since the restore.";
+
 const WHAT_FOLLOWS: &str = "\
 Afterwards each id is in one region or gone, and the ids affected are listed. The versions of
 restored objects leap. The other copies are set aside, and kept until you drop them.";
@@ -55,7 +62,13 @@ impl Plan {
     }
 
     pub fn print_verdict(&self) {
-        let verdict = if self.is_safe() { NOTHING_CAN_BE_LOST } else { WHAT_MAY_BE_LOST };
+        let verdict = if self.is_safe() {
+            NOTHING_CAN_BE_LOST
+        } else if self.orders.iter().any(|order| order.stopped.risk == Risk::OutOfStep) {
+            WHAT_THE_BACKUPS_LACK
+        } else {
+            WHAT_MAY_BE_LOST
+        };
         println!("\n{verdict}\n\n{WHAT_FOLLOWS}\n");
         if self.leaves_some_stopped {
             println!("Other regions are stopped too, and may hold newer records of these regions'");
@@ -127,6 +140,9 @@ fn describe(status: &Status, survivor: ServerId, stopped: &Stopped) -> String {
         }
         Risk::PassedOver => {
             "It CAN LOSE acknowledged changes: an earlier forced recovery chose another copy, and all that was saved there since would go."
+        }
+        Risk::OutOfStep => {
+            "It CAN LOSE acknowledged changes: the regions were put back to different moments."
         }
         Risk::NoCopy => {
             return "no running server has a copy. It WILL LOSE all its objects.".into();

@@ -1,12 +1,12 @@
 //! Export and import.
 
-use std::fs;
+use std::{fs, process::Command};
 
 use meridian_backup::Backup;
 use meridian_client::Client;
 use meridian_world::{Access, Layer, ObjectId, Version};
 
-use crate::stage::{Stage, Traffic, assert_says};
+use crate::stage::{MERIDIAN, Stage, Traffic, assert_says};
 
 #[test]
 fn an_export_has_each_object_once_and_fresh_though_all_are_crossing_borders() {
@@ -121,4 +121,15 @@ fn an_export_has_the_revocations_of_avatars_that_never_stop_crossing_borders() {
     stage.runtime.block_on(service.set_access(logged_out, Access::Revoke(Layer(8)))).unwrap();
     let revoked = stage.runtime.block_on(service.revocations(logged_out));
     assert_eq!(revoked, Ok([Layer(8)].into_iter().collect()));
+}
+
+#[test]
+fn an_export_to_a_pipe_is_nothing_but_the_backup() {
+    let mut stage = Stage::new(1);
+    Traffic::start(&stage).stop(&stage);
+    let mut export = Command::new(MERIDIAN);
+    export.env("MERIDIAN_DIRECTORY", stage.cluster.directory().address());
+    let piped = export.args(["export", "/dev/stdout"]).output().unwrap().stdout;
+    let backup = Backup::read(&piped[..], &stage.connect().world().land).unwrap();
+    assert!(backup.items.keys().map(|id| id.0).eq(Traffic::IDS));
 }

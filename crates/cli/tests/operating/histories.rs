@@ -3,7 +3,7 @@
 use std::{fs, path::PathBuf, process::Command};
 
 use meridian_launcher::ServerPlan;
-use meridian_world::{ObjectId, Version};
+use meridian_world::{ObjectId, RegionId, Version};
 
 use crate::{
     recovery::preview,
@@ -229,4 +229,44 @@ fn if_that_order_was_lost_with_its_directory_the_operator_chooses() {
     start_with_empty_directory(&mut stage, &[0]);
     force_recovery(&mut stage);
     assert_eq!(objects(&stage), [1]);
+}
+
+#[test]
+fn servers_that_were_put_back_to_different_moments_stop_until_recovery_makes_them_agree() {
+    let mut stage = Stage::new(6);
+    stage.settle();
+    let map = stage.cluster.map().unwrap();
+    let (land, early) = (map.world.land, RegionId(4));
+    let folders = Vec::from_iter(map.servers_of(early).iter().map(|id| format!("server-{id}")));
+    let everyone = Vec::from_iter(0..stage.cluster.len());
+    cut_power(&mut stage);
+    folders.iter().for_each(|folder| copy(&stage, folder));
+    start(&mut stage, &everyone);
+    stage.settle();
+
+    // Their home hands these off to every region, and then forgets that it has.
+    let mut ids = (1..).filter(|&id| land.home_of(ObjectId(id)) == early);
+    let handed_off = Vec::from_iter(ids.by_ref().take(50));
+    handed_off.iter().for_each(|&id| create(&stage, id));
+    stage.run("export before.jsonl").unwrap();
+    cut_power(&mut stage);
+    folders.iter().for_each(|folder| swap(&stage, folder));
+    start(&mut stage, &everyone);
+
+    eventually("a world that has stopped, and says why", || {
+        stage.cluster.status().is_ok_and(|status| {
+            status.regions.iter().all(|region| region.owner.is_none())
+                && status.problems.iter().any(|it| it.contains("different moments"))
+        })
+    });
+    assert_says(&preview(&mut stage), "CAN LOSE");
+    stage.run("recover --if-safe").unwrap_err();
+    force_recovery(&mut stage);
+    stage.settle();
+
+    let later = Vec::from_iter(ids.take(50));
+    later.iter().for_each(|&id| create(&stage, id));
+    let world = stage.runtime.block_on(meridian_backup::export(&stage.connect(), |_| ())).unwrap();
+    let is_there = |id: &u64| world.items.contains_key(&ObjectId(*id));
+    assert!(later.iter().all(is_there) && handed_off.iter().any(is_there));
 }

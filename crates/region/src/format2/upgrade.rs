@@ -89,12 +89,13 @@ impl From<Handoff> for handoff::Handoff {
     fn from(old: Handoff) -> Self {
         match old {
             Handoff::Record { id, record, departed } => {
-                Self::Record { id, record: Box::new((*record).into()), departed, came_from: None }
+                let record = Box::new((*record).into());
+                Self::Record { id, record, departed, came_from: None, is_summed: false }
             }
             // Without its request the group goes back to where it belongs, and the writer retries.
             Handoff::Group { group, departed, visit: _ } => {
                 let group = Group(group.into_iter().map(|(id, it)| (id, it.into())).collect());
-                Self::Group { group, departed, visit: None, came_from: None }
+                Self::Group { group, departed, visit: None, came_from: None, is_summed: false }
             }
             Handoff::Hints(hints) => Self::Note(Note::Hints(hints)),
             Handoff::Claims(held) => Self::Note(Note::Claims { held, offers: Vec::new() }),

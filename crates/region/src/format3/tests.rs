@@ -15,6 +15,12 @@ fn and_so_does_each_of_format_4() {
     replay(include_bytes!("recorded_in_format_4.bin"));
 }
 
+/// These are from 78aefb7, in which regions kept no checksums of their handoffs.
+#[test]
+fn and_each_of_format_5() {
+    replay(include_bytes!("recorded_in_format_5.bin"));
+}
+
 fn replay(recorded: &[u8]) {
     let recorded: Vec<[Vec<u8>; 3]> = postcard::from_bytes(recorded).unwrap();
     for (number, [before, entry, after]) in recorded.iter().enumerate() {

@@ -36,6 +36,7 @@ pub struct Heard {
     pub answers: Vec<Answer>,
     pub passed_on: Vec<(RegionId, Command)>,
     pub admissions: Vec<(RegionId, Admission)>,
+    pub at_odds_with: Option<RegionId>,
 }
 
 impl Effects for Heard {
@@ -57,6 +58,10 @@ impl Effects for Heard {
         self.passed_on.push((region, command));
     }
 
+    fn at_odds_with(&mut self, other: RegionId) {
+        self.at_odds_with = Some(other);
+    }
+
     fn received(&mut self, source: RegionId, admission: Admission) {
         self.made.clear();
         self.admissions.push((source, admission));
@@ -68,7 +73,14 @@ pub fn regions() -> Vec<Region> {
     LAND.regions().map(|id| Region::new(id, LAND)).collect()
 }
 
+/// Every story and model shows by this that a world which has lost nothing is never found at odds.
 pub fn commit(region: &mut Region, command: &Command) -> Heard {
+    let heard = commit_even_at_odds(region, command);
+    assert_eq!(heard.at_odds_with, None);
+    heard
+}
+
+pub fn commit_even_at_odds(region: &mut Region, command: &Command) -> Heard {
     let mut heard = Heard::default();
     if let Command::RollCall { checks_holders: true, .. } = command {
         elapse(region, GRACE_MS / ROLL_CALLS_PER_GRACE);
@@ -114,8 +126,8 @@ pub fn check_absences(world: &mut [Region], mut commands: Vec<(RegionId, Command
 
 /// Tells the source how much a target has admitted.
 pub fn confirm(world: &mut [Region], source: RegionId, target: RegionId) {
-    let admitted = world[target.index()].admitted(source);
-    commit(&mut world[source.index()], &Command::Confirm { target, admitted });
+    let tally = world[target.index()].tally_for(source);
+    commit(&mut world[source.index()], &Command::Confirm(tally));
 }
 
 pub fn batch(writer: u64, operations: impl IntoIterator<Item = Operation>) -> Command {

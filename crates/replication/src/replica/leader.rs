@@ -26,6 +26,8 @@ pub(super) struct LeaderState {
     pub awaits_second_voter: Option<Moment>,
     /// Whether it takes proposals, and the caller has been told.
     pub is_serving: bool,
+    /// Whether the caller has found that the region can go on only by a forced recovery.
+    pub is_halted: bool,
     /// Present if this leader came from a recovery that isn't complete.
     pub reopening: Option<Reopening>,
     pub peers: Vec<Peer>,
@@ -158,6 +160,7 @@ impl Replica {
             is_established: false,
             awaits_second_voter: None,
             is_serving: false,
+            is_halted: false,
             reopening,
             peers: Vec::new(),
             uncommitted_bytes: 0,

@@ -240,6 +240,8 @@ impl Replica {
     pub(super) fn obstacle(&self, cx: &Context) -> Option<Obstacle> {
         if self.search.must_keep_silent() {
             return None;
+        } else if self.leader_state.as_ref().is_some_and(|it| it.is_halted) {
+            return Some(Obstacle::OutOfStep);
         }
         let survey = self.survey(cx);
         (survey.has_waited && !survey.has_leader() && !survey.can_elect())
@@ -248,7 +250,7 @@ impl Replica {
 
     /// The servers that were asked about a stopped region, and haven't answered.
     pub(super) fn unheard(&self, cx: &Context) -> Vec<ServerId> {
-        if self.obstacle(cx).is_none() {
+        if matches!(self.obstacle(cx), None | Some(Obstacle::OutOfStep)) {
             return Vec::new();
         }
         let survey = self.survey(cx);
@@ -270,6 +272,7 @@ impl Replica {
             _ if self.log().is_blank() => Some(Risk::NoCopy),
             Obstacle::Outdated | Obstacle::NoCopy => Some(Risk::Outdated),
             Obstacle::PassedOver => Some(Risk::PassedOver),
+            Obstacle::OutOfStep => Some(Risk::OutOfStep),
             Obstacle::RolledBack(_) => Some(Risk::MajorityAbsent),
             Obstacle::Unheard(_) | Obstacle::Emptied(_) => Some(self.survey(cx).risk()),
         }
@@ -288,6 +291,10 @@ impl Replica {
         survey.obstacle().is_none().then(|| heard.collect())
     }
 
+    pub fn halt(&mut self) {
+        self.leader_state.iter_mut().for_each(|it| it.is_halted = true);
+    }
+
     pub fn force_recovery(
         &mut self,
         cx: &mut Context,
@@ -300,6 +307,9 @@ impl Replica {
         let obstacle = self.obstacle(cx).ok_or(ForceError::NotStopped)?;
         let risk = self.risk(cx).ok_or(ForceError::WrongServer(obstacle))?;
         cx.counters.recoveries_forced += 1;
+        if risk == Risk::OutOfStep {
+            self.retire(cx, self.raft.term);
+        }
         // This disk may have missed an earlier forced recovery, so only the order's number can put
         // this lineage above that one. The rest is random, so that survivors forced apart from each
         // other don't pass for one lineage.
