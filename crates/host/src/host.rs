@@ -61,6 +61,8 @@ pub struct Host {
     timeouts: TimeoutClock,
     lateness: Lateness,
     outlier: Outlier,
+    /// Until then this server has only just been found slow, and puts off all the work that it can.
+    handing_over_until: Moment,
     /// The hybrid logical clock: at least the wall clock, and every stamp heard of.
     clock: Stamp,
     wall_clocks: WallClocks,
@@ -157,6 +159,7 @@ impl Host {
             timeouts: TimeoutClock::new(now),
             lateness: Lateness::new(now, timing::STEP),
             outlier: Outlier::default(),
+            handing_over_until: now,
             clock: newest_stamp(&stored),
             wall_clocks: WallClocks::default(),
             mesh: Mesh::new(settings.me, settings.incarnation),
@@ -420,6 +423,10 @@ impl Host {
         }
     }
 
+    fn is_handing_over(&self) -> bool {
+        self.now < self.handing_over_until
+    }
+
     fn hurry(&mut self) {
         let now = self.timeouts.real_now();
         (self.hurried_until, self.next_slot, self.next_write) = (now + timing::HURRY, now, None);
@@ -479,6 +486,10 @@ impl Host {
             }
             _ => {}
         }
+        if is_slow && !was_slow {
+            self.handing_over_until = self.now + timing::HANDING_OVER_WHEN_SLOW;
+        }
+        self.replicas.defer_snapshots(self.is_handing_over());
         let health = if is_slow { Health::Slow } else { self.presence.health };
         let host_busy = self.lateness.busy();
         self.mesh.beat(Presence {
@@ -598,7 +609,7 @@ impl Host {
     fn send(&mut self, to: ServerId, message: Message) {
         if to == self.settings.me {
             self.receive(to, self.clock, message)
-        } else if self.may_exchange(to, &message) {
+        } else if self.may_exchange(to, &message) && !self.is_spared(to, &message) {
             self.mesh.send(to, message)
         }
     }
@@ -649,6 +660,9 @@ impl Host {
 
     fn serve_mirror(&mut self, server: ServerId, request: ToPublisher) {
         match request {
+            // The mirror asks again, and by then there may be no region left to send it.
+            ToPublisher::Subscribe { .. } if self.replicas.is_relieved(server) => {}
+            ToPublisher::Subscribe { .. } if self.is_handing_over() && !self.owned.is_empty() => {}
             ToPublisher::Subscribe { subscription, revision, interest } => {
                 let regions = open_regions(&self.owned, &self.regions);
                 self.publisher.subscribe(server, (subscription, revision, interest), regions);

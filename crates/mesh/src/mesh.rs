@@ -13,7 +13,7 @@ use bytes::Bytes;
 use meridian_world::{ServerId, Stamp, timing};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{Arrival, DuplicateFilter, Load, Presence};
+use crate::{Arrival, DuplicateFilter, Health, Load, Presence};
 
 /// A lost envelope is reported for this many heartbeats, since the report may be lost too.
 const LOSS_BEATS: u32 = 3;
@@ -96,6 +96,8 @@ struct Peer<M> {
     last_sent: u64,
     last_received: u64,
     beat: Beat,
+    /// Whether it has been silent, and has been overloaded ever since.
+    was_lost: bool,
     /// The process last heard from.
     incarnation: Option<u64>,
     duplicates: DuplicateFilter,
@@ -111,6 +113,7 @@ impl<M> Default for Peer<M> {
             last_sent: 0,
             last_received: 0,
             beat: Beat::default(),
+            was_lost: false,
             incarnation: None,
             duplicates: DuplicateFilter::default(),
             outbox: Vec::new(),
@@ -209,7 +212,7 @@ impl<M: Payload> Mesh<M> {
             if peer.credit == 0 {
                 // The first packet after its absence may have no heartbeat. Its old offer would
                 // then draw views to a mirror that is seconds behind.
-                peer.beat.presence = Presence::default();
+                (peer.beat.presence, peer.was_lost) = (Presence::default(), true);
             }
         }
         let those = |is_lost: &dyn Fn(&Peer<M>) -> bool| {
@@ -250,6 +253,11 @@ impl<M: Payload> Mesh<M> {
     /// What each server that is heard has last said.
     pub fn heard(&self) -> impl Iterator<Item = &Presence> {
         self.peers.values().filter(|peer| peer.credit > 0).map(|peer| &peer.beat.presence)
+    }
+
+    /// What `server` has last said, if it is heard. There may be no path to it.
+    pub fn heard_from(&self, server: ServerId) -> Option<&Presence> {
+        self.peers.get(&server).filter(|peer| peer.credit > 0).map(|peer| &peer.beat.presence)
     }
 
     /// The median load of those that are at work, and of this server's `own`.
@@ -298,6 +306,9 @@ impl<M: Payload> Mesh<M> {
                 return None;
             }
         };
+        if let Some(beat) = &mut envelope.beat {
+            self.doubt_if_lost_to_slowness(from, &mut beat.presence);
+        }
         let peer = self.peers.get_mut(&from)?;
         peer.credit = credit;
         if envelope.previous > std::mem::replace(&mut peer.last_received, envelope.number) {
@@ -319,6 +330,19 @@ impl<M: Payload> Mesh<M> {
             }
         }
         Some((from, envelope.clock, envelope.messages))
+    }
+
+    /// A server that is too slow to keep in touch needs several heartbeats to find that out, and they
+    /// may be seconds apart. Meanwhile each would draw back the views that have left it.
+    fn doubt_if_lost_to_slowness(&mut self, server: ServerId, said: &mut Presence) {
+        let own = self.beat.presence.load;
+        let stands_out =
+            said.load >= Load::OVERLOADED && own.max(self.median_load(own)) < Load::BEHIND;
+        let Some(peer) = self.peers.get_mut(&server) else { return };
+        peer.was_lost &= stands_out;
+        if peer.was_lost {
+            said.health = said.health.min(Health::Unavailable);
+        }
     }
 
     /// Everything for one server goes in one packet.
@@ -474,12 +498,39 @@ mod tests {
         [&mut here, &mut there].into_iter().for_each(|mesh| mesh.set_members(&members));
         here.beat(Presence::default());
         there.handle_packet(ServerId(0), &here.poll_packet(Stamp(0)).unwrap().1);
-        there.beat(Presence { health: crate::Health::Healthy, ..Presence::default() });
+        there.beat(Presence { health: Health::Healthy, ..Presence::default() });
         here.handle_packet(ServerId(1), &there.poll_packet(Stamp(0)).unwrap().1);
         (0..20).for_each(|_| here.beat(Presence::default()));
         there.send(ServerId(0), ());
         here.handle_packet(ServerId(1), &there.poll_packet(Stamp(0)).unwrap().1);
         assert_eq!(Vec::from_iter(here.reachable().map(|(.., said)| said)), [&Presence::default()]);
+    }
+
+    /// The health with which a server is heard at each of these loads, after a silence.
+    fn healths_after_silence(own: Load, loads: [u16; 3]) -> [Health; 3] {
+        let members: BTreeSet<_> = (0..2).map(ServerId).collect();
+        let [mut here, mut there] = [0, 1].map(|id| Mesh::<()>::new(ServerId(id), 7));
+        [&mut here, &mut there].into_iter().for_each(|mesh| mesh.set_members(&members));
+        (0..20).for_each(|_| here.beat(Presence { load: own, ..Presence::default() }));
+        loads.map(|load| {
+            there.beat(Presence {
+                health: Health::Healthy,
+                load: Load(load),
+                ..Presence::default()
+            });
+            here.handle_packet(ServerId(1), &there.poll_packet(Stamp(0)).unwrap().1);
+            here.heard_from(ServerId(1)).unwrap().health
+        })
+    }
+
+    #[test]
+    fn a_server_that_comes_back_overloaded_is_unavailable_unless_this_one_is_behind_too() {
+        use Health::{Healthy, Unavailable};
+        assert_eq!(
+            healths_after_silence(Load(20), [900, 20, 900]),
+            [Unavailable, Healthy, Healthy]
+        );
+        assert_eq!(healths_after_silence(Load(900), [900; 3]), [Healthy; 3]);
     }
 
     #[test]

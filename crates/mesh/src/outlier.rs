@@ -12,6 +12,8 @@ use crate::{Load, Presence};
 /// It must stand out at so many heartbeats in a row. If its peers have all become slow too, that
 /// gives them time to say so, however slow the heartbeats are.
 const HEARTBEATS_TO_CONFIRM: u32 = 3;
+/// A peer that gets over so many times as much CPU is better off, however much it has to do.
+const FAR_MORE_CPU: u16 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum State {
@@ -47,7 +49,11 @@ struct Comparison {
 }
 
 impl Comparison {
-    fn new<'a>(waiting: Option<Waiting>, peers: impl Iterator<Item = &'a Presence>) -> Self {
+    fn new<'a>(
+        own: Load,
+        waiting: Option<Waiting>,
+        peers: impl Iterator<Item = &'a Presence>,
+    ) -> Self {
         let mut counts = Self::default();
         for peer in peers {
             let Some(load) = peer.working_load() else {
@@ -56,6 +62,14 @@ impl Comparison {
             };
             let has_more = !matches!(waiting, Some(Waiting::Cpu(own)) if peer.millicores <= own);
             counts.working += 1;
+            // It may be behind only because it has just taken on a slow server's work. But if this
+            // server keeps up, it uses little CPU because it needs little.
+            let has_far_more = |own| peer.millicores / FAR_MORE_CPU > own;
+            if own >= Load::BEHIND && matches!(waiting, Some(Waiting::Cpu(it)) if has_far_more(it))
+            {
+                counts.faster += 1;
+                continue;
+            }
             let is_behind = load >= Load::BEHIND || peer.is_starved;
             counts.behind += usize::from(is_behind);
             counts.overloaded += usize::from(load >= Load::OVERLOADED);
@@ -80,6 +94,7 @@ pub struct Outlier {
     state: State,
     rest: Duration,
     returned_at: Option<Moment>,
+    reviewed_at: Option<Moment>,
     /// Until then the servers are still starting, or coming out of an overload at different speeds.
     /// To be the last of them is not to be slow.
     settles_at: Option<Moment>,
@@ -91,6 +106,7 @@ impl Default for Outlier {
             state: State::Working { strikes: 0 },
             rest: timing::FIRST_REST_WHEN_SLOW,
             returned_at: None,
+            reviewed_at: None,
             settles_at: None,
         }
     }
@@ -112,12 +128,16 @@ impl Outlier {
         (own, waiting): (Load, Option<Waiting>),
         peers: impl Iterator<Item = &'a Presence>,
     ) {
-        let peers = Comparison::new(waiting, peers);
+        let peers = Comparison::new(own, waiting, peers);
         let settles_at = self.settles_at.get_or_insert(now + timing::RECOVERY);
         if peers.are_mostly_overloaded() {
             *settles_at = (now + timing::SETTLING_AFTER_OVERLOAD).max(*settles_at);
         }
-        let is_starved = own >= Load::OVERLOADED && waiting.is_some();
+        // Where heartbeats are far apart, one quick turn must not start the count again.
+        let gap = now - self.reviewed_at.replace(now).unwrap_or(now);
+        let is_suspect = self.state != State::Working { strikes: 0 };
+        let is_still_late = is_suspect && gap >= 2 * timing::HEARTBEAT;
+        let is_starved = (own >= Load::OVERLOADED || is_still_late) && waiting.is_some();
         let stands_out = is_starved && now >= *settles_at && peers.are_better_off();
         self.state = match self.state {
             State::Resting { .. } if own >= Load::BEHIND => {
@@ -213,6 +233,30 @@ mod tests {
         assert!(is_slow((900, Some(Waiting::Disk)), &peers), "their disks are at work");
         let resting = Presence { health: Health::Slow, ..busy(5) };
         assert!(!is_slow((900, Some(Waiting::Disk)), &[resting.clone(), resting, busy(30)]));
+    }
+
+    #[test]
+    fn peers_that_are_behind_with_far_more_cpu_are_still_better_off() {
+        let resting = Presence { health: Health::Slow, ..busy(5) };
+        let peers = [resting, busy(400), busy(400), busy(30)];
+        assert!(is_slow((2000, Some(Waiting::Cpu(20))), &peers));
+        assert!(!is_slow((2000, STARVED), &peers));
+    }
+
+    #[test]
+    fn one_quicker_turn_does_not_clear_a_server_whose_heartbeats_are_late() {
+        let is_slow_if_apart = |gap_ms: u64| {
+            let mut outlier = settled();
+            for (beat, load) in (0..).zip([900, 20, 900]) {
+                outlier.review(
+                    Moment(beat * gap_ms * 1000),
+                    (Load(load), STARVED),
+                    [busy(30)].iter(),
+                );
+            }
+            outlier.is_slow()
+        };
+        assert_eq!([100, 500].map(is_slow_if_apart), [false, true]);
     }
 
     #[test]

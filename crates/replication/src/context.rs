@@ -25,6 +25,8 @@ pub(crate) struct Context {
     /// Servers that are far slower than the rest, perhaps including this one.
     pub slow: Vec<ServerId>,
     pub slow_together: SlowTogether,
+    /// Whether no snapshot is to be asked for just now.
+    pub defers_snapshots: bool,
     /// Leaders that are to be preferred to the first in their regions' placements.
     pub first_choices: Vec<(RegionId, ServerId)>,
     /// Servers that are heard, but that no answer reaches.
@@ -55,6 +57,7 @@ impl Context {
             unready: Vec::new(),
             slow: Vec::new(),
             slow_together: SlowTogether::default(),
+            defers_snapshots: false,
             first_choices: Vec::new(),
             deaf: Vec::new(),
             congested: Vec::new(),
@@ -82,6 +85,11 @@ impl Context {
 
     pub fn first_choices_of(&self, region: RegionId) -> impl Iterator<Item = &ServerId> {
         self.first_choices.iter().filter(move |(of, _)| *of == region).map(|(_, server)| server)
+    }
+
+    /// Whether `server` is slow, or was when it was last heard and is one of several.
+    pub fn is_slow(&self, server: ServerId) -> bool {
+        self.slow.contains(&server) || self.slow_together.has(server)
     }
 
     /// Whether any other server would make a better leader.

@@ -207,13 +207,29 @@ impl Replicas {
     /// Names the servers that are far slower than the rest. If this is one, it hands over all that
     /// it leads to those that aren't.
     pub fn set_slow(&mut self, servers: impl IntoIterator<Item = ServerId>) {
-        self.context.slow = servers.into_iter().collect();
+        let cx = &mut self.context;
+        let was_slow = cx.slow.contains(&cx.config.me);
+        cx.slow = servers.into_iter().collect();
+        if !was_slow && cx.slow.contains(&cx.config.me) {
+            // Its next heartbeat may be seconds away, and behind an entry that takes longer still.
+            self.replicas.values_mut().for_each(|replica| replica.hand_over_now(cx));
+        }
     }
 
     /// Names the slow servers, heard or not, if there are two or more. For a few seconds they are sent
     /// only what it takes to move the regions that they hold up to new placements.
     pub fn set_slow_together(&mut self, servers: impl IntoIterator<Item = ServerId>) {
         self.context.slow_together.set(self.context.now, servers.into_iter().collect());
+    }
+
+    /// Whether `server` is one of those, and its few seconds aren't over.
+    pub fn is_relieved(&self, server: ServerId) -> bool {
+        self.context.slow_together.relieves(self.context.now, server)
+    }
+
+    /// While this is set, no snapshot is asked for, and logs grow instead.
+    pub fn defer_snapshots(&mut self, is_deferred: bool) {
+        self.context.defers_snapshots = is_deferred;
     }
 
     /// Names the servers that keep up with their work. Any slow one among them is sent everything again.

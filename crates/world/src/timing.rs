@@ -89,6 +89,8 @@ pub const PROBATION: Duration = ms(1500);
 pub const LONGEST_REST_AFTER_ABSENCE: Duration = ms(3000);
 /// A measure of load takes about this long to follow a change.
 pub const LOAD_MEMORY: Duration = ms(500);
+/// For so long after it is found slow, a server puts off whatever isn't needed to hand its regions over.
+pub const HANDING_OVER_WHEN_SLOW: Duration = times(2, RECOVERY);
 /// A slow machine may look well once it has no work. So it rests this long after it was last
 /// behind, and twice as long each time that it is slow again soon after its return.
 pub const FIRST_REST_WHEN_SLOW: Duration = ms(30_000);

@@ -10,6 +10,9 @@ use crate::follower::Unapplied;
 impl Host {
     /// Takes the next part of each snapshot that is under way, and works off any backlog of entries.
     pub(super) fn tend_copies(&mut self) {
+        if self.is_handing_over() {
+            return;
+        }
         for region in Vec::from_iter(self.unapplied.keys().copied()) {
             self.apply_batch(region);
         }

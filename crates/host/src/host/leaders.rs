@@ -35,8 +35,11 @@ impl Host {
         }
         if self.outlier.is_slow() {
             // Another that is starved may be about to find itself slow, and would have to pass them on.
-            let is_fed =
-                |id: &&ServerId| healthy().any(|(it, _, said)| it == *id && !said.is_starved);
+            // The rest may have lost touch with this server for a moment, through no fault of theirs.
+            let is_well = |it: &Presence| {
+                it.health >= Health::OnProbation && !it.is_starved && it.load < Load::FAR_BEHIND
+            };
+            let is_fed = |id: &&ServerId| self.mesh.heard_from(**id).is_some_and(is_well);
             for &region in self.owned.keys() {
                 choices.extend(
                     self.map.servers_of(region).iter().filter(is_fed).map(|&it| (region, it)),

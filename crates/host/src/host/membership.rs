@@ -74,10 +74,21 @@ impl Host {
         if self.stand_ins.review(me, &Vec::from_iter(heard)) {
             self.replicas.set_slow_together(self.stand_ins.slow_together());
             self.follow_map();
+            let relieved =
+                self.stand_ins.slow_together().filter(|it| self.replicas.is_relieved(*it));
+            relieved.for_each(|server| self.publisher.unsubscribe(server));
         }
         let keeps_up = |said: &Presence| said.health > Health::Stalled && said.load < Load::BEHIND;
         let keeping_up = peers.iter().filter(|(.., said)| keeps_up(said));
         self.replicas.handle_keeping_up(keeping_up.map(|(id, ..)| *id));
+    }
+
+    /// Whether this is a command for a slow server that is giving its regions away. It would only be
+    /// passed on from there, and its repeats would hold up the votes that those regions wait for.
+    pub(super) fn is_spared(&self, server: ServerId, message: &Message) -> bool {
+        use ForHost::{Hurry, Propose, Rush};
+        matches!(message, Message::Host(Propose(..) | Hurry(..) | Rush(..)))
+            && self.replicas.is_relieved(server)
     }
 
     /// Only a new map adds to them, since a restart begins by asking every server.

@@ -107,6 +107,12 @@ impl Replica {
             + cx.config.heartbeat * deference
             + self.election_timer.jitter;
         // One split vote is bad luck, not a sign of slow disks.
-        wait * (1 << self.election_timer.failed_elections.saturating_sub(1).min(MAX_DOUBLINGS))
+        let doublings = self.election_timer.failed_elections.saturating_sub(1).min(MAX_DOUBLINGS);
+        // A candidate that starts again throws away the slow votes that are on their way. And two
+        // slow servers, which hear their leader late, would elect one of themselves.
+        let is_patient =
+            self.raft.state == StateRole::Candidate || cx.slow_together.has(cx.config.me);
+        let least = if is_patient { self.time_to_elect(cx, wait) } else { wait };
+        least.max(wait * (1 << doublings))
     }
 }

@@ -180,7 +180,8 @@ impl Replica {
             }
         }
         self.raft.raft_log.applied = committed;
-        if self.compaction.bytes_left == 0 && self.compaction.wanted_at.is_none() {
+        let is_snapshot_due = self.compaction.bytes_left == 0 && !cx.defers_snapshots;
+        if is_snapshot_due && self.compaction.wanted_at.is_none() {
             self.compaction.wanted_at = Some(committed);
             cx.events.push_back(Event::WantSnapshot { region });
         }

@@ -343,7 +343,8 @@ impl Replica {
         {
             self.search.unobstructed_since = None;
         } else if survey.can_elect()
-            && cx.now - since < cx.config.election_timeout * STALEMATE_TIMEOUTS
+            && cx.now - since
+                < self.time_to_elect(cx, cx.config.election_timeout * STALEMATE_TIMEOUTS)
         {
             self.search.unobstructed_since = Some(since);
         } else {

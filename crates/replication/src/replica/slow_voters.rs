@@ -50,6 +50,11 @@ impl SlowTogether {
         if self.has(server) { usual * EXTRA_PATIENCE } else { usual }
     }
 
+    /// Whether `server` is being sent as little as possible.
+    pub fn relieves(&self, now: Moment, server: ServerId) -> bool {
+        self.is_relieved(now) && self.behind.contains(&server)
+    }
+
     fn is_relieved(&self, now: Moment) -> bool {
         now < self.relief_until && !self.servers.is_empty()
     }
@@ -58,9 +63,7 @@ impl SlowTogether {
 impl Replica {
     /// Whether `peer` is to be sent no entries for now, since commits don't need it and others do.
     pub(super) fn spares(&self, cx: &Context, peer: ReplicaId) -> bool {
-        cx.slow_together.is_relieved(cx.now)
-            && cx.slow_together.behind.contains(&peer.server())
-            && self.has_fast_majority(cx)
+        cx.slow_together.relieves(cx.now, peer.server()) && self.has_fast_majority(cx)
     }
 
     /// Whether proposals wait, so as not to come before the changes that replace a slow voter.
@@ -69,6 +72,12 @@ impl Replica {
         cx.slow_together.is_relieved(cx.now)
             && self.voters().iter().filter(|voter| is_slow(&voter.server())).count() > 1
             && self.placement.iter().filter(|server| is_slow(server)).count() <= 1
+    }
+
+    /// How long to wait for an election, if with quick voters it would be `usual`.
+    pub(super) fn time_to_elect(&self, cx: &Context, usual: Duration) -> Duration {
+        let fast = self.voters().iter().filter(|voter| !cx.slow_together.has(voter.server()));
+        if is_majority(fast.count(), self.voters().len()) { usual } else { usual * EXTRA_PATIENCE }
     }
 
     fn has_fast_majority(&self, cx: &Context) -> bool {

@@ -60,6 +60,12 @@ impl Replica {
         self.set_transfer(next);
     }
 
+    /// Takes that step without waiting for a heartbeat.
+    pub fn hand_over_now(&mut self, cx: &mut Context) {
+        self.transfer_when_due(cx);
+        self.advance(cx);
+    }
+
     /// Just after a commit, the successor has the longest before the next entry is due.
     pub(super) fn transfer_in_lull(&mut self, cx: &mut Context) {
         let Some(Transfer::Intended { successor, after }) =
@@ -88,7 +94,16 @@ impl Replica {
         let is_told = self.matched(successor) == self.log().last().index;
         // A slow leader's turns are long, and its region is as good as paused while it leads.
         let is_slow = cx.slow.contains(&cx.config.me);
-        let patience = if is_told || is_slow { cx.config.lease() } else { cx.config.heartbeat / 2 };
+        let patience = if is_slow && cx.is_slow(successor.server()) {
+            Duration::ZERO
+        } else if cx.slow_together.has(cx.config.me) && self.is_present(cx, successor) {
+            // The successor may need this very server's vote, which is seconds away.
+            cx.slow_together.patience(cx.config.me, cx.config.patience())
+        } else if is_told || is_slow {
+            cx.config.lease()
+        } else {
+            cx.config.heartbeat / 2
+        };
         if cx.now - at > patience {
             tracing::warn!(region = %self.region, to = %successor.server(), "the lead wasn't taken");
             cx.counters.transfers_abandoned += 1;
@@ -126,13 +141,16 @@ impl Replica {
                     && self.is_present(cx, peer.id)
                     && self.matched(peer.id) >= self.committed())
         };
-        let is_trusted = |peer: &&Peer| peer.goal.is_none() && keeps_up(peer);
         // Two slow servers must not pass a region to and fro.
-        let is_slow = |server: &ServerId| cx.slow.contains(server) || cx.slow_together.has(*server);
-        let is_better = |server: &&ServerId| !(is_slow(&cx.config.me) && is_slow(server));
-        self.choices_of_leader(cx).take(choices).filter(is_better).find_map(|server| {
-            peers.iter().filter(is_trusted).map(|peer| peer.id).find(|id| id.server() == *server)
-        })
+        let is_better = |server: &&ServerId| !(cx.is_slow(cx.config.me) && cx.is_slow(**server));
+        let first_that = |is_fit: &dyn Fn(&Peer) -> bool| {
+            let fit = || peers.iter().filter(|peer| peer.goal.is_none() && is_fit(peer));
+            let mut choices = self.choices_of_leader(cx).take(choices).filter(is_better);
+            choices.find_map(|server| fit().map(|peer| peer.id).find(|id| id.server() == *server))
+        };
+        // A busy server's answers wait behind all else that it sends, so a slow voter's may always come first.
+        let answers = |peer: &Peer| cx.slow.contains(&cx.config.me) && self.is_present(cx, peer.id);
+        first_that(&keeps_up).or_else(|| first_that(&answers))
     }
 
     /// Whether this is a vote that must wait for the candidate's own disk. No leader may write in

@@ -107,6 +107,8 @@ pub struct Network {
     pub cuts: BTreeSet<(usize, usize)>,
     /// Directions in which all but urgent messages are held up, and until when.
     pub congested_until_ms: BTreeMap<(usize, usize), u64>,
+    /// Directions in which every message is read late, and by how much.
+    pub lags_ms: BTreeMap<(usize, usize), u64>,
     /// The chance of each mishap to a message: loss, a duplicate, a short delay, a long one.
     pub mishaps: f64,
     /// How many bytes of entries and snapshots each link carries in a millisecond, if that is limited.
@@ -570,6 +572,7 @@ impl Cluster {
             let clears_at =
                 network.congested_until_ms.get(&(from, to)).filter(|_| !message.is_urgent());
             delay_ms += clears_at.map_or(0, |at| at.saturating_sub(self.now_ms));
+            delay_ms += network.lags_ms.get(&(from, to)).unwrap_or(&0);
             network.sent += 1;
             network.sent_snapshots += usize::from(message.is_snapshot());
             network.sent_payload_bytes += message.payload_bytes();

@@ -19,5 +19,6 @@ mod model;
 mod moves;
 mod old_folders;
 mod orderings;
+mod slow_servers;
 mod stories;
 mod wider_faults;

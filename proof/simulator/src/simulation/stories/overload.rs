@@ -45,6 +45,12 @@ fn a_region_moves_a_copy_away_while_two_of_its_servers_have_a_tenth_of_their_cpu
 }
 
 #[test]
+fn and_none_stays_stopped_while_they_have_a_twentieth() {
+    let pause_ms = longest_pause_ms(throttled_cities(&[0, 1], 5));
+    assert!(pause_ms <= 5000.0, "near objects paused for {pause_ms} ms");
+}
+
+#[test]
 #[should_panic(expected = "known issue D3")]
 fn near_objects_keep_moving_while_two_servers_of_a_region_are_very_slow() {
     let pause_ms = longest_pause_ms(throttled_cities(&[0, 1], 3));
