@@ -5,7 +5,6 @@ use crate::Role;
 
 const SLOW: [usize; 2] = [0, 1];
 const HEALTHY: usize = 2;
-const STAND_IN: usize = 3;
 
 /// A busy region, whose servers have just been told what their hosts would tell them.
 fn slowed(placement: &[usize], lag_ms: u64) -> Cluster {
@@ -29,7 +28,6 @@ fn a_slow_leader_hands_over_though_the_other_slow_server_always_answers_first() 
 fn a_candidate_waits_for_votes_that_only_slow_servers_can_give() {
     let mut cluster = slowed(&[0, 1, HEALTHY], 2_000);
     let term = cluster.status(HEALTHY, 0).unwrap().term;
-    cluster.move_to(&[HEALTHY, STAND_IN, 0]);
     assert!(cluster.run_until(8_000, |it| it.role(HEALTHY) == Role::Leader));
     assert_eq!(cluster.status(HEALTHY, 0).unwrap().term, term + 1);
     cluster.network.lags_ms.clear();

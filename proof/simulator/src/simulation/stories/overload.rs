@@ -77,7 +77,6 @@ fn near_objects_keep_moving_when_a_server_fails_while_all_have_a_fifth_of_their_
 }
 
 #[test]
-#[should_panic(expected = "known issue D3")]
 fn a_server_with_a_hundredth_of_its_cpu_has_given_its_work_away_within_five_seconds() {
     let is_in_time = |mut city: Scenario| {
         // One slow machine is a fault, and excuses only its first seconds.
@@ -89,5 +88,5 @@ fn a_server_with_a_hundredth_of_its_cpu_has_given_its_work_away_within_five_seco
     };
     let cities = (0..SERVERS).into_par_iter().flat_map(|server| throttled_cities(&[server], 1));
     let on_time = Vec::from_par_iter(cities.map(is_in_time));
-    assert!(!on_time.contains(&false), "known issue D3: on time in {on_time:?}");
+    assert!(!on_time.contains(&false), "on time in {on_time:?}");
 }
