@@ -20,6 +20,7 @@ mod model;
 mod moves;
 mod old_folders;
 mod orderings;
+mod slow_servers;
 mod stories;
 mod tree;
 mod wider_faults;

@@ -45,6 +45,12 @@ fn a_region_moves_a_copy_away_while_two_of_its_servers_have_a_tenth_of_their_cpu
 }
 
 #[test]
+fn and_none_stays_stopped_while_they_have_a_twentieth() {
+    let pause_ms = longest_pause_ms(throttled_cities(&[0, 1], 5));
+    assert!(pause_ms <= 5000.0, "near objects paused for {pause_ms} ms");
+}
+
+#[test]
 #[should_panic(expected = "known issue D3")]
 fn near_objects_keep_moving_while_two_servers_of_a_region_are_very_slow() {
     let pause_ms = longest_pause_ms(throttled_cities(&[0, 1], 3));
@@ -71,7 +77,6 @@ fn near_objects_keep_moving_when_a_server_fails_while_all_have_a_fifth_of_their_
 }
 
 #[test]
-#[should_panic(expected = "known issue D3")]
 fn a_server_with_a_hundredth_of_its_cpu_has_given_its_work_away_within_five_seconds() {
     let is_in_time = |mut city: Scenario| {
         // One slow machine is a fault, and excuses only its first seconds.
@@ -83,5 +88,5 @@ fn a_server_with_a_hundredth_of_its_cpu_has_given_its_work_away_within_five_seco
     };
     let cities = (0..SERVERS).into_par_iter().flat_map(|server| throttled_cities(&[server], 1));
     let on_time = Vec::from_par_iter(cities.map(is_in_time));
-    assert!(!on_time.contains(&false), "known issue D3: on time in {on_time:?}");
+    assert!(!on_time.contains(&false), "on time in {on_time:?}");
 }
