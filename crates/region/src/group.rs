@@ -116,13 +116,16 @@ impl Group {
             return;
         }
         let mut counts = BTreeMap::<_, usize>::new();
-        for player in self.0.iter().flat_map(|(_, it)| it.receipts.strangers()) {
+        let records = self.0.iter().map(|(_, it)| it);
+        for player in records.flat_map(|it| it.receipts.strangers(it.control().is_claimable)) {
             *counts.entry(player).or_default() += 1;
         }
         if counts.values().sum::<usize>() > MAX_REFUSALS {
             counts.retain(|_, count| *count > FEW_RECEIPTS);
             let players = counts.into_keys().collect();
-            self.0.iter_mut().for_each(|(_, it)| it.receipts.fold_strangers(&players));
+            for (_, record) in &mut self.0 {
+                record.receipts.fold_strangers(&players, record.control().is_claimable);
+            }
         }
     }
 }

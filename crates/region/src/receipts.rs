@@ -115,9 +115,12 @@ impl Receipt {
         self.writer.is_player().then_some(self.player)
     }
 
-    /// The player, if it was refused for want of control or of a view. Any player can leave such a one anywhere.
-    fn stranger(&self) -> Option<ObjectId> {
-        let is_refused = matches!(self.refusal, Some(Refusal::NotInControl | Refusal::Unavailable));
+    /// The player, if any stranger could have been refused so: for want of control or of a view, or
+    /// for any reason at all if the object `is_claimable`.
+    fn stranger(&self, is_claimable: bool) -> Option<ObjectId> {
+        let is_refused = self.refusal.is_some_and(|why| {
+            is_claimable || matches!(why, Refusal::NotInControl | Refusal::Unavailable)
+        });
         self.player().filter(|&player| is_refused && player != Author::UNNAMED)
     }
 
@@ -342,15 +345,16 @@ impl Receipts {
         self.kept.iter().filter_map(|it| Some((it.player()?, it.stamp)))
     }
 
-    /// The player of each refusal for want of control or of a view.
-    pub fn strangers(&self) -> impl Iterator<Item = ObjectId> {
-        self.kept.iter().filter_map(Receipt::stranger)
+    /// The player of each refusal that [any stranger](Receipt::stranger) could have left.
+    pub fn strangers(&self, is_claimable: bool) -> impl Iterator<Item = ObjectId> {
+        self.kept.iter().filter_map(move |it| it.stranger(is_claimable))
     }
 
     /// Folds those refusals of each of these `players` into one, which stands for all its
     /// changes until then that have no receipt.
-    pub fn fold_strangers(&mut self, players: &BTreeSet<ObjectId>) {
-        let is_folded = |it: &Receipt| it.stranger().is_some_and(|it| players.contains(&it));
+    pub fn fold_strangers(&mut self, players: &BTreeSet<ObjectId>, is_claimable: bool) {
+        let is_folded =
+            |it: &Receipt| it.stranger(is_claimable).is_some_and(|it| players.contains(&it));
         for folded in self.kept.iter().filter(|it| is_folded(it)) {
             let until = self.shut_out.get_or_insert_default().entry(folded.player).or_default();
             *until = folded.stamp.max(*until);

@@ -792,6 +792,38 @@ fn many_strangers_refusals_on_every_part_of_a_bus_do_not_travel_with_it() {
     }
 }
 
+/// Anybody may claim such a part, and so have it refuse a change for a reason of the player's choice.
+#[test]
+fn nor_do_their_claims_that_expect_a_wrong_version() {
+    let (stage, bus) = (&mut town(), 5000);
+    stage.edit(bus, create_in(B)).unwrap();
+    for part in bus + 1..=bus + 100 {
+        stage.hang(part, bus, 0).unwrap();
+        let free = ControlChange::Set { holder: None, is_claimable: true };
+        stage.update(part, extras(|it| it.control = Some(free))).unwrap();
+    }
+    let claim = |stage: &mut Stage, (stranger, session): (u64, u64), part| {
+        let tenure = Tenure { avatar: ObjectId(stranger), term: Version(2) };
+        let edit = Edit::Update(extras(|it| it.control = Some(ControlChange::Claim(tenure))));
+        let mut attempt = change_to(ObjectId(bus + part), 1, edit, Lead::Unknown);
+        let Operation::Change(it) = &mut attempt else { unreachable!() };
+        (it.player, it.change.expected) = (player(stranger).map(Box::new), Some(Version(3)));
+        serve(&mut stage.regions, 2 * (stranger + session) + 1, attempt).outcome().unwrap().0
+    };
+    for session in (1..=5).flat_map(|n| (0..20).map(move |session| (10_000 * n, session))) {
+        (1..=100).for_each(|it| assert_eq!(claim(stage, session, it), Err(Refusal::WrongVersion)));
+    }
+    let drive = change_to(ObjectId(bus), 1, move_to(A), Lead::Unknown);
+    serve_now(&mut stage.regions[B.index()], 4, drive);
+    let shipped_bytes = Command::Admit(stage.regions[B.index()].ship(A, 0).unwrap()).encode().len();
+    assert!(shipped_bytes < 30_000, "{shipped_bytes} bytes");
+    deliver(&mut stage.regions, B.index());
+
+    // No late copy is made, even once the part has that version.
+    stage.update(bus + 1, Patch { size_mm: Some(200), ..Patch::default() }).unwrap();
+    assert_eq!(claim(stage, (10_000, 0), 1), Err(Refusal::Unavailable));
+}
+
 /// Bob boards something of Ada's, so far ahead of it.
 fn stow_away(stage: &mut Stage, on: u64, x_mm: i32) {
     let seat = Patch::attach_at(ObjectId(on), Offset::new(x_mm, 0, 0), Rotation::default());
