@@ -29,7 +29,8 @@ pub(crate) struct Window {
 impl Window {
     fn room_for(&self, lane: &Lane) -> usize {
         let share = LANE_SHARE_BYTES.saturating_sub(lane.unconfirmed_bytes());
-        limits::CHANGE_WINDOW_BYTES.saturating_sub(self.used_bytes).max(share)
+        let free = limits::CHANGE_WINDOW_BYTES.saturating_sub(self.used_bytes);
+        if lane.is_overdue { share } else { free.max(share) }
     }
 
     fn delay(&self) -> Duration {
@@ -50,6 +51,9 @@ struct Lane {
     sent: u64,
     waiting_since: Moment,
     patience: Duration,
+    /// Its target has confirmed nothing in time, and may be stopped for hours. Until it confirms
+    /// something, the lane sends only its share, and takes none of the window.
+    is_overdue: bool,
     /// The end of each unconfirmed shipment that carries any bytes, and how many.
     shipments: VecDeque<(u64, usize)>,
 }
@@ -113,6 +117,7 @@ impl Courier {
             sent: sent.max(confirmed),
             waiting_since: now,
             patience: timing::FIRST_HANDOFF_PATIENCE,
+            is_overdue: false,
             shipments: VecDeque::new(),
         };
         let mut lane = match old {
@@ -123,7 +128,8 @@ impl Courier {
             Some(lane) if lane.sent == confirmed => Lane { waiting_since: now, ..lane },
             Some(lane) if now - lane.waiting_since < lane.patience + window.delay() => lane,
             Some(lane) => {
-                Lane { patience: timing::LAST_HANDOFF_PATIENCE.min(2 * lane.patience), ..fresh(0) }
+                let patience = timing::LAST_HANDOFF_PATIENCE.min(2 * lane.patience);
+                Lane { patience, is_overdue: true, ..fresh(0) }
             }
         };
         let has_room = lane.sent - confirmed < MAX_UNCONFIRMED_HANDOFFS;
@@ -132,7 +138,8 @@ impl Courier {
         let shipment = has_room.then(ship).flatten();
         if let Some(shipment) = &shipment {
             let bytes = shipment.carried_bytes();
-            (lane.sent, window.used_bytes) = (shipment.end(), window.used_bytes + bytes);
+            lane.sent = shipment.end();
+            window.used_bytes += if lane.is_overdue { 0 } else { bytes };
             lane.shipments.extend((bytes > 0).then_some((lane.sent, bytes)));
         }
         self.lanes.insert(target, lane);
@@ -141,7 +148,7 @@ impl Courier {
 
     /// Its part of the [`Window`].
     pub fn unconfirmed_bytes(&self) -> usize {
-        self.lanes.values().map(Lane::unconfirmed_bytes).sum()
+        self.lanes.values().filter(|it| !it.is_overdue).map(Lane::unconfirmed_bytes).sum()
     }
 
     /// Handoffs for these targets may have been lost, so their retries stop backing off.
@@ -225,5 +232,25 @@ mod tests {
             }
             assert!((1..limits::CHANGE_WINDOW_BYTES + 50_000).contains(&window.used_bytes));
         }
+    }
+
+    #[test]
+    fn a_target_that_confirms_nothing_gives_its_part_of_the_window_back() {
+        let land = Land { columns: 3, rows: 3, region_side_mm: 1000 };
+        let (mut region, mut courier) = (crowded_exit(land, RegionId(1)), Courier::default());
+        let mut dispatch_at = |seconds, region: &Region| {
+            let mut window = Window { used_bytes: courier.unconfirmed_bytes() };
+            let now = Moment(0) + Duration::from_secs(seconds);
+            let [(_, shipment)] = courier.dispatch(now, region, &mut window).try_into().unwrap();
+            (shipment, courier.unconfirmed_bytes())
+        };
+        assert_eq!(dispatch_at(0, &region).1, 1_000_000);
+        for seconds in [3, 6] {
+            let (shipment, held_bytes) = dispatch_at(seconds, &region);
+            assert_eq!((shipment.carried_bytes(), held_bytes), (5000, 0));
+        }
+        let confirm = Command::Confirm { target: RegionId(0), admitted: 5 };
+        region.apply(&Entry::encode(Stamp(0), &confirm.encode()), &mut Unheard);
+        assert_eq!(dispatch_at(6, &region).1, 995_000);
     }
 }
