@@ -19,8 +19,10 @@ The gateway asks before the change leaves, unless the parent seems to be beside 
 **Tests.** `proof/simulator/src/simulation/stories/attachments.rs`, and `a_parent_is_looked_for_before_its_child_leaves` in `gateway/src/tests.rs`. With `--hostile --links internet`, 1 of 1,500 new seeds missed a deadline, where 5 did before the last two fixes.
 With every feature and `--links 120`, none of 1,500 did.
 
-**Cost.** The links' format has risen. Fronts wake more often: a trial of that took about a tenth more CPU in `churn`. An attachment within one region, to a parent that the gateway's mirror lacks, takes two or three more hops between servers.
-If that parent's home has just stopped, and the gateway has yet to notice, such an attachment waits for up to 2 s, where it took 50 ms.
+**Cost.** The links' format has risen. Fronts wake more often: a trial of that took about a tenth more CPU in `churn`. An attachment within one region, to a parent that the gateway's mirror lacks, takes two more hops between servers.
+
+At first that search began at the parent's home. If the home had just stopped, an attachment within a running region waited for 2 s. Now it begins in the child's region, and is given up if it has no answer in time, or leads to a region with no owner.
+The test is `an_attachment_within_a_running_region_does_not_wait_for_its_parents_home`, in `stopped_regions.rs`.
 
 **What is left.** One writer's attachments of one object across regions are made in turn, since they must keep their order. So [a long enough queue of them is late](bug-queue-of-attachments.md), and for a distant writer two or three may be enough.
 Such a queue forms while a distant player's connection opens. It is the cause in the seeds 24001856, 28000258, 31001025 and 32000242, with `--hostile --links internet`.

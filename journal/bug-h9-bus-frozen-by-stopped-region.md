@@ -57,3 +57,13 @@ Over 98% were of an object in a stopped region, or of an unused id whose home wa
 The bench counts some thousands of these as `refused`, since it can't tell where those objects were. The rest were of logins that were turned away as `BUSY` on our shared cores, of sessions that had ended, and one answer that took 1.0 s.
 
 **Cost.** Regions are in format 5. The ancestors' changes are sent again and again while they wait. If a handoff takes over 2 s, such an attachment starts afresh.
+
+## A bus waited for its crate long after a region had stopped
+
+**How it showed.** Six seconds into a split, a vehicle in a running region stood still for 3 s. A crate on it had just set out for a parent in a region that had been stopped all that time.
+
+**Cause.** The gateway checked that the parent's region had an owner only when it first sent the change. That was 1.5 s into the split, just before the owner resigned. The change then waited for almost 5 s behind an earlier one, and set out on the old word.
+
+**Fix.** Every copy of a change now leaves with the gateway's present word of that region (`Track::renew_leads`). A region that has lost its majority is known to have no owner within about 1.6 s. So a wait of 3 s ends within the fault's 5 s.
+
+**Test.** `no_bus_waits_for_its_crate_once_the_fault_is_five_seconds_old`, in the same file. It sends crates at 31 moments of a kill, a pause and a split, each with and without the region's owner among the victims.

@@ -10,7 +10,7 @@ and a slow one may answer nothing in between. So the 5 s ran from an earlier sil
 
 There was a second way (`simulate 50070319 --hostile --links internet`). A request that was led to a stopped region [searches the running ones](bug-w4-stale-route-refuses-healthy-object.md), and was refused if it found nothing. But its object might be in a region that had lost its owner only a moment before.
 
-**Fix.** The gateway forgets that time whenever it hears an owner. And it refuses nothing after a search while any region has had no owner for under 5 s.
+**Fix.** The gateway forgets that time whenever it hears an owner. And it refuses nothing after a search while a region that the search missed has had no owner for under 5 s. [Later elections don't count](bug-h24-pausing-server-puts-refusals-off.md).
 
 **Tests.** That story and that seed, and `an_owners_earlier_silence_does_not_count_towards_a_stop` and the test of a search in `gateway/src/tests.rs`.
 

@@ -16,7 +16,8 @@ Now one session's refusals on an object share one receipt, however far apart the
 
 A hundred accounts together could still leave 430,000 receipts on that bus. So when a group with over 8,192 such refusals is handed off, those of each player that has left over 64 are folded into one stamp on each part (`Group::limit_strangers`).
 That player's changes from before the stamp are refused again, so every refusal stays final, and a stranger's looks the same as for an unused id.
-Claims that were refused for want of a view count too, since a second attack got round the fold with those. The test is `many_strangers_refusals_on_every_part_of_a_bus_do_not_travel_with_it`, in `region/tests/rights.rs`.
+Claims that were refused for want of a view count too, since a second attack got round the fold with those. So does every refusal on a part that can be claimed, where a stranger can choose the reason, as with a wrong `expected_version`.
+The tests are `many_strangers_refusals_on_every_part_of_a_bus_do_not_travel_with_it` and the one after it, in `region/tests/rights.rs`.
 
 **Cost.** Each record has 8 bytes more. A player whose refusals were folded is told `UNAVAILABLE` for any legal change to those parts until it has its next timestamp, which takes up to 10 s. The stamps still travel, at about 12 bytes for each such account and part.
 A player can make a home keep a record of about 500 bytes for any id until the retry limit. Under the default caps that comes to about 6,500 records or receipts for each account. Before, it could do so only for its own ids, and on objects that can be claimed.

@@ -3,7 +3,8 @@
 //! Whatever a gateway knows of an object's place may be old: its own last answer, the mirror, and even
 //! a region's forwarding pointer. So before a request waits for a stopped region, or is refused for
 //! it, it tries the running regions that might have the object. A region that lacks the object does
-//! nothing with the request, so a detour is always safe.
+//! nothing with the request, so a detour is always safe. But a change that was lost on one would be in
+//! doubt, and could never be refused. So it sends a *probe* ahead, which only asks where the object is.
 //!
 //! A search goes in rounds. Each follows the clues, and then goes on with a tour of all running regions,
 //! nearest first. A request is refused only as a round ends, so never on the strength of an old search.
@@ -77,6 +78,8 @@ pub(crate) struct Detour {
     /// When to repeat a whole tour that may have missed the object, and the pause before the next repeat.
     repeat_at: Option<Moment>,
     pause: Duration,
+    /// Since when a refusal has been put off for the sake of an election.
+    put_off_since: Option<Moment>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -96,7 +99,29 @@ impl Detour {
             stopped,
             repeat_at: None,
             pause: timing::SEARCH_AGAIN_AFTER,
+            put_off_since: None,
         }
+    }
+
+    /// Leaves a `stop` that has lost its owner to be tried later. Returns where to go on from, unless the
+    /// search is no longer for the sake of another region.
+    pub fn skip(&mut self, stop: RegionId, clients: &impl Clients) -> Option<RegionId> {
+        if stop == self.origin || clients.owner(self.origin).is_some() {
+            return None;
+        }
+        self.asked.remove(&stop);
+        self.toured.remove(&stop);
+        Some(self.origin)
+    }
+
+    /// Whether to put a refusal off, since a region that has been electing `since` then may have the object.
+    ///
+    /// Only the elections count that were under way when it was first put off. Or a server that keeps
+    /// coming and going would put it off for ever.
+    pub fn awaits_election(&mut self, now: Moment, since: Option<Moment>) -> bool {
+        let first = self.put_off_since.unwrap_or(now);
+        self.put_off_since = since.filter(|&it| it <= first).map(|_| first);
+        self.put_off_since.is_some()
     }
 
     /// Unless it `may_tour` just now, it goes only where a clue points.

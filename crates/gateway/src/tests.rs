@@ -108,8 +108,10 @@ impl Stage {
             assert!(orders.is_empty());
             let (Command::Serve(batch) | Command::Pursue { batch, .. }) = command else { panic!() };
             assert!(self.gateway.counters().retried_batches > 0, "nothing is in doubt");
-            let is_parents =
-                |it: &Operation| matches!(it, Operation::Change(it) if it.change.id == PARENT);
+            let is_parents = |it: &Operation| match it {
+                Operation::Change(it) => it.change.id == PARENT,
+                probe => *probe == Operation::Read(PARENT),
+            };
             assert!(batch.requests.iter().all(|it| is_parents(&it.operation)));
             let answers = vec![elsewhere.clone(); batch.requests.len()];
             self.answer(&batch, answers);
@@ -366,4 +368,19 @@ fn no_search_ends_in_a_refusal_while_a_region_that_it_missed_may_only_be_electin
     stage.submit(3, sought, Edit::Delete);
     assert_eq!(refused_in(&mut stage, timing::REGION_STOPPED_AFTER), [2]);
     assert_eq!(refused_in(&mut stage, timing::SEARCH_ROUND), [3]);
+}
+
+/// So it does if it makes a majority only with a server that keeps pausing.
+#[test]
+fn a_server_that_keeps_losing_touch_with_the_others_still_refuses_for_a_stopped_region() {
+    let mut stage = Stage::new(Some(LAND.home_of(PARENT)));
+    for second in 0..=8 {
+        assert_eq!(stage.front.replies, [], "after {second} s");
+        if second % 3 == 0 && second > 0 {
+            stage.gateway.forget_outages();
+        }
+        let [] = stage.flush();
+        stage.now = stage.now + Duration::from_secs(1);
+    }
+    assert_eq!(stage.front.replies, [(1, false)]);
 }

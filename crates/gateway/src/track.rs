@@ -118,6 +118,11 @@ impl Pending {
         self.replaced.as_ref().map_or(self.number, |replaced| replaced.first())
     }
 
+    /// Whether it is a change that the gateway can still refuse, since no copy of it has gone astray.
+    fn is_refusable_change(&self) -> bool {
+        !self.is_in_doubt && matches!(self.operation, Operation::Change(_))
+    }
+
     /// How much it carries besides its few fixed fields.
     pub(crate) fn carried_bytes(&self) -> usize {
         if let Operation::Change(it) = &self.operation { it.change.edit.carried_bytes() } else { 0 }
@@ -158,6 +163,10 @@ pub(crate) struct Track {
     pub is_told: bool,
     /// The same for the region that it goes back to after a search.
     pub was_told: bool,
+    /// Whether its search for a parent is one that no region has asked for.
+    is_first_search: bool,
+    /// Whether it only asks where its object is, and keeps its operations back until it knows.
+    pub is_probing: bool,
     /// Whether another writer moves the object too, and the newest version that it was followed to.
     pub is_contested: bool,
     pub chased: Version,
@@ -175,6 +184,8 @@ impl Track {
             region: guess,
             is_told: false,
             was_told: false,
+            is_first_search: false,
+            is_probing: false,
             is_contested: false,
             chased: Version(0),
             queue: SmallVec::new(),
@@ -205,6 +216,14 @@ impl Track {
         clients.owner(target).filter(|_| now - since < timing::RECOVERY)?;
         self.region = target;
         Some(target)
+    }
+
+    /// Its region has no owner. If that was only a stop on a search, it goes on without it.
+    pub fn skip_stop(&mut self, writer: &mut Writer, clients: &impl Clients) -> bool {
+        let detour = writer.detours.get_mut(&self.subject).filter(|_| !self.is_told);
+        let origin = detour.and_then(|it| it.skip(self.region, clients));
+        self.region = origin.unwrap_or(self.region);
+        origin.is_some()
     }
 
     /// Whether what it needs may be in another region than the one that it waits for.
@@ -243,6 +262,8 @@ impl Track {
         let stop = detour.next(now, land, &clues, may_tour, clients);
         if let Stop::Likely(region) | Stop::Unlikely(region) = stop {
             (self.region, self.is_told) = (region, false);
+            self.is_probing =
+                self.sought().is_none() && self.queue.iter().any(Pending::is_refusable_change);
         }
         stop
     }
@@ -288,6 +309,9 @@ impl Track {
                 };
             requests.push(Request::new(writer.id, search));
             return 1;
+        } else if let (true, Subject::Object(id)) = (self.is_probing, self.subject) {
+            requests.push(Request::new(writer.id, Operation::Read(id)));
+            return 1;
         }
         self.unread.drain(..self.unread.partition_point(|it| it.0 < writer.answers_read));
         let mut oldest_retry = self.unread.first().map_or(u64::MAX, |(_, sequence)| *sequence);
@@ -304,6 +328,16 @@ impl Track {
         count
     }
 
+    /// Brings the leads of the first `count` operations up to date. Any may have waited for seconds.
+    #[inline]
+    pub fn renew_leads(&mut self, count: usize, lead_to: impl Fn(RegionId) -> Lead) {
+        for (_, lead) in self.queue[..count].iter_mut().filter_map(Pending::parent) {
+            if let Lead::In(region) | Lead::InOrBeyond(region) = *lead {
+                *lead = lead_to(region);
+            }
+        }
+    }
+
     /// The parent that its first change waits for. Meanwhile it carries only a read of that.
     #[inline]
     pub fn sought(&mut self) -> Option<ObjectId> {
@@ -312,10 +346,19 @@ impl Track {
     }
 
     /// Has its first change look for its parent, beginning in the region `first`.
-    pub fn begin_search(&mut self, first: RegionId) {
+    pub fn begin_first_search(&mut self, first: RegionId) {
         let Some((_, lead)) = self.queue.first_mut().and_then(Pending::parent) else { return };
         *lead = Lead::SoughtFor(std::mem::replace(&mut self.region, first));
-        self.was_told = std::mem::take(&mut self.is_told);
+        (self.was_told, self.is_first_search) = (std::mem::take(&mut self.is_told), true);
+    }
+
+    /// Ends such a search, if it is on one. The child's region may well have the parent.
+    pub fn give_up_first_search(&mut self, writer: &mut Writer) -> bool {
+        let is_given_up = self.is_first_search;
+        if is_given_up {
+            self.end_search(writer, Lead::Unknown);
+        }
+        is_given_up
     }
 
     /// Whether its first change should look for its parent once more, before it goes to the parent's `region`.
@@ -338,6 +381,7 @@ impl Track {
 
     /// Takes what has been found out about that parent back to the child's region.
     pub fn end_search(&mut self, writer: &mut Writer, found: Lead) {
+        self.is_first_search = false;
         let Some((_, lead)) = self.queue.first_mut().and_then(Pending::parent) else { return };
         if let Lead::SoughtFor(region) = std::mem::replace(lead, found) {
             (self.region, self.is_told) = (region, self.was_told);
@@ -347,7 +391,7 @@ impl Track {
 
     /// A copy of the first `count` operations may take effect without the gateway hearing of it.
     pub fn doubt(&mut self, count: usize) {
-        let count = if self.sought().is_some() { 0 } else { count };
+        let count = if self.sought().is_some() || self.is_probing { 0 } else { count };
         self.queue[..count].iter_mut().for_each(|pending| pending.is_in_doubt = true);
     }
 

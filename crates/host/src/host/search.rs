@@ -59,6 +59,9 @@ impl Host {
                 return self.tell_owner(next, ForHost::Search(next, Search { left_at, ..search }));
             }
             (Some(None), None) if here != home && search.left_at == Version(0) => {
+                if !self.ownerless.contains(&home) {
+                    return self.tell_owner(home, ForHost::Search(home, search));
+                }
                 Answer::Elsewhere(home)
             }
             // It may be on its way here, or deleted, or this owner may be behind. The log can tell.

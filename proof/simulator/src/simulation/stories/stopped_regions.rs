@@ -20,10 +20,15 @@ struct Outage {
 
 impl Outage {
     fn new() -> Self {
+        Self::by(Blow::Kill, 0)
+    }
+
+    /// The stopped region's owner is among the victims if the first of them is its replica 0.
+    fn by(blow: Blow, first_victim: usize) -> Self {
         let (mut scenario, stopped) = (Scenario::strip(7, 7, 0), RegionId(3));
         let placement = scenario.placement();
-        let victims = placement[stopped.index()][..2].to_vec();
-        scenario.strike(Blow::Kill, &victims, after_opening(STOPS_MS), Duration::from_secs(20));
+        let victims = placement[stopped.index()][first_victim..][..2].to_vec();
+        scenario.strike(blow, &victims, after_opening(STOPS_MS), Duration::from_secs(20));
         scenario.quiet = scenario.healed;
         let runs = |it: &RegionId| !victims.iter().all(|id| placement[it.index()].contains(id));
         let running = scenario.world.land.regions().filter(runs).collect();
@@ -37,13 +42,27 @@ impl Outage {
         let mut simulation = Simulation::new(&self.scenario);
         simulation.open();
         simulation.play_until(after_opening(STOPS_MS + 19_000));
-        let waiting =
-            self.survivors.iter().map(|&it| simulation.counters(it).gateway.waiting).sum();
+        let waiting = self.waiting(&simulation);
         let verdict = simulation.finish();
         assert!(verdict.harms().iter().all(|it| *it == crate::Harm::MissedDeadline), "{verdict}");
         let report = judge(&verdict.history.unwrap());
         assert!(verdict.complaints.is_empty() && report.false_refusals == 0, "{report}");
         (verdict.coverage.get(REFUSALS).copied().unwrap_or(0), waiting)
+    }
+
+    fn waiting(&self, simulation: &Simulation) -> usize {
+        self.survivors.iter().map(|&it| simulation.counters(it).gateway.waiting).sum()
+    }
+
+    /// After the fault's first 5 s, only the stopped region and these `objects` are excused.
+    fn judge_all_but(self, objects: Vec<ObjectId>, from_ms: u64) -> Report {
+        let verdict = self.scenario.run();
+        assert!(verdict.harms().iter().all(|it| *it == crate::Harm::MissedDeadline), "{verdict}");
+        let mut history = verdict.history.unwrap();
+        let (from, until) = (after_opening(from_ms), self.scenario.healed);
+        let scopes = [Scope::Regions(vec![self.stopped]), Scope::Objects(objects)];
+        history.run.excuses = scopes.map(|scope| Excuse { from, until, scope }).into();
+        judge(&history)
     }
 }
 
@@ -167,13 +186,7 @@ fn watch_the_bus(crosses: bool, early_ms: u64, distance_mm: u32) -> Report {
     writer.cues.sort_by_key(|(at, _)| *at);
     let viewer = Role::viewer(after_opening(0), ObjectId(1000), near_border(distance_mm));
     outage.scenario.roles = vec![writer, Role { entrance: Some(outage.survivors[0]), ..viewer }];
-    let verdict = outage.scenario.run();
-    assert!(verdict.harms().iter().all(|it| *it == crate::Harm::MissedDeadline), "{verdict}");
-    let mut history = verdict.history.unwrap();
-    let (from, until) = (after_opening(STOPS_MS - early_ms), outage.scenario.healed);
-    let scopes = [Scope::Regions(vec![outage.stopped]), Scope::Objects(vec![cargo])];
-    history.run.excuses = scopes.map(|scope| Excuse { from, until, scope }).into();
-    judge(&history)
+    outage.judge_all_but(vec![cargo], STOPS_MS - early_ms)
 }
 
 #[test]
@@ -211,5 +224,99 @@ fn a_ship_sails_on_although_a_crate_was_sent_to_it_from_a_region_that_was_just_s
         // Only the crate's change may be refused, or left waiting.
         let (refused, waiting) = outage.play(vec![writer, pilot]);
         assert!(refused + waiting as u64 <= 1, "{refused} were refused, and {waiting} wait");
+    });
+}
+
+/// Each crate is sent to a ship at another moment of the outage, while its bus drives on. That change
+/// waits behind one whose parent can't be found, so its writer's news of the ship is old when its turn comes.
+#[test]
+fn no_bus_waits_for_its_crate_once_the_fault_is_five_seconds_old() {
+    let cases = [Blow::Kill, Blow::Pause, Blow::Cut].map(|blow| [(blow, 0), (blow, 1)]);
+    journey::with_luck(cases.concat(), |_, (blow, first_victim)| {
+        let mut outage = Outage::by(blow, first_victim);
+        let (depot, land) = (outage.running[0], &outage.scenario);
+        let (mut ids, nobody) = (land.ids_of(depot), land.ids_of(outage.stopped).next().unwrap());
+        let (ship, mut driver) = (ids.next().unwrap(), through(outage.survivors[0]));
+        driver.create(after_opening(0), ship, spot(outage.stopped, 0), 100_000);
+        let (mut roles, mut crates) = (Vec::new(), Vec::new());
+        let moments = (STOPS_MS - 100..STOPS_MS + 2000).step_by(100);
+        let moments = moments.chain((STOPS_MS + 2000..LATER_MS).step_by(500));
+        for (ms, &server) in moments.zip(outage.survivors.iter().cycle()) {
+            for is_queued in [false, true] {
+                let (bus, cargo) = (ids.next().unwrap(), ids.next().unwrap());
+                let mut loader = through(server);
+                driver.create(after_opening(0), bus, spot(depot, 0), 1000);
+                loader.create(after_opening(0), cargo, spot(depot, 0), 1);
+                loader.submit(after_opening(1000), cargo, Edit::Update(Patch::attach(bus)));
+                for parent in is_queued.then_some(nobody).into_iter().chain([ship]) {
+                    loader.submit(after_opening(ms), cargo, Edit::Update(Patch::attach(parent)));
+                }
+                for step in 0..25 {
+                    let at = after_opening(STOPS_MS + 500 * step);
+                    driver.move_to(at, bus, spot(depot, step as u32));
+                }
+                roles.push(loader);
+                crates.push(cargo);
+            }
+        }
+        driver.cues.sort_by_key(|(at, _)| *at);
+        let viewer = Role::viewer(after_opening(0), ObjectId(1_000_000), spot(depot, 1000));
+        roles.extend([driver, Role { entrance: Some(outage.survivors[0]), ..viewer }]);
+        outage.scenario.roles = roles;
+        let report = outage.judge_all_but(crates, STOPS_MS - 100);
+        assert!(report.broken().next().is_none(), "{blow:?}, from {first_victim}: {report}");
+    });
+}
+
+/// The parent's home stops just as its gateway, which knows nothing of either object, would ask there.
+#[test]
+fn an_attachment_within_a_running_region_does_not_wait_for_its_parents_home() {
+    let mut outage = Outage::new();
+    let placement = outage.scenario.placement();
+    let is_spared = |it: &RegionId| !outage.victims.contains(&placement[it.index()][0]);
+    let yard = outage.running.iter().copied().find(is_spared).unwrap();
+    let (mut carts, mut crates) =
+        (outage.scenario.ids_of(outage.stopped), outage.scenario.ids_of(yard));
+    let (mut maker, mut roles) = (Role::default(), Vec::new());
+    for &server in &outage.survivors {
+        let (cart, cargo) = (carts.next().unwrap(), crates.next().unwrap());
+        maker.create(after_opening(0), cart, spot(yard, 0), 100);
+        maker.create(after_opening(0), cargo, spot(yard, 0), 100);
+        let mut loader = through(server);
+        loader.submit(after_opening(STOPS_MS + 10), cargo, Edit::Update(Patch::attach(cart)));
+        roles.push(loader);
+    }
+    roles.push(maker);
+    outage.scenario.roles = roles;
+    let mut simulation = Simulation::new(&outage.scenario);
+    simulation.open();
+    simulation.play_until(after_opening(STOPS_MS + 200));
+    assert_eq!(outage.waiting(&simulation), 0);
+}
+
+/// Its regions are never without an owner for long enough to count as stopped, and it swallows what it is sent.
+#[test]
+fn a_server_that_keeps_pausing_does_not_put_refusals_off() {
+    journey::with_luck((0..5).collect(), |_, flapper| {
+        let mut outage = Outage::new();
+        let (healed, flapper) = (outage.scenario.healed, outage.survivors.remove(flapper));
+        for ms in (LATER_MS..STOPS_MS + 20_000).step_by(4000) {
+            outage.scenario.strike(
+                Blow::Pause,
+                &[flapper],
+                after_opening(ms),
+                Duration::from_secs(3),
+            );
+        }
+        outage.scenario.healed = outage.scenario.healed.max(healed);
+        outage.scenario.quiet = outage.scenario.healed;
+        let mut writer = through(outage.survivors[0]);
+        let ids = Vec::from_iter(outage.scenario.ids_of(outage.stopped).take(40));
+        ids.iter()
+            .for_each(|&id| writer.create(after_opening(0), id, spot(outage.stopped, 0), 100));
+        for (n, &id) in (0..).zip(&ids) {
+            writer.submit(after_opening(LATER_MS - 200 + 110 * n), id, resize());
+        }
+        assert_eq!(outage.play(vec![writer]), (40, 0));
     });
 }
