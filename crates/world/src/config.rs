@@ -5,7 +5,7 @@ use std::ops::{Range, RangeInclusive};
 use serde::{Deserialize, Serialize};
 use toml::Spanned;
 
-use crate::{Land, Threshold};
+use crate::{Land, Threshold, ThresholdError};
 
 /// What is fixed when a world is created.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,7 +34,7 @@ pub struct ConfigError {
 #[serde(deny_unknown_fields)]
 struct File {
     name: String,
-    regions: Spanned<[u32; 2]>,
+    regions: Spanned<Vec<u32>>,
     region_side_m: Spanned<f64>,
     threshold: Spanned<f64>,
     avatar_grace_ms: Option<Spanned<u32>>,
@@ -59,7 +59,9 @@ impl World {
         let file: File = toml::from_str(text)
             .map_err(|bad| error(bad.span().unwrap_or_default(), bad.message()))?;
 
-        let [columns, rows] = *file.regions.get_ref();
+        let [columns, rows] = file.regions.get_ref()[..] else {
+            return Err(error(file.regions.span(), "`regions` has two numbers: [columns, rows]"));
+        };
         if !(1..=Land::MAX_REGIONS).contains(&columns.saturating_mul(rows)) {
             return Err(error(file.regions.span(), "a land has from 1 to 65,536 regions"));
         }
@@ -68,10 +70,7 @@ impl World {
             let problem = "a region's side is at least 1 m, and the land's at most 2,000 km";
             return Err(error(file.region_side_m.span(), problem));
         }
-        // Taken from the text where that is plain, since a float can't hold every decimal.
-        let threshold = text[file.threshold.span()]
-            .parse::<Threshold>()
-            .or_else(|_| file.threshold.get_ref().to_string().parse::<Threshold>())
+        let threshold = read_threshold(&text[file.threshold.span()], *file.threshold.get_ref())
             .map_err(|bad| error(file.threshold.span(), &bad.to_string()))?;
         let avatar_grace_ms = match file.avatar_grace_ms {
             None => Self::DEFAULT_AVATAR_GRACE_MS,
@@ -96,6 +95,14 @@ impl World {
     }
 }
 
+/// A float can't hold every decimal. So a number's `value` counts only if it has all the digits of its `text`.
+fn read_threshold(text: &str, value: f64) -> Result<Threshold, ThresholdError> {
+    let mantissa = text.split(['e', 'E']).next().unwrap_or(text);
+    let digits = String::from_iter(mantissa.chars().filter(char::is_ascii_digit));
+    let is_exact = digits.trim_matches('0').len() <= f64::DIGITS as usize;
+    if is_exact { value.to_string().parse() } else { text.parse() }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -110,9 +117,21 @@ mod tests {
     }
 
     #[test]
+    fn a_threshold_may_be_written_as_any_toml_number() {
+        for same in ["2e-2", "+0.02", "0.0_2", "0.0200000000000000000000", "20.0000000000000000E-3"]
+        {
+            assert_eq!(World::from_toml(&TOWN.replace("0.02", same)), World::from_toml(TOWN));
+        }
+    }
+
+    #[test]
     fn a_mistake_is_named_with_its_line() {
         for (good, bad, line, words) in [
             ("[4, 2]", "[0, 2]", 2, "65,536 regions"),
+            ("[4, 2]", "[4, 2, 3]", 2, "two numbers"),
+            ("[4, 2]", "[4]", 2, "two numbers"),
+            ("0.02", "0.0200000000000000001", 4, "12 places"),
+            ("0.02", "2.00000000000000001e-2", 4, "12 places"),
             ("256", "0.1", 3, "at least 1 m"),
             ("256", "'wide'", 3, "invalid type"),
             ("0.02", "-0.02", 4, "plain decimal"),

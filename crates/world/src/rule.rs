@@ -16,7 +16,9 @@ pub struct Threshold {
 
 /// Text that is no legal threshold.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the threshold must be a plain decimal from 0.000000000001 to 1000000, not `{0}`")]
+#[error(
+    "the threshold must be a plain decimal from 0.000000000001 to 1000000, to at most 12 places, not `{0}`"
+)]
 pub struct ThresholdError(String);
 
 /// How far an object is seen: the greatest whole squared distance, in mm², that passes the rule.
