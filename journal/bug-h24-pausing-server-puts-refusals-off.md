@@ -10,11 +10,12 @@ State: fixed.
    Now only a read of the object goes, and the change follows once that has found it (`gateway/src/detour.rs`).
 2. A search that met a region which had just lost its owner waited there, and met the next pause when it went on. Now it skips that region, and tries it again later.
 3. Nothing was refused [while any region was electing](bug-w16-short-silence-counts-as-a-stop.md), and one nearly always was. Now a refusal waits only for the elections that were under way when it was first put off.
-4. At each pause the gateway's own server was in a minority. Whenever it was back in touch, it began to count every region's 5 s afresh. Now it does so only once in each outage of a region.
+4. At each pause the gateway's own server was in a minority. Whenever it was back in touch, it began to count every region's 5 s afresh. After an absence of 5 s or more it still does.
+   After a shorter one it does so only once in each outage of a region, and not for a region that had stopped already.
 
-The slowest refusal of that case now takes about 9 s, the region's 5 s included.
+The slowest refusal of that case now takes about 6 s, the region's 5 s included.
 
-**Tests.** `a_server_that_keeps_pausing_does_not_put_refusals_off`, in `proof/simulator/src/simulation/stories/stopped_regions.rs`, and `a_server_that_keeps_losing_touch_with_the_others_still_refuses_for_a_stopped_region`, in `gateway/src/tests.rs`.
+**Tests.** `a_server_that_keeps_pausing_does_not_put_refusals_off`, in `proof/simulator/src/simulation/stories/stopped_regions.rs`, and `a_server_that_keeps_losing_touch_with_the_others_still_refuses_for_a_stopped_region` and the one after it, in `gateway/src/tests.rs`.
 
 **Cost.** A change whose object is found by a search takes one commit more.
 

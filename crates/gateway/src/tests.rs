@@ -377,10 +377,26 @@ fn a_server_that_keeps_losing_touch_with_the_others_still_refuses_for_a_stopped_
     for second in 0..=8 {
         assert_eq!(stage.front.replies, [], "after {second} s");
         if second % 3 == 0 && second > 0 {
-            stage.gateway.forget_outages();
+            stage.gateway.forget_outages(stage.now, Moment(0) + Duration::from_secs(second - 2));
         }
         let [] = stage.flush();
         stage.now = stage.now + Duration::from_secs(1);
     }
     assert_eq!(stage.front.replies, [(1, false)]);
+}
+
+/// After a long one, the region may have been running for a while.
+#[test]
+fn a_region_that_had_stopped_is_given_its_time_again_only_after_a_long_absence() {
+    for (absence_s, replies) in [(2, 2), (60, 1)] {
+        let mut stage = Stage::new(Some(LAND.home_of(PARENT)));
+        stage.outlast_the_stop();
+        stage.front.stopped = Some(LAND.home_of(PARENT));
+        let cut_off_since = stage.now;
+        stage.now = stage.now + Duration::from_secs(absence_s);
+        stage.gateway.forget_outages(stage.now, cut_off_since);
+        stage.submit(2, PARENT, Edit::Create(Pose::default(), Data::default()));
+        let [] = stage.flush();
+        assert_eq!(stage.front.replies.len(), replies, "after {absence_s} s");
+    }
 }

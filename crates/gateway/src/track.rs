@@ -154,6 +154,15 @@ impl Pending {
     }
 }
 
+/// A question that a track asks of its own accord, while it keeps its operations back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Errand {
+    /// Where its first change's parent is, before any region has asked for that.
+    FirstSearch,
+    /// Where its own object is.
+    Probe,
+}
+
 #[derive(Debug)]
 pub(crate) struct Track {
     pub subject: Subject,
@@ -163,10 +172,7 @@ pub(crate) struct Track {
     pub is_told: bool,
     /// The same for the region that it goes back to after a search.
     pub was_told: bool,
-    /// Whether its search for a parent is one that no region has asked for.
-    is_first_search: bool,
-    /// Whether it only asks where its object is, and keeps its operations back until it knows.
-    pub is_probing: bool,
+    pub errand: Option<Errand>,
     /// Whether another writer moves the object too, and the newest version that it was followed to.
     pub is_contested: bool,
     pub chased: Version,
@@ -184,8 +190,7 @@ impl Track {
             region: guess,
             is_told: false,
             was_told: false,
-            is_first_search: false,
-            is_probing: false,
+            errand: None,
             is_contested: false,
             chased: Version(0),
             queue: SmallVec::new(),
@@ -262,10 +267,15 @@ impl Track {
         let stop = detour.next(now, land, &clues, may_tour, clients);
         if let Stop::Likely(region) | Stop::Unlikely(region) = stop {
             (self.region, self.is_told) = (region, false);
-            self.is_probing =
+            let needs_probe =
                 self.sought().is_none() && self.queue.iter().any(Pending::is_refusable_change);
+            self.errand = needs_probe.then_some(Errand::Probe);
         }
         stop
+    }
+
+    pub fn is_probing(&self) -> bool {
+        self.errand == Some(Errand::Probe)
     }
 
     /// Whether no region has told it of any version of its object.
@@ -309,7 +319,7 @@ impl Track {
                 };
             requests.push(Request::new(writer.id, search));
             return 1;
-        } else if let (true, Subject::Object(id)) = (self.is_probing, self.subject) {
+        } else if let (true, Subject::Object(id)) = (self.is_probing(), self.subject) {
             requests.push(Request::new(writer.id, Operation::Read(id)));
             return 1;
         }
@@ -349,12 +359,13 @@ impl Track {
     pub fn begin_first_search(&mut self, first: RegionId) {
         let Some((_, lead)) = self.queue.first_mut().and_then(Pending::parent) else { return };
         *lead = Lead::SoughtFor(std::mem::replace(&mut self.region, first));
-        (self.was_told, self.is_first_search) = (std::mem::take(&mut self.is_told), true);
+        self.was_told = std::mem::take(&mut self.is_told);
+        self.errand = Some(Errand::FirstSearch);
     }
 
     /// Ends such a search, if it is on one. The child's region may well have the parent.
     pub fn give_up_first_search(&mut self, writer: &mut Writer) -> bool {
-        let is_given_up = self.is_first_search;
+        let is_given_up = self.errand == Some(Errand::FirstSearch);
         if is_given_up {
             self.end_search(writer, Lead::Unknown);
         }
@@ -381,7 +392,7 @@ impl Track {
 
     /// Takes what has been found out about that parent back to the child's region.
     pub fn end_search(&mut self, writer: &mut Writer, found: Lead) {
-        self.is_first_search = false;
+        self.errand = None;
         let Some((_, lead)) = self.queue.first_mut().and_then(Pending::parent) else { return };
         if let Lead::SoughtFor(region) = std::mem::replace(lead, found) {
             (self.region, self.is_told) = (region, self.was_told);
@@ -391,7 +402,7 @@ impl Track {
 
     /// A copy of the first `count` operations may take effect without the gateway hearing of it.
     pub fn doubt(&mut self, count: usize) {
-        let count = if self.sought().is_some() || self.is_probing { 0 } else { count };
+        let count = if self.sought().is_some() || self.is_probing() { 0 } else { count };
         self.queue[..count].iter_mut().for_each(|pending| pending.is_in_doubt = true);
     }
 
