@@ -247,11 +247,14 @@ mod tests {
             (shipment, courier.unconfirmed_bytes())
         };
         assert_eq!(dispatch_at(0, &region).1, 1_000_000);
+        let mut neighbour = Region::new(RegionId(0), land);
         for seconds in [3, 6] {
             let (shipment, held_bytes) = dispatch_at(seconds, &region);
             assert_eq!((shipment.carried_bytes(), held_bytes), (5000, 0));
+            let admit = Command::Admit(shipment).encode();
+            neighbour.apply(&Entry::encode(Stamp(0), &admit), &mut Unheard);
         }
-        let confirm = Command::Confirm { target: RegionId(0), admitted: 5 };
+        let confirm = Command::Confirm(neighbour.tally_for(region.id()));
         region.apply(&Entry::encode(Stamp(0), &confirm.encode()), &mut Unheard);
         assert_eq!(dispatch_at(6, &region).1, 995_000);
     }

@@ -315,7 +315,7 @@ impl<E: Effects> Commit<'_, E> {
     ) {
         let mut group = self.forest.take_group(root);
         if self.rules.are_since_5() {
-            group.limit_strangers();
+            group.limit_strangers(self.rules);
         }
         group.limit_receipts();
         RecentEvents::limit_group(group.0.iter_mut().map(|(_, record)| &mut record.events));

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Departure, InGroup, MAX_PLAYER_RECEIPTS, Transition, anchor::Anchor, forest::Forest,
-    receipts::FEW_RECEIPTS, record::Record,
+    format::Rules, receipts::FEW_RECEIPTS, record::Record,
 };
 
 /// A root, and all that hangs from it. Each object is followed at once by its own descendants.
@@ -110,21 +110,22 @@ impl Group {
 
     /// Keeps many accounts from weighing a vehicle down with refusals on each of its parts. If there
     /// are too many, those of each player that has left more than a few are folded into one on each part.
-    pub fn limit_strangers(&mut self) {
+    pub fn limit_strangers(&mut self, rules: Rules) {
         const MAX_REFUSALS: usize = 4 * MAX_PLAYER_RECEIPTS;
         if self.0.iter().map(|(_, it)| it.receipts.of_players()).sum::<usize>() <= MAX_REFUSALS {
             return;
         }
+        let is_claimable = |it: &Record| it.control().is_claimable && rules.are_since_6();
         let mut counts = BTreeMap::<_, usize>::new();
         let records = self.0.iter().map(|(_, it)| it);
-        for player in records.flat_map(|it| it.receipts.strangers(it.control().is_claimable)) {
+        for player in records.flat_map(|it| it.receipts.strangers(is_claimable(it))) {
             *counts.entry(player).or_default() += 1;
         }
         if counts.values().sum::<usize>() > MAX_REFUSALS {
             counts.retain(|_, count| *count > FEW_RECEIPTS);
             let players = counts.into_keys().collect();
             for (_, record) in &mut self.0 {
-                record.receipts.fold_strangers(&players, record.control().is_claimable);
+                record.receipts.fold_strangers(&players, is_claimable(record));
             }
         }
     }
