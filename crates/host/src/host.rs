@@ -5,6 +5,7 @@ mod leaders;
 mod log;
 mod membership;
 pub(crate) mod search;
+mod tallies;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -61,6 +62,8 @@ pub struct Host {
     timeouts: TimeoutClock,
     lateness: Lateness,
     outlier: Outlier,
+    /// Until then this server has only just been found slow, and puts off all the work that it can.
+    handing_over_until: Moment,
     /// The hybrid logical clock: at least the wall clock, and every stamp heard of.
     clock: Stamp,
     wall_clocks: WallClocks,
@@ -78,6 +81,10 @@ pub struct Host {
     are_runs_noted: bool,
     /// The runs that it may have no note of, though changes in them have just been proposed.
     runs_to_note: BTreeMap<RegionId, Run>,
+    /// The number of the last forced recovery that it has heard of, or 0.
+    last_recovery: u32,
+    /// What that was when two regions were last found at odds, by any server.
+    out_of_step_since: Option<u32>,
     handoff_window: Window,
     successions: Successions,
     /// For each region, the owner as last heard.
@@ -157,6 +164,7 @@ impl Host {
             timeouts: TimeoutClock::new(now),
             lateness: Lateness::new(now, timing::STEP),
             outlier: Outlier::default(),
+            handing_over_until: now,
             clock: newest_stamp(&stored),
             wall_clocks: WallClocks::default(),
             mesh: Mesh::new(settings.me, settings.incarnation),
@@ -168,6 +176,8 @@ impl Host {
             owned: BTreeMap::new(),
             are_runs_noted: false,
             runs_to_note: BTreeMap::new(),
+            last_recovery: 0,
+            out_of_step_since: None,
             handoff_window: Window::default(),
             successions: Successions::default(),
             ownerless: BTreeSet::new(),
@@ -239,6 +249,7 @@ impl Host {
     pub fn handle_history(&mut self, history: &History) {
         self.are_runs_noted = false;
         for (region, number) in history.recoveries() {
+            self.last_recovery = self.last_recovery.max(number);
             self.replicas.set_last_recovery(region, number);
         }
     }
@@ -301,7 +312,10 @@ impl Host {
                 for (region, owner) in owners {
                     self.ownerless.remove(&region);
                     if self.owners[region.index()].replace(owner) != Some(owner) || are_new {
-                        self.owned.values_mut().for_each(|owned| owned.courier.start_over(region));
+                        for owned in self.owned.values_mut() {
+                            owned.courier.start_over(region);
+                            owned.tallies_due.insert(region);
+                        }
                         self.next_tick = now;
                     }
                 }
@@ -425,6 +439,10 @@ impl Host {
         }
     }
 
+    fn is_handing_over(&self) -> bool {
+        self.now < self.handing_over_until
+    }
+
     fn hurry(&mut self) {
         let now = self.timeouts.real_now();
         (self.hurried_until, self.next_slot, self.next_write) = (now + timing::HURRY, now, None);
@@ -453,6 +471,7 @@ impl Host {
         self.handoff_window.used_bytes =
             self.owned.values().map(|it| it.courier.unconfirmed_bytes()).sum();
         with_handoffs.into_iter().for_each(|region| self.dispatch_handoffs(region));
+        self.send_tallies();
         for (servers, call) in roll_calls {
             let ask = |to| self.send(to, Message::Front(ForFront::RollCall(call.clone())));
             servers.into_iter().for_each(ask);
@@ -484,6 +503,10 @@ impl Host {
             }
             _ => {}
         }
+        if is_slow && !was_slow {
+            self.handing_over_until = self.now + timing::HANDING_OVER_WHEN_SLOW;
+        }
+        self.replicas.defer_snapshots(self.is_handing_over());
         let health = if is_slow { Health::Slow } else { self.presence.health };
         let host_busy = self.lateness.busy();
         self.mesh.beat(Presence {
@@ -511,6 +534,7 @@ impl Host {
         self.reach.is_majority = self.map.compare_to_half(is_in_reach).is_gt();
         self.replicas.handle_reachable(reachable.iter().copied());
         self.reachable = reachable;
+        self.tell_if_out_of_step();
         let is_unready = |it: &Presence| it.health < Health::OnProbation || !it.loading.is_empty();
         let unready = peers.iter().filter(|(.., said)| is_unready(said));
         self.replicas.set_unready(unready.map(|(id, ..)| *id));
@@ -603,7 +627,7 @@ impl Host {
     fn send(&mut self, to: ServerId, message: Message) {
         if to == self.settings.me {
             self.receive(to, self.clock, message)
-        } else if self.may_exchange(to, &message) {
+        } else if self.may_exchange(to, &message) && !self.is_spared(to, &message) {
             self.mesh.send(to, message)
         }
     }
@@ -627,6 +651,10 @@ impl Host {
                 self.rush(region, command, quarry)
             }
             Message::Host(ForHost::Search(region, search)) => self.search(region, search),
+            Message::Host(ForHost::Tallies(tallies)) => self.check_tallies(tallies),
+            Message::Host(ForHost::OutOfStep { last_recovery }) => {
+                self.stop_until_recovered(last_recovery)
+            }
             Message::Host(ForHost::Propose(region, command)) => {
                 self.enqueue(region, &command, false)
             }
@@ -654,6 +682,9 @@ impl Host {
 
     fn serve_mirror(&mut self, server: ServerId, request: ToPublisher) {
         match request {
+            // The mirror asks again, and by then there may be no region left to send it.
+            ToPublisher::Subscribe { .. } if self.replicas.is_relieved(server) => {}
+            ToPublisher::Subscribe { .. } if self.is_handing_over() && !self.owned.is_empty() => {}
             ToPublisher::Subscribe { subscription, revision, interest } => {
                 let regions = open_regions(&self.owned, &self.regions);
                 self.publisher.subscribe(server, (subscription, revision, interest), regions);

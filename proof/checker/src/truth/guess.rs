@@ -169,7 +169,7 @@ impl Guess {
         };
         (self.scheduled, self.allowance) = (change.scheduled, change.allowance);
         (self.author, self.is_unasked) = (change.player.as_ref().map(|it| it.avatar), false);
-        self.is_undone |= change.answer == Answer::Undone;
+        self.is_undone |= matches!(change.answer, Answer::Undone { .. });
         self.complete = self.complete.max(Some(change.scheduled));
         self.progress.retain(|(writer, _)| *writer != change.writer);
         if change.is_open() {
@@ -198,6 +198,16 @@ impl Guess {
     pub fn restored(&self, at: Time) -> Self {
         let (allowance, step, loss) = Default::default();
         Self { scheduled: at, is_unasked: true, allowance, step, loss, ..self.clone() }
+    }
+
+    /// It is restored `at` some time, and loses its parent in the same entry.
+    pub fn restored_as_orphan(&self, at: Time) -> Vec<Self> {
+        let restore = |it: Self| match it.is_present() {
+            true => it.restored(at),
+            // Only a deletion of its parent may do that, which is checked later.
+            false => Self { step: it.step.clone(), loss: it.loss.clone(), ..it.restored(at) },
+        };
+        self.orphaned().into_iter().map(restore).collect()
     }
 
     /// The same with another number for its term of control, if it has one.
