@@ -39,11 +39,14 @@ An attack on the first version found five holes, each on real processes.
 - The servers that gave way were told to empty their folders, though they may have the only copies of some regions. They are now told to wait until every region runs, and what to do otherwise.
 - A server that had been given up started a dispute when the directory was next lost.
 
+A later attack found a sixth. A note was made only if the region had restarted *more* often than at the last one. If the servers were restored and the directory wasn't, the last note could be of a past with more restarts, and no more were made.
+A recovery from elsewhere then set 100 of 100 acknowledged objects aside. Now any run that differs from the last note's gets a note.
+
 ## Tests
 
 - `cli/tests/operating/histories.rs` has the three cases on real processes, each with the way out.
 - `directory/src/member/tests/disputes.rs` has their variants in virtual time, and ledgers of format 2.
-- `placement/tests/history.rs` plays 20,000 random stories of restores, restarts, changes, recoveries and meetings. A change may leave the world only through a recovery whose side had heard of its run. Servers may stop only if both sides have something to lose.
+- `placement/tests/history.rs` has the past with more restarts. It also plays 20,000 random stories of restores, restarts, changes, recoveries and meetings. A change may leave the world only through a recovery whose side had heard of its run. Servers may stop only if both sides have something to lose.
 
 ## The cost
 

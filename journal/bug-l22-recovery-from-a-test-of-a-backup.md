@@ -27,7 +27,7 @@ Servers that were really off disprove nothing, even if they have run again since
 
 - All times are those of the cluster's middle clock.
 - A server whose clock reads less than its own last sighting lists no time for a recovery.
-- A process that was paused notes nothing for 2 s, since it still seems to hear regions that have stopped.
+- A process that was paused, or whose machine was suspended, notes nothing for 2 s, since it still seems to hear regions that have stopped.
 
 Our first fix had the tested folder's server ask the directory which regions were running, just before it joined. It failed whenever the folder came in a power cut, or while the directory was down.
 We didn't use the stamps in the regions' logs. They are read only after a server has saved the directory's history, and one fast clock keeps them ahead for hours.
@@ -50,4 +50,5 @@ Take two stories. In the first, server 0 dies at noon and the others at one. Ser
 When the three folders meet at three, they hold the same bytes in both stories. In the first the operator has given up that hour's changes, and the world must go on. So it does in both.
 
 A wrong clock can turn either story into the other in the same way. If the test's clock reads three when it is half past twelve, its recovery stands. If server 0's reads half past twelve when it is two, a true recovery is doubted, which halts servers and loses nothing.
-A recovery also stands if it lists no time, or if the live world lost its power within half a minute of it, before its sightings were on disk. Whenever one stands, the other copies are kept for `meridian salvage`, and the status counts them.
+A recovery also stands if it lists no time, or if the live world lost its power within half a minute of it, before its sightings were on disk.
+So it does if every disk of that time has since been replaced, and the world has made no note since. Whenever one stands, the other copies are kept for `meridian salvage`, and the status counts them.

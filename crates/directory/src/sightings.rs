@@ -71,7 +71,11 @@ impl Sightings {
 
     /// Notes which of the regions of `land` are `heard` just now.
     pub fn look(&mut self, now: Moment, time_of_day: Stamp, land: Land, heard: &HashSet<RegionId>) {
-        let unbroken = self.last_look.filter(|last| now - last.at <= STALL);
+        // The steady clock stands still while a machine is suspended.
+        let unbroken = self.last_look.filter(|last| {
+            let by_day = Duration::from_micros(time_of_day.0.abs_diff(last.time_of_day.0));
+            by_day.max(now - last.at) <= STALL
+        });
         let awake_since = unbroken.map_or(now, |last| last.awake_since);
         self.last_look = Some(Look { at: now, time_of_day, awake_since });
         if now - awake_since < ECHO || heard.is_empty() {

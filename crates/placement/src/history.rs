@@ -45,7 +45,7 @@ pub struct ForcedRecovery {
 pub struct Run {
     /// The number of the last forced recovery that its log has been through, or 0.
     pub lineage: u32,
-    /// Rises with each restart.
+    /// Rises with each restart, but falls if its copies are put back from backups.
     pub restarts: u64,
 }
 
@@ -74,8 +74,14 @@ pub struct History {
 /// When a region acknowledged a change. Changes before any restart or setback need no note.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Note {
-    restarts: u64,
+    /// The most of any note before it too. With the next two, it makes a later note the greater.
+    #[serde(default)]
+    most_restarts: u64,
     setbacks: u32,
+    /// One more than that of the note which it replaces.
+    #[serde(default)]
+    number: u32,
+    restarts: u64,
     /// Random, since a world that is put back from a backup counts the same numbers again.
     id: u64,
 }
@@ -149,9 +155,13 @@ impl History {
     pub fn note_change(&mut self, region: RegionId, run: Run, id: u64) {
         self.last_built_on = self.last_built_on.max(self.last_number());
         let last = self.changes.get(&region).and_then(|it| it.get(&run.lineage));
+        let last = last.copied().unwrap_or_default();
         let (restarts, setbacks) = (run.restarts, self.setbacks);
-        if (restarts, setbacks) > last.map_or((0, 0), |it| (it.restarts, it.setbacks)) {
-            let note = Note { restarts, setbacks, id };
+        // The last note may be of a past that a restore has undone, and that had more restarts.
+        if (restarts, setbacks) != (last.restarts, last.setbacks) {
+            let most_restarts = restarts.max(last.most_restarts);
+            let number = last.number.saturating_add(1);
+            let note = Note { most_restarts, setbacks, number, restarts, id };
             self.changes.entry(region).or_default().insert(run.lineage, note);
             self.note_ids.insert(id);
         }
@@ -165,10 +175,8 @@ impl History {
         }
         self.add_setback();
         for &region in regions {
-            let lineage = self.last_recovery_of(region);
-            let last = self.changes.get(&region).and_then(|it| it.get(&lineage));
-            let restarts = last.map_or(0, |it| it.restarts);
-            self.note_change(region, Run { lineage, restarts }, recovery.id);
+            let run = Run { lineage: self.last_recovery_of(region), restarts: 0 };
+            self.note_change(region, run, recovery.id);
         }
     }
 

@@ -44,6 +44,29 @@ fn of_two_recoveries_that_were_both_built_on_neither_gives_way() {
     assert_eq!(other.compare(&recovered(1)), Comparison::Overruling);
 }
 
+/// The servers were put back from backups, and the directory wasn't.
+#[test]
+fn notes_go_on_after_a_past_with_more_restarts_has_been_undone() {
+    let run = |restarts| Run { lineage: 0, restarts };
+    let mut undone = grown_onto(&[1, 2, 3]);
+    undone.note_change(REGION, run(9), 1);
+    let mut backup = undone.clone();
+    backup.note_change(REGION, run(2), 2);
+    let mut forced = backup.clone();
+    forced.add_recovery(ForcedRecovery { id: 7, regions: vec![REGION], ..Default::default() });
+
+    for (restarts, has_setback, verdict) in [
+        (2, false, Comparison::NothingNew),
+        (3, false, Comparison::Overruling),
+        (2, true, Comparison::Overruling),
+    ] {
+        let mut live = backup.clone();
+        has_setback.then(|| live.add_setback());
+        live.note_change(REGION, run(restarts), 3);
+        assert_eq!(live.merged_with(&undone).compare(&forced), verdict);
+    }
+}
+
 #[test]
 fn old_copies_are_passed_over_unless_they_restarted_and_took_changes() {
     let (old, forced) = (grown_onto(&[1, 2, 3]), with_change(recovered(1), 1, 1));

@@ -50,7 +50,7 @@ pub struct Process {
     /// The regions that it hears then.
     pub heard: HashSet<RegionId>,
     pub clock_error_s: i64,
-    started: Moment,
+    pub started: Moment,
     reporter: Reporter,
     candidate: Candidate,
     ledger_seen: Revision,

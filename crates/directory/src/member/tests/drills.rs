@@ -1,6 +1,6 @@
 //! A recovery is forced in a test of a backup, and its folder then meets the world that ran on.
 
-use std::{collections::BTreeMap, fs};
+use std::{collections::BTreeMap, fs, time::Duration};
 
 use super::{
     cluster::{Cluster, REGION, in_any_order},
@@ -108,6 +108,23 @@ fn servers_that_have_just_woken_disprove_nothing_by_what_they_still_seem_to_hear
         cluster.start(0);
         check_recovery_stands(cluster);
     });
+}
+
+#[test]
+fn nor_do_those_whose_steady_clocks_stood_still_meanwhile() {
+    let cluster = &mut Cluster::found(1, 3);
+    let paused_at = cluster.now + Duration::from_secs(5);
+    drill(cluster, true);
+    let pause = cluster.now - paused_at;
+    for machine in 1..3 {
+        let process = cluster.process(machine);
+        process.started = process.started + pause;
+    }
+    cluster.run(2);
+    (1..3).for_each(|machine| cluster.process(machine).heard.clear());
+    cluster.run(5);
+    cluster.start(0);
+    check_recovery_stands(cluster);
 }
 
 #[test]
