@@ -19,5 +19,7 @@ Every property test passed with `PROPTEST_CASES=12800`, which is 50 times the us
 | The Rust SDK's tests | No client is out of touch for a grace of 4 s | Only the tests of the grace and of faults have that one. |
 | `a_cluster_that_stays_away…`, `only_a_trusted_server_is_spoken_to` | A running server answers within 1 or 2 s | They wait for it. |
 
+One later failure was the embedded directory's. A test restarted it while another test was starting a process, which for a moment shared its lock, so its folder was "in use". It now gives up its lock and its port outright, and has a test for the lock.
+
 **What stays as it is.** A random seed or case that fails has found a bug, so they stay random. A property test saves such a case in a `proptest-regressions` file, which [is to be committed](../CONTRIBUTING.md#testing).
 The Rust SDK's tests of faults keep their grace of 4 s, since a failover that used it up would be a bug. `pauses_are_survived` failed once on an overloaded machine, and its output was lost. It has not failed since.

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use meridian_backup::Backup;
-use meridian_directory::lock_folder;
+use meridian_directory::{lock_folder, world_of_folder};
 use meridian_region::{Contents, Region, Unheard};
 use meridian_replication::Disk;
 use meridian_world::Land;
@@ -37,7 +37,10 @@ pub fn run(Args { data, file, all, console }: Args) -> anyhow::Result<()> {
              running server's folder. In any other, copies that were set aside may be missing."
         );
     }
-    let world = console.open()?.status()?.world;
+    let world = match world_of_folder(&data) {
+        Some(world) => world,
+        None => console.open()?.status()?.world,
+    };
     let (mut backup, mut copies) = (Backup::default(), 0);
     let in_use = if all { 0 } else { stored.copies().count() - stored.kept_copies().count() };
     for (snapshot, entries) in stored.copies().skip(in_use) {

@@ -4,12 +4,18 @@
 
 use std::path::Path;
 
-use meridian_world::ServerId;
+use meridian_world::{ServerId, World};
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, Ledger, folder, tenure::Tenure};
 
 const FILE: &str = "membership.json";
+
+/// The world that the server's folder `data` belongs to, if it still says so.
+pub fn world_of_folder(data: &Path) -> Option<World> {
+    let (cache, _) = folder::load::<Cache>(&data.join(FILE)).ok()??;
+    Some(cache.ledger.world)
+}
 
 /// The last ledger that listed this very folder, and under which id.
 #[derive(Clone, Serialize, Deserialize)]

@@ -27,6 +27,7 @@ mod status;
 mod store;
 mod tenure;
 
+pub use cache::world_of_folder;
 pub use directory::Directory;
 pub use error::Error;
 pub use folder::lock_folder;

@@ -140,6 +140,7 @@ fn changes_on_copies_that_a_forgotten_recovery_passed_over_stay_until_the_operat
 
     give_up_the_first_server(&mut stage);
     assert_eq!(objects(&stage), [1, 3]);
+    cut_power(&mut stage);
     stage.run("salvage --all aside given-up.jsonl").unwrap();
     assert_says(&fs::read_to_string(path(&stage, "given-up.jsonl")).unwrap(), r#""id":2,"#);
 }

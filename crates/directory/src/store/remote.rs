@@ -4,6 +4,7 @@ use std::{
     fs::File,
     io::{self, BufRead, BufReader, Read},
     net::{Shutdown, SocketAddr, TcpListener, TcpStream, ToSocketAddrs},
+    os::fd::OwnedFd,
     path::Path,
     sync::{
         Arc,
@@ -63,7 +64,7 @@ pub struct EmbeddedService {
     address: SocketAddr,
     is_stopping: Arc<AtomicBool>,
     acceptor: Option<JoinHandle<()>>,
-    _lock: File,
+    lock: File,
 }
 
 impl EmbeddedService {
@@ -75,7 +76,7 @@ impl EmbeddedService {
         address: SocketAddr,
         secret: Option<&[u8; 32]>,
     ) -> Result<Self, Error> {
-        let _lock = lock_folder(folder)?;
+        let lock = lock_folder(folder)?;
         let store = Arc::new(Embedded::open(folder)?);
         let cannot_listen = |problem| Error::CannotListen { address: address.to_string(), problem };
         let listener = TcpListener::bind(address).map_err(cannot_listen)?;
@@ -84,9 +85,13 @@ impl EmbeddedService {
         let acceptor = thread::spawn({
             let is_stopping = is_stopping.clone();
             let tls = secret.map(|secret| tls_for(secret).0);
-            move || accept(&listener, tls.as_ref(), &store, &is_stopping)
+            move || {
+                accept(&listener, tls.as_ref(), &store, &is_stopping);
+                // A child process that is just being started shares the socket, so closing it won't do.
+                _ = TcpStream::from(OwnedFd::from(listener)).shutdown(Shutdown::Both);
+            }
         });
-        Ok(Self { address, is_stopping, acceptor: Some(acceptor), _lock })
+        Ok(Self { address, is_stopping, acceptor: Some(acceptor), lock })
     }
 
     /// Where it listens.
@@ -102,6 +107,8 @@ impl Drop for EmbeddedService {
         if TcpStream::connect_timeout(&self.address, PATIENCE).is_ok() {
             let _ = self.acceptor.take().map(JoinHandle::join);
         }
+        // Such a child shares the lock too.
+        _ = self.lock.unlock();
     }
 }
 
@@ -249,6 +256,14 @@ mod tests {
     use super::*;
 
     const SECRET: [u8; 32] = [1; 32];
+
+    #[test]
+    fn one_that_has_stopped_gives_up_its_folder_though_a_child_process_shares_its_files() {
+        let folder = tempfile::tempdir().unwrap();
+        let start = || EmbeddedService::start(folder.path(), "127.0.0.1:0".parse().unwrap(), None);
+        let _shared = start().unwrap().lock.try_clone().unwrap();
+        start().unwrap();
+    }
 
     #[test]
     fn strangers_in_mid_handshake_keep_nobody_out_and_are_dropped_however_they_trickle() {
