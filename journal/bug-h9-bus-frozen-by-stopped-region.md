@@ -28,9 +28,9 @@ While such a change waits, no new excursion begins under its object. Without tha
 - *One instant.* The ancestors don't change until 3 s after the departure, and the verdict is stamped within 2 s. So the anchor is true at the verdict's stamp, and the change has the outcome that it would have had with both groups in one region.
 - *No cycles.* Until its excursion ends the crate is in no region's table, so nothing can be hung on it.
 - *A refusal has no effect.* After the 3 s, a change to the old group is judged twice, with the stand-ins and without them. It is made only if both agree, and with the stand-ins in place. So the crate still fits if it comes back,
-  no player's right was exceeded, and the crate is deleted or detached exactly as if it had never left.
+  no player's right was exceeded, and the crate is detached exactly as if it had never left.
 - *Viewers.* Feeds tell of the crate's departure, on the bus, and next of the crate on the ship or back on the bus. There is no other state.
-  If a mirror hears of a change to the bus before it hears of the crate, it counts the crate as [a late child](bug-w3-deleted-parent-stays.md). The bus is kept up to date while it is in sight, and doesn't leave a set that has the crate.
+  If a mirror hears of a change to the bus before it hears of the crate, it counts the crate as [a late child](bug-w3-deleted-parent-stays.md). The bus is kept up to date, and doesn't leave a set that has the crate.
   A region that only passes the crate on dates its news by the first departure. With a later date, a mirror believed the anchor's old layer, and dropped the crate (`50001492 --hostile --links internet`, at cdd2722).
 - *A lost word does no harm.* An absence that outlives its excursion only keeps room. A region looks for its absent children at roll calls, and whenever a change waits for one.
 - *Forced recovery.* A crate that a census restores from an outbox goes back to its bus. If the bus or the absence was lost, it is detached where it was.
@@ -39,8 +39,7 @@ While such a change waits, no new excursion begins under its object. Without tha
 **What still needs the stopped region.** The crate itself does. So does a change whose outcome depends on whether the crate is on the bus, such as hanging the bus where the crate would be a ninth level. That is refused as `UNAVAILABLE`.
 No design can answer it: the ship's region may have acknowledged the attachment just before it stopped, or may be about to refuse it, and both look the same from outside.
 
-For the same reason, a viewer that holds both keeps the bus, as it was last seen, if that is deleted or goes out of sight while the crate is in doubt. Take two runs. In one, the ship's region stops before it has the crate. In the other it commits the attachment,
-with the crate in the viewer's sight, and stops before it has told any server that still runs. The first calls for the crate to leave with the bus. In the second that would be a leave with no cause. And no set may have the crate without the parent that it names.
+So does a change that would delete one of the crate's ancestors, or take the crate to another layer. At first those were made, and [the crate's viewers kept the deleted bus](bug-w3-deleted-parent-stays.md#a-child-that-is-in-doubt).
 
 **Failed attempt.** In the first version the ancestors didn't wait at all. Then the crate's new offset came from the bus at one moment and the ship at a later one, and the checker found such a version in 12 of 300 hostile seeds.
 A reservation in the ship's region was not built. It leaves the same doubt with the ship instead, and adds two commits to each such attachment.

@@ -6,14 +6,16 @@
 
 use std::collections::{BTreeSet, BinaryHeap};
 
-use meridian_world::{Data, Extras, Land, ObjectId, Properties, Stamp, Version};
+use meridian_world::{Data, Extras, Land, Layer, ObjectId, Properties, Stamp, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     expiry::Uptime,
     forest::Forest,
+    format::since_6,
     group::Group,
     record::{Body, Record},
+    sole_layer,
 };
 
 /// Names one departure of one child.
@@ -29,6 +31,9 @@ pub(crate) struct Absence {
     /// The stamp of the entry in which the child left, and that region's uptime then.
     pub began: Stamp,
     pub began_at: Uptime,
+    /// The [one layer](crate::sole_layer) of the versions that left, even if they are still to come back.
+    #[serde(with = "since_6")]
+    pub sole_layer: Option<Layer>,
     /// The stand-ins that still hang from the parent.
     hanging: Option<Group>,
     /// Those that have been detached or deleted meanwhile.
@@ -47,7 +52,8 @@ impl Absence {
     pub fn of(child: ObjectId, forest: &Forest, began: Stamp, began_at: Uptime) -> Self {
         let stand_ins = forest.downward(child).map(|it| (it.id, stand_in_for(it.record)));
         let hanging = Some(Group(stand_ins.collect()));
-        Self { began, began_at, hanging, parted: Vec::new() }
+        let sole_layer = sole_layer::of(forest, child);
+        Self { began, began_at, sole_layer, hanging, parted: Vec::new() }
     }
 
     /// Whether the child would still hang from its parent, if it came back now.
@@ -60,10 +66,14 @@ impl Absence {
         self.hanging.iter().flat_map(Group::ids).any(|it| it == id)
     }
 
+    /// All that have left.
+    pub fn ids(&self) -> impl Iterator<Item = ObjectId> {
+        self.hanging.iter().chain(&self.parted).flat_map(Group::ids)
+    }
+
     /// Whether it has stand-ins for just these ids. Only a forced recovery can make that false.
     pub fn stands_for(&self, ids: impl Iterator<Item = ObjectId>) -> bool {
-        let own = self.hanging.iter().chain(&self.parted).flat_map(Group::ids);
-        BTreeSet::from_iter(own) == BTreeSet::from_iter(ids)
+        BTreeSet::from_iter(self.ids()) == BTreeSet::from_iter(ids)
     }
 
     /// Does to the real records, which have come back, all that was done to their stand-ins.

@@ -38,10 +38,19 @@ pub enum Answer {
     /// The scan that was to be continued is not kept here, so it must start again. A region keeps
     /// none, and always says so. Its host then puts a page in place of this, if it has one.
     ScanNotKept(Cursor),
-    /// The last news of each object that has left the one that was named, and has not come back.
-    FormerChildren(Box<[FormerChild]>),
+    /// The news of the objects that have left the one that was named.
+    FormerChildren(Box<ChildNews>),
     /// The region that seems to have an object, or to be about to. Only a host gives it.
     Located(RegionId),
+}
+
+/// What one object knows of those that have left it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChildNews {
+    /// The last news of each that has come off, and has not come back.
+    pub former: Vec<FormerChild>,
+    /// Those that have set out for another parent, and whose versions have been on only one layer, with that layer.
+    pub absent: Vec<(ObjectId, Layer)>,
 }
 
 /// What a read has found.
@@ -89,7 +98,7 @@ impl Answer {
             Self::Merged(merged) => land.has(merged.region),
             Self::ScanPage(page) => land.has(page.next.region),
             Self::ScanNotKept(cursor) => land.has(cursor.region),
-            Self::FormerChildren(all) => all.iter().all(|it| it.fits(land)),
+            Self::FormerChildren(news) => news.former.iter().all(|it| it.fits(land)),
             Self::Touched(Ok(place)) => land.contains(*place),
             Self::Read(Some(found)) => found.world.fits(land) && land.contains(found.bounds.place),
             Self::Touched(Err(_)) | Self::Unmet | Self::Read(None) | Self::Scanned(_) => true,

@@ -17,7 +17,7 @@ use crate::{
     permit::Permit,
     plan,
     request::Attempt,
-    rights,
+    rights, stranding,
 };
 
 /// Serves a new change that [concerns a group](crate::record::Record::concerns_group), or that may
@@ -29,7 +29,7 @@ pub(crate) fn serve(commit: &mut Commit<impl Effects>, attempt: Attempt) -> Answ
         return Answer::Elsewhere(next);
     }
     let permit = match (missing_parent(commit, attempt), attempt.submission.lead) {
-        (None, _) => match judge(commit, attempt) {
+        (None, _) => match judge(commit, attempt, true) {
             Some(permit) => permit,
             None => return Answer::Elsewhere(commit.here),
         },
@@ -104,7 +104,7 @@ pub(crate) fn try_visit(
     if let Some(parent) = missing_parent(commit, attempt) {
         return follow(commit, attempt, parent).zip(visit.next_hop());
     } else if commit.recall(attempt).is_none() {
-        let permit = judge(commit, attempt)?;
+        let permit = judge(commit, attempt, false)?;
         _ = make(commit, attempt, permit, before);
     }
     None
@@ -116,9 +116,21 @@ fn scope(forest: &Forest, attempt: Attempt) -> Vec<ObjectId> {
     [attempt.id()].into_iter().chain(parent.map(|it| forest.root_of(it).id)).collect()
 }
 
+/// Judges a change, unless it must wait for an absent child. A visitor is not `at_rest`.
+fn judge<'a>(
+    commit: &mut Commit<impl Effects>,
+    attempt: Attempt<'a>,
+    at_rest: bool,
+) -> Option<Result<Permit<'a>, Refusal>> {
+    match judge_both_ways(commit, attempt)? {
+        Ok(permit) => stranding::vet(commit, attempt.id(), permit, at_rest),
+        refusal => Some(refusal),
+    }
+}
+
 /// Judges a change, unless its outcome depends on whether some absent child comes back. It must then
 /// wait, and is refused once the child seems to be held by a stopped region.
-fn judge<'a>(
+fn judge_both_ways<'a>(
     commit: &mut Commit<impl Effects>,
     attempt: Attempt<'a>,
 ) -> Option<Result<Permit<'a>, Refusal>> {

@@ -20,6 +20,7 @@ use crate::{
     recent_events::RecentEvents,
     record::Record,
     request::Attempt,
+    sole_layer,
 };
 
 /// A region, as one entry may alter it, and whoever hears of that.
@@ -203,12 +204,18 @@ impl<E: Effects> Commit<'_, E> {
     /// group now belongs elsewhere, that is handed off.
     pub fn publish(&mut self, changes: &Unpublished) {
         let Unpublished { id, ref before, sets_data, root_layer } = *changes;
+        if root_layer.is_some_and(|it| it != self.forest[id].layer()) {
+            sole_layer::note_new_layer_below(self.forest, id);
+        }
         let record = &self.forest[id];
         if record.parent().is_some() {
             let root = self.forest.root_of(id);
             let old =
                 Shape { root: root.id, bounds: root.record.bounds(), layer: root.record.layer() };
             self.forest.widen_for(id);
+            if self.rules.are_since_6() {
+                sole_layer::note_version(&mut self.forest[id]);
+            }
             let step =
                 Transition { before: *before, sets_data, ..self.forest[id].arrival(id, None) };
             return tell_of_group(self.forest, self.land, old, step, self.effects);
@@ -257,7 +264,11 @@ impl<E: Effects> Commit<'_, E> {
                 .extend(present.into_iter().filter(|it| !former.contains(it)).map(|it| (it, id)));
         }
         for (ancestor, id) in returns {
-            self.forest[ancestor].links_mut().former_children.note_gain(id, self.stamp);
+            let links = self.forest[ancestor].links_mut();
+            links.former_children.note_gain(id, self.stamp);
+            // An absence may outlive its excursion.
+            let outlived = links.absences.values_mut().filter(|it| it.includes(id));
+            outlived.for_each(|it| it.sole_layer = None);
         }
         for (ancestor, news) in news {
             self.forest[ancestor].links_mut().former_children.extend(news);
@@ -284,6 +295,9 @@ impl<E: Effects> Commit<'_, E> {
         visit: Option<Box<Visit>>,
     ) {
         self.forest.measure(root);
+        if self.rules.are_since_6() && self.forest[root].body.is_some() {
+            self.note_layers(root, before);
+        }
         let departure = self.exchange.departure_to(target, self.stamp);
         for step in self.forest.arrivals(root, departure, self.land).take_while(|_| E::HEARD) {
             let Earlier { version, pose, bounds, layer, is_visitor, .. } = before[&step.id];
@@ -296,6 +310,20 @@ impl<E: Effects> Commit<'_, E> {
         }
         if departure.is_some() {
             self.send_group(root, before[&root].bounds, target, visit);
+        }
+    }
+
+    /// Keeps track of which versions in a group have been on [only one layer](sole_layer).
+    fn note_layers(&mut self, root: ObjectId, before: &BTreeMap<ObjectId, Earlier>) {
+        let layer = self.forest.seen_layer(root);
+        for id in Vec::from_iter(self.forest.downward(root).map(|it| it.id)) {
+            let record = &mut self.forest[id];
+            if before[&id].layer != layer {
+                sole_layer::note_new_layer(record);
+            }
+            if before[&id].version != record.version {
+                sole_layer::note_version(record);
+            }
         }
     }
 
@@ -335,7 +363,10 @@ impl<E: Effects> Commit<'_, E> {
     fn hand_off(&mut self, target: RegionId, mut handoff: Handoff) {
         for (id, record) in handoff.records_mut() {
             record.events.trim(self.stamp);
-            record.links.iter_mut().for_each(|links| (links.turn, links.stay) = (None, None));
+            record
+                .links
+                .iter_mut()
+                .for_each(|links| (links.turn, links.stay, links.inquiry) = (None, None, None));
             if self.rules.are_since_4() {
                 self.passers.note_departure(id, record, self.uptime);
             }

@@ -11,7 +11,7 @@
 //! The anchor must be true when the change is made. So changes to the old ancestors [wait](crate::hold)
 //! for the outcome, which usually takes two commits. If a region stops, they wait only until the anchor
 //! is too old to be used. From then on the old group takes any change that has the same outcome
-//! whether or not the object comes back.
+//! whether or not the object comes back, and that [its viewers can be shown](crate::stranding).
 
 use meridian_world::{MAX_GROUP_DEPTH, MAX_GROUP_OBJECTS, MAX_GROUP_RADIUS_MM, ObjectId, timing};
 
@@ -24,7 +24,7 @@ use crate::{
     forest::Forest,
     former_children::FormerChildren,
     handoff::Visit,
-    hold,
+    hold, sole_layer,
 };
 
 /// Takes an attached object out of its group. The caller must send it away in the same step.
@@ -106,6 +106,9 @@ fn come_back(
         return forest.let_off(child, &commit.land);
     };
     let hangs_from = absence.is_hanging().then_some(parent);
+    if absence.sole_layer.is_none() {
+        sole_layer::note_new_layer_below(forest, child);
+    }
     absence.replay(forest);
     forest[child].links_mut().anchor = None;
     forest.relink(child, None, hangs_from);

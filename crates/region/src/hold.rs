@@ -20,6 +20,13 @@ use crate::{
 /// these limits. By then the change has been sent again, however slow commits are.
 const TURN_PATIENCE: u32 = 4;
 const TURN_MS: RangeInclusive<u32> = 100..=1000;
+/// After the usual hold, so much more silence shows that an absent child is in a region that has stopped.
+const INQUIRY_MS: u32 =
+    timing::REGION_STOPPED_AFTER.saturating_sub(timing::EXCURSION_HOLD).as_millis() as u32;
+/// The change that has waited for an inquiry comes back within this, however slow commits are. Those that
+/// were queued behind it come within the shorter time. Any later change must ask afresh.
+const RETURN_MS: u32 = 3000;
+const QUEUE_MS: u32 = 100;
 
 /// A stretch of one region's uptime.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -55,7 +62,9 @@ pub(crate) fn delays(commit: &mut Commit<impl Effects>, id: ObjectId, edit: &Edi
     let Some(links) = &commit.forest[id].links else { return false };
     let is_kept = |stay: Lease| {
         let leaves = |place| commit.land.region_at(place) != commit.here;
-        stay.holds(commit.uptime) && edit.place().is_some_and(leaves)
+        // Nothing will be attached to an object that has been deleted since.
+        let is_in_vain = commit.forest[id].body.is_none() && commit.rules.are_since_6();
+        stay.holds(commit.uptime) && !is_in_vain && edit.place().is_some_and(leaves)
     };
     links.stay.is_some_and(is_kept) || (edit.takes_a_version() && is_anchored(commit, id))
 }
@@ -83,6 +92,18 @@ pub(crate) fn is_an_ancestors_turn(commit: &Commit<impl Effects>, id: ObjectId) 
     let mut turns =
         commit.forest.upward(id).skip(1).filter_map(|it| it.record.links.as_ref()?.turn);
     turns.any(|it| it.holds(commit.uptime))
+}
+
+/// Whether a change to the object should wait for answers to its questions about children that are overdue.
+pub(crate) fn is_inquiring(commit: &mut Commit<impl Effects>, id: ObjectId) -> bool {
+    let (inquiry, now) = (&mut commit.forest[id].links_mut().inquiry, commit.uptime);
+    inquiry.take_if(|it| !it.holds(now));
+    let lease = inquiry.get_or_insert(Lease { since: now, for_ms: INQUIRY_MS + RETURN_MS });
+    let waited_ms = now.ms_since(lease.since);
+    if waited_ms >= INQUIRY_MS {
+        lease.for_ms = lease.for_ms.min(waited_ms + QUEUE_MS);
+    }
+    waited_ms < INQUIRY_MS
 }
 
 /// Asks after some `absent` children, and returns whether any is still worth waiting for.

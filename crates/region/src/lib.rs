@@ -72,12 +72,14 @@ mod revocations;
 mod rights;
 mod serving;
 mod snapshot;
+mod sole_layer;
+mod stranding;
 mod tally;
 mod toll;
 mod whereabouts;
 
 pub use absence_check::AbsenceCheck;
-pub use answer::{Answer, Contents, Found};
+pub use answer::{Answer, ChildNews, Contents, Found};
 #[cfg(feature = "planted-bugs")]
 pub use bug::Bug;
 pub use census::Affected;

@@ -90,6 +90,10 @@ impl<'a> Permit<'a> {
         Some(other)
     }
 
+    pub fn plan(&self) -> &Plan {
+        &self.plan
+    }
+
     /// The parent that the object will have.
     pub fn parent(&self) -> Option<ObjectId> {
         if let Plan::Put(state) = &self.plan { state.parent } else { None }

@@ -13,7 +13,7 @@ use crate::{
     absence::{Absence, Ticket},
     anchor::Anchor,
     expiry::{Silence, Uptime},
-    format::{Rules, since_4, since_5},
+    format::{Rules, since_4, since_5, since_6},
     format2,
     format3::Rounds,
     format4::RetiredNews,
@@ -100,6 +100,12 @@ pub(crate) struct Links {
     /// For a root: while this lasts it stays in its region, since a new child of its group keeps missing it.
     #[serde(with = "since_5")]
     pub stay: Option<Lease>,
+    /// Since when a change to it has been waiting for word of absent children that are long overdue.
+    #[serde(with = "since_6")]
+    pub inquiry: Option<Lease>,
+    /// If this is its version, that has been seen on [only one layer](crate::sole_layer).
+    #[serde(with = "since_6")]
+    pub sole_layer_version: Version,
 }
 
 impl Record {

@@ -3,14 +3,14 @@
 use meridian_world::{Edit, Emission, ObjectId, Outcome, Refusal};
 
 use crate::{
-    Answer, Batch, Command, Effects, Emitted, Emitter, FormerChild, Merged, Operation, Origin,
-    Request, Submission, WriterId, absence, attaching,
+    Answer, Batch, ChildNews, Command, Effects, Emitted, Emitter, FormerChild, Merged, Operation,
+    Origin, Request, Submission, WriterId, absence, attaching,
     batch_reader::{BatchReader, Heading},
     commit::{Commit, Unpublished},
     hold,
     record::Record,
     request::Attempt,
-    rights,
+    rights, stranding,
 };
 
 /// Beyond this, a batch's reads of former children find none. A view that still waits asks again.
@@ -139,7 +139,10 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
         let record = self.commit.forest.get(id).filter(|_| self.news_bytes < MAX_NEWS_BYTES);
         let news = record.map_or(&[][..], Record::former_children);
         self.news_bytes += news.iter().map(FormerChild::bytes).sum::<usize>();
-        Answer::FormerChildren(news.into())
+        let absences = record.into_iter().flat_map(Record::absences);
+        let absences = absences.filter_map(|(_, it)| Some((it, it.sole_layer?)));
+        let absent = absences.flat_map(|(it, layer)| it.ids().map(move |id| (id, layer))).collect();
+        Answer::FormerChildren(Box::new(ChildNews { former: news.into(), absent }))
     }
 
     fn touch(&mut self, writer: WriterId, id: ObjectId) -> Answer {
@@ -207,13 +210,19 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
         answer
     }
 
-    /// A player's change is judged by all that hangs from its object, including what is away just now.
+    /// A player's change is judged by all that hangs from its object, including what is away just now. So is
+    /// any change that may [strand](stranding) the object.
     #[inline]
     fn may_reach_the_absent(&self, attempt: Attempt, record: &Record) -> bool {
-        record.has_load()
-            && attempt.player().is_some()
-            && attempt.edit().takes_a_version()
-            && !absence::under(self.commit.forest, &[attempt.id()]).is_empty()
+        let (forest, id, edit) = (&*self.commit.forest, attempt.id(), attempt.edit());
+        let is_players = || attempt.player().is_some() && edit.takes_a_version();
+        let may_strand = || {
+            self.commit.rules.are_since_6()
+                && (edit.is_deletion() || edit.layer().is_some() || matches!(edit, Edit::Login(..)))
+        };
+        record.links.is_some()
+            && (is_players() && record.has_load() && !absence::under(forest, &[id]).is_empty()
+                || may_strand() && !stranding::absent_under(forest, id).is_empty())
     }
 
     /// The answer to a change that names a term in which its player has no control, or that claims

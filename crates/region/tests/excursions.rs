@@ -48,13 +48,17 @@ fn without_port(stage: &mut Stage, id: u64, edit: Edit) -> Answer {
     let at = stage.find(id).map_or(LAND.home_of(ObjectId(id)), |(region, _)| region);
     let answer =
         commit(&mut stage.regions[at.index()], &batch(writer, [operation])).answers.remove(0);
+    hand_off_without_port(stage);
+    answer
+}
+
+fn hand_off_without_port(stage: &mut Stage) {
     for (from, to) in [(B, HOME), (HOME, B)].repeat(2) {
         if stage.regions[from.index()].ship(to, 0).is_some() {
             ship(&mut stage.regions, from, to);
             confirm(&mut stage.regions, from, to);
         }
     }
-    answer
 }
 
 fn outcome(answer: Answer) -> Result<(), Refusal> {
@@ -125,14 +129,82 @@ fn a_crate_on_its_way_back_is_told_of_as_it_was_when_it_set_out() {
     assert_eq!(stamp(&stage.regions[PORT.index()]), stamp(&stage.regions[B.index()]));
 }
 
+/// Serves a change as a gateway would, which sends it again for as long as it is told to.
+fn patiently(stage: &mut Stage, id: u64, edit: Edit) -> Result<(), Refusal> {
+    loop {
+        match without_port(stage, id, edit.clone()) {
+            Answer::Elsewhere(region) => elapse(&mut stage.regions[region.index()], 100),
+            answer => return outcome(answer),
+        }
+    }
+}
+
 #[test]
-fn it_shares_the_fate_of_its_bus_even_if_that_id_is_in_use_again() {
+fn no_ancestor_is_deleted_or_takes_the_crate_to_another_layer_until_its_fate_is_known() {
+    let [bus, .., train, ferry] = ids::<5>();
+    let edits = [Edit::Delete, Edit::DeleteWithChildren, attach(ferry)];
+    let hiding = [(train, extras(|it| it.layer = Some(ROOM)))];
+    for (id, edit) in
+        edits.into_iter().flat_map(|it| [(bus, it.clone()), (train, it)]).chain(hiding)
+    {
+        let (mut stage, [_, cargo, ship]) = harbour();
+        stage.edit(train, create_in(B)).and(stage.edit(bus, attach(train))).unwrap();
+        stage.edit(ferry, create_in(B)).unwrap();
+        stage.edit(ferry, extras(|it| it.layer = Some(ROOM))).unwrap();
+        stranded(&mut stage, cargo, ship);
+        assert_eq!(patiently(&mut stage, id, edit.clone()), Err(Refusal::Unavailable));
+        for harmless in [extras(|it| it.layer = Some(Layer::PUBLIC)), attach(CART), move_to(HOME)] {
+            assert_eq!(patiently(&mut stage.clone(), train, harmless), Ok(()));
+        }
+        settle(&mut stage.regions);
+        assert_eq!(patiently(&mut stage, id, edit), Ok(()));
+    }
+}
+
+#[test]
+fn nor_does_an_avatar_expire_until_then() {
+    let (mut stage, [avatar, cargo, ship]) = (Stage::new(), ids());
+    stage.edit(avatar, Edit::Login(pose_in(B), Data::default())).unwrap();
+    stage.edit(ship, create_in(PORT)).and(stage.hang(cargo, avatar, 10)).unwrap();
+    stranded(&mut stage, cargo, ship);
+    for is_left in [true, false] {
+        (0..10)
+            .for_each(|_| _ = commit(&mut stage.regions[B.index()], &absence_of(ObjectId(avatar))));
+        settle(&mut stage.regions);
+        assert_eq!(stage.find(avatar).is_some(), is_left);
+    }
+}
+
+#[test]
+fn but_a_deletion_is_not_refused_merely_because_the_word_of_that_fate_was_lost() {
+    let (mut stage, [bus, cargo, ship]) = harbour();
+    without_port(&mut stage, cargo, attach(ship));
+    let shipment = stage.regions[B.index()].ship(PORT, 0).unwrap();
+    commit(&mut stage.regions[PORT.index()], &Command::Admit(shipment));
+    pass_time(&mut stage.regions, timing::EXCURSION_HOLD);
+    stage.sequence += 1;
+    let (writer, deletion) = stage.request(bus, Edit::Delete, Lead::Unknown);
+    let heard = commit(&mut stage.regions[B.index()], &batch(writer, [deletion]));
+    assert_eq!(heard.answers, [Answer::Elsewhere(B)]);
+    check_absences(&mut stage.regions, heard.passed_on);
+    assert_eq!(outcome(without_port(&mut stage, bus, Edit::Delete)), Ok(()));
+}
+
+/// Entries of format 5 did delete such a bus, and are replayed as they were.
+#[test]
+fn an_old_crate_shares_the_fate_of_its_bus_even_if_that_id_is_in_use_again() {
     for (deletion, fate) in
         [(Edit::Delete, Some((B, 0, [1010, 0]))), (Edit::DeleteWithChildren, None)]
     {
         let (mut stage, [bus, cargo, ship]) = harbour();
         stranded(&mut stage, cargo, ship);
-        assert_eq!(outcome(without_port(&mut stage, bus, deletion)), Ok(()));
+        stage.sequence += 1;
+        let (writer, deletion) = stage.request(bus, deletion, Lead::Unknown);
+        let mut entry = Entry::encode(Stamp(0), &batch(writer, [deletion]).encode());
+        entry[Entry::encode(Stamp(0), &[]).len() - 1] = 5;
+        stage.regions[B.index()].apply(&entry, &mut Unheard);
+        hand_off_without_port(&mut stage);
+        assert_eq!(stage.at(bus), None);
         [B, HOME].into_iter().for_each(|it| wait(&mut stage.regions[it.index()], 30));
         let (writer, creation) = (4, change_to(ObjectId(bus), 1, create_in(HOME), Lead::Unknown));
         serve_now(&mut stage.regions[LAND.home_of(ObjectId(bus)).index()], writer, creation);
@@ -186,7 +258,7 @@ fn a_bus_keeps_the_news_of_a_crate_that_has_stayed_on_the_ship() {
     stage.edit(cargo, attach(ship)).and(stage.edit(bus, Edit::Delete)).unwrap();
     let answer = serve(&mut stage.regions, 2, Operation::ReadFormerChildren(ObjectId(bus)));
     let Answer::FormerChildren(news) = answer else { panic!("{answer:?}") };
-    let lines = Vec::from_iter(news.iter().flat_map(|it| &it.line.0).map(|it| it.id.0));
+    let lines = Vec::from_iter(news.former.iter().flat_map(|it| &it.line.0).map(|it| it.id.0));
     assert_eq!(lines, [cargo, ship]);
 }
 
@@ -212,6 +284,37 @@ fn a_summoned_parent_stays_in_its_region_until_its_child_has_come_or_the_time_is
             false => elapse(&mut stage.regions[B.index()], 100),
         }
         assert_eq!(outcome(without_port(&mut stage, bus, move_to(HOME))), Ok(()));
+    }
+}
+
+#[test]
+fn nor_does_it_hold_up_a_new_life_of_its_id() {
+    let mut stage = Stage::new();
+    let bus = (1..).find(|&it| LAND.home_of(ObjectId(it)) == B).unwrap();
+    stage.edit(bus, create_in(B)).unwrap();
+    serve(&mut stage.regions, 2, Operation::Summon { id: ObjectId(bus), for_ms: 100 });
+    for edit in [Edit::Delete, create_in(HOME)] {
+        assert_eq!(outcome(without_port(&mut stage, bus, edit)), Ok(()));
+    }
+}
+
+#[test]
+fn a_bus_names_the_layer_of_an_absent_crate_only_if_its_version_can_have_been_on_no_other() {
+    let put_on = |layer| extras(|it| it.layer = Some(layer));
+    let resize = Edit::Update(Patch { size_mm: Some(7), ..Patch::default() });
+    for (is_changed_in_private, is_published) in [(true, false), (false, false), (true, true)] {
+        let (mut stage, [bus, cargo, ship]) = harbour();
+        stage.edit(bus, put_on(ROOM)).unwrap();
+        is_changed_in_private.then(|| stage.edit(cargo, resize.clone()).unwrap());
+        let edits = is_published.then(|| [put_on(Layer::PUBLIC), put_on(ROOM)]);
+        edits.into_iter().flatten().for_each(|edit| stage.edit(bus, edit).unwrap());
+        stranded(&mut stage, cargo, ship);
+        outcome(without_port(&mut stage, bus, move_to(HOME))).unwrap();
+        let home = &mut stage.regions[HOME.index()];
+        let read = batch(2, [Operation::ReadFormerChildren(ObjectId(bus))]);
+        let Answer::FormerChildren(news) = commit(home, &read).answers.remove(0) else { panic!() };
+        let expected = (is_changed_in_private && !is_published).then_some((ObjectId(cargo), ROOM));
+        assert_eq!(news.absent, expected.as_slice());
     }
 }
 

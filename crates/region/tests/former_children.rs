@@ -10,9 +10,9 @@ const CRATE: u64 = 1;
 const LABEL: u64 = 2;
 const SHIP: u64 = 4;
 
-fn news_of(stage: &mut Stage, parent: u64) -> Box<[FormerChild]> {
+fn news_of(stage: &mut Stage, parent: u64) -> Vec<FormerChild> {
     match serve(&mut stage.regions, 9, Operation::ReadFormerChildren(ObjectId(parent))) {
-        Answer::FormerChildren(news) => news,
+        Answer::FormerChildren(news) => news.former,
         answer => panic!("{answer:?}"),
     }
 }

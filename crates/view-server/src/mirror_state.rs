@@ -174,7 +174,8 @@ impl MirrorState {
                 if let Some((Lookup { asked, .. }, Answer::FormerChildren(found))) =
                     lookup.zip(answer)
                 {
-                    self.view.handle_former_children(parent, FormerChildren { found, asked });
+                    self.view
+                        .handle_former_children(parent, FormerChildren { found: *found, asked });
                 }
             }
         }

@@ -19,7 +19,7 @@ mod former_parents;
 mod held_groups;
 mod kept_parents;
 
-use std::num::NonZeroU32;
+use std::num::{NonZeroU32, NonZeroU64};
 
 use meridian_feed::Observation;
 use meridian_index::{Eye, Index, Look, Slot};
@@ -32,7 +32,7 @@ use self::{held_groups::HeldGroups, kept_parents::Sent};
 use crate::{
     HeldObjects, HeldSet, Key, Known, Source, Step,
     extra_frame::{Member, Name},
-    objects::{Entry, Objects},
+    objects::{Entry, LINGER, Objects},
     readings::{Reading, Readings},
 };
 
@@ -169,10 +169,12 @@ struct Brought {
     /// The mirror has shown it to be in view.
     is_in_view: bool,
     is_rebound: bool,
-    /// The mirror's state is fit to send, so it is gone if it is not in view. Only for children.
-    is_mirrored: bool,
-    /// The client has been sent something that it hangs from, so it may not be where it was last seen.
-    is_carried: bool,
+    /// It is gone if it is not in view, since the mirror's state is fit to send, or its parent has said that it
+    /// is on a layer that the viewer has lost. Only for children.
+    is_settled: bool,
+    /// The last step in which the client was sent something that it hangs from. It may then not be where it
+    /// was last seen.
+    carried: Option<NonZeroU64>,
     /// For a probe: the step at which a read of it was first needed, and the last reading.
     read: Option<Box<(Step, Option<Reading>)>>,
     /// What a former parent knows of it, which is no older than what the client has.
@@ -252,6 +254,11 @@ impl Admission {
         self.first_floor
     }
 
+    /// Whether the mirror still remembers all that this view has shown, even what is gone.
+    pub fn is_all_remembered(&self, now: Step) -> bool {
+        now < self.began + LINGER
+    }
+
     /// The client has been shown something of this `stamp`.
     pub fn raise_floor(&mut self, stamp: Stamp) {
         self.floor = self.floor.max(stamp);
@@ -315,7 +322,7 @@ impl Admission {
             let key = self.brought[at]
                 .find(gate)
                 .filter(|&key| gate.objects.placed(key, gate.index).is_some());
-            self.brought[at].is_mirrored = key.is_some_and(|key| self.allows(key, eye, gate));
+            self.brought[at].is_settled = key.is_some_and(|key| self.allows(key, eye, gate));
         }
         if self.has_overdue_child(gate.now) {
             self.ask_former_parents(gate);
@@ -336,8 +343,8 @@ impl Admission {
             is_probe: self.is_replayable && is_claimed(position),
             is_in_view: false,
             is_rebound: false,
-            is_mirrored: false,
-            is_carried: false,
+            is_settled: false,
+            carried: None,
             read: None,
             news: None,
             sent: None,
@@ -406,7 +413,7 @@ impl Admission {
             return Err(MustReopen);
         }
         self.drop_what_is_gone(&pinned, gate, moves);
-        self.forget_named_children(moves);
+        self.forget_named_children(moves, gate.now);
         if self.has_overdue_child(gate.now) {
             self.seek_news_of_parents(&pinned, eye, gate, moves);
         }
@@ -469,23 +476,25 @@ impl Admission {
         }
     }
 
-    fn forget_named_children(&mut self, moves: &mut Moves) {
+    fn forget_named_children(&mut self, moves: &mut Moves, now: Step) {
         let Some(mut groups) = self.groups.take() else { return };
         moves.named_children.extend(groups.forget(|id| !self.has_unnamed(id)));
         let carried = groups.hanging_from(|id| !self.has_unnamed(id));
-        self.mark_carried(carried);
+        self.mark_carried(carried, now);
         self.groups = Some(groups).filter(|it| !it.is_empty());
     }
 
     /// The client has been sent a later state of `id`, which may have carried the children that wait below it.
-    pub fn note_moved(&mut self, id: ObjectId) {
+    pub fn note_moved(&mut self, id: ObjectId, now: Step) {
         let carried = self.groups.as_ref().map(|groups| groups.hanging_from(|it| it == id));
-        self.mark_carried(carried.unwrap_or_default());
+        self.mark_carried(carried.unwrap_or_default(), now);
     }
 
-    fn mark_carried(&mut self, children: Vec<ObjectId>) {
+    fn mark_carried(&mut self, children: Vec<ObjectId>, now: Step) {
         for id in children {
-            self.position_of(id).into_iter().for_each(|at| self.brought[at].is_carried = true);
+            self.position_of(id)
+                .into_iter()
+                .for_each(|at| self.brought[at].carried = NonZeroU64::new(now));
         }
     }
 }
@@ -497,7 +506,9 @@ impl Brought {
             return sent.known();
         }
         match held.known(self.position as usize) {
-            known @ Known::Observed { last, .. } if self.is_carried && last.pose.is_some() => {
+            known @ Known::Observed { last, .. }
+                if self.carried.is_some() && last.pose.is_some() =>
+            {
                 Known::AtLeast(known.least_version())
             }
             known => known,
@@ -530,7 +541,7 @@ impl Brought {
         gate: &mut Gate,
     ) -> Option<Stamp> {
         let (floor, began) = (self.floor(floor), self.held_since(began));
-        match self.is_mirrored || self.is_out_of_sight(held, gate) {
+        match self.is_settled || self.is_out_of_sight(held, gate) {
             true => Some(floor),
             false => self.seek_evidence(held, floor, began, gate).or_else(|| {
                 let news = self.news.as_ref().filter(|it| !gate.sees(Observation::of_former(it)));

@@ -73,7 +73,7 @@ impl View {
             .collect();
         for &Corrected { id, .. } in &viewer.corrected {
             viewer.sent_versions.forget(id);
-            viewer.admission.note_moved(id);
+            viewer.admission.note_moved(id, self.now);
         }
         viewer.digest = digest;
         viewer.admission.raise_floor(stamp);
@@ -187,12 +187,10 @@ impl<'a> Corrections<'a> {
                     last.version <= state.version
                 }
                 Some(_) => is_after_floor,
-                None => {
-                    is_after_floor
-                        && objects
-                            .observe(state.id, index)
-                            .is_none_or(|it| it.version <= state.version)
-                }
+                None => match objects.observe(state.id, index) {
+                    Some(last) => is_after_floor && last.version <= state.version,
+                    None => is_after_floor && admission.is_all_remembered(self.view.now),
+                },
             }
     }
 }

@@ -1,7 +1,7 @@
 //! What reads by id have found of held objects that the mirror can't account for.
 
 use meridian_feed::Observation;
-use meridian_region::FormerChild;
+use meridian_region::ChildNews;
 use meridian_world::{HashMap, Object, ObjectId, Stamp};
 
 use crate::Step;
@@ -29,8 +29,8 @@ pub(crate) struct Readings {
 /// The answer to a read of one object's former children.
 #[derive(Debug)]
 pub struct FormerChildren {
-    /// The last news of each.
-    pub found: Box<[FormerChild]>,
+    /// What the parent knows of them.
+    pub found: ChildNews,
     /// [`View::steps`](crate::View::steps) when the read began.
     pub asked: Step,
 }
@@ -64,9 +64,9 @@ impl Readings {
     }
 
     /// The same for the former children of `parent`.
-    pub fn former_children_after(&self, parent: ObjectId, since: Step) -> Option<&[FormerChild]> {
+    pub fn former_children_after(&self, parent: ObjectId, since: Step) -> Option<&FormerChildren> {
         let (children, _) = self.former_children.get(&parent)?;
-        (children.asked > since).then_some(&children.found)
+        (children.asked > since).then_some(children)
     }
 
     pub fn forget_old(&mut self, now: Step) {

@@ -9,11 +9,15 @@
 //! - The same holds for one of the child's ancestors, and the child's news is no older than that one's.
 //!
 //! If the news names a new parent, that is asked too, since the child may have left it as well.
+//!
+//! Of a child that is on its way to another parent, the old one knows only the layer. That is enough for a
+//! viewer that has lost the layer.
 
 use meridian_region::FormerChild;
-use meridian_world::{HashMap, HashSet, ObjectId};
+use meridian_world::{HashMap, HashSet, Layer, ObjectId};
 
 use super::{Admission, Gate};
+use crate::{FormerChildren, Step};
 
 impl Admission {
     /// Asks the ancestors of the children that still wait, and takes what they have answered.
@@ -22,7 +26,10 @@ impl Admission {
         let new = self.children_with_new_parents().filter_map(|it| it.line.0[0].data.parent());
         for parent in HashSet::from_iter(held.chain(new)) {
             match gate.readings.former_children_after(parent, self.began) {
-                Some(children) => self.take_former_children(parent, children),
+                Some(FormerChildren { found, asked }) => {
+                    self.take_former_children(parent, &found.former);
+                    self.take_absent_children(parent, &found.absent, *asked, gate);
+                }
                 None => gate.awaited.parents.push(parent),
             }
         }
@@ -45,6 +52,22 @@ impl Admission {
             if is_news && child.version >= brought.known(&self.held).least_version() {
                 brought.news = Some(Box::new(child.clone()));
             }
+        }
+    }
+
+    /// If the client has been sent an ancestor since the read was `asked` for, the group may have changed layer.
+    fn take_absent_children(
+        &mut self,
+        parent: ObjectId,
+        absent: &[(ObjectId, Layer)],
+        asked: Step,
+        gate: &Gate,
+    ) {
+        for &(id, _) in absent.iter().filter(|(_, layer)| !gate.from.allows(*layer)) {
+            let branch = self.groups.as_ref().and_then(|it| it.branch_of(parent, id));
+            let Some(at) = branch.and(self.position_of(id)) else { continue };
+            let child = &mut self.brought[at];
+            child.is_settled |= child.carried.is_none_or(|step| step.get() < asked);
         }
     }
 

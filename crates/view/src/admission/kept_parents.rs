@@ -124,7 +124,7 @@ impl Admission {
         state.floor = brought.floor(state.floor);
         self.read_floor = self.read_floor.max(state.floor);
         (brought.sent, brought.news) = (Some(Box::new(Sent { state, step })), None);
-        self.note_moved(id);
+        self.note_moved(id, step);
     }
 }
 

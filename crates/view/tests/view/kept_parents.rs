@@ -1,11 +1,14 @@
 //! A van that is in a set only for a rider of whom no news comes.
 
 use meridian_feed::{Observation, Scene};
-use meridian_view::{FormerChildren, Source};
+use meridian_region::ChildNews;
+use meridian_view::Source;
 use meridian_world::{Layer, ObjectId, Offset, RegionId};
 
 use crate::{
-    late_children::{BYSTANDER, assert_current, leaving, lose_the_friend, moved, reconnect, watch},
+    late_children::{
+        BYSTANDER, assert_current, leaving, lose_the_friend, moved, reconnect, tell, watch,
+    },
     riders::{FRIEND, ROOM, VAN, ride, size_after_a_step, step},
     stage::{AVATAR, Client, Stage, east},
 };
@@ -133,9 +136,8 @@ fn but_not_in_the_frame_that_takes_its_last_rider_off() {
     stage.put(VAN, east(300));
     pass(&mut stage, &mut client, 1);
     board_the_ferry(&mut stage);
-    let found = [leaving(stage.source.stamp, vec![moved(&stage, FRIEND, None)])].into();
-    let children = FormerChildren { found, asked: stage.view.steps() };
-    stage.view.handle_former_children(ObjectId(VAN), children);
+    let former = vec![leaving(stage.source.stamp, vec![moved(&stage, FRIEND, None)])];
+    tell(&mut stage, VAN, ChildNews { former, absent: Vec::new() });
     let (sent, _) = step(&mut stage, &mut client.viewer, &mut client.set);
     assert_eq!(Vec::from_iter(sent.iter().map(|it| it.id.0)), [FRIEND]);
     pass(&mut stage, &mut client, 1);
@@ -165,6 +167,32 @@ fn nothing_more_is_sent_of_it_once_it_is_hidden_or_its_layer_is_revoked() {
             assert!(client.set.get(ObjectId(VAN)).is_none_or(|it| *it == last_seen));
         }
     }
+}
+
+#[test]
+fn a_viewer_that_loses_the_layer_drops_both_once_the_van_has_named_that_as_the_riders_only_one() {
+    let (mut stage, mut client) = in_doubt(ROOM);
+    let news = ChildNews { former: Vec::new(), absent: vec![(ObjectId(FRIEND), ROOM)] };
+    stage.put(VAN, east(2));
+    pass(&mut stage, &mut client, 30);
+    for (layers, size) in [(vec![ROOM], 3), (vec![], 1)] {
+        set_layers(&mut stage, layers);
+        pass(&mut stage, &mut client, 2);
+        tell(&mut stage, VAN, news.clone());
+        assert_eq!(size_after_a_step(&mut stage, &mut client), size);
+    }
+}
+
+#[test]
+fn but_not_if_the_van_has_been_published_since() {
+    let (mut stage, mut client) = in_doubt(ROOM);
+    stage.put(VAN, east(2));
+    pass(&mut stage, &mut client, 30);
+    tell(&mut stage, VAN, ChildNews { former: Vec::new(), absent: vec![(ObjectId(FRIEND), ROOM)] });
+    put_on_layer(&mut stage, VAN, Layer::PUBLIC);
+    pass(&mut stage, &mut client, 1);
+    set_layers(&mut stage, vec![]);
+    assert_eq!(size_after_a_step(&mut stage, &mut client), 3);
 }
 
 #[test]
@@ -198,6 +226,21 @@ fn nor_does_it_if_no_read_of_the_rider_is_answered() {
         pass(&mut stage, &mut client, 60);
         assert!(client.set.get(ObjectId(VAN)).is_none_or(|it| it.pose.place.x < east(300).x));
     }
+}
+
+/// No server can pass both this and the last. The journal has the proof.
+#[test]
+#[should_panic(expected = "known issue W3")]
+fn an_honest_viewer_that_has_reconnected_still_follows_the_van() {
+    let (mut stage, mut client) = in_doubt(Layer::PUBLIC);
+    let floor = stage.source.stamp;
+    reconnect(&mut stage, &mut client, floor);
+    stage.put(VAN, east(2));
+    pass(&mut stage, &mut client, 30);
+    stage.put(VAN, east(300));
+    pass(&mut stage, &mut client, 60);
+    let is_current = |it: &_| *it == stage.live[&VAN].1;
+    assert!(client.set.get(ObjectId(VAN)).is_none_or(is_current), "known issue W3");
 }
 
 #[test]

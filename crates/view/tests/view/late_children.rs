@@ -2,7 +2,7 @@
 
 use meridian_feed::{Observation, Scene};
 use meridian_protocol::frame::Set;
-use meridian_region::{FormerChild, Line};
+use meridian_region::{ChildNews, FormerChild, Line};
 use meridian_view::{FormerChildren, HeldSet, Source};
 use meridian_world::{Layer, Object, ObjectId, Offset, Pose, Stamp, Version};
 
@@ -180,13 +180,18 @@ pub fn moved(stage: &Stage, id: u64, parent: Option<u64>) -> Object {
     Object { version: old.version.next(), pose: Pose { place, ..old.pose }, data, ..old }
 }
 
+/// Answers a read of a parent's former children.
+pub fn tell(stage: &mut Stage, parent: u64, found: ChildNews) {
+    let children = FormerChildren { found, asked: stage.view.steps() };
+    stage.view.handle_former_children(ObjectId(parent), children);
+}
+
 /// Lets time pass. Only reads of the van's former children are answered.
 fn wait_with_news(stage: &mut Stage, client: &mut Client, news: &[FormerChild]) {
     for _ in 0..100 {
         size_after_a_step(stage, client);
         if stage.scratch.drain_parents().any(|it| it.0 == VAN) {
-            let children = FormerChildren { found: news.into(), asked: stage.view.steps() };
-            stage.view.handle_former_children(ObjectId(VAN), children);
+            tell(stage, VAN, ChildNews { former: news.into(), absent: Vec::new() });
         }
     }
 }
@@ -224,6 +229,24 @@ fn a_new_parent_enters_only_if_the_client_can_have_had_no_later_news_of_it() {
 }
 
 #[test]
+fn nor_if_this_view_has_shown_it_and_the_mirror_has_forgotten_its_deletion() {
+    let (mut stage, _) = ride(Layer::PUBLIC);
+    stage.remove(AVATAR);
+    stage.put(BYSTANDER, east(1));
+    let mut client = watch(&mut stage, BYSTANDER);
+    let barge = Object { id: ObjectId(BARGE), version: Version(1), ..moved(&stage, VAN, None) };
+    let news = [leaving(Stamp(99), vec![moved(&stage, FRIEND, Some(BARGE)), barge])];
+    stage.remove(VAN);
+    size_after_a_step(&mut stage, &mut client);
+    stage.put(BARGE, east(2));
+    assert_eq!(size_after_a_step(&mut stage, &mut client), 4);
+    stage.remove(BARGE);
+    (0..300).for_each(|_| _ = size_after_a_step(&mut stage, &mut client));
+    wait_with_news(&mut stage, &mut client, &news);
+    assert!(!client.ids().contains(&BARGE));
+}
+
+#[test]
 fn a_new_parent_that_cannot_be_shown_is_asked_whether_the_child_has_left_that_too() {
     let (mut stage, _) = ride(Layer::PUBLIC);
     stage.remove(AVATAR);
@@ -240,9 +263,8 @@ fn a_new_parent_that_cannot_be_shown_is_asked_whether_the_child_has_left_that_to
     for _ in 0..100 {
         size_after_a_step(&mut stage, &mut client);
         for parent in Vec::from_iter(stage.scratch.drain_parents()) {
-            let found = news.iter().filter(|it| it.0 == parent.0).map(|it| it.1.clone()).collect();
-            let children = FormerChildren { found, asked: stage.view.steps() };
-            stage.view.handle_former_children(parent, children);
+            let former = news.iter().filter(|it| it.0 == parent.0).map(|it| it.1.clone()).collect();
+            tell(&mut stage, parent.0, ChildNews { former, absent: Vec::new() });
         }
     }
     assert_eq!((client.ids(), client.set.get(ashore.id)), (vec![FRIEND, BYSTANDER], Some(&ashore)));

@@ -21,6 +21,8 @@ pub(super) struct Excursions {
     away: BTreeMap<ObjectId, Excursion>,
     /// Those whose excursions this entry has ended, if they were on any.
     landed: Vec<ObjectId>,
+    /// Each object's last one: the parent that it left, and the regions that it was sent to.
+    routes: BTreeMap<ObjectId, (ObjectId, Vec<RegionId>)>,
     /// How many have ended, and how many of those after their ancestors had gone on.
     pub ended: u64,
     pub ended_late: u64,
@@ -63,6 +65,10 @@ impl Excursions {
                 if self.landed.extract_if(.., |id| *id == step.id).count() > 0 {
                     self.away.remove(&step.id);
                 }
+                if !self.away.contains_key(&step.id) {
+                    self.routes.extend(parent.map(|parent| (step.id, (parent, Vec::new()))));
+                }
+                self.routes.entry(step.id).and_modify(|(_, route)| route.push(it.target));
                 self.away.entry(step.id).or_insert(Excursion { began, lapsed_at: None });
             }
             departure => {
@@ -70,6 +76,11 @@ impl Excursions {
                 self.landed.push(step.id);
             }
         }
+    }
+
+    /// Each object that has been on one, with the parent that it last left and the regions on its way.
+    pub fn routes(&self) -> impl Iterator<Item = (ObjectId, ObjectId, &[RegionId])> {
+        self.routes.iter().map(|(&id, (parent, route))| (id, *parent, route.as_slice()))
     }
 
     pub fn end_entry(&mut self) {

@@ -2,11 +2,11 @@
 //!
 //! The checker can't tell, since a history doesn't say which regions each server could reach.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, iter::successors, time::Duration};
 
 use meridian_world::{
-    Change, ControlChange, Edit, HashMap, Layer, Moment, ObjectId, Outcome, Refusal, RegionId,
-    timing::REGION_STOPPED_AFTER,
+    Change, ControlChange, Edit, HashMap, Layer, MAX_GROUP_DEPTH, Moment, ObjectId, Outcome,
+    Refusal, RegionId, timing::REGION_STOPPED_AFTER,
 };
 
 use super::{Simulation, contacts::GLANCE};
@@ -58,6 +58,14 @@ fn may_wait_for_a_view(Change { edit, .. }: &Change) -> bool {
     edit.parent().is_some()
         || edit.layer().is_some_and(Layer::is_private)
         || matches!(edit.control(), Some(ControlChange::Claim(_)))
+}
+
+/// Such a change also needs word of the objects that have set out from under its own for other parents.
+fn may_delete_or_hide(Change { edit, .. }: &Change) -> bool {
+    edit.is_deletion()
+        || edit.layer().is_some()
+        || edit.attachment().parent.is_some()
+        || matches!(edit, Edit::Login(..))
 }
 
 /// Whether a change names a parent whose creation, among the `earlier` ones, was refused as unavailable
@@ -139,6 +147,16 @@ impl Simulation<'_> {
             if ids.contains(&change.id) {
                 ids.extend(change.edit.parent());
                 regions.extend(change.edit.place().map(|place| land.region_at(place)));
+            }
+        }
+        let stock = &self.commits.stock;
+        for (child, parent, route) in stock.excursions.routes() {
+            let above = successors(Some(parent), |&it| stock.object(it)?.data.parent());
+            if may_delete_or_hide(&refused.change)
+                && above.take(MAX_GROUP_DEPTH).any(|it| it == refused.change.id)
+            {
+                ids.extend([child, parent]);
+                regions.extend(route);
             }
         }
         let visited = |id: &ObjectId| self.commits.stock.visits.regions_since(*id, Moment(since));

@@ -1,6 +1,8 @@
 //! A request waits for a stopped region only if it needs that region, and is then refused if it can be.
 
+use meridian_access::Grant;
 use meridian_checker::{Excuse, Scope};
+use meridian_world::{Access, ExtrasPatch, Layer};
 
 use super::*;
 
@@ -153,18 +155,49 @@ fn a_bus_drives_on_although_its_crate_was_sent_to_a_region_that_was_just_stoppin
 
 /// The ship's region stops before it has the crate, while it commits the attachment, or just after.
 #[test]
-fn and_it_may_cross_borders_and_be_deleted_whichever_step_the_crate_had_got_to() {
-    let cases =
-        (0..60).step_by(4).flat_map(|ms| [(ms, Edit::Delete), (ms, Edit::DeleteWithChildren)]);
-    journey::with_luck(cases.collect(), |_, (early_ms, deletion)| {
+fn and_it_may_cross_borders_whichever_step_the_crate_had_got_to() {
+    journey::with_luck((0..60).step_by(4).collect(), |_, early_ms| {
         let outage = Outage::new();
-        let (mut writer, bus) = crate_in_doubt(&outage, early_ms);
-        for (ms, region) in [(0, 0), (500, 1), (1000, 0)] {
-            writer.move_to(after_opening(LATER_MS + ms), bus, spot(outage.running[region], 5000));
+        let roles = cross_borders(&outage, early_ms).0;
+        assert_eq!(outage.play(roles).0, 0);
+    });
+}
+
+/// The bus's writer, a viewer that sees the bus and its crate, and the bus.
+fn cross_borders(outage: &Outage, early_ms: u64) -> (Vec<Role>, ObjectId) {
+    let (mut writer, bus) = crate_in_doubt(outage, early_ms);
+    for (ms, region) in [(0, 0), (500, 1), (1000, 0)] {
+        writer.move_to(after_opening(LATER_MS + ms), bus, spot(outage.running[region], 500));
+    }
+    let viewer = Role::viewer(after_opening(0), ObjectId(1000), spot(outage.running[0], 1000));
+    (vec![writer, Role { entrance: Some(outage.survivors[0]), ..viewer }], bus)
+}
+
+#[test]
+fn and_it_is_deleted_or_hidden_only_if_its_viewers_can_drop_it() {
+    let hiding = Edit::Update(ExtrasPatch { layer: Some(Layer(7)), ..<_>::default() }.into());
+    let edits = [Edit::Delete, Edit::DeleteWithChildren, hiding];
+    let cases = (0..60).step_by(4).flat_map(|ms| edits.clone().map(|edit| (ms, edit)));
+    journey::with_luck(cases.collect(), |_, (early_ms, edit)| {
+        let mut outage = Outage::new();
+        let (mut roles, bus) = cross_borders(&outage, early_ms);
+        for ms in [LATER_MS + 2000, STOPS_MS + 25_000] {
+            roles[0].submit(after_opening(ms), bus, edit.clone());
         }
-        writer.submit(after_opening(LATER_MS + 2000), bus, deletion);
-        let viewer = Role::viewer(after_opening(0), ObjectId(1000), spot(outage.running[0], 1000));
-        assert_eq!(outage.play(vec![writer, viewer]).0, 0);
+        outage.scenario.roles = roles;
+        outage.scenario.quiet = after_opening(STOPS_MS + 26_000);
+        let mut simulation = Simulation::new(&outage.scenario);
+        simulation.open();
+        let [before, meanwhile, after] =
+            [LATER_MS + 2000, LATER_MS + 5000, STOPS_MS + 25_250].map(|ms| {
+                simulation.play_until(after_opening(ms));
+                simulation.clients.holds(1, bus)
+            });
+        let verdict = simulation.finish();
+        assert!(verdict.harms().iter().all(|it| *it == crate::Harm::MissedDeadline), "{verdict}");
+        let refused = verdict.coverage.get(REFUSALS).copied().unwrap_or(0);
+        assert!(before && !after && refused == u64::from(meanwhile), "{early_ms} ms: {edit:?}");
+        assert!(refused == 0 || early_ms < 40, "the bus has had the crate's news");
     });
 }
 
@@ -224,6 +257,39 @@ fn and_so_does_one_that_has_the_bus_only_for_the_sake_of_the_crate() {
         let report = watch_the_bus(route, 0, 20_000);
         assert!(report.broken().next().is_none(), "{route:?}: {report}");
     }
+}
+
+#[test]
+fn a_player_that_loses_the_layer_of_the_bus_drops_it_and_the_crate() {
+    const ROOM: Layer = Layer(7);
+    let edit = |patch: ExtrasPatch| Edit::Update(patch.into());
+    let mut outage = Outage::new();
+    let (depot, (mut writer, bus)) = (outage.running[0], crate_in_doubt(&outage, 0));
+    let [cargo, avatar] = [2, 3].map(|nth| outage.scenario.ids_of(depot).nth(nth).unwrap());
+    writer.submit(
+        after_opening(500),
+        bus,
+        edit(ExtrasPatch { layer: Some(ROOM), ..<_>::default() }),
+    );
+    for step in 0..150 {
+        writer.move_to(after_opening(2000 + 100 * u64::from(step)), bus, spot(depot, step));
+    }
+    let revoke = ExtrasPatch { access: Some(Access::Revoke(ROOM)), ..ExtrasPatch::default() };
+    writer.submit(after_opening(LATER_MS), avatar, edit(revoke));
+    writer.cues.sort_by_key(|(at, _)| *at);
+    let grant = Grant::new("eve", meridian_access::Role::Player);
+    let grant = Some(Grant { avatar: Some(avatar), layers: vec![ROOM].into(), ..grant });
+    let player = Role { grant, ..Role::viewer(after_opening(0), avatar, spot(depot, 1000)) };
+    outage.scenario.roles = vec![writer, Role { entrance: Some(outage.survivors[0]), ..player }];
+
+    let mut simulation = Simulation::new(&outage.scenario);
+    simulation.open();
+    for (ms, is_held) in [(LATER_MS, true), (LATER_MS + 1000, false)] {
+        simulation.play_until(after_opening(ms));
+        assert_eq!([bus, cargo].map(|id| simulation.clients.holds(1, id)), [is_held; 2]);
+    }
+    let verdict = simulation.finish();
+    assert!(verdict.harms().iter().all(|it| *it == crate::Harm::MissedDeadline), "{verdict}");
 }
 
 /// The ship's region is the one that runs, and the crate comes from the one that stops.
