@@ -226,6 +226,11 @@ fn carry_out(command: Command, commit: &mut Commit<impl Effects>, duplicates: &m
         Command::Serve(batch) => serving::serve(commit, batch),
         Command::Pursue { batch, hops_left } => serving::pursue(commit, batch, hops_left),
         Command::Admit(shipment) => Arrivals { commit, duplicates }.admit(shipment),
+        // Or the tallies would stop the world before any test had seen what that mistake does.
+        #[cfg(feature = "planted-bugs")]
+        Command::Confirm(tally) if commit.bug == Some(crate::Bug::AdmitTwice) => {
+            commit.exchange.confirm(tally.from, tally.admitted, commit.rules)
+        }
         Command::Confirm(tally) if commit.exchange.is_at_odds_with(&tally) => {
             commit.effects.at_odds_with(tally.from)
         }

@@ -115,9 +115,7 @@ impl Model for Handoff {
             Step::Serve(_, run, is_heard) => self.serve(&mut state, at, run, is_heard),
             Step::Commit(_, command) => {
                 let region = &mut state.regions[at.index()];
-                let (held_before, heard) =
-                    (region.owned().count(), commit_even_at_odds(region, &command));
-                state.is_wrong |= heard.at_odds_with.is_some();
+                let (held_before, heard) = (region.owned().count(), commit(region, &command));
                 // So no mirror can hear of a later event from this region before an earlier one.
                 state.is_wrong |=
                     region.owned().count() > held_before && heard.repeated != state.emitted;
