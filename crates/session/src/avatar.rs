@@ -20,6 +20,8 @@ pub(crate) struct Avatar {
     id: ObjectId,
     /// Where it was last known to be. Until a region has said, that is the client's hint.
     place: Option<Place>,
+    /// The version that it had there. The answers to a rider's later changes may say nothing of its place.
+    placed_at: Version,
     /// The region that had its record at the last answer. A rider's is its root's, and may be far from it.
     region: Option<RegionId>,
     /// The newest version heard of.
@@ -77,6 +79,7 @@ impl Avatar {
         Self {
             id,
             place: near,
+            placed_at: Version(0),
             region: None,
             version: Version(0),
             pending_move: None,
@@ -182,10 +185,13 @@ impl Avatar {
         self.note_verdict(now, if is_logout { Some(Refusal::UnknownId) } else { outcome.err() });
         match outcome {
             Ok(version) if version >= self.version => {
-                self.version = version;
-                let place = change.edit.place().or_else(|| region.map(|it| self.place_within(it)));
-                self.place = place.filter(|_| !is_logout);
-                self.region = region.map(|(region, _)| region);
+                let is_seen = version == self.placed_at && change.edit.takes_a_version();
+                let rides_far = region.is_some_and(|it| self.rides_far_from(it, is_seen));
+                if is_logout || change.edit.place().is_some() || !rides_far {
+                    let place = change.edit.place().or(region.map(|it| self.place_within(it)));
+                    (self.place, self.placed_at) = (place.filter(|_| !is_logout), version);
+                }
+                (self.version, self.region) = (version, region.map(|(region, _)| region));
             }
             Err(_) if change.edit.place().is_some() => {
                 (self.pending_move, self.distrusted_until) = (None, now + DISTRUST);
@@ -194,11 +200,17 @@ impl Avatar {
         }
     }
 
+    /// Whether an answer names another `region` than that of its place only because its root is there.
+    /// It does if the last answer named the same, or if the answer's version `is_seen` at that place.
+    fn rides_far_from(&self, (region, land): (RegionId, &Land), is_seen: bool) -> bool {
+        self.place.is_some_and(|it| land.region_at(it) != region)
+            && (is_seen || self.region == Some(region))
+    }
+
     /// Where it was last known to be, unless someone else has since moved it to another region.
     fn place_within(&self, (region, land): (RegionId, &Land)) -> Place {
         let [x, y] = land.area_of(region).min.map(|low| low + land.region_side_mm / 2);
-        let is_likely = |&it: &Place| land.region_at(it) == region || self.region == Some(region);
-        self.place.filter(is_likely).unwrap_or(Place::new(x, y, 0))
+        self.place.filter(|&it| land.region_at(it) == region).unwrap_or(Place::new(x, y, 0))
     }
 
     /// A region has answered a touch. `None` means that it knows nothing of this session.
@@ -212,8 +224,9 @@ impl Avatar {
             (Some(result), _) => {
                 self.note_verdict(now, result.err());
                 // The answer names no version, so any news that came meanwhile may be newer.
-                let is_newest = self.version == self.touched_version;
-                self.place = result.ok().filter(|_| is_newest).or(self.place);
+                if let (Ok(place), true) = (result, self.version == self.touched_version) {
+                    (self.place, self.placed_at) = (Some(place), self.version);
+                }
             }
             (None, _) => self.note_verdict(now, Some(Refusal::UnknownId)),
         }
@@ -228,10 +241,11 @@ impl Avatar {
     pub fn observe(&mut self, Observation { version, pose, .. }: Observation) -> bool {
         // A rider is carried along without any change of its own.
         let is_carried =
-            version == self.version && pose.is_some_and(|it| Some(it.place) != self.place);
+            version >= self.placed_at && pose.is_some_and(|it| Some(it.place) != self.place);
         let is_news = version > self.version || is_carried;
         if is_news {
-            (self.version, self.place) = (version, pose.map(|pose| pose.place));
+            (self.place, self.placed_at) = (pose.map(|pose| pose.place), version);
+            self.version = self.version.max(version);
         }
         is_news
     }
@@ -367,6 +381,31 @@ mod tests {
         avatar.observe(seen(5, HOME));
         avatar.note_answer(NOW, (2, &wave), Ok(Version(6)), of_root);
         assert_eq!(destination(&avatar), (HOME, 6));
+    }
+
+    /// Its root is in the second of three regions.
+    fn answer_to_a_rider(avatar: &mut Avatar, version: u64) {
+        let land = Land { columns: 3, rows: 1, region_side_mm: 1000 };
+        let wave = Change { edit: Edit::Update(Patch::default()), ..move_to(HOME) };
+        avatar.note_answer(NOW, (version, &wave), Ok(Version(version)), Some((RegionId(1), &land)));
+    }
+
+    #[test]
+    fn nor_after_the_answer_to_its_boarding_if_a_view_has_seen_it_aboard() {
+        let mut avatar = Avatar::new(NOW, ObjectId(1), None);
+        avatar.observe(seen(5, HOME));
+        answer_to_a_rider(&mut avatar, 5);
+        assert_eq!(destination(&avatar), (HOME, 5));
+    }
+
+    #[test]
+    fn an_answer_that_names_no_place_does_not_outrank_a_view_that_saw_a_rider_carried_off() {
+        let (mut avatar, far) = (Avatar::new(NOW, ObjectId(1), None), Place::new(1200, 1, 0));
+        answer_to_a_rider(&mut avatar, 5);
+        avatar.observe(seen(5, HOME));
+        answer_to_a_rider(&mut avatar, 7);
+        assert!(avatar.observe(seen(6, far)) && !avatar.observe(seen(5, HOME)));
+        assert_eq!(destination(&avatar), (far, 7));
     }
 
     #[test]
