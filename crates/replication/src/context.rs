@@ -9,8 +9,8 @@ use meridian_world::{Moment, RegionId, ServerId};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 
 use crate::{
-    Config, Counters, Event, Message, kept::KeptCopies, parts::Uploads, replica::SlowTogether,
-    roster::Roster, writes::Writes,
+    Config, Counters, Event, Fork, Message, kept::KeptCopies, parts::Uploads,
+    replica::SlowTogether, roster::Roster, writes::Writes,
 };
 
 pub(crate) struct Context {
@@ -25,6 +25,8 @@ pub(crate) struct Context {
     /// Servers that are far slower than the rest, perhaps including this one.
     pub slow: Vec<ServerId>,
     pub slow_together: SlowTogether,
+    /// Whether no snapshot is to be asked for just now.
+    pub defers_snapshots: bool,
     /// Leaders that are to be preferred to the first in their regions' placements.
     pub first_choices: Vec<(RegionId, ServerId)>,
     /// Servers that are heard, but that no answer reaches.
@@ -44,6 +46,8 @@ pub(crate) struct Context {
     pub kept: KeptCopies,
     /// The number of the last forced recovery of each region that has had one.
     pub last_recoveries: BTreeMap<RegionId, u32>,
+    /// The first that was found.
+    pub fork: Option<Fork>,
 }
 
 impl Context {
@@ -55,6 +59,7 @@ impl Context {
             unready: Vec::new(),
             slow: Vec::new(),
             slow_together: SlowTogether::default(),
+            defers_snapshots: false,
             first_choices: Vec::new(),
             deaf: Vec::new(),
             congested: Vec::new(),
@@ -68,6 +73,7 @@ impl Context {
             writes: Writes::new(config.max_write_bytes),
             kept: KeptCopies::default(),
             last_recoveries: BTreeMap::new(),
+            fork: None,
             config,
         }
     }
@@ -82,6 +88,11 @@ impl Context {
 
     pub fn first_choices_of(&self, region: RegionId) -> impl Iterator<Item = &ServerId> {
         self.first_choices.iter().filter(move |(of, _)| *of == region).map(|(_, server)| server)
+    }
+
+    /// Whether `server` is slow, or was when it was last heard and is one of several.
+    pub fn is_slow(&self, server: ServerId) -> bool {
+        self.slow.contains(&server) || self.slow_together.has(server)
     }
 
     /// Whether any other server would make a better leader.

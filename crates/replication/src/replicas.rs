@@ -10,7 +10,7 @@ use meridian_placement::Run;
 use meridian_world::{Moment, RegionId, ServerId};
 
 use crate::{
-    Config, Counters, ForceError, KeptCopy, Message, Saved, Status, Stored, Write,
+    Config, Counters, ForceError, Fork, KeptCopy, Message, Saved, Status, Stored, Write,
     context::{Context, Quota},
     domains::Domains,
     kept::KeptCopies,
@@ -207,13 +207,29 @@ impl Replicas {
     /// Names the servers that are far slower than the rest. If this is one, it hands over all that
     /// it leads to those that aren't.
     pub fn set_slow(&mut self, servers: impl IntoIterator<Item = ServerId>) {
-        self.context.slow = servers.into_iter().collect();
+        let cx = &mut self.context;
+        let was_slow = cx.slow.contains(&cx.config.me);
+        cx.slow = servers.into_iter().collect();
+        if !was_slow && cx.slow.contains(&cx.config.me) {
+            // Its next heartbeat may be seconds away, and behind an entry that takes longer still.
+            self.replicas.values_mut().for_each(|replica| replica.hand_over_now(cx));
+        }
     }
 
     /// Names the slow servers, heard or not, if there are two or more. For a few seconds they are sent
     /// only what it takes to move the regions that they hold up to new placements.
     pub fn set_slow_together(&mut self, servers: impl IntoIterator<Item = ServerId>) {
         self.context.slow_together.set(self.context.now, servers.into_iter().collect());
+    }
+
+    /// Whether `server` is one of those, and its few seconds aren't over.
+    pub fn is_relieved(&self, server: ServerId) -> bool {
+        self.context.slow_together.relieves(self.context.now, server)
+    }
+
+    /// While this is set, no snapshot is asked for, and logs grow instead.
+    pub fn defer_snapshots(&mut self, is_deferred: bool) {
+        self.context.defers_snapshots = is_deferred;
     }
 
     /// Names the servers that keep up with their work. Any slow one among them is sent everything again.
@@ -255,6 +271,12 @@ impl Replicas {
         replica.force_recovery(context, order, genesis)
     }
 
+    /// Has the region's leader count it as stopped, for as long as it leads, so that recovery can be
+    /// forced here. The caller proposes nothing more.
+    pub fn halt(&mut self, region: RegionId) {
+        self.replicas.entry(region).and_modify(Replica::halt);
+    }
+
     /// Says that a recovery of the region has been forced, or is about to be, by the `order` with
     /// this number. A copy from before it takes no more part, unless recovery is forced on it again.
     pub fn set_last_recovery(&mut self, region: RegionId, order: u32) {
@@ -275,6 +297,12 @@ impl Replicas {
     /// Deletes one of those for good.
     pub fn drop_kept_copy(&mut self, copy: KeptCopy) {
         self.context.kept.discard(&mut self.context.writes, copy);
+    }
+
+    /// A copy elsewhere that has forked from one here, if any has been met. Neither has harmed the
+    /// other, but the shell should stop: only an operator can say which is the world's.
+    pub fn fork(&self) -> Option<Fork> {
+        self.context.fork
     }
 
     /// Takes a message from the server `from`.

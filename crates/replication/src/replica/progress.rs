@@ -7,13 +7,13 @@ use raft::eraftpb::MessageType;
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
-use super::{Replica, set_voters, transfer::is_successors_request};
+use super::{Replica, lease, set_voters, transfer::is_successors_request};
 use crate::{
     Bug, Event, Message,
     context::Context,
     entry::{Entry, Payload, Position, Snapshot},
     log::Log,
-    message::Body,
+    message::{Body, RaftMessage},
     record::{Base, Record, WriteId},
     voters::{ReplicaId, Voters},
 };
@@ -77,8 +77,7 @@ impl Replica {
             return;
         };
         let log = self.raft.mut_store();
-        let position = log.position_at(index).expect("the log holds all after its snapshot");
-        let snapshot = Snapshot { position, voters: log.voters_at(index).into(), state };
+        let snapshot = log.snapshot_at(index, state);
         let rest = log.after(index).cloned().collect();
         log.compact(snapshot.clone());
         self.plan_snapshot(cx, snapshot.state.len());
@@ -134,7 +133,9 @@ impl Replica {
     }
 
     pub(super) fn save_log(&mut self, cx: &mut Context) {
-        if let Some(snapshot) = self.raft.snap().map(Snapshot::from) {
+        if let Some(snapshot) = self.raft.snap() {
+            let snapshot =
+                Snapshot { leaps: mem::take(&mut self.offered_leaps), ..snapshot.into() };
             *self.raft.mut_store() = Log::starting_at(Some(snapshot.clone()));
             self.raft.raft_log.stable_snap(snapshot.position.index);
             self.save(cx, Base::Snapshot(snapshot), Vec::new());
@@ -180,7 +181,8 @@ impl Replica {
             }
         }
         self.raft.raft_log.applied = committed;
-        if self.compaction.bytes_left == 0 && self.compaction.wanted_at.is_none() {
+        let is_snapshot_due = self.compaction.bytes_left == 0 && !cx.defers_snapshots;
+        if is_snapshot_due && self.compaction.wanted_at.is_none() {
             self.compaction.wanted_at = Some(committed);
             cx.events.push_back(Event::WantSnapshot { region });
         }
@@ -210,12 +212,18 @@ impl Replica {
             let (to, kind) = (ReplicaId(message.to), message.msg_type);
             if kind == MessageType::MsgSnapshot {
                 (message.commit, message.commit_term) = self.raft.raft_log.commit_info();
+            } else if kind == MessageType::MsgHeartbeat {
+                message.context = lease::probe(cx.now);
             } else if kind == MessageType::MsgHeartbeatResponse {
                 message.commit = self.voters_saved_to();
             }
             let is_urgent = is_successors_request(&message);
             let is_in_parts = message.get_snapshot().data.len() > cx.config.part_bytes;
-            let body = Body::Raft(message.into());
+            let mut message = RaftMessage::from(message);
+            if kind == MessageType::MsgSnapshot {
+                message.leaps = self.log().leaps().to_vec();
+            }
+            let body = Body::Raft(message);
             match kind {
                 _ if is_urgent => self.send(cx, to, body),
                 MessageType::MsgAppendResponse if cx.config.has_bug(Bug::AckBeforeFsync) => {

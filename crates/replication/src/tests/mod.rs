@@ -7,6 +7,7 @@ mod damage;
 mod disk;
 mod domains;
 mod faults;
+mod forks;
 mod fuzz;
 mod impossible;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "a real disk")]
@@ -19,5 +20,7 @@ mod model;
 mod moves;
 mod old_folders;
 mod orderings;
+mod slow_servers;
 mod stories;
+mod tree;
 mod wider_faults;

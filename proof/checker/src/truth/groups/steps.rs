@@ -3,6 +3,8 @@
 //! Each object is traced by itself, and takes such a version's pose and layer from a report. Once all
 //! are traced, the version must follow from the world as it was at some instant of its commit.
 
+mod restored;
+
 use std::sync::Arc;
 
 use meridian_world::{ObjectId, Place, Rotation};
@@ -156,6 +158,7 @@ pub(in crate::truth) fn check_steps(truth: &Truth, track: &Track, findings: &mut
         if steps
             .iter()
             .any(|step| step.as_ref().is_none_or(|it| holds(it, |it, at| it.follows(at))))
+            || steps.iter().flatten().any(|it| restored::explains(truth, track, version, it))
         {
             continue;
         }
