@@ -12,6 +12,10 @@ A few seeds missed a deadline by 10 or 20 ms, though nothing had failed and no a
 
 **Fix.** An answer moves the view only if it names another region than the last answer did. The test is `a_rider_far_from_its_root_is_not_looked_for_in_the_roots_region_after_each_answer`, in `session/src/avatar.rs`.
 
+That left two cases, in which an answer still counted for more than what a view had seen. In `55001452 --hostile --links internet`, at 851f27f, the answer to a boarding came just after a view had seen the rider aboard.
+In 55001087, the vehicle had jumped away and back between two answers, so the session kept the old place and ignored the view's word of the second jump, whose version was lower. Each lost 40 to 140 ms.
+A session now remembers at which version it learnt the avatar's place, and an answer that only names the root's region leaves both alone. The tests are the two after that one.
+
 ## A view waited for a move that had been refused: fixed
 
 **How it showed.** In `9351750 --hostile`, a rider sent a teleport, which was refused since it rode. Its new view waited for 100 ms, until some later change made the version that it expected.

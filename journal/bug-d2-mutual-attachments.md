@@ -31,8 +31,21 @@ The wait that breaks rings applies only if the parent is found in the very regio
 **Cost.** A parent that has been missed may cross its next border two or three commits late.
 
 **What is open.** One visit in vain and one more take about 100 ms. A writer with a round trip of 120 ms hasn't always that much to spare, so it can be up to 30 ms late if the parent leaves its region or is deleted just as the child sets out.
-`so_does_one_whose_writer_is_far_away` is expected to fail, as are the seeds 2000022003401 and 2000022004750 with `--links internet`. Summoning every parent at the first try would add a commit to every attachment, and let anyone delay any vehicle.
+`so_does_one_whose_writer_is_far_away` is expected to fail, as are the seeds 2000022003401 and 2000022004750 with `--links internet`.
 A parent that keeps changing regions by being attached to things is not held, and in an overload a player's 120 ms may be too short.
+
+**Failed attempts.** We built four ways of summoning the parent at the first try. In each of 200 runs, a writer 120 ms away hung cargo on a drone that changed regions every 20 ms.
+
+| when the parent is summoned | runs that missed a deadline |
+| --- | --- |
+| after a visit in vain, as now | 53 |
+| whenever it is found, without waiting for that commit | 43 |
+| if the search catches it between two regions | 33 |
+| if the search has followed any pointer to it | 3 |
+| always | 3 |
+
+None ends the bug, and none helps if the parent is deleted just then, which was late in up to 2 of 200 runs. The last adds a commit to every attachment across regions. And with the last two, a stranger could keep a vehicle from ever crossing a border,
+by asking again and again for an attachment that is refused before it sets out. So we took them all out. A parent that crossed a border just once, at about that moment, made none of 200 runs late in any version.
 
 ## The changes that seemed to take seconds
 

@@ -6,6 +6,15 @@ State: fixed.
 
 A change that was resent went to the id's home, and stayed there while that was stopped, with all later ones behind it. It now [searches the running regions](bug-w4-stale-route-refuses-healthy-object.md), like any other.
 The test is `an_object_whose_home_has_stopped_is_found_in_whichever_running_region_has_it`, in `proof/simulator/src/simulation/stories/stopped_regions.rs`.
+The first such change of each writer [can be late](bug-d14-search-for-an-object-is-slow.md), if nothing points to the object's region.
+
+## A change waited for a handoff that never began
+
+**How it showed.** Three writers pulled an object to and fro between two running regions, while its home was stopped. One writer's changes then waited for 2.4 s, and the others' were answered at once.
+
+**Cause.** That writer's move was answered with the region that the object was about to leave for. But another writer moved it back in the same entry. The gateway kept asking the first region for up to 5 s, since a record may be on its way for so long, and only the home could have known better.
+
+**Fix.** It now asks both ends of the handoff by turns (`Track::turn_back`). The test is `an_object_whose_home_has_stopped_is_not_awaited_in_a_region_that_it_never_left_for`, in the same file.
 
 ## A bus froze if its crate was sent to a region that was just stopping
 

@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 use crate::{
     detour::{Clues, Detour, Stop},
     gateway::{Clients, Sighting},
-    writers::Writer,
+    writers::{Handoff, Writer},
 };
 
 /// Each look takes a commit, and a visit takes about this many.
@@ -210,17 +210,21 @@ impl Track {
     }
 
     /// A change that gets to a region ahead of its record is sent on to the id's home. If that has no
-    /// owner, it goes back to where the record is due, for as long as any handoff may take.
+    /// owner, it goes back to where the record is due, for as long as any handoff may take. Every other
+    /// time it asks where the record was, since another writer may have kept it there, or sent it elsewhere.
     pub fn turn_back(
         &mut self,
         now: Moment,
-        writer: &Writer,
+        writer: &mut Writer,
         clients: &impl Clients,
     ) -> Option<RegionId> {
-        let (target, since) = writer.handed_to(self.subject).filter(|_| self.sought().is_none())?;
-        clients.owner(target).filter(|_| now - since < timing::RECOVERY)?;
-        self.region = target;
-        Some(target)
+        let handoff = writer.handoff(self.subject).filter(|_| self.sought().is_none())?;
+        let Handoff { source, target, .. } = *handoff;
+        clients.owner(target).filter(|_| now - handoff.since < timing::RECOVERY)?;
+        let asks_source = handoff.is_sources_turn && clients.owner(source).is_some();
+        handoff.is_sources_turn = !asks_source;
+        self.region = if asks_source { source } else { target };
+        Some(self.region)
     }
 
     /// Its region has no owner. If that was only a stop on a search, it goes on without it.

@@ -20,12 +20,12 @@ struct Outage {
 
 impl Outage {
     fn new() -> Self {
-        Self::by(Blow::Kill, 0)
+        Self::in_strip_of(7, Blow::Kill, 0)
     }
 
     /// The stopped region's owner is among the victims if the first of them is its replica 0.
-    fn by(blow: Blow, first_victim: usize) -> Self {
-        let (mut scenario, stopped) = (Scenario::strip(7, 7, 0), RegionId(3));
+    fn in_strip_of(regions: u32, blow: Blow, first_victim: usize) -> Self {
+        let (mut scenario, stopped) = (Scenario::strip(regions, 7, 0), RegionId(3));
         let placement = scenario.placement();
         let victims = placement[stopped.index()][first_victim..][..2].to_vec();
         scenario.strike(blow, &victims, after_opening(STOPS_MS), Duration::from_secs(20));
@@ -107,6 +107,49 @@ fn an_object_whose_home_has_stopped_is_found_in_whichever_running_region_has_it(
     }
     roles.push(maker);
     assert_eq!(outage.play(roles), (0, 0));
+}
+
+/// How many requests wait for an answer, a deadline after the last of these `roles` was sent at `ms`.
+fn waiting_too_long(mut outage: Outage, roles: Vec<Role>, ms: u64) -> usize {
+    outage.scenario.roles = roles;
+    let mut simulation = Simulation::new(&outage.scenario);
+    simulation.open();
+    simulation.play_until(after_opening(ms + 250));
+    outage.waiting(&simulation)
+}
+
+/// Nothing points to its region, so the running ones are asked in turn.
+#[test]
+#[should_panic(expected = "known issue D14")]
+fn and_it_is_found_in_time_although_the_world_has_forty_regions() {
+    let outage = Outage::in_strip_of(40, Blow::Kill, 0);
+    let (id, farthest) = (outage.scenario.ids_of(outage.stopped).next(), outage.running.last());
+    let (id, mut maker) = (id.unwrap(), Role::default());
+    maker.create(after_opening(0), id, spot(*farthest.unwrap(), 0), 100);
+    let mut roles = Vec::from_iter(outage.survivors.iter().map(|&it| through(it)));
+    roles.iter_mut().for_each(|it| it.submit(after_opening(LATER_MS), id, resize()));
+    roles.push(maker);
+    assert_eq!(waiting_too_long(outage, roles, LATER_MS), 0, "known issue D14");
+}
+
+/// The first writer is told that it is on its way, but the second has it back before it can leave.
+#[test]
+fn an_object_whose_home_has_stopped_is_not_awaited_in_a_region_that_it_never_left_for() {
+    let outage = Outage::new();
+    let (from, to) = (outage.running[0], *outage.running.last().unwrap());
+    let (mut maker, mut roles) = (Role::default(), Vec::new());
+    for (id, &server) in outage.scenario.ids_of(outage.stopped).zip(&outage.survivors) {
+        maker.create(after_opening(0), id, spot(from, 0), 100);
+        for region in [to, from] {
+            let mut writer = through(server);
+            writer.submit(after_opening(1000), id, resize());
+            writer.move_to(after_opening(LATER_MS), id, spot(region, 0));
+            writer.submit(after_opening(LATER_MS + 200), id, resize());
+            roles.push(writer);
+        }
+    }
+    roles.push(maker);
+    assert_eq!(waiting_too_long(outage, roles, LATER_MS + 200), 0);
 }
 
 /// The gateway tries the move's destination first, and then the home, which knows of the stopped region.
@@ -253,7 +296,7 @@ fn a_ship_sails_on_although_a_crate_was_sent_to_it_from_a_region_that_was_just_s
 fn no_bus_waits_for_its_crate_once_the_fault_is_five_seconds_old() {
     let cases = [Blow::Kill, Blow::Pause, Blow::Cut].map(|blow| [(blow, 0), (blow, 1)]);
     journey::with_luck(cases.concat(), |_, (blow, first_victim)| {
-        let mut outage = Outage::by(blow, first_victim);
+        let mut outage = Outage::in_strip_of(7, blow, first_victim);
         let (depot, land) = (outage.running[0], &outage.scenario);
         let (mut ids, nobody) = (land.ids_of(depot), land.ids_of(outage.stopped).next().unwrap());
         let (ship, mut driver) = (ids.next().unwrap(), through(outage.survivors[0]));
