@@ -10,6 +10,6 @@ It didn't if it had an event of its own in the main frame, or if it stayed for a
 
 **Fix.** The parent leaves in the frame in which its last child comes off, and its own events go in that frame (`let_go`, in `view/src/last_states.rs`). If it is needed again, it enters again.
 
-**Tests.** `nor_is_a_parent_left_without_its_child_if_it_has_emitted_too` and `nor_if_it_is_about_to_have_another`, in `view/tests/view/events.rs`.
+**Tests.** `nor_is_a_parent_left_without_its_child_if_it_has_emitted_too` and the two after it, in `view/tests/view/events.rs`.
 
 **Cost.** Such a parent's state is sent once more.

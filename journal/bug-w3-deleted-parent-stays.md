@@ -31,14 +31,15 @@ Things that players hang count for at most 256 and 8 kB of those. At first the n
 [The fix of H9](bug-h9-bus-frozen-by-stopped-region.md) brought this bug back in another form. It let a bus go on while its crate was on its way to a ship in a stopped region, and that included being deleted or hidden.
 Nobody then knows whether the crate came off, so there is no news to send, and its viewers kept the bus until the region was back.
 
-Such a change alters the crate too, so it now needs the crate's region (`region/src/stranding.rs`). No ancestor of an absent child is deleted, and none takes it to another layer. The change waits while the region asks after the child, and is refused as `UNAVAILABLE` after 5 s in all.
-The bus can still move, cross borders, board something on its own layer, and take any other change.
+Such a change alters the crate too, so it now needs the crate's region (`region/src/stranding.rs`). No ancestor of an absent child is deleted, and none takes it to another layer.
+Such a change waits for 4 s while the region asks after the child. It is then refused as `UNAVAILABLE` if its gateway knows of a stopped region, and otherwise waits on. At first the region refused it by itself, which in 4 of 400 hostile seeds was before any region had stopped for 5 s.
+The bus can still move, cross borders, board something on its own layer, and take any other change. But once it has visited a parent on another layer in vain, it sets out for no other region's parent until the child is heard of.
 
 A revocation can't be refused. So the bus also says on which layer the crate set out, if the crate's version has been on no other (`region/src/sole_layer.rs`). A viewer that loses that layer drops both.
 
 **Tests.** `and_it_is_deleted_or_hidden_only_if_its_viewers_can_drop_it` and `a_player_that_loses_the_layer_of_the_bus_drops_it_and_the_crate`, in the simulator's `stories/stopped_regions.rs`, and several in `region/tests/excursions.rs`.
 
-**Cost.** This gives up some availability for a right answer. If the ancestor is an avatar, it can't log out, expire, or log in again on another layer until the region is back. Its writer's later changes to it wait for 2 s behind each refusal. The rule is part of region format 6.
+**Cost.** This gives up some availability for a right answer. If the ancestor is an avatar, it can't log out, expire, or log in again on another layer until the region is back. Its writer's later changes to it wait for 4 s behind each refusal. The rule is part of region format 6.
 
 **The other way.** The bus's region could decide each such attachment, on a vote from the ship's, and would then always know the outcome. That adds two commits to attachments that [barely keep their deadline](bug-d1-attachments-wait-a-step-at-each-hop.md), and was not built.
 

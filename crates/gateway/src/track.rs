@@ -7,7 +7,9 @@
 use std::time::Duration;
 
 use meridian_region::{Answer, Batch, Lead, Operation, Replaced, Request};
-use meridian_world::{Edit, Land, Moment, ObjectId, Place, RegionId, Stamp, Version, timing};
+use meridian_world::{
+    Edit, Land, Moment, ObjectId, Place, Refusal, RegionId, Stamp, Version, timing,
+};
 use smallvec::SmallVec;
 
 use crate::{
@@ -85,6 +87,13 @@ impl Pending {
             && let Some(pace) = it.player.as_mut().and_then(|it| it.pace.as_mut())
         {
             pace.waited_us = wall_clock.0.saturating_sub(pace.at.0);
+        }
+    }
+
+    /// Has its region refuse it as unavailable, unless an earlier copy has been made.
+    pub(crate) fn veto(&mut self) {
+        if let Operation::Change(it) = &mut self.operation {
+            it.veto.get_or_insert(Refusal::Unavailable);
         }
     }
 

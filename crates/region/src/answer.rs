@@ -42,6 +42,9 @@ pub enum Answer {
     FormerChildren(Box<ChildNews>),
     /// The region that seems to have an object, or to be about to. Only a host gives it.
     Located(RegionId),
+    /// Nothing was done, since the change needs word of a child that has been absent for seconds. Ask again, with
+    /// a veto if a region has stopped.
+    ChildOverdue,
 }
 
 /// What one object knows of those that have left it.
@@ -103,6 +106,7 @@ impl Answer {
             Self::Read(Some(found)) => found.world.fits(land) && land.contains(found.bounds.place),
             Self::Touched(Err(_)) | Self::Unmet | Self::Read(None) | Self::Scanned(_) => true,
             Self::Unavailable | Self::Seek(_) | Self::ReadWithRevocations(_) => true,
+            Self::ChildOverdue => true,
         }
     }
 }

@@ -29,7 +29,7 @@ pub(crate) fn serve(commit: &mut Commit<impl Effects>, attempt: Attempt) -> Answ
         return Answer::Elsewhere(next);
     }
     let permit = match (missing_parent(commit, attempt), attempt.submission.lead) {
-        (None, _) => match judge(commit, attempt, true) {
+        (None, _) => match judge(commit, attempt) {
             Some(permit) => permit,
             None => return Answer::Elsewhere(commit.here),
         },
@@ -48,6 +48,10 @@ pub(crate) fn serve(commit: &mut Commit<impl Effects>, attempt: Attempt) -> Answ
             Err(Refusal::Forbidden)
         }
     };
+    let awaited = permit.as_ref().map_or(Vec::new(), |it| stranding::awaited(commit, id, it));
+    if !awaited.is_empty() {
+        return stranding::put_off(commit, id, awaited);
+    }
     let mut before = Before::default();
     let outcome = make(commit, attempt, permit, &mut before);
     let residence = commit.residence(commit.forest.root_of(id).id);
@@ -58,6 +62,10 @@ pub(crate) fn serve(commit: &mut Commit<impl Effects>, attempt: Attempt) -> Answ
 /// Sends a change's object on a visit to `target`.
 fn set_out(commit: &mut Commit<impl Effects>, attempt: Attempt, target: RegionId) -> Answer {
     let (id, mut visit) = (attempt.id(), Visit::new(attempt));
+    let awaited = stranding::awaited_before_visit(commit, id);
+    if !awaited.is_empty() {
+        return stranding::put_off(commit, id, awaited);
+    }
     // Before format 5 an attached object took its whole group along.
     if commit.rules.are_since_5() && commit.forest[id].parent().is_some() {
         if hold::is_an_ancestors_turn(commit, id) {
@@ -104,8 +112,10 @@ pub(crate) fn try_visit(
     if let Some(parent) = missing_parent(commit, attempt) {
         return follow(commit, attempt, parent).zip(visit.next_hop());
     } else if commit.recall(attempt).is_none() {
-        let permit = judge(commit, attempt, false)?;
-        _ = make(commit, attempt, permit, before);
+        let permit = judge(commit, attempt)?;
+        if !permit.as_ref().is_ok_and(|it| stranding::turns_back(commit, attempt.id(), it)) {
+            _ = make(commit, attempt, permit, before);
+        }
     }
     None
 }
@@ -116,21 +126,9 @@ fn scope(forest: &Forest, attempt: Attempt) -> Vec<ObjectId> {
     [attempt.id()].into_iter().chain(parent.map(|it| forest.root_of(it).id)).collect()
 }
 
-/// Judges a change, unless it must wait for an absent child. A visitor is not `at_rest`.
-fn judge<'a>(
-    commit: &mut Commit<impl Effects>,
-    attempt: Attempt<'a>,
-    at_rest: bool,
-) -> Option<Result<Permit<'a>, Refusal>> {
-    match judge_both_ways(commit, attempt)? {
-        Ok(permit) => stranding::vet(commit, attempt.id(), permit, at_rest),
-        refusal => Some(refusal),
-    }
-}
-
 /// Judges a change, unless its outcome depends on whether some absent child comes back. It must then
 /// wait, and is refused once the child seems to be held by a stopped region.
-fn judge_both_ways<'a>(
+fn judge<'a>(
     commit: &mut Commit<impl Effects>,
     attempt: Attempt<'a>,
 ) -> Option<Result<Permit<'a>, Refusal>> {

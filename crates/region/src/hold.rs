@@ -20,9 +20,8 @@ use crate::{
 /// these limits. By then the change has been sent again, however slow commits are.
 const TURN_PATIENCE: u32 = 4;
 const TURN_MS: RangeInclusive<u32> = 100..=1000;
-/// After the usual hold, so much more silence shows that an absent child is in a region that has stopped.
-const INQUIRY_MS: u32 =
-    timing::REGION_STOPPED_AFTER.saturating_sub(timing::EXCURSION_HOLD).as_millis() as u32;
+/// After the usual hold, an absent child is asked after for so long. By then every gateway knows if its region has stopped.
+const INQUIRY_MS: u32 = 4000;
 /// The change that has waited for an inquiry comes back within this, however slow commits are. Those that
 /// were queued behind it come within the shorter time. Any later change must ask afresh.
 const RETURN_MS: u32 = 3000;

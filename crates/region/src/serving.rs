@@ -203,7 +203,9 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
     }
 
     fn note_if_deferred(&mut self, attempt: Attempt, answer: Answer) -> Answer {
-        if matches!(answer, Answer::Seek(_)) || answer == Answer::Elsewhere(self.commit.here) {
+        if matches!(answer, Answer::Seek(_) | Answer::ChildOverdue)
+            || answer == Answer::Elsewhere(self.commit.here)
+        {
             let (writer, id) = (attempt.writer, attempt.id());
             self.deferred = Some(Deferred { writer, id, answer: answer.clone() });
         }
@@ -216,13 +218,11 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
     fn may_reach_the_absent(&self, attempt: Attempt, record: &Record) -> bool {
         let (forest, id, edit) = (&*self.commit.forest, attempt.id(), attempt.edit());
         let is_players = || attempt.player().is_some() && edit.takes_a_version();
-        let may_strand = || {
-            self.commit.rules.are_since_6()
-                && (edit.is_deletion() || edit.layer().is_some() || matches!(edit, Edit::Login(..)))
-        };
+        let may_strand =
+            || edit.is_deletion() || edit.layer().is_some() || matches!(edit, Edit::Login(..));
         record.links.is_some()
             && (is_players() && record.has_load() && !absence::under(forest, &[id]).is_empty()
-                || may_strand() && !stranding::absent_under(forest, id).is_empty())
+                || may_strand() && !stranding::absent_under(self.commit, id).is_empty())
     }
 
     /// The answer to a change that names a term in which its player has no control, or that claims

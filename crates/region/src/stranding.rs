@@ -1,17 +1,16 @@
-//! Refusing the changes that viewers could not be shown while a child is on an [excursion](crate::excursion).
+//! Putting off the changes that viewers could not be shown while a child is on an [excursion](crate::excursion).
 //!
 //! A viewer that holds the child keeps its old ancestors until it has the child's news, since the child may be
 //! in sight on its new parent. If the region with that news has stopped, a deleted or hidden ancestor would
 //! be *stranded* in that viewer's set. So no ancestor is deleted, and none takes the child to another layer,
 //! until the excursion is known to be over.
 
-use meridian_world::{ObjectId, Refusal, timing};
+use meridian_world::ObjectId;
 
 use crate::{
-    Effects,
+    Answer, Effects,
     absence::Ticket,
     commit::Commit,
-    forest::Forest,
     hold,
     permit::Permit,
     plan::{Plan, State},
@@ -20,54 +19,78 @@ use crate::{
 
 /// The absent children under `top`, each after its parent. Those whose stand-ins have come off count too, since
 /// no viewer has been told of that.
-pub(crate) fn absent_under(forest: &Forest, top: ObjectId) -> Vec<(ObjectId, Ticket)> {
-    if forest[top].links.is_none() {
+pub(crate) fn absent_under(
+    commit: &Commit<impl Effects>,
+    top: ObjectId,
+) -> Vec<(ObjectId, Ticket)> {
+    let forest = &*commit.forest;
+    if forest[top].links.is_none() || !commit.rules.are_since_6() {
         return Vec::new();
     }
     let members = forest.downward(top);
     members.flat_map(|it| it.record.absences().map(move |(&ticket, _)| (it.id, ticket))).collect()
 }
 
-/// Has a change to `id` wait if it would strand an object, and refuses it once a region seems to have stopped.
-/// A visitor is not `at_rest`, and can't stay for an inquiry.
-pub(crate) fn vet<'a>(
-    commit: &mut Commit<impl Effects>,
+/// The absent children for whose sake a change to `id` can't be made yet.
+pub(crate) fn awaited(
+    commit: &Commit<impl Effects>,
     id: ObjectId,
-    permit: Permit<'a>,
-    at_rest: bool,
-) -> Option<Result<Permit<'a>, Refusal>> {
+    permit: &Permit,
+) -> Vec<(ObjectId, Ticket)> {
     let forest = &*commit.forest;
     let is_grave = match permit.plan() {
         Plan::Delete => true,
-        Plan::Put(state) => forest[id].body.is_some() && alters_a_layer(forest, id, state),
+        Plan::Put(state) => forest[id].body.is_some() && alters_a_layer(commit, id, state),
         Plan::Emit | Plan::Access(_) => false,
     };
-    let absent =
-        if is_grave && commit.rules.are_since_6() { absent_under(forest, id) } else { Vec::new() };
-    if absent.is_empty() {
-        return Some(Ok(permit));
+    if is_grave { absent_under(commit, id) } else { Vec::new() }
+}
+
+/// Asks after the `awaited` children, and answers the change. Only its gateway knows whether any region has
+/// stopped, so that decides when to give up.
+pub(crate) fn put_off(
+    commit: &mut Commit<impl Effects>,
+    id: ObjectId,
+    awaited: Vec<(ObjectId, Ticket)>,
+) -> Answer {
+    match hold::wait_for(commit, awaited) || hold::is_inquiring(commit, id) {
+        true => Answer::Elsewhere(commit.here),
+        false => Answer::ChildOverdue,
     }
-    let began = absent.iter().filter_map(|&(parent, it)| Some(forest[parent].absence(it)?.began));
-    let is_early =
-        began.min().is_some_and(|it| commit.stamp < hold::after(it, timing::REGION_STOPPED_AFTER));
-    let waits = hold::wait_for(commit, absent)
-        || if at_rest { hold::is_inquiring(commit, id) } else { is_early };
-    (!waits).then_some(Err(Refusal::Unavailable))
+}
+
+/// Whether a visitor must go back with its change unmade. It can't answer its gateway from here.
+pub(crate) fn turns_back(commit: &mut Commit<impl Effects>, id: ObjectId, permit: &Permit) -> bool {
+    let turns_back = !awaited(commit, id, permit).is_empty();
+    if turns_back {
+        commit.forest[id].links_mut().was_turned_back = true;
+    }
+    turns_back
+}
+
+/// The absent children for whose sake an object that has been turned back doesn't set out again.
+pub(crate) fn awaited_before_visit(
+    commit: &mut Commit<impl Effects>,
+    id: ObjectId,
+) -> Vec<(ObjectId, Ticket)> {
+    let absent = absent_under(commit, id);
+    let Some(links) = &mut commit.forest[id].links else { return absent };
+    links.was_turned_back &= !absent.is_empty();
+    if links.was_turned_back { absent } else { Vec::new() }
 }
 
 /// Whether an avatar's expiry must be put off.
 pub(crate) fn delays_expiry(commit: &Commit<impl Effects>, id: ObjectId) -> bool {
-    commit.rules.are_since_6() && !absent_under(commit.forest, id).is_empty()
+    !absent_under(commit, id).is_empty()
 }
 
 /// Whether an object must stay on its parent for now, though its holder has gone.
 pub(crate) fn delays_fall(commit: &Commit<impl Effects>, id: ObjectId) -> bool {
-    commit.rules.are_since_6()
-        && commit.forest.comes_off_for(id, None)
-        && hides_the_absent_if_detached(commit.forest, id)
+    commit.forest.comes_off_for(id, None) && hides_the_absent_if_detached(commit, id)
 }
 
-fn alters_a_layer(forest: &Forest, id: ObjectId, state: &State) -> bool {
+fn alters_a_layer(commit: &Commit<impl Effects>, id: ObjectId, state: &State) -> bool {
+    let forest = &*commit.forest;
     let layer = match state.parent {
         Some(parent) => forest.seen_layer(parent),
         None => state.data.as_ref().map_or(forest[id].layer(), |it| it.extras().layer),
@@ -76,14 +99,15 @@ fn alters_a_layer(forest: &Forest, id: ObjectId, state: &State) -> bool {
         || state
             .left_behind
             .iter()
-            .any(|&it| forest.has(it) && hides_the_absent_if_detached(forest, it))
+            .any(|&it| forest.has(it) && hides_the_absent_if_detached(commit, it))
 }
 
 /// Any rider under `top` may come off with it, and go back to its own layer.
-fn hides_the_absent_if_detached(forest: &Forest, top: ObjectId) -> bool {
+fn hides_the_absent_if_detached(commit: &Commit<impl Effects>, top: ObjectId) -> bool {
+    let forest = &*commit.forest;
     let may_come_off = |id, record: &Record| id == top || record.is_avatar();
     forest.downward(top).filter(|it| may_come_off(it.id, it.record)).any(|it| {
-        !absent_under(forest, it.id).is_empty()
+        !absent_under(commit, it.id).is_empty()
             && forest.layer_once_detached(it.id, None, None) != forest.seen_layer(top)
     })
 }

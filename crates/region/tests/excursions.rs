@@ -129,35 +129,55 @@ fn a_crate_on_its_way_back_is_told_of_as_it_was_when_it_set_out() {
     assert_eq!(stamp(&stage.regions[PORT.index()]), stamp(&stage.regions[B.index()]));
 }
 
-/// Serves a change as a gateway would, which sends it again for as long as it is told to.
-fn patiently(stage: &mut Stage, id: u64, edit: Edit) -> Result<(), Refusal> {
+/// Sends a change again for as long as it is told to wait for a moment.
+fn patiently(stage: &mut Stage, id: u64, edit: Edit) -> Answer {
     loop {
         match without_port(stage, id, edit.clone()) {
             Answer::Elsewhere(region) => elapse(&mut stage.regions[region.index()], 100),
-            answer => return outcome(answer),
+            answer => return answer,
         }
     }
 }
 
 #[test]
 fn no_ancestor_is_deleted_or_takes_the_crate_to_another_layer_until_its_fate_is_known() {
-    let [bus, .., train, ferry] = ids::<5>();
+    let [bus, cargo, ship, train, ferry] = ids();
     let edits = [Edit::Delete, Edit::DeleteWithChildren, attach(ferry)];
     let hiding = [(train, extras(|it| it.layer = Some(ROOM)))];
     for (id, edit) in
         edits.into_iter().flat_map(|it| [(bus, it.clone()), (train, it)]).chain(hiding)
     {
-        let (mut stage, [_, cargo, ship]) = harbour();
+        let mut stage = harbour().0;
         stage.edit(train, create_in(B)).and(stage.edit(bus, attach(train))).unwrap();
         stage.edit(ferry, create_in(B)).unwrap();
         stage.edit(ferry, extras(|it| it.layer = Some(ROOM))).unwrap();
         stranded(&mut stage, cargo, ship);
-        assert_eq!(patiently(&mut stage, id, edit.clone()), Err(Refusal::Unavailable));
+        assert_eq!(patiently(&mut stage, id, edit.clone()), Answer::ChildOverdue);
         for harmless in [extras(|it| it.layer = Some(Layer::PUBLIC)), attach(CART), move_to(HOME)] {
-            assert_eq!(patiently(&mut stage.clone(), train, harmless), Ok(()));
+            assert_eq!(outcome(patiently(&mut stage.clone(), train, harmless)), Ok(()));
         }
         settle(&mut stage.regions);
-        assert_eq!(patiently(&mut stage, id, edit), Ok(()));
+        assert_eq!(stage.edit(id, edit), Ok(()));
+    }
+}
+
+#[test]
+fn nor_by_boarding_a_hidden_ferry_in_another_region() {
+    for layer in [ROOM, Layer::PUBLIC] {
+        let ((mut stage, [bus, cargo, ship]), [.., ferry]) = (harbour(), ids::<4>());
+        stage.edit(ferry, create_in(HOME)).unwrap();
+        stage.edit(ferry, extras(|it| it.layer = Some(layer))).unwrap();
+        stranded(&mut stage, cargo, ship);
+        stage.sequence += 1;
+        let (writer, boarding) = stage.request(bus, attach(ferry), Lead::In(HOME));
+        commit(&mut stage.regions[B.index()], &batch(writer, [boarding]));
+        hand_off_without_port(&mut stage);
+        if layer == ROOM {
+            assert_eq!(patiently(&mut stage, bus, attach(ferry)), Answer::ChildOverdue);
+            settle(&mut stage.regions);
+            stage.edit(bus, attach(ferry)).unwrap();
+        }
+        assert_eq!(stage.at(bus).unwrap().1, ferry);
     }
 }
 

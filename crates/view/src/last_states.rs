@@ -10,7 +10,7 @@
 use std::ops::Range;
 
 use meridian_protocol::frame::{Handle, append_events};
-use meridian_world::{HashMap, HashSet, Object, ObjectId, Version, Viewpoint};
+use meridian_world::{HashMap, HashSet, Object, ObjectId, Version, Viewpoint, world_pose};
 
 use crate::{
     Key, View, Viewer,
@@ -227,7 +227,8 @@ impl<'a> Prelude<'a> {
         };
         let is_lost =
             last_seen.is_none() && self.view.observe(id).is_none_or(|it| it.pose.is_none());
-        if is_lost && events.clone().any(needs_it) {
+        let gives_cause = |it: &Logged| needs_it(it) && self.puts_outside(it, id);
+        if is_lost && events.clone().any(needs_it) && !events.clone().any(gives_cause) {
             return;
         }
         if is_in_area || self.is_placed(id) || self.has_children(id) || is_pinned() {
@@ -244,6 +245,16 @@ impl<'a> Prelude<'a> {
         part.events.extend(due.into_iter().filter(|_| !self.staying.contains(&id)));
         self.left.extend(version.map(|version| (id, version)));
         member.parent.into_iter().for_each(|parent| self.let_go(parent, events.clone()));
+    }
+
+    /// Whether the states that came with an event have `id` outside the area, and are no older than the client's.
+    fn puts_outside(&self, logged: &Logged, id: ObjectId) -> bool {
+        let line = logged.event.origin.line.whole().unwrap_or_default();
+        let is_recent =
+            |it: &&Object| self.version_held(it.id).is_some_and(|held| held <= it.version);
+        let find = |id| line.iter().find(|it| it.id == id).filter(is_recent);
+        let pose = find(id).and_then(|it| world_pose(it, &self.view.land, find));
+        pose.is_some_and(|it| !self.from.reaches(&it))
     }
 
     /// Appends its frames, and notes in `frames` where each is, with the digest after it.

@@ -567,3 +567,37 @@ fn nor_if_it_is_about_to_have_another() {
         assert_eq!(client.ids(), [AVATAR, BELL, ROPE][..if does_rope_go { 1 } else { 3 }]);
     }
 }
+
+#[test]
+fn nor_if_it_is_then_deleted_with_all_that_it_hangs_from() {
+    let [clapper, rope, tower] = [3, 4, 5];
+    let hang = |stage: &mut Stage, id, parent, x_mm| {
+        stage.edit(id, |it| {
+            it.pose.place = Offset::new(x_mm, 0, 0).into();
+            it.data = it.data.clone().with_parent(Some(ObjectId(parent)));
+        });
+    };
+    for has_tower in [false, true] {
+        let (mut stage, mut client) = scene();
+        subscribe(&mut stage, [15, 200]);
+        stage.put(tower, east(10));
+        has_tower.then(|| hang(&mut stage, BELL, tower, 0));
+        hang(&mut stage, clapper, BELL, 9000);
+        stage.put(rope, east(19));
+        story_of_a_step(&mut stage, &mut client);
+        stage.tick_clock();
+        stage.edit(clapper, |it| {
+            (it.pose.place, it.data) = (east(19), it.data.clone().with_parent(None))
+        });
+        stage.view.hear(ObjectId(clapper), event(&stage, clapper, 10, 1), false);
+        stage.put(clapper, east(18));
+        stage.view.hear(ObjectId(clapper), event(&stage, clapper, 11, 1), false);
+        hang(&mut stage, rope, BELL, 9000);
+        stage.view.hear(ObjectId(rope), event(&stage, rope, 12, 1), false);
+        [clapper, rope, BELL, tower].into_iter().for_each(|id| stage.remove(id));
+        let story = story_of_a_step(&mut stage, &mut client);
+        let at = |what| story.iter().position(|it| *it == what).unwrap();
+        assert!(at((BELL, None)) < at((clapper, Some(2))), "{story:?}");
+        assert!([clapper, rope].iter().all(|&id| story.contains(&(id, Some(0)))), "{story:?}");
+    }
+}

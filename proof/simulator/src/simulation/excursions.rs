@@ -5,10 +5,13 @@
 //! then. That outcome then counts from when they went on. So do the entries that were stuck with it, and
 //! whatever the object catches up with if it comes back. Nothing else is ever backdated.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use meridian_region::{Departure, Transition};
 use meridian_world::{Moment, ObjectId, RegionId, Stamp, timing};
+
+/// If the word of an excursion's end is lost, the old parent has asked by then.
+const WORD_TIME: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Excursions {
@@ -21,11 +24,19 @@ pub(super) struct Excursions {
     away: BTreeMap<ObjectId, Excursion>,
     /// Those whose excursions this entry has ended, if they were on any.
     landed: Vec<ObjectId>,
-    /// Each object's last one: the parent that it left, and the regions that it was sent to.
-    routes: BTreeMap<ObjectId, (ObjectId, Vec<RegionId>)>,
+    /// Each object's last one, for as long as its old parent may not know how that has ended.
+    routes: BTreeMap<ObjectId, Route>,
     /// How many have ended, and how many of those after their ancestors had gone on.
     pub ended: u64,
     pub ended_late: u64,
+}
+
+pub(super) struct Route {
+    /// The one that was left.
+    pub parent: ObjectId,
+    /// Those that the object was sent to.
+    pub regions: Vec<RegionId>,
+    ended_at: Option<Moment>,
 }
 
 #[derive(Clone, Copy)]
@@ -41,6 +52,10 @@ impl Excursions {
         self.entry = Some(stamp).filter(|it| it > newest);
         *newest = stamp.max(*newest);
         self.with_roots.clear();
+        self.routes.retain(|id, route| {
+            let is_heard = route.regions.last() == Some(&region) && !self.away.contains_key(id);
+            !is_heard || now - *route.ended_at.get_or_insert(now) < WORD_TIME
+        });
         let has_lapsed =
             |it: &&mut Excursion| age_us(it, stamp) > timing::EXCURSION_HOLD.as_micros();
         self.away
@@ -66,9 +81,10 @@ impl Excursions {
                     self.away.remove(&step.id);
                 }
                 if !self.away.contains_key(&step.id) {
-                    self.routes.extend(parent.map(|parent| (step.id, (parent, Vec::new()))));
+                    let route = |parent| Route { parent, regions: Vec::new(), ended_at: None };
+                    self.routes.extend(parent.map(|parent| (step.id, route(parent))));
                 }
-                self.routes.entry(step.id).and_modify(|(_, route)| route.push(it.target));
+                self.routes.entry(step.id).and_modify(|route| route.regions.push(it.target));
                 self.away.entry(step.id).or_insert(Excursion { began, lapsed_at: None });
             }
             departure => {
@@ -78,9 +94,8 @@ impl Excursions {
         }
     }
 
-    /// Each object that has been on one, with the parent that it last left and the regions on its way.
-    pub fn routes(&self) -> impl Iterator<Item = (ObjectId, ObjectId, &[RegionId])> {
-        self.routes.iter().map(|(&id, (parent, route))| (id, *parent, route.as_slice()))
+    pub fn routes(&self) -> &BTreeMap<ObjectId, Route> {
+        &self.routes
     }
 
     pub fn end_entry(&mut self) {

@@ -150,13 +150,13 @@ impl Simulation<'_> {
             }
         }
         let stock = &self.commits.stock;
-        for (child, parent, route) in stock.excursions.routes() {
-            let above = successors(Some(parent), |&it| stock.object(it)?.data.parent());
+        for (&child, route) in stock.excursions.routes() {
+            let above = successors(Some(route.parent), |&it| stock.object(it)?.data.parent());
             if may_delete_or_hide(&refused.change)
                 && above.take(MAX_GROUP_DEPTH).any(|it| it == refused.change.id)
             {
-                ids.extend([child, parent]);
-                regions.extend(route);
+                ids.extend([child, route.parent]);
+                regions.extend(&route.regions);
             }
         }
         let visited = |id: &ObjectId| self.commits.stock.visits.regions_since(*id, Moment(since));

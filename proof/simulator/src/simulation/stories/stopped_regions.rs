@@ -130,6 +130,19 @@ fn a_new_move_of_an_object_in_a_stopped_region_is_refused() {
 /// A service that sends a crate from a bus to a ship, `early_ms` before the ship's region stops.
 /// The bus is returned too.
 fn crate_in_doubt(outage: &Outage, early_ms: u64) -> (Role, ObjectId) {
+    crate_in_doubt_by(Patch::attach, outage, early_ms)
+}
+
+/// The crate can't keep its place, which is too far from the ship. But it can go aboard.
+fn put_aboard(ship: ObjectId) -> Patch {
+    Patch::attach_at(ship, Default::default(), Default::default())
+}
+
+fn crate_in_doubt_by(
+    patch: fn(ObjectId) -> Patch,
+    outage: &Outage,
+    early_ms: u64,
+) -> (Role, ObjectId) {
     let [ship, bus, cargo] =
         [0, 1, 2].map(|n| outage.scenario.ids_of(outage.running[0]).nth(n).unwrap());
     let mut writer = through(outage.survivors[0]);
@@ -140,7 +153,7 @@ fn crate_in_doubt(outage: &Outage, early_ms: u64) -> (Role, ObjectId) {
     }
     writer.submit(after_opening(1000), cargo, Edit::Update(Patch::attach(bus)));
     writer.submit(after_opening(STOPS_MS - 100), ship, resize());
-    writer.submit(after_opening(STOPS_MS - early_ms), cargo, Edit::Update(Patch::attach(ship)));
+    writer.submit(after_opening(STOPS_MS - early_ms), cargo, Edit::Update(patch(ship)));
     (writer, bus)
 }
 
@@ -158,14 +171,18 @@ fn a_bus_drives_on_although_its_crate_was_sent_to_a_region_that_was_just_stoppin
 fn and_it_may_cross_borders_whichever_step_the_crate_had_got_to() {
     journey::with_luck((0..60).step_by(4).collect(), |_, early_ms| {
         let outage = Outage::new();
-        let roles = cross_borders(&outage, early_ms).0;
+        let roles = cross_borders(Patch::attach, &outage, early_ms).0;
         assert_eq!(outage.play(roles).0, 0);
     });
 }
 
 /// The bus's writer, a viewer that sees the bus and its crate, and the bus.
-fn cross_borders(outage: &Outage, early_ms: u64) -> (Vec<Role>, ObjectId) {
-    let (mut writer, bus) = crate_in_doubt(outage, early_ms);
+fn cross_borders(
+    patch: fn(ObjectId) -> Patch,
+    outage: &Outage,
+    early_ms: u64,
+) -> (Vec<Role>, ObjectId) {
+    let (mut writer, bus) = crate_in_doubt_by(patch, outage, early_ms);
     for (ms, region) in [(0, 0), (500, 1), (1000, 0)] {
         writer.move_to(after_opening(LATER_MS + ms), bus, spot(outage.running[region], 500));
     }
@@ -178,9 +195,10 @@ fn and_it_is_deleted_or_hidden_only_if_its_viewers_can_drop_it() {
     let hiding = Edit::Update(ExtrasPatch { layer: Some(Layer(7)), ..<_>::default() }.into());
     let edits = [Edit::Delete, Edit::DeleteWithChildren, hiding];
     let cases = (0..60).step_by(4).flat_map(|ms| edits.clone().map(|edit| (ms, edit)));
-    journey::with_luck(cases.collect(), |_, (early_ms, edit)| {
+    let cases = cases.flat_map(|it| [Patch::attach, put_aboard].map(|patch| (it.clone(), patch)));
+    journey::with_luck(cases.collect(), |_, ((early_ms, edit), patch)| {
         let mut outage = Outage::new();
-        let (mut roles, bus) = cross_borders(&outage, early_ms);
+        let (mut roles, bus) = cross_borders(patch, &outage, early_ms);
         for ms in [LATER_MS + 2000, STOPS_MS + 25_000] {
             roles[0].submit(after_opening(ms), bus, edit.clone());
         }
@@ -189,7 +207,7 @@ fn and_it_is_deleted_or_hidden_only_if_its_viewers_can_drop_it() {
         let mut simulation = Simulation::new(&outage.scenario);
         simulation.open();
         let [before, meanwhile, after] =
-            [LATER_MS + 2000, LATER_MS + 5000, STOPS_MS + 25_250].map(|ms| {
+            [LATER_MS + 2000, LATER_MS + 7000, STOPS_MS + 25_250].map(|ms| {
                 simulation.play_until(after_opening(ms));
                 simulation.clients.holds(1, bus)
             });
