@@ -32,14 +32,14 @@ Things that players hang count for at most 256 and 8 kB of those. At first the n
 Nobody then knows whether the crate came off, so there is no news to send, and its viewers kept the bus until the region was back.
 
 Such a change alters the crate too, so it now needs the crate's region (`region/src/stranding.rs`). No ancestor of an absent child is deleted, and none takes it to another layer.
-Such a change waits for 4 s while the region asks after the child. It is then refused as `UNAVAILABLE` if its gateway knows of a stopped region, and otherwise waits on. At first the region refused it by itself, which in 4 of 400 hostile seeds was before any region had stopped for 5 s.
+Such a change waits while the region asks after the child: until 7 s after that set out, and for at least 80 ms. It is then refused as `UNAVAILABLE` if its gateway knows of a stopped region, and otherwise waits on. At first the region refused it by itself, which in 4 of 400 hostile seeds was before any region had stopped for 5 s.
 The bus can still move, cross borders, board something on its own layer, and take any other change. But once it has visited a parent on another layer in vain, it sets out for no other region's parent until the child is heard of.
 
 A revocation can't be refused. So the bus also says on which layer the crate set out, if the crate's version has been on no other (`region/src/sole_layer.rs`). A viewer that loses that layer drops both.
 
 **Tests.** `and_it_is_deleted_or_hidden_only_if_its_viewers_can_drop_it` and `a_player_that_loses_the_layer_of_the_bus_drops_it_and_the_crate`, in the simulator's `stories/stopped_regions.rs`, and several in `region/tests/excursions.rs`.
 
-**Cost.** This gives up some availability for a right answer. If the ancestor is an avatar, it can't log out, expire, or log in again on another layer until the region is back. Its writer's later changes to it wait for 4 s behind each refusal. The rule is part of region format 6.
+**Cost.** This gives up some availability for a right answer. If the ancestor is an avatar, it can't log out, expire, or log in again on another layer until the region is back. Its writer's later changes to it wait behind each refusal. The rule is part of region format 6.
 
 **The other way.** The bus's region could decide each such attachment, on a vote from the ship's, and would then always know the outcome. That adds two commits to attachments that [barely keep their deadline](bug-d1-attachments-wait-a-step-at-each-hop.md), and was not built.
 
@@ -61,7 +61,7 @@ But any number of regions can stop, and a parent can have any number of former c
 Two more cases leave a parent as it was last seen, though it is not deleted. Each has two runs of its own.
 
 - **The viewer has reconnected**, and the parent is out of its sight. In one run the viewer is honest, and is owed the parent's states. In the other it replays an old Watch, whose child was deleted long ago, and [may be told nothing](../docs/security.md) of where the parent is. Only the stopped region knows which.
-- **The viewer has lost the parent's layer**, after it has been sent a newer state of the parent than a child that is in doubt has had. The child's version has also been on another layer. If its attachment was never made, both should leave.
+- **The viewer has lost the parent's layer**, after it has been sent a newer state of the parent than a child that is in doubt has had. The child's version has also been on another layer, as when the bus was hidden after the crate was last changed. If its attachment was never made, both should leave.
   If it was made, on a public ship in sight, the child has no [cause to leave](../docs/attachments.md#who-sees-what).
 
 Of the promises that conflict, we break the one about time. The other choices are a leave with no cause, a child without its parent, or a secret told, and clients are promised that none of those happens whatever fails. The parent stays as it was last seen, only for viewers that held it, and goes as soon as the region is back.

@@ -20,8 +20,6 @@ use crate::{
 /// these limits. By then the change has been sent again, however slow commits are.
 const TURN_PATIENCE: u32 = 4;
 const TURN_MS: RangeInclusive<u32> = 100..=1000;
-/// After the usual hold, an absent child is asked after for so long. By then every gateway knows if its region has stopped.
-const INQUIRY_MS: u32 = 4000;
 /// The change that has waited for an inquiry comes back within this, however slow commits are. Those that
 /// were queued behind it come within the shorter time. Any later change must ask afresh.
 const RETURN_MS: u32 = 3000;
@@ -93,16 +91,16 @@ pub(crate) fn is_an_ancestors_turn(commit: &Commit<impl Effects>, id: ObjectId) 
     turns.any(|it| it.holds(commit.uptime))
 }
 
-/// Whether a change to the object should wait for answers to its questions about children that are overdue.
-pub(crate) fn is_inquiring(commit: &mut Commit<impl Effects>, id: ObjectId) -> bool {
+/// Whether a change to the object has yet to wait `for_ms` for answers to its questions about absent children.
+pub(crate) fn is_inquiring(commit: &mut Commit<impl Effects>, id: ObjectId, for_ms: u32) -> bool {
     let (inquiry, now) = (&mut commit.forest[id].links_mut().inquiry, commit.uptime);
     inquiry.take_if(|it| !it.holds(now));
-    let lease = inquiry.get_or_insert(Lease { since: now, for_ms: INQUIRY_MS + RETURN_MS });
+    let lease = inquiry.get_or_insert(Lease { since: now, for_ms: for_ms + RETURN_MS });
     let waited_ms = now.ms_since(lease.since);
-    if waited_ms >= INQUIRY_MS {
+    if waited_ms >= for_ms {
         lease.for_ms = lease.for_ms.min(waited_ms + QUEUE_MS);
     }
-    waited_ms < INQUIRY_MS
+    waited_ms < for_ms
 }
 
 /// Asks after some `absent` children, and returns whether any is still worth waiting for.

@@ -5,7 +5,9 @@
 //! be *stranded* in that viewer's set. So no ancestor is deleted, and none takes the child to another layer,
 //! until the excursion is known to be over.
 
-use meridian_world::ObjectId;
+use std::time::Duration;
+
+use meridian_world::{ObjectId, timing};
 
 use crate::{
     Answer, Effects,
@@ -16,6 +18,11 @@ use crate::{
     plan::{Plan, State},
     record::Record,
 };
+
+/// After the usual hold, an absent child is asked after for so long. By then every gateway knows if its region has stopped.
+const LONG_INQUIRY: Duration = Duration::from_secs(4);
+/// A later change waits only for one answer, which mends a lost word. Its writer's next changes wait behind it.
+const SHORT_INQUIRY: Duration = Duration::from_millis(80);
 
 /// The absent children under `top`, each after its parent. Those whose stand-ins have come off count too, since
 /// no viewer has been told of that.
@@ -53,7 +60,13 @@ pub(crate) fn put_off(
     id: ObjectId,
     awaited: Vec<(ObjectId, Ticket)>,
 ) -> Answer {
-    match hold::wait_for(commit, awaited) || hold::is_inquiring(commit, id) {
+    let absences = awaited.iter().filter_map(|&(parent, it)| commit.forest[parent].absence(it));
+    let ends =
+        absences.map(|it| hold::after(it.began, timing::EXCURSION_HOLD + LONG_INQUIRY)).min();
+    let inquiry = if ends < Some(commit.stamp) { SHORT_INQUIRY } else { LONG_INQUIRY };
+    match hold::wait_for(commit, awaited)
+        || hold::is_inquiring(commit, id, inquiry.as_millis() as u32)
+    {
         true => Answer::Elsewhere(commit.here),
         false => Answer::ChildOverdue,
     }

@@ -162,6 +162,17 @@ fn no_ancestor_is_deleted_or_takes_the_crate_to_another_layer_until_its_fate_is_
 }
 
 #[test]
+fn later_in_the_outage_such_a_change_holds_up_its_writers_next_only_for_a_moment() {
+    let (mut stage, [bus, cargo, ship]) = harbour();
+    stranded(&mut stage, cargo, ship);
+    pass_time(&mut stage.regions, timing::REGION_STOPPED_AFTER);
+    for answer in [Answer::Elsewhere(B), Answer::ChildOverdue] {
+        assert_eq!(without_port(&mut stage, bus, Edit::Delete), answer);
+        elapse(&mut stage.regions[B.index()], 100);
+    }
+}
+
+#[test]
 fn nor_by_boarding_a_hidden_ferry_in_another_region() {
     for layer in [ROOM, Layer::PUBLIC] {
         let ((mut stage, [bus, cargo, ship]), [.., ferry]) = (harbour(), ids::<4>());
