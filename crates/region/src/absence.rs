@@ -26,6 +26,9 @@ pub(crate) struct Ticket {
     pub progress: Version,
 }
 
+/// Some absent children, each after its parent.
+pub(crate) type Absent = BTreeSet<(ObjectId, Ticket)>;
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Absence {
     /// The stamp of the entry in which the child left, and that region's uptime then.
@@ -122,7 +125,7 @@ fn catch_up(record: &mut Record, mut stand_in: Record) {
 }
 
 /// The absences of the children that might still hang somewhere under `tops`, each after its parent.
-pub(crate) fn under(forest: &Forest, tops: &[ObjectId]) -> BTreeSet<(ObjectId, Ticket)> {
+pub(crate) fn under(forest: &Forest, tops: &[ObjectId]) -> Absent {
     let members =
         tops.iter().filter(|&&it| forest[it].has_load()).flat_map(|&it| forest.downward(it));
     let hanging = |(&ticket, absence): (&Ticket, &Absence)| absence.is_hanging().then_some(ticket);

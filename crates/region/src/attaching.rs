@@ -8,7 +8,8 @@
 use meridian_world::{ObjectId, Outcome, Refusal, RegionId};
 
 use crate::{
-    Answer, Effects, Lead, absence,
+    Answer, Effects, Lead,
+    absence::{self, Absent},
     commit::{Before, Commit, Unpublished},
     excursion,
     forest::Forest,
@@ -30,8 +31,14 @@ pub(crate) fn serve(commit: &mut Commit<impl Effects>, attempt: Attempt) -> Answ
     }
     let permit = match (missing_parent(commit, attempt), attempt.submission.lead) {
         (None, _) => match judge(commit, attempt) {
-            Some(permit) => permit,
-            None => return Answer::Elsewhere(commit.here),
+            Ok(permit) => permit,
+            Err(absent) if commit.rules.are_since_6() => {
+                return stranding::put_off(commit, id, absent);
+            }
+            Err(absent) => match hold::wait_for(commit, absent) {
+                true => return Answer::Elsewhere(commit.here),
+                false => Err(Refusal::Unavailable),
+            },
         },
         (Some(_), Lead::Refused(why)) => Err(why),
         (Some(parent), Lead::Unknown | Lead::SoughtFor(_)) => return Answer::Seek(parent),
@@ -48,10 +55,6 @@ pub(crate) fn serve(commit: &mut Commit<impl Effects>, attempt: Attempt) -> Answ
             Err(Refusal::Forbidden)
         }
     };
-    let awaited = permit.as_ref().map_or(Vec::new(), |it| stranding::awaited(commit, id, it));
-    if !awaited.is_empty() {
-        return stranding::put_off(commit, id, awaited);
-    }
     let mut before = Before::default();
     let outcome = make(commit, attempt, permit, &mut before);
     let residence = commit.residence(commit.forest.root_of(id).id);
@@ -112,12 +115,29 @@ pub(crate) fn try_visit(
     if let Some(parent) = missing_parent(commit, attempt) {
         return follow(commit, attempt, parent).zip(visit.next_hop());
     } else if commit.recall(attempt).is_none() {
-        let permit = judge(commit, attempt)?;
-        if !permit.as_ref().is_ok_and(|it| stranding::turns_back(commit, attempt.id(), it)) {
-            _ = make(commit, attempt, permit, before);
-        }
+        let permit = judge_visitor(commit, attempt)?;
+        _ = make(commit, attempt, permit, before);
     }
     None
+}
+
+/// A visitor that must wait for a child of its own goes back, since it can't answer its gateway from here. One that
+/// waits for a child of its new group's is refused once that seems to be held by a stopped region.
+fn judge_visitor<'a>(
+    commit: &mut Commit<impl Effects>,
+    attempt: Attempt<'a>,
+) -> Option<Result<Permit<'a>, Refusal>> {
+    let id = attempt.id();
+    match judge(commit, attempt) {
+        Err(absent) if stranding::absent_under(commit, id).is_empty() => {
+            (!hold::wait_for(commit, absent)).then_some(Err(Refusal::Unavailable))
+        }
+        Err(_) => {
+            commit.forest[id].links_mut().was_turned_back = true;
+            None
+        }
+        Ok(permit) => Some(permit),
+    }
 }
 
 /// The objects by whose descendants a change is judged: its own, and the root of any new parent.
@@ -126,16 +146,26 @@ fn scope(forest: &Forest, attempt: Attempt) -> Vec<ObjectId> {
     [attempt.id()].into_iter().chain(parent.map(|it| forest.root_of(it).id)).collect()
 }
 
-/// Judges a change, unless its outcome depends on whether some absent child comes back. It must then
-/// wait, and is refused once the child seems to be held by a stopped region.
+/// Judges a change, or else returns the absent children that it must wait for.
 fn judge<'a>(
     commit: &mut Commit<impl Effects>,
     attempt: Attempt<'a>,
-) -> Option<Result<Permit<'a>, Refusal>> {
+) -> Result<Result<Permit<'a>, Refusal>, Absent> {
+    let permit = judge_both_ways(commit, attempt)?;
+    let awaited =
+        permit.as_ref().map_or(Absent::new(), |it| stranding::awaited(commit, attempt.id(), it));
+    if awaited.is_empty() { Ok(permit) } else { Err(awaited) }
+}
+
+/// The outcome must not depend on whether any absent child comes back.
+fn judge_both_ways<'a>(
+    commit: &mut Commit<impl Effects>,
+    attempt: Attempt<'a>,
+) -> Result<Result<Permit<'a>, Refusal>, Absent> {
     let (if_gone, tops) = (commit.judge(attempt), scope(commit.forest, attempt));
     let absent = absence::under(commit.forest, &tops);
     if absent.is_empty() {
-        return Some(if_gone);
+        return Ok(if_gone);
     }
     let grant = |forest: &mut Forest| Permit::grant(attempt, forest, &commit.land, commit.rules);
     let either_way = match (if_gone, absence::with_stand_ins(commit.forest, &tops, grant)) {
@@ -143,7 +173,7 @@ fn judge<'a>(
         (Err(why), Err(_)) => Some(Err(why)),
         _ => None,
     };
-    either_way.or_else(|| (!hold::wait_for(commit, absent)).then_some(Err(Refusal::Unavailable)))
+    either_way.ok_or(absent)
 }
 
 /// The parent that a change needs and this region lacks, unless the change is refused anyway.

@@ -103,7 +103,7 @@ pub(crate) struct Links {
     /// Since when a change to it has been waiting for word of absent children that are long overdue.
     #[serde(with = "since_6")]
     pub inquiry: Option<Lease>,
-    /// It has visited a parent on another layer in vain, since [a child is absent](crate::stranding).
+    /// It has visited a new parent in vain, since [a child of its own is absent](crate::stranding).
     #[serde(with = "since_6")]
     pub was_turned_back: bool,
     /// If this is its version, that has been seen on [only one layer](crate::sole_layer).

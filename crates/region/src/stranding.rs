@@ -11,7 +11,7 @@ use meridian_world::{ObjectId, timing};
 
 use crate::{
     Answer, Effects,
-    absence::Ticket,
+    absence::Absent,
     commit::Commit,
     hold,
     permit::Permit,
@@ -26,40 +26,29 @@ const SHORT_INQUIRY: Duration = Duration::from_millis(80);
 
 /// The absent children under `top`, each after its parent. Those whose stand-ins have come off count too, since
 /// no viewer has been told of that.
-pub(crate) fn absent_under(
-    commit: &Commit<impl Effects>,
-    top: ObjectId,
-) -> Vec<(ObjectId, Ticket)> {
+pub(crate) fn absent_under(commit: &Commit<impl Effects>, top: ObjectId) -> Absent {
     let forest = &*commit.forest;
     if forest[top].links.is_none() || !commit.rules.are_since_6() {
-        return Vec::new();
+        return Absent::new();
     }
     let members = forest.downward(top);
     members.flat_map(|it| it.record.absences().map(move |(&ticket, _)| (it.id, ticket))).collect()
 }
 
 /// The absent children for whose sake a change to `id` can't be made yet.
-pub(crate) fn awaited(
-    commit: &Commit<impl Effects>,
-    id: ObjectId,
-    permit: &Permit,
-) -> Vec<(ObjectId, Ticket)> {
+pub(crate) fn awaited(commit: &Commit<impl Effects>, id: ObjectId, permit: &Permit) -> Absent {
     let forest = &*commit.forest;
     let is_grave = match permit.plan() {
         Plan::Delete => true,
         Plan::Put(state) => forest[id].body.is_some() && alters_a_layer(commit, id, state),
         Plan::Emit | Plan::Access(_) => false,
     };
-    if is_grave { absent_under(commit, id) } else { Vec::new() }
+    if is_grave { absent_under(commit, id) } else { Absent::new() }
 }
 
 /// Asks after the `awaited` children, and answers the change. Only its gateway knows whether any region has
 /// stopped, so that decides when to give up.
-pub(crate) fn put_off(
-    commit: &mut Commit<impl Effects>,
-    id: ObjectId,
-    awaited: Vec<(ObjectId, Ticket)>,
-) -> Answer {
+pub(crate) fn put_off(commit: &mut Commit<impl Effects>, id: ObjectId, awaited: Absent) -> Answer {
     let absences = awaited.iter().filter_map(|&(parent, it)| commit.forest[parent].absence(it));
     let ends =
         absences.map(|it| hold::after(it.began, timing::EXCURSION_HOLD + LONG_INQUIRY)).min();
@@ -72,24 +61,12 @@ pub(crate) fn put_off(
     }
 }
 
-/// Whether a visitor must go back with its change unmade. It can't answer its gateway from here.
-pub(crate) fn turns_back(commit: &mut Commit<impl Effects>, id: ObjectId, permit: &Permit) -> bool {
-    let turns_back = !awaited(commit, id, permit).is_empty();
-    if turns_back {
-        commit.forest[id].links_mut().was_turned_back = true;
-    }
-    turns_back
-}
-
 /// The absent children for whose sake an object that has been turned back doesn't set out again.
-pub(crate) fn awaited_before_visit(
-    commit: &mut Commit<impl Effects>,
-    id: ObjectId,
-) -> Vec<(ObjectId, Ticket)> {
+pub(crate) fn awaited_before_visit(commit: &mut Commit<impl Effects>, id: ObjectId) -> Absent {
     let absent = absent_under(commit, id);
     let Some(links) = &mut commit.forest[id].links else { return absent };
     links.was_turned_back &= !absent.is_empty();
-    if links.was_turned_back { absent } else { Vec::new() }
+    if links.was_turned_back { absent } else { Absent::new() }
 }
 
 /// Whether an avatar's expiry must be put off.

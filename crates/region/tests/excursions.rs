@@ -133,7 +133,9 @@ fn a_crate_on_its_way_back_is_told_of_as_it_was_when_it_set_out() {
 fn patiently(stage: &mut Stage, id: u64, edit: Edit) -> Answer {
     loop {
         match without_port(stage, id, edit.clone()) {
-            Answer::Elsewhere(region) => elapse(&mut stage.regions[region.index()], 100),
+            Answer::Elsewhere(region) if stage.at(id).is_some_and(|it| it.0 == region) => {
+                elapse(&mut stage.regions[region.index()], 100)
+            }
             answer => return answer,
         }
     }
@@ -256,7 +258,7 @@ fn a_change_that_fits_only_without_the_crate_is_made_once_that_is_known_to_have_
     let shipment = stage.regions[B.index()].ship(PORT, 0).unwrap();
     commit(&mut stage.regions[PORT.index()], &Command::Admit(shipment));
     pass_time(&mut stage.regions, timing::EXCURSION_HOLD);
-    assert_eq!(outcome(without_port(&mut stage, bus, attach(top))), Err(Refusal::Unavailable));
+    assert_eq!(patiently(&mut stage, bus, attach(top)), Answer::ChildOverdue);
 
     assert!(stage.regions[B.index()].wants_roll_call());
     let checks = commit(&mut stage.regions[B.index()], &absence_of(ObjectId(ship))).passed_on;
@@ -448,14 +450,11 @@ fn excursions_that_are_not_made_leave_no_trace_whatever_happens_meanwhile() {
                 continue;
             }
             (stage.player, twin.player) = (player.clone(), player);
-            // An object may have been dropped over the port's border.
-            let Some((answer, _)) = without_port(&mut stage, id, edit.clone()).outcome() else {
-                continue;
-            };
-            if answer == Err(Refusal::Unavailable) {
-                undecided += 1;
-                continue;
-            }
+            let answer = patiently(&mut stage, id, edit.clone());
+            let may_strand = edit.is_deletion() || edit.layer().is_some();
+            undecided += usize::from(answer == Answer::ChildOverdue && !may_strand);
+            // Or the object may have been dropped over the port's border.
+            let Some((answer, _)) = answer.outcome() else { continue };
             let theirs = outcome(without_port(&mut twin, id, edit.clone()));
             assert_eq!(
                 answer.is_ok(),
