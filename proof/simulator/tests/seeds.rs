@@ -97,6 +97,12 @@ fn the_hostile_seeds_that_failed_once_keep_every_promise() {
 }
 
 #[test]
+fn and_so_do_those_in_which_a_change_was_refused_too_soon_for_an_absent_child() {
+    let seeds = [262100342, 262100354, 262100543, 262100631];
+    check_recipes(seeds.map(|seed| format!("{seed} --hostile").parse().unwrap()).into());
+}
+
+#[test]
 fn nothing_hidden_shows_in_the_first_tests_of_secrecy() {
     let giveaways: Vec<_> =
         (100..160).into_par_iter().filter_map(|seed| giveaway(seed, None)).collect();
