@@ -123,7 +123,10 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [L16](bug-l16-full-disk-ruins-log.md) | A full disk ruined the log, one restart later. | fixed |
 | [L17](bug-l17-restart-undoes-failed-fsync.md) | A restart after a failed fsync left a hole in the log. | fixed |
 | [L18](bug-l18-old-map-hides-domains.md) | A leader with an old map commits in one failure domain. | fixed |
-| [L19](bug-l19-restored-site-meets-later-server.md) | A site that was restored from a backup takes a later server's copy for its own. | open |
+| [L19](bug-l19-restored-site-meets-later-server.md) | A site that was restored from a backup takes a later server's copy for its own. | fixed |
+| [L20](bug-l20-regions-restored-to-different-moments.md) | Regions that were restored to different moments swallow later changes. | fixed |
+| [L21](bug-l21-export-to-a-pipe.md) | An export to a pipe reports success, and can't be imported. | fixed |
+| [L22](bug-l22-recovery-from-a-test-of-a-backup.md) | A recovery that was forced in a test of a backup passes over the live world. | fixed |
 | **Wrong answers** | | |
 | [W1](bug-w1-flipped-ledger-spreads.md) | One flipped bit in a ledger changes the world's threshold on every server. | fixed |
 | [W2](bug-w2-two-servers-one-id.md) | An old or stale directory gives two servers one id. | fixed |
@@ -141,6 +144,9 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [W14](bug-w14-busy-scans-refused.md) | Scans were refused with no fault, if there had been many. | fixed |
 | [W15](bug-w15-departed-object-stays.md) | An object that had left a region just before that stopped stayed where it was. | fixed |
 | [W16](bug-w16-short-silence-counts-as-a-stop.md) | A short silence was answered `UNAVAILABLE`. | fixed |
+| [W17](bug-w17-rider-left-in-the-wrong-place.md) | A rider on another rider's load was left behind in the wrong place. | fixed |
+| [W18](bug-w18-a-pause-counts-as-a-stop.md) | A server counted its own pause as a region's stop. | fixed |
+| [W19](bug-w19-config-takes-bad-input.md) | A world's config was silently read as another. | fixed |
 | **Security** | | |
 | [S1](bug-s1-forged-parents.md) | One player froze other players' views with false parents in a Watch. | fixed |
 | [S2](bug-s2-revoked-layer-in-a-split.md) | A revoked layer stayed open for as long as a split lasted. | fixed |
@@ -174,6 +180,10 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [H20](bug-h20-garbage-after-goodbye.md) | A stranger can crash a server that was built with debug assertions. | fixed |
 | [H21](bug-h21-slow-watch-never-arrives.md) | A viewer with a large set and a narrow uplink reconnected for ever. | fixed |
 | [H22](bug-h22-crawling-disk-counts-as-a-copy.md) | A server whose disk crawled still counted as a copy. | fixed |
+| [H23](bug-h23-stopped-region-holds-the-handoff-window.md) | Handoffs to a stopped region slowed all of a server's others. | fixed |
+| [H24](bug-h24-pausing-server-puts-refusals-off.md) | A server that kept pausing put a stopped region's refusals off. | fixed |
+| [H25](bug-h25-reads-of-a-stopped-region-starve-the-rest.md) | Reads that waited for a stopped region kept deleted objects in everybody's sets. | fixed |
+| [H26](bug-h26-salvage-needs-a-directory.md) | `salvage` needs a directory, just when there is none. | fixed |
 | **Deadlines, and other promises** | | |
 | [D1](bug-d1-attachments-wait-a-step-at-each-hop.md) | Attachments missed the 250 ms on an idle cluster. | partly fixed |
 | [D2](bug-d2-mutual-attachments.md) | Roots that attach to each other passed on the way. | partly fixed |
@@ -187,7 +197,8 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [D10](bug-d10-misses-as-moves-coincide.md) | A viewer can be late when several moves coincide. | partly fixed |
 | [D11](bug-d11-writer-not-told-of-push-back.md) | A starved server leaves writers unread, and doesn't tell them. | fixed |
 | [D12](bug-d12-held-changes-count-as-overload.md) | Changes that waited for a stopped region made their server refuse logins. | fixed |
-| [D13](bug-d13-parent-outlasts-child-by-a-frame.md) | A subscriber can hold a parent from outside its area for one frame too long. | open |
+| [D13](bug-d13-parent-outlasts-child-by-a-frame.md) | A subscriber held a parent from outside its area for one frame too long. | fixed |
+| [D14](bug-d14-search-for-an-object-is-slow.md) | The first change to an object whose home has stopped can be late. | open |
 | **Holes in the tests** | | |
 | [T1](bug-t1-failing-seeds-were-swapped.md) | Failing seeds were swapped, and not fixed. | partly fixed |
 | [T2](bug-t2-checker-overlooks-a-lost-object.md) | The checker passed the loss of an object that it could not trace. | fixed |
@@ -195,6 +206,7 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [T4](bug-t4-faults-missed-old-maps.md) | Replication's random faults never had an old map or a failure domain. | fixed |
 | [T5](bug-t5-tests-that-can-fail-by-chance.md) | Some tests can fail by chance. | fixed |
 | **What can't be fixed** | | |
+| | [A forced recovery that can lose changes can lose a refusal too](bug-lost-refusal.md). | impossible |
 | | [A narrow link makes a viewer late, and a cluster with no CPU makes no progress](bug-narrow-link-or-no-cpu.md). | impossible |
 | | [After a power cut, a region waits for all three of its servers](bug-power-cut-waits-for-all.md). | impossible |
 | | [A long enough queue of one writer's attachments is late](bug-queue-of-attachments.md). | impossible |
