@@ -297,6 +297,11 @@ impl<K: Copy> Merge<K> {
         };
         let (data, departure) = (data.as_deref(), departure.as_ref());
         let stamp = departure.map_or(page.stamp, |departure| departure.stamp);
+        if let Some((parent, departure)) = data.and_then(Data::parent).zip(departure)
+            && self.has_overtaken_its_parent(id, parent, page.region, departure)
+        {
+            return self.orphan(vec![id], stamp, scene);
+        }
         let source = Source { region: departure.is_none().then_some(page.region), stamp };
         let wait =
             |floor| Wait { teller: page.region, target: departure.map(|it| it.target), floor };
@@ -361,6 +366,28 @@ impl<K: Copy> Merge<K> {
             None if data.is_some() => _ = self.sessions.remove(&id),
             None => {}
         }
+    }
+
+    /// Each region that an excursion passes through tells of the child, but not of its parent. Until the
+    /// region that it came from has told of both, the mirror may lack that parent, or have it in a place
+    /// from before the child was hung on it.
+    #[cold]
+    fn has_overtaken_its_parent(
+        &self,
+        child: ObjectId,
+        parent: ObjectId,
+        teller: RegionId,
+        departure: &Departure,
+    ) -> bool {
+        let Some(known) = self.objects.get(child).filter(|it| it.key.is_some()) else {
+            return false;
+        };
+        let last = self.handoffs.get(&child).map(|(it, _)| it);
+        let is_expected =
+            known.follows(teller) || last.is_some_and(|it| it.target == teller || it == departure);
+        let is_with_parent = (self.objects.get(parent))
+            .is_some_and(|it| it.teller == teller && it.stamp == departure.stamp);
+        known.stamp <= departure.stamp && !is_expected && !is_with_parent
     }
 
     fn take_gone(

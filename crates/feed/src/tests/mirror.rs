@@ -177,6 +177,44 @@ fn a_departed_object_stays_until_its_own_target_has_admitted_it() {
     }
 }
 
+/// Object 7 at this version, under object 8.
+fn child(version: u64, departure: Option<Departure>) -> Event<'static> {
+    Event::Present {
+        session: None,
+        group_layer: Some(Layer::PUBLIC),
+        id: ObjectId(7),
+        version: Version(version),
+        pose: POSE,
+        data: Some(Cow::Owned(Data::default().with_parent(Some(ObjectId(8))))),
+        departure,
+    }
+}
+
+/// Region 0 has moved object 8, hung object 7 on it, and sent that on an excursion. Its feed lags.
+#[test]
+fn a_region_that_a_child_passes_through_does_not_hang_it_on_a_parent_that_is_missing_or_older() {
+    for before in [&[present(7, 1)][..], &[present(7, 1), present(8, 1)]] {
+        let mut stage = Stage::new();
+        stage.tell(0, page(0, 2, Changes, before));
+        stage.tell(1, page(1, 5, Changes, &[child(2, departure_to(2))]));
+        assert_eq!(stage.shown.list()[0], (7, 1));
+        assert_eq!(stage.mirror.orphans().count(), 1, "region 0 may never say more");
+        stage.tell(0, page(0, 4, Changes, &[present(8, 2), child(2, None)]));
+        assert_eq!(stage.shown.list(), [(7, 2), (8, 2)]);
+        assert_eq!(stage.mirror.orphans().count(), 0);
+    }
+}
+
+#[test]
+fn but_a_child_is_followed_from_one_region_to_the_next() {
+    let mut stage = Stage::new();
+    let onward = departure_to(2).map(|it| Departure { stamp: Stamp(9), ..it });
+    stage.tell(0, page(0, 2, Changes, &[present(8, 1), child(1, None)]));
+    stage.tell(0, page(0, 5, Changes, &[child(2, departure_to(1))]));
+    stage.tell(1, page(1, 9, Changes, &[child(2, onward)]));
+    assert_eq!((stage.shown.list(), stage.mirror.orphans().count()), (vec![(7, 2), (8, 1)], 0));
+}
+
 /// Object 7 was deleted at stamp 20. At this time, a lagging feed tells of it, and of object 8.
 fn after_a_deletion(ms: u64) -> Stage {
     let mut stage = Stage::new();
