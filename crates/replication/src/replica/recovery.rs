@@ -19,7 +19,7 @@ use super::{Replica, set_voters};
 use crate::{
     ForceError, Obstacle, Risk,
     context::Context,
-    entry::{Entry, Payload, Position, Snapshot},
+    entry::{Entry, MIN_LEAP, Payload, Position, Snapshot},
     log::Log,
     message::Body,
     record::{Base, Header},
@@ -27,9 +27,6 @@ use crate::{
     voters::{ReplicaId, Voters},
 };
 
-/// A fence leaps this many terms. A voter that was just being removed isn't surveyed, and it and
-/// the lying disk may have held elections of which nobody else knows.
-const FENCE_LEAP: u64 = 1000;
 /// Voters that could elect a leader, all answer, and still haven't in this many election timeouts
 /// are stuck: one may not know that it was promoted. Recovery is always safe, so it takes over.
 const STALEMATE_TIMEOUTS: u32 = 5;
@@ -115,6 +112,7 @@ impl Replica {
                 == Some(cx.config.me),
             is_voter: self.is_voter(),
             has_leader: self.leader(cx).is_some(),
+            is_saving: !self.unsaved.is_empty(),
             newest_server: cx.servers.iter().copied().fold(cx.config.me, Ord::max),
         }
     }
@@ -242,6 +240,8 @@ impl Replica {
     pub(super) fn obstacle(&self, cx: &Context) -> Option<Obstacle> {
         if self.search.must_keep_silent() {
             return None;
+        } else if self.leader_state.as_ref().is_some_and(|it| it.is_halted) {
+            return Some(Obstacle::OutOfStep);
         }
         let survey = self.survey(cx);
         (survey.has_waited && !survey.has_leader() && !survey.can_elect())
@@ -250,7 +250,7 @@ impl Replica {
 
     /// The servers that were asked about a stopped region, and haven't answered.
     pub(super) fn unheard(&self, cx: &Context) -> Vec<ServerId> {
-        if self.obstacle(cx).is_none() {
+        if matches!(self.obstacle(cx), None | Some(Obstacle::OutOfStep)) {
             return Vec::new();
         }
         let survey = self.survey(cx);
@@ -272,6 +272,7 @@ impl Replica {
             _ if self.log().is_blank() => Some(Risk::NoCopy),
             Obstacle::Outdated | Obstacle::NoCopy => Some(Risk::Outdated),
             Obstacle::PassedOver => Some(Risk::PassedOver),
+            Obstacle::OutOfStep => Some(Risk::OutOfStep),
             Obstacle::RolledBack(_) => Some(Risk::MajorityAbsent),
             Obstacle::Unheard(_) | Obstacle::Emptied(_) => Some(self.survey(cx).risk()),
         }
@@ -279,7 +280,7 @@ impl Replica {
 
     /// The run of the region in which this log ends. Each restart leaps, and so begins another.
     pub fn run(&self) -> Run {
-        Run { lineage: self.lineage_number(), restarts: self.log().last().term / FENCE_LEAP }
+        Run { lineage: self.lineage_number(), restarts: self.log().last().term / MIN_LEAP }
     }
 
     /// The servers that have been heard, if this copy would restart but for having been passed over.
@@ -288,6 +289,10 @@ impl Replica {
         let survey = Survey { is_passed_over: false, ..self.survey(cx) };
         let heard = survey.to_ask().into_iter().filter(|server| survey.has_heard(*server));
         survey.obstacle().is_none().then(|| heard.collect())
+    }
+
+    pub fn halt(&mut self) {
+        self.leader_state.iter_mut().for_each(|it| it.is_halted = true);
     }
 
     pub fn force_recovery(
@@ -302,6 +307,9 @@ impl Replica {
         let obstacle = self.obstacle(cx).ok_or(ForceError::NotStopped)?;
         let risk = self.risk(cx).ok_or(ForceError::WrongServer(obstacle))?;
         cx.counters.recoveries_forced += 1;
+        if risk == Risk::OutOfStep {
+            self.retire(cx, self.raft.term);
+        }
         // This disk may have missed an earlier forced recovery, so only the order's number can put
         // this lineage above that one. The rest is random, so that survivors forced apart from each
         // other don't pass for one lineage.
@@ -324,7 +332,7 @@ impl Replica {
 
     fn start_empty(&mut self, cx: &mut Context, state: Bytes) {
         let voters = [self.id()].into_iter().collect();
-        let snapshot = Snapshot { position: Position::GENESIS, voters, state };
+        let snapshot = Snapshot::genesis(voters, state);
         let Position { term, index: commit } = snapshot.position;
         let header = Header { term: term.max(self.raft.term), commit, ..self.header };
         self.begin_life(cx, Log::starting_at(Some(snapshot.clone())), header);
@@ -362,7 +370,7 @@ impl Replica {
 
     fn bid(&mut self, cx: &mut Context, highest_term: u64, awaited: Voters) {
         cx.counters.recoveries_begun += 1;
-        let fence = Fence { term: highest_term + FENCE_LEAP, position: self.log().last() };
+        let fence = Fence { term: self.leap_from(highest_term), position: self.log().last() };
         self.retire(cx, fence.term);
         self.search.bid = Some(Bid { fence, awaited, promised: Voters::new() });
         self.send_fences(cx);
@@ -374,7 +382,7 @@ impl Replica {
         }
     }
 
-    fn survey<'a>(&'a self, cx: &'a Context) -> Survey<'a> {
+    pub(super) fn survey<'a>(&'a self, cx: &'a Context) -> Survey<'a> {
         let fresh = self.search.reports.iter().filter(|it| cx.now - it.at < cx.config.lease());
         // Voters that aren't known to be committed may be so all the same.
         let later = self.log().voters_after(self.applied()).cloned();
