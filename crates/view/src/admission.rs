@@ -25,7 +25,7 @@ use meridian_feed::Observation;
 use meridian_index::{Eye, Index, Look, Slot};
 use meridian_protocol::frame::{Carry, Handle};
 use meridian_region::FormerChild;
-use meridian_world::{HashMap, HashSet, Object, ObjectId, RegionId, Stamp, Viewpoint};
+use meridian_world::{HashMap, HashSet, Land, Object, ObjectId, RegionId, Stamp, Viewpoint};
 
 pub(crate) use self::kept_parents::Newest;
 use self::{held_groups::HeldGroups, kept_parents::Sent};
@@ -177,6 +177,8 @@ struct Brought {
     read: Option<Box<(Step, Option<Reading>)>>,
     /// What a former parent knows of it, which is no older than what the client has.
     news: Option<Box<FormerChild>>,
+    /// That news puts it in sight by the later states that the client has of its new ancestors.
+    is_carried_into_sight: bool,
     /// For a parent that is [kept up to date](kept_parents) while it is out of view.
     sent: Option<Box<Sent>>,
 }
@@ -191,6 +193,7 @@ pub(crate) struct Gate<'a> {
     pub index: &'a Index,
     pub feeds: &'a Feeds,
     pub readings: &'a Readings,
+    pub land: &'a Land,
     pub avatar: Key,
     pub from: Viewpoint,
     pub now: Step,
@@ -340,6 +343,7 @@ impl Admission {
             is_carried: false,
             read: None,
             news: None,
+            is_carried_into_sight: false,
             sent: None,
         }));
     }
@@ -400,6 +404,7 @@ impl Admission {
         if self.brought.is_empty() {
             return Ok(());
         }
+        self.place_by_held_ancestors(eye, gate);
         let pinned = self.pinned(gate);
         let is_pinned = |&key: &Key| pinned.contains(&gate.objects.entry(key).object.id);
         if has_wrong_handle || !pinned.is_empty() && moves.leaves.iter().any(is_pinned) {
@@ -534,7 +539,7 @@ impl Brought {
             true => Some(floor),
             false => self.seek_evidence(held, floor, began, gate).or_else(|| {
                 let news = self.news.as_ref().filter(|it| !gate.sees(Observation::of_former(it)));
-                news.map(|it| it.stamp.max(floor))
+                news.filter(|_| !self.is_carried_into_sight).map(|it| it.stamp.max(floor))
             }),
         }
     }

@@ -115,6 +115,7 @@ impl View {
             index: &self.index,
             feeds: &self.feeds,
             readings: &self.readings,
+            land: &self.land,
             avatar,
             now: self.now,
             from: Viewpoint::of(&self.objects.entry(avatar).object, from, self.threshold),

@@ -10,8 +10,9 @@
 //!
 //! If the news names a new parent, that is asked too, since the child may have left it as well.
 
+use meridian_index::Eye;
 use meridian_region::FormerChild;
-use meridian_world::{HashMap, HashSet, ObjectId};
+use meridian_world::{HashMap, HashSet, Object, ObjectId, world_pose};
 
 use super::{Admission, Gate};
 
@@ -48,6 +49,16 @@ impl Admission {
         }
     }
 
+    /// A child's news has its new ancestors as they were when it came. Where they stood then is no cause
+    /// for a leave, if the client has seen them come nearer since.
+    pub(super) fn place_by_held_ancestors(&mut self, eye: &Eye, gate: &Gate) {
+        for at in self.unnamed_children() {
+            let child = &mut self.brought[at];
+            child.is_carried_into_sight =
+                child.news.as_ref().is_some_and(|it| is_seen_on_held_ancestors(it, eye, gate));
+        }
+    }
+
     /// The news of each waiting child that no longer hangs where the client has it.
     pub fn children_with_new_parents(&self) -> impl Iterator<Item = &FormerChild> {
         self.unnamed_parents().filter_map(|(child, parent)| {
@@ -55,4 +66,15 @@ impl Admission {
             (news.line.whole()?[0].data.parent() != Some(parent)).then_some(news)
         })
     }
+}
+
+fn is_seen_on_held_ancestors(news: &FormerChild, eye: &Eye, gate: &Gate) -> bool {
+    let Some((line, (_, layer))) = news.line.whole().zip(news.seen) else { return false };
+    let newest = |id| -> Option<&Object> {
+        let key = gate.objects.find(id, None).filter(|&key| eye.has(key));
+        let held = key.map(|key| &gate.objects.entry(key).object);
+        line.iter().find(|it| it.id == id).into_iter().chain(held).max_by_key(|it| it.version)
+    };
+    gate.from.allows(layer)
+        && world_pose(&line[0], gate.land, newest).is_some_and(|it| gate.from.reaches(&it))
 }

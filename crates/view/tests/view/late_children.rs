@@ -296,3 +296,21 @@ fn what_is_deleted_during_a_reconnection_is_dropped_at_once() {
 fn so_is_what_was_on_a_private_layer() {
     assert!(!outlasts_a_reconnection(ROOM, true));
 }
+
+/// The friend went over to a barge that was far away then. The client has seen that barge come near since.
+#[test]
+fn a_child_is_not_dropped_for_where_its_new_parent_was_before_the_version_that_is_held() {
+    let (mut stage, _) = ride(Layer::PUBLIC);
+    stage.remove(AVATAR);
+    stage.put(BARGE, east(400));
+    let barge = stage.live[&BARGE].1.clone();
+    [BYSTANDER, BARGE].into_iter().for_each(|id| stage.put(id, east(1)));
+    let mut client = watch(&mut stage, BYSTANDER);
+    let sailor = moved(&stage, FRIEND, Some(BARGE));
+    let mut news = leaving(stage.source.stamp.next(), vec![sailor.clone(), barge.clone()]);
+    news.seen = Some((Pose { place: barge.pose.place, ..sailor.pose }, Layer::PUBLIC));
+    stage.remove(VAN);
+    wait_with_news(&mut stage, &mut client, &[news]);
+    assert_eq!(client.ids(), [FRIEND, BYSTANDER, BARGE]);
+    assert_eq!(client.set.get(sailor.id), Some(&sailor));
+}
