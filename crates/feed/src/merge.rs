@@ -275,6 +275,13 @@ impl<K: Copy> Merge<K> {
 
     fn take_event(&mut self, now: Moment, page: &Page, e: &Event, scene: &mut impl Scene<Key = K>) {
         match *e {
+            Event::Present { id, data: Some(ref data), departure: Some(ref departure), .. }
+                if (data.parent()).is_some_and(|it| {
+                    self.has_overtaken_its_parent(id, it, page.region, departure)
+                }) =>
+            {
+                self.orphan(vec![id], departure.stamp, scene)
+            }
             Event::Present { .. } => self.take_state(now, page, e, scene),
             Event::Gone(id, last, bounds) => {
                 self.take_gone(now, (id, last, bounds), page.stamp, scene)
@@ -297,11 +304,6 @@ impl<K: Copy> Merge<K> {
         };
         let (data, departure) = (data.as_deref(), departure.as_ref());
         let stamp = departure.map_or(page.stamp, |departure| departure.stamp);
-        if let Some((parent, departure)) = data.and_then(Data::parent).zip(departure)
-            && self.has_overtaken_its_parent(id, parent, page.region, departure)
-        {
-            return self.orphan(vec![id], stamp, scene);
-        }
         let source = Source { region: departure.is_none().then_some(page.region), stamp };
         let wait =
             |floor| Wait { teller: page.region, target: departure.map(|it| it.target), floor };
