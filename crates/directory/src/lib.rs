@@ -22,11 +22,12 @@ mod order;
 mod recovery;
 mod report;
 mod reporter;
-mod running;
+mod sightings;
 mod status;
 mod store;
 mod tenure;
 
+pub use cache::world_of_folder;
 pub use directory::Directory;
 pub use error::Error;
 pub use folder::lock_folder;
