@@ -103,13 +103,6 @@ impl Model for Handoff {
 
     fn next_state(&self, old: &State, step: Step) -> Option<State> {
         let mut state = old.clone();
-        #[cfg(feature = "planted-bugs")]
-        if self.admits_twice {
-            state
-                .regions
-                .iter_mut()
-                .for_each(|region| region.plant(meridian_region::Bug::AdmitTwice));
-        }
         let (Step::Commit(at, _) | Step::Serve(at, ..)) = step;
         match step {
             Step::Serve(_, run, is_heard) => self.serve(&mut state, at, run, is_heard),
@@ -129,6 +122,13 @@ impl Model for Handoff {
         stop_the_clock(region, LAND);
         for (target, _) in region.targets() {
             state.sent.insert((target, Command::Admit(region.ship(target, 0)?).encode()));
+        }
+        #[cfg(feature = "planted-bugs")]
+        if self.admits_twice {
+            state
+                .regions
+                .iter_mut()
+                .for_each(|region| region.plant(meridian_region::Bug::AdmitTwice));
         }
         Some(state)
     }
