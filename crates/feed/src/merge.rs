@@ -275,6 +275,13 @@ impl<K: Copy> Merge<K> {
 
     fn take_event(&mut self, now: Moment, page: &Page, e: &Event, scene: &mut impl Scene<Key = K>) {
         match *e {
+            Event::Present { id, data: Some(ref data), departure: Some(ref departure), .. }
+                if (data.parent()).is_some_and(|it| {
+                    self.has_overtaken_its_parent(id, it, page.region, departure)
+                }) =>
+            {
+                self.orphan(vec![id], departure.stamp, scene)
+            }
             Event::Present { .. } => self.take_state(now, page, e, scene),
             Event::Gone(id, last, bounds) => {
                 self.take_gone(now, (id, last, bounds), page.stamp, scene)
@@ -361,6 +368,28 @@ impl<K: Copy> Merge<K> {
             None if data.is_some() => _ = self.sessions.remove(&id),
             None => {}
         }
+    }
+
+    /// Each region that an excursion passes through tells of the child, but not of its parent. Until the
+    /// region that it came from has told of both, the mirror may lack that parent, or have it in a place
+    /// from before the child was hung on it.
+    #[cold]
+    fn has_overtaken_its_parent(
+        &self,
+        child: ObjectId,
+        parent: ObjectId,
+        teller: RegionId,
+        departure: &Departure,
+    ) -> bool {
+        let Some(known) = self.objects.get(child).filter(|it| it.key.is_some()) else {
+            return false;
+        };
+        let last = self.handoffs.get(&child).map(|(it, _)| it);
+        let is_expected =
+            known.follows(teller) || last.is_some_and(|it| it.target == teller || it == departure);
+        let is_with_parent = (self.objects.get(parent))
+            .is_some_and(|it| it.teller == teller && it.stamp == departure.stamp);
+        known.stamp <= departure.stamp && !is_expected && !is_with_parent
     }
 
     fn take_gone(
