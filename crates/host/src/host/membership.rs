@@ -78,9 +78,12 @@ impl Host {
                 self.stand_ins.slow_together().filter(|it| self.replicas.is_relieved(*it));
             relieved.for_each(|server| self.publisher.unsubscribe(server));
         }
-        let keeps_up = |said: &Presence| said.health > Health::Stalled && said.load < Load::BEHIND;
-        let keeping_up = peers.iter().filter(|(.., said)| keeps_up(said));
-        self.replicas.handle_keeping_up(keeping_up.map(|(id, ..)| *id));
+        // This server is among them, since it relieves its own mirror too.
+        let own_load = self.lateness.load(self.timeouts.real_now());
+        let loads = peers.iter().map(|(id, _, said)| (*id, said.health, said.load));
+        let keeping_up = (loads.chain([(me, own, own_load)]))
+            .filter(|&(_, health, load)| health > Health::Stalled && load < Load::BEHIND);
+        self.replicas.handle_keeping_up(keeping_up.map(|(id, ..)| id));
     }
 
     /// Whether this is a command for a slow server that is giving its regions away. It would only be
