@@ -13,6 +13,7 @@ And a slow leader read its followers' answers too late to trust any of them with
 
 - While most of a region's servers say that they are slow, each host puts a healthy server in the place of one, by the usual change of voters (`host/src/stand_ins.rs`). The copy goes back once the slow server has recovered.
 - That move needs two commits with a slow voter's help. So for up to 10 s the region takes no other change, and the slow servers are sent no entries that commits can do without (`replication/src/replica/slow_voters.rs`).
+- That relief ends as soon as a server keeps up again. At first a server never ended its own, and so kept its own regions from its mirror for all 10 s. The hostile seed 9321248 showed that.
 - A slow leader hands over to any follower that has all that is committed, prefers one that isn't starved, and tries again at once if that fails.
 
 **The results.** These are 16 simulated cities of four servers, two of which are throttled for 20 s. Each cell counts the cities whose near objects paused for over 5 s.

@@ -1,6 +1,6 @@
 # L22. A recovery that was forced in a test of a backup passes over the live world
 
-State: fixed.
+State: partly fixed.
 
 ## How it showed
 
@@ -44,11 +44,17 @@ We didn't use the stamps in the regions' logs. They are read only after a server
 - Servers that were declared dead, but run on or wake out of reach for over 2 s, now stop the world on their return if the recovered side has taken changes. They do so even if they have taken none themselves.
 - A server that joined after the test, or was off during it, has no evidence. It may take the recovery from the directory in the moment before the others object, and then halts with the tested folder. It keeps its copies.
 
+## What is left
+
+Sightings stay on the disk that made them. If every disk of the test's time has since been replaced or drained, nobody can disprove the recovery. It then stands, unless the live world has made a note since, as it does at the first change after a restart or a replaced folder.
+On real processes, an idle world whose three disks had been emptied in turn had 100 of 100 objects set aside. They were kept for `meridian salvage`.
+
+This isn't impossible to fix, and we have made no attempt. Servers could hand their sightings on through the ledger. `the_evidence_outlasts_the_disks_of_those_who_saw_it`, in `drills.rs`, is expected to fail.
+
 ## What can't be helped
 
 Take two stories. In the first, server 0 dies at noon and the others at one. Server 0 is repaired, and recovery is forced on it at two. In the second, server 0 is backed up at noon, the whole site is switched off at one, and the backup is tested at two.
 When the three folders meet at three, they hold the same bytes in both stories. In the first the operator has given up that hour's changes, and the world must go on. So it does in both.
 
 A wrong clock can turn either story into the other in the same way. If the test's clock reads three when it is half past twelve, its recovery stands. If server 0's reads half past twelve when it is two, a true recovery is doubted, which halts servers and loses nothing.
-A recovery also stands if it lists no time, or if the live world lost its power within half a minute of it, before its sightings were on disk.
-So it does if every disk of that time has since been replaced, and the world has made no note since. Whenever one stands, the other copies are kept for `meridian salvage`, and the status counts them.
+A recovery also stands if it lists no time, or if the live world lost its power within half a minute of it, before its sightings were on disk. Whenever one stands, the other copies are kept for `meridian salvage`, and the status counts them.

@@ -231,6 +231,23 @@ fn an_election_waits_for_a_vote_that_is_being_saved_and_does_not_begin_again() {
     }
 }
 
+/// Such disks aren't slow enough for their servers to be replaced.
+#[test]
+#[should_panic(expected = "known issue H22")]
+fn a_region_goes_on_within_5_s_of_a_crash_that_leaves_two_disks_of_a_second_and_a_half() {
+    let mut cluster = running(&[0, 1, 2]);
+    (1..3).for_each(|server| cluster.servers[server].fsync_ms = 1_500);
+    cluster.run(10_000);
+    let killed_at_ms = cluster.now_ms;
+    cluster.kill(0);
+    let leads = |it: &Cluster, server| it.status(server, 0).unwrap().role == Role::Leader;
+    assert!(cluster.run_until(60_000, |it| leads(it, 1) || leads(it, 2)));
+    let before = cluster.ledgers[0].head();
+    assert!(cluster.run_until(60_000, |it| it.ledgers[0].head() > before));
+    let pause_ms = cluster.now_ms - killed_at_ms;
+    assert!(pause_ms <= 5_000, "known issue H22: the next change took {pause_ms} ms");
+}
+
 #[test]
 fn a_stall_of_the_whole_machine_causes_no_election() {
     let mut cluster = running(&[0, 1, 2]);

@@ -99,6 +99,24 @@ fn if_it_took_a_change_the_operator_chooses() {
 }
 
 #[test]
+#[should_panic(expected = "known issue L22")]
+fn the_evidence_outlasts_the_disks_of_those_who_saw_it() {
+    let cluster = &mut Cluster::found(1, 3);
+    drill(cluster, false);
+    cluster.run(5);
+    for server in 1..3 {
+        cluster.kill(&[server]);
+        fs::remove_dir_all(cluster.data(server)).unwrap();
+        cluster.start(server);
+        hear_region(cluster, &[server], 15);
+    }
+    assert_eq!(serving(cluster, [1, 2]), [true; 2]);
+    cluster.start(0);
+    cluster.run(5);
+    assert_eq!(cluster.ledger().history.last_recovery_of(REGION), 0, "known issue L22");
+}
+
+#[test]
 fn servers_that_have_just_woken_disprove_nothing_by_what_they_still_seem_to_hear() {
     in_any_order(|cluster| {
         drill(cluster, true);
