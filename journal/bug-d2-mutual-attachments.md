@@ -24,6 +24,8 @@ In an overload a parent that crossed a border every 100 ms was never caught, and
 After a visit in vain, the gateway's next search also *summons* the parent (`region/src/hold.rs`). Moves that would take the parent's group out of its region then wait until the child has come.
 They wait no longer than the gateway has asked: six of its round trips to a region, at least 100 ms, more after each further miss, and at most 3 s. A player can ask for only 120 ms, since the group may be somebody else's.
 
+A summons ends if the parent is deleted. At first it didn't, and held up the next creation of that id (`nor_does_it_hold_up_a_new_life_of_its_id`, in `region/tests/excursions.rs`).
+
 The wait that breaks rings applies only if the parent is found in the very region where it was just missed.
 
 **Test.** `an_attached_object_catches_a_new_parent_that_keeps_changing_regions_in_time`, beside the test of rings. In its 40 runs the slowest answer of any takes 100 to 182 ms.
@@ -31,7 +33,7 @@ The wait that breaks rings applies only if the parent is found in the very regio
 **Cost.** A parent that has been missed may cross its next border two or three commits late.
 
 **What is open.** One visit in vain and one more take about 100 ms. A writer with a round trip of 120 ms hasn't always that much to spare, so it can be up to 30 ms late if the parent leaves its region or is deleted just as the child sets out.
-`so_does_one_whose_writer_is_far_away` is expected to fail, as are the seeds 2000022003401 and 2000022004750 with `--links internet`.
+`so_does_one_whose_writer_is_far_away` is expected to fail, and [several seeds](bug-t1-failing-seeds-were-swapped.md#why-seeds-were-late) have shown it.
 A parent that keeps changing regions by being attached to things is not held, and in an overload a player's 120 ms may be too short.
 
 **Failed attempts.** We built four ways of summoning the parent at the first try. In each of 200 runs, a writer 120 ms away hung cargo on a drone that changed regions every 20 ms.

@@ -15,6 +15,21 @@ The test also fails when a listed seed passes, so no excuse outlives its use. Wh
 
 **Cost.** The tests take about 30 minutes more of one core.
 
-**What is left.** Twelve of the seeds still miss a deadline. Most were traced to their bugs, but three are tied only by their records.
-In `9451685 --hostile`, an object is deleted, created again and moved over a border at once, and is 1 ms late. In `2000022004760 --links internet`, a distant player's boarding takes 331 ms.
-In `112104693 --links internet`, a near and a distant writer move one object by turns at the edge of sight, which the checker doesn't count as skewed.
+**What is left.** Some seeds still miss a deadline, and known-failures.txt names the open bug behind each.
+
+## Why seeds were late
+
+These were traced at 851f27f, from their records and from each answer that a gateway got. Most take another course on later servers. A seed with no flags here has `--hostile --links internet`.
+
+| cause | seeds |
+| --- | --- |
+| A distant writer's attachment made a visit in vain, since the parent crossed a border or was deleted just then ([D2](bug-d2-mutual-attachments.md), open). | 55002669; 2000022003401, 2000022004750 and 2000022004760 with `--links internet`; `2000056002106 --links 120`; 42000299 at 0cbc9d81 |
+| A distant player's changes gathered while its connection opened. Among them were attachments and border crossings of one object, which [are made in turn](bug-queue-of-attachments.md). | 34000169, 50003213, 50041673, 50100875, 55000972 |
+| A parent was summoned and then deleted. Its id's next creation waited 160 ms for a child that would never come ([D2](bug-d2-mutual-attachments.md), fixed). | `9451685 --hostile` |
+| A rider's view was opened at the wrong place, since an answer outranked what the last view had seen ([D10](bug-d10-misses-as-moves-coincide.md), fixed). | 55001087, 55001452 |
+| A rider's vehicle jumped again before the new view had written a frame (D10, fixed). | 55002405, 50100673 |
+| A viewer's frame fell due just as its avatar went to a parent in another region. That frame was skipped, and the next came a tick later (D10, open). | `2000056002832 --links 120` |
+| A distant player claimed an object just as its connection moved to another server. The old server still made its other changes, but a claim needs the word of the player's view. It was made only when it was sent again, 100 ms later (D10, open). | 55001413 |
+| A near and a distant writer moved one object in and out of sight by turns. Each of the distant one's places was replaced before a frame could show it ([D5](bug-d5-edge-of-sight.md), open). | `112104693 --links internet` |
+
+One more is tied only by its look. In 55002518, a subscriber had an object from outside its area for the 1 ms between two frames that were sent together, as in [D13](bug-d13-parent-outlasts-child-by-a-frame.md). It passes since that was fixed.
