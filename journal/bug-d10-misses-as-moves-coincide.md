@@ -2,7 +2,7 @@
 
 State: partly fixed.
 
-A few seeds missed a deadline by 10 or 20 ms, though nothing had failed and no attachment was slow. We traced them to four causes.
+A few seeds missed a deadline by 10 or 20 ms, though nothing had failed and no attachment was slow. We traced them to five causes.
 
 ## A rider's view was sent to its root's region: fixed
 
@@ -32,6 +32,14 @@ A session now remembers at which version it learnt the avatar's place, and an an
 The tests are `and_so_does_a_rider_whose_van_jumps_to_another_region_at_every_step` and the one after it, in `distance.rs`.
 
 **Cost.** The message that opens a view has one more field.
+
+## A rider of a hidden vehicle lost a whole tick: fixed
+
+**How it showed.** In `2000056002832 --links 120`, at 851f27f, a viewer left a vehicle that was hidden from it for one across a border. It had no frame for 120 ms, and another object was 4 ms late.
+
+**Cause.** A rider is sent its vehicle even if that is hidden, but only while one feed vouches for both. So no frame can be written while the avatar is between two regions. That takes a commit or two, and the next try came a whole tick later.
+
+**Fix.** It now comes at the next step. The test is `a_rider_that_changes_hidden_vans_across_a_border_loses_no_tick`, in `distance.rs`.
 
 ## A region that changes owner in a drain: not reproduced
 

@@ -131,6 +131,8 @@ impl View {
             && !(viewer.admission.allows(avatar, &viewer.eye, &mut gate)
                 && self.may_see_from(avatar, &gate.from))
         {
+            // The news that it lacks is usually a commit away, and a whole tick more would make it late.
+            viewer.due = self.now + 1;
             return Written::default();
         }
         // Only an object that has no handle can wait for its new parent, so the view must start again.

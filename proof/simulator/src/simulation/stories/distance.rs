@@ -1,5 +1,8 @@
 //! Players who are far from the datacentre.
 
+use meridian_access::Grant;
+use meridian_world::{Control, ControlChange, Extras, ExtrasPatch, Layer, Tenure, Version};
+
 use super::*;
 
 /// A viewer logs in to a single server, and a service makes a crate beside it and moves it.
@@ -140,4 +143,58 @@ fn a_rider_whose_teleport_is_refused_is_not_left_without_frames() {
     (scenario.roles, scenario.quiet) = (vec![service, rider], after_opening(4000));
     let verdict = scenario.run();
     assert!(verdict.is_clean(), "{verdict}");
+}
+
+/// While its avatar is on the way from one to the other, a view can't tell whether it may show the first.
+#[test]
+fn a_rider_that_changes_hidden_vans_across_a_border_loses_no_tick() {
+    journey::with_luck(vec![(); 12], |luck, ()| {
+        let (mut scenario, mut service) = (far_and_calm(luck), Role::default());
+        let ([me, walker], vans) = ([1, 2].map(ObjectId), [3, 4].map(ObjectId));
+        let [kerb, road] = [0, 2000].map(|it| spot(RegionId(2), SIDE_MM / 2 - 1000 + it));
+        for (van, place) in vans.into_iter().zip([kerb, road]) {
+            let data = Data::default().with_extras(Extras { layer: Layer(2), ..Extras::NONE });
+            service.submit(OPENING, van, Edit::Create(pose(place, 5000), data));
+        }
+        for (ms, van) in (2000..5000).step_by(170).zip(vans.into_iter().cycle()) {
+            service.submit(after_opening(ms), me, Edit::Update(Patch::attach(van)));
+        }
+        let mut walking = Role::viewer(OPENING, walker, kerb);
+        for step in 0..300 {
+            let place = Place { y: kerb.y + step, ..kerb };
+            walking.move_to(after_opening(2000 + 10 * u64::from(step)), walker, place);
+        }
+        scenario.roles = vec![service, walking, Role::viewer(OPENING, me, kerb)];
+        let verdict = Scenario { quiet: after_opening(5000), ..scenario }.run();
+        assert!(verdict.is_clean(), "with luck {luck}: {verdict}");
+    });
+}
+
+/// One teleport makes its connection move, and the next ends its view while the old server is still
+/// taking its changes. That server can't follow the view, so it can judge no claim.
+#[test]
+#[should_panic(expected = "known issue D15")]
+fn a_distant_players_claims_are_made_in_time_although_it_jumps_as_its_connection_moves() {
+    journey::with_luck((2400..2800).step_by(20).collect(), |luck, jumps_ms| {
+        let (mut scenario, mut service) = (far_and_calm(luck), Role::default());
+        let (avatar, plaza) = (ObjectId(1), spot(RegionId(4), 0));
+        let mut player = Role::viewer(OPENING, avatar, spot(RegionId(0), 0));
+        let grant = Grant::new("ada", meridian_access::Role::Player);
+        player.grant = Some(Grant { avatar: Some(avatar), ..grant });
+        player.move_to(after_opening(1500), avatar, plaza);
+        player.move_to(after_opening(jumps_ms), avatar, spot(RegionId(2), 0));
+        for (balloon, ms) in (100..).map(ObjectId).zip((jumps_ms..).step_by(20).take(5)) {
+            let control = Control::new(None, true, Version(0));
+            let data = Data::default().with_extras(Extras { control, ..Extras::NONE });
+            service.submit(OPENING, balloon, Edit::Create(pose(plaza, 100_000), data));
+            let control = Some(ControlChange::Claim(Tenure { avatar, term: Version(0) }));
+            let claim = ExtrasPatch { control, ..ExtrasPatch::default() };
+            let lift = Patch { place: Some(Place { z: 1000, ..plaza }), ..claim.into() };
+            player.submit(after_opening(ms), balloon, Edit::Update(lift));
+        }
+        (scenario.roles, scenario.quiet) = (vec![service, player], after_opening(3200));
+        let verdict = scenario.run();
+        assert!(verdict.harms().iter().all(|it| *it == crate::Harm::MissedDeadline), "{verdict}");
+        assert!(verdict.is_clean(), "known issue D15, with luck {luck}: {verdict}");
+    });
 }
