@@ -40,6 +40,7 @@ The tests are `and_so_does_a_rider_whose_van_jumps_to_another_region_at_every_st
 **Cause.** A rider is sent its vehicle even if that is hidden, but only while one feed vouches for both. So no frame can be written while the avatar is between two regions. That takes a commit or two, and the next try came a whole tick later.
 
 **Fix.** It now comes at the next step. The test is `a_rider_that_changes_hidden_vans_across_a_border_loses_no_tick`, in `distance.rs`.
+At first a view that waited for any feed tried again at every step too. That lengthened a pause in an overload to 5.1 s, so those still wait for their tick.
 
 ## A region that changes owner in a drain: not reproduced
 

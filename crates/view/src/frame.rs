@@ -127,13 +127,14 @@ impl View {
         let is_newcomer = self.objects.born(avatar) > viewer.looked;
         let is_riding = self.objects.entry(avatar).object.data.parent().is_some();
         viewer.admission.prepare(&viewer.eye, &mut gate);
-        if (is_newcomer || is_riding)
-            && !(viewer.admission.allows(avatar, &viewer.eye, &mut gate)
-                && self.may_see_from(avatar, &gate.from))
-        {
-            // The news that it lacks is usually a commit away, and a whole tick more would make it late.
-            viewer.due = self.now + 1;
-            return Written::default();
+        if is_newcomer || is_riding {
+            if !viewer.admission.allows(avatar, &viewer.eye, &mut gate) {
+                return Written::default();
+            } else if !self.may_see_from(avatar, &gate.from) {
+                // That usually lasts for a commit, and a whole tick more would make it late.
+                viewer.due = self.now + 1;
+                return Written::default();
+            }
         }
         // Only an object that has no handle can wait for its new parent, so the view must start again.
         if viewer.must_reopen || self.holds_a_waiting_child(viewer, &mut gate) {
