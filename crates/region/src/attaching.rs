@@ -8,7 +8,8 @@
 use meridian_world::{ObjectId, Outcome, Refusal, RegionId};
 
 use crate::{
-    Answer, Effects, Lead, absence,
+    Answer, Effects, Lead,
+    absence::{self, Absent},
     commit::{Before, Commit, Unpublished},
     excursion,
     forest::Forest,
@@ -29,9 +30,15 @@ pub(crate) fn serve(commit: &mut Commit<impl Effects>, attempt: Attempt) -> Answ
         return Answer::Elsewhere(next);
     }
     let permit = match (missing_parent(commit, attempt), attempt.submission.lead) {
-        (None, _) => match judge(commit, attempt, true) {
-            Some(permit) => permit,
-            None => return Answer::Elsewhere(commit.here),
+        (None, _) => match judge(commit, attempt) {
+            Ok(permit) => permit,
+            Err(absent) if commit.rules.are_since_6() => {
+                return stranding::put_off(commit, id, absent);
+            }
+            Err(absent) => match hold::wait_for(commit, absent) {
+                true => return Answer::Elsewhere(commit.here),
+                false => Err(Refusal::Unavailable),
+            },
         },
         (Some(_), Lead::Refused(why)) => Err(why),
         (Some(parent), Lead::Unknown | Lead::SoughtFor(_)) => return Answer::Seek(parent),
@@ -58,6 +65,10 @@ pub(crate) fn serve(commit: &mut Commit<impl Effects>, attempt: Attempt) -> Answ
 /// Sends a change's object on a visit to `target`.
 fn set_out(commit: &mut Commit<impl Effects>, attempt: Attempt, target: RegionId) -> Answer {
     let (id, mut visit) = (attempt.id(), Visit::new(attempt));
+    let awaited = stranding::awaited_before_visit(commit, id);
+    if !awaited.is_empty() {
+        return stranding::put_off(commit, id, awaited);
+    }
     // Before format 5 an attached object took its whole group along.
     if commit.rules.are_since_5() && commit.forest[id].parent().is_some() {
         if hold::is_an_ancestors_turn(commit, id) {
@@ -104,10 +115,29 @@ pub(crate) fn try_visit(
     if let Some(parent) = missing_parent(commit, attempt) {
         return follow(commit, attempt, parent).zip(visit.next_hop());
     } else if commit.recall(attempt).is_none() {
-        let permit = judge(commit, attempt, false)?;
+        let permit = judge_visitor(commit, attempt)?;
         _ = make(commit, attempt, permit, before);
     }
     None
+}
+
+/// A visitor that must wait for a child of its own goes back, since it can't answer its gateway from here. One that
+/// waits for a child of its new group's is refused once that seems to be held by a stopped region.
+fn judge_visitor<'a>(
+    commit: &mut Commit<impl Effects>,
+    attempt: Attempt<'a>,
+) -> Option<Result<Permit<'a>, Refusal>> {
+    let id = attempt.id();
+    match judge(commit, attempt) {
+        Err(absent) if stranding::absent_under(commit, id).is_empty() => {
+            (!hold::wait_for(commit, absent)).then_some(Err(Refusal::Unavailable))
+        }
+        Err(_) => {
+            commit.forest[id].links_mut().was_turned_back = true;
+            None
+        }
+        Ok(permit) => Some(permit),
+    }
 }
 
 /// The objects by whose descendants a change is judged: its own, and the root of any new parent.
@@ -116,28 +146,26 @@ fn scope(forest: &Forest, attempt: Attempt) -> Vec<ObjectId> {
     [attempt.id()].into_iter().chain(parent.map(|it| forest.root_of(it).id)).collect()
 }
 
-/// Judges a change, unless it must wait for an absent child. A visitor is not `at_rest`.
+/// Judges a change, or else returns the absent children that it must wait for.
 fn judge<'a>(
     commit: &mut Commit<impl Effects>,
     attempt: Attempt<'a>,
-    at_rest: bool,
-) -> Option<Result<Permit<'a>, Refusal>> {
-    match judge_both_ways(commit, attempt)? {
-        Ok(permit) => stranding::vet(commit, attempt.id(), permit, at_rest),
-        refusal => Some(refusal),
-    }
+) -> Result<Result<Permit<'a>, Refusal>, Absent> {
+    let permit = judge_both_ways(commit, attempt)?;
+    let awaited =
+        permit.as_ref().map_or(Absent::new(), |it| stranding::awaited(commit, attempt.id(), it));
+    if awaited.is_empty() { Ok(permit) } else { Err(awaited) }
 }
 
-/// Judges a change, unless its outcome depends on whether some absent child comes back. It must then
-/// wait, and is refused once the child seems to be held by a stopped region.
+/// The outcome must not depend on whether any absent child comes back.
 fn judge_both_ways<'a>(
     commit: &mut Commit<impl Effects>,
     attempt: Attempt<'a>,
-) -> Option<Result<Permit<'a>, Refusal>> {
+) -> Result<Result<Permit<'a>, Refusal>, Absent> {
     let (if_gone, tops) = (commit.judge(attempt), scope(commit.forest, attempt));
     let absent = absence::under(commit.forest, &tops);
     if absent.is_empty() {
-        return Some(if_gone);
+        return Ok(if_gone);
     }
     let grant = |forest: &mut Forest| Permit::grant(attempt, forest, &commit.land, commit.rules);
     let either_way = match (if_gone, absence::with_stand_ins(commit.forest, &tops, grant)) {
@@ -145,7 +173,7 @@ fn judge_both_ways<'a>(
         (Err(why), Err(_)) => Some(Err(why)),
         _ => None,
     };
-    either_way.or_else(|| (!hold::wait_for(commit, absent)).then_some(Err(Refusal::Unavailable)))
+    either_way.ok_or(absent)
 }
 
 /// The parent that a change needs and this region lacks, unless the change is refused anyway.
