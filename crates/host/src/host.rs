@@ -499,6 +499,7 @@ impl Host {
             paces: self.paces.recent(self.now),
             millicores: self.lateness.millicores(),
             is_starved: self.lateness.is_starved(),
+            wakes_late: self.lateness.wakes_late(),
             wall_clock: self.wall_clocks.reading(self.timeouts.real_now()),
             ..self.presence.clone()
         });

@@ -9,6 +9,9 @@ use meridian_world::{Moment, timing};
 /// uses less than this, is being kept waiting.
 const STARVED_BELOW_CORES: f32 = 0.5;
 
+/// The share of its time that a host may spend asleep though a tick is due. Timers alone cost a quarter of this.
+const MOST_OVERSLEEP: Load = Load(10);
+
 /// A sound disk writes at least this fast. A crowd's snapshot may then take a good part of a second.
 const LEAST_BYTES_PER_S: f32 = 20e6;
 
@@ -18,6 +21,7 @@ pub(crate) struct Lateness {
     last_tick: Moment,
     host: LoadMeter,
     busy: BusyMeter,
+    oversleep: BusyMeter,
     /// How long the host has worked since its last tick.
     worked: Duration,
     disk: LoadMeter,
@@ -41,6 +45,7 @@ impl Lateness {
             last_tick: now,
             host: LoadMeter::new(tick),
             busy: BusyMeter::new(now),
+            oversleep: BusyMeter::new(now),
             worked: Duration::ZERO,
             disk: LoadMeter::new(tick),
             saving_since: None,
@@ -65,6 +70,7 @@ impl Lateness {
     pub fn note_tick(&mut self, now: Moment) {
         let stride = now - std::mem::replace(&mut self.last_tick, now);
         self.host.record(stride, stride.saturating_sub(self.tick));
+        self.oversleep.record(now, stride.saturating_sub(self.tick + self.worked));
         self.busy.record(now, std::mem::take(&mut self.worked));
         // A change waits for the write that is under way, and then for its own.
         let wait = self.saving_since.map(|then| (now - then) + self.last_save);
@@ -121,6 +127,11 @@ impl Lateness {
         self.last_tick < self.starved_until
     }
 
+    /// Whether the host is kept from its CPU so often that it shows even with little to do.
+    pub fn wakes_late(&self) -> bool {
+        self.oversleep.busy() > MOST_OVERSLEEP
+    }
+
     /// What a high load is from, unless it is from work.
     pub fn waiting(&self) -> Option<Waiting> {
         let for_cpu = (self.cores < STARVED_BELOW_CORES).then(|| Waiting::Cpu(self.millicores()));
@@ -141,6 +152,18 @@ mod tests {
         lateness.note_write(Moment(0), bytes);
         (1..=20).for_each(|tick| lateness.note_tick(Moment(0) + timing::STEP * tick));
         lateness.own_load()
+    }
+
+    #[test]
+    fn a_host_that_runs_for_half_the_time_wakes_late_though_it_has_no_load() {
+        for (strides_ms, wakes_late) in [([19, 21, 20], false), ([5, 20, 35], true)] {
+            let (mut lateness, mut now) = (Lateness::new(Moment(0), timing::STEP), Moment(0));
+            for stride_ms in strides_ms.repeat(10) {
+                now = now + Duration::from_millis(stride_ms);
+                lateness.note_tick(now);
+            }
+            assert_eq!((lateness.wakes_late(), lateness.own_load()), (wakes_late, Load(0)));
+        }
     }
 
     #[test]

@@ -40,7 +40,7 @@ pub enum Waiting {
 struct Comparison {
     working: usize,
     resting: usize,
-    /// Those that are behind, or were starved a moment ago and would be again with more to do.
+    /// Those that are behind, or would be with more to do, since they too are kept from their CPUs.
     behind: usize,
     overloaded: usize,
     /// Those that keep up, and have more of what this server waits for. One that keeps up because
@@ -70,7 +70,8 @@ impl Comparison {
                 counts.faster += 1;
                 continue;
             }
-            let is_behind = load >= Load::BEHIND || peer.is_starved;
+            let is_behind =
+                load >= Load::BEHIND || peer.is_starved || (peer.wakes_late && !has_more);
             counts.behind += usize::from(is_behind);
             counts.overloaded += usize::from(load >= Load::OVERLOADED);
             counts.faster += usize::from(!is_behind && has_more);
@@ -233,6 +234,14 @@ mod tests {
         assert!(is_slow((900, Some(Waiting::Disk)), &peers), "their disks are at work");
         let resting = Presence { health: Health::Slow, ..busy(5) };
         assert!(!is_slow((900, Some(Waiting::Disk)), &[resting.clone(), resting, busy(30)]));
+    }
+
+    #[test]
+    fn the_busiest_server_is_not_slow_while_its_idle_peers_are_kept_waiting_too() {
+        let peers =
+            |millicores| [(); 3].map(|()| Presence { millicores, wakes_late: true, ..busy(20) });
+        assert!(!is_slow((900, STARVED), &peers(40)));
+        assert!(is_slow((900, STARVED), &peers(200)), "they get more all the same");
     }
 
     #[test]

@@ -56,6 +56,8 @@ pub struct Presence {
     /// Whether it has lately been kept waiting for its CPU. It then only seems to have much to do, and
     /// other servers are likely as short. So it passes on no work, unless it is found to be slow.
     pub is_starved: bool,
+    /// Whether its host is often woken late. It may keep up, but it has no CPU to spare.
+    pub wakes_late: bool,
     /// Its own, however wrong.
     pub wall_clock: WallClock,
     /// Whether it is too overloaded for new players.
