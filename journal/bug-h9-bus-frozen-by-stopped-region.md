@@ -6,6 +6,15 @@ State: fixed.
 
 A change that was resent went to the id's home, and stayed there while that was stopped, with all later ones behind it. It now [searches the running regions](bug-w4-stale-route-refuses-healthy-object.md), like any other.
 The test is `an_object_whose_home_has_stopped_is_found_in_whichever_running_region_has_it`, in `proof/simulator/src/simulation/stories/stopped_regions.rs`.
+The first such change of each writer [can be late](bug-d14-search-for-an-object-is-slow.md), if nothing points to the object's region.
+
+## A change waited for a handoff that never began
+
+**How it showed.** Three writers pulled an object to and fro between two running regions, while its home was stopped. One writer's changes then waited for 2.4 s, and the others' were answered at once.
+
+**Cause.** That writer's move was answered with the region that the object was about to leave for. But another writer moved it back in the same entry. The gateway kept asking the first region for up to 5 s, since a record may be on its way for so long, and only the home could have known better.
+
+**Fix.** It now asks both ends of the handoff by turns (`Track::turn_back`). The test is `an_object_whose_home_has_stopped_is_not_awaited_in_a_region_that_it_never_left_for`, in the same file.
 
 ## A bus froze if its crate was sent to a region that was just stopping
 
@@ -28,9 +37,9 @@ While such a change waits, no new excursion begins under its object. Without tha
 - *One instant.* The ancestors don't change until 3 s after the departure, and the verdict is stamped within 2 s. So the anchor is true at the verdict's stamp, and the change has the outcome that it would have had with both groups in one region.
 - *No cycles.* Until its excursion ends the crate is in no region's table, so nothing can be hung on it.
 - *A refusal has no effect.* After the 3 s, a change to the old group is judged twice, with the stand-ins and without them. It is made only if both agree, and with the stand-ins in place. So the crate still fits if it comes back,
-  no player's right was exceeded, and the crate is deleted or detached exactly as if it had never left.
+  no player's right was exceeded, and the crate is detached exactly as if it had never left.
 - *Viewers.* Feeds tell of the crate's departure, on the bus, and next of the crate on the ship or back on the bus. There is no other state.
-  If a mirror hears of a change to the bus before it hears of the crate, it counts the crate as [a late child](bug-w3-deleted-parent-stays.md). The bus is kept up to date while it is in sight, and doesn't leave a set that has the crate.
+  If a mirror hears of a change to the bus before it hears of the crate, it counts the crate as [a late child](bug-w3-deleted-parent-stays.md). The bus is kept up to date, and doesn't leave a set that has the crate.
   A region that only passes the crate on dates its news by the first departure. With a later date, a mirror believed the anchor's old layer, and dropped the crate (`50001492 --hostile --links internet`, at cdd2722).
 - *A lost word does no harm.* An absence that outlives its excursion only keeps room. A region looks for its absent children at roll calls, and whenever a change waits for one.
 - *Forced recovery.* A crate that a census restores from an outbox goes back to its bus. If the bus or the absence was lost, it is detached where it was.
@@ -39,9 +48,7 @@ While such a change waits, no new excursion begins under its object. Without tha
 **What still needs the stopped region.** The crate itself does. So does a change whose outcome depends on whether the crate is on the bus, such as hanging the bus where the crate would be a ninth level. That is refused as `UNAVAILABLE`.
 No design can answer it: the ship's region may have acknowledged the attachment just before it stopped, or may be about to refuse it, and both look the same from outside.
 
-For the same reason, a viewer that holds both keeps the bus, as it was last seen, if that is deleted or goes out of sight while the crate is in doubt. Take two runs. In one, the ship's region stops before it has the crate. In the other it commits the attachment,
-with the crate in the viewer's sight, and stops before it has told any server that still runs. The first calls for the crate to leave with the bus. In the second that would be a leave with no cause. And no set may have the crate without the parent that it names.
-A viewer that sees only the crate, and has the bus for its sake, gets no updates of the bus meanwhile. Those could be sent, but no fix has been tried. `and_so_does_one_that_has_the_bus_only_for_the_sake_of_the_crate` is expected to fail.
+So does a change that would delete one of the crate's ancestors, or take the crate to another layer. At first those were made, and [the crate's viewers kept the deleted bus](bug-w3-deleted-parent-stays.md#a-child-that-is-in-doubt).
 
 **Failed attempt.** In the first version the ancestors didn't wait at all. Then the crate's new offset came from the bus at one moment and the ship at a later one, and the checker found such a version in 12 of 300 hostile seeds.
 A reservation in the ship's region was not built. It leaves the same doubt with the ship instead, and adds two commits to each such attachment.
@@ -57,3 +64,13 @@ Over 98% were of an object in a stopped region, or of an unused id whose home wa
 The bench counts some thousands of these as `refused`, since it can't tell where those objects were. The rest were of logins that were turned away as `BUSY` on our shared cores, of sessions that had ended, and one answer that took 1.0 s.
 
 **Cost.** Regions are in format 5. The ancestors' changes are sent again and again while they wait. If a handoff takes over 2 s, such an attachment starts afresh.
+
+## A bus waited for its crate long after a region had stopped
+
+**How it showed.** Six seconds into a split, a vehicle in a running region stood still for 3 s. A crate on it had just set out for a parent in a region that had been stopped all that time.
+
+**Cause.** The gateway checked that the parent's region had an owner only when it first sent the change. That was 1.5 s into the split, just before the owner resigned. The change then waited for almost 5 s behind an earlier one, and set out on the old word.
+
+**Fix.** Every copy of a change now leaves with the gateway's present word of that region (`Track::renew_leads`). A region that has lost its majority is known to have no owner within about 1.6 s. So a wait of 3 s ends within the fault's 5 s.
+
+**Test.** `no_bus_waits_for_its_crate_once_the_fault_is_five_seconds_old`, in the same file. It sends crates at 31 moments of a kill, a pause and a split, each with and without the region's owner among the victims.

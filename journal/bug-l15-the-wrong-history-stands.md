@@ -17,7 +17,7 @@ and [four holes](breaking-the-fixes.md) came from adjusting them.
 
 ## The fix
 
-There is now one rule, in `placement/src/history.rs`: **a history gives way only if it has nothing to lose.** No clock and no count of servers has a say.
+There is now one rule, in `placement/src/history.rs`: **a history gives way only if it has nothing to lose.** No clock and no count of servers picks a side.
 
 - A region's life is divided into *runs*. A new one begins whenever its group restarts, as after a power cut. An owner tells its peers of the first change of a run, ahead of the change itself, and they save a *note* of that in their histories.
   So every disk that has the change has the note, and a side with no note has built nothing since it restarted. The owner keeps the note once a peer of another failure domain tells it back, and in any case before it acknowledges anything.
@@ -59,7 +59,14 @@ In the other there was one, but all that knew of it is off, or was put back from
 
 For the same reason a dispute is forgotten if the directory is emptied, or is down, and only one side is started. That side then serves until it meets the other again.
 
-A restored site that meets a later server with no recovery on either side is not yet noticed, which is [L19](bug-l19-restored-site-meets-later-server.md).
+In two more cases one side's changes are set aside with no dispute. Every copy is kept for `meridian salvage`, and the status counts those copies, and says that they may hold acknowledged changes.
 
-Two more cases are outside this rule. Servers that an operator declared dead, but that only hung and wake with no restart, are passed over as the command said they would be.
-And [an old disk of a one-server world](bug-l1-old-disk-rolls-world-back.md) that has taken in no server gives way to the copies that prove it old. It sets aside what it took alone, and the status counts those copies.
+- **Servers that an operator declared dead had only hung.** They stop as soon as they reach the directory or any server that knows of the recovery. If they run out of reach for over 2 s first, [they disprove the recovery](bug-l22-recovery-from-a-test-of-a-backup.md).
+- **[An old disk of a one-server world](bug-l1-old-disk-rolls-world-back.md) serves alone**, since it looks just like a world that never grew. It then gives way to the copies that prove it old. One of the two sides must, and a single old disk may not stop a healthy world.
+
+Two halts that lose nothing remain, as the price of this rule.
+
+- A note can outlive a change that was never acknowledged. If two servers save a change and die before the answer has left, their disks are just as they would be had it left. So no rule can avoid every such dispute. Ours also has some where a server that isn't one of the region's voters took the note.
+- A restored one-server world that has grown and taken no change has the same history as a true one that took changes after the backup, restarted and then grew. Only their logs differ, and servers with one id on two folders can't be linked to compare those. We left that to the operator.
+
+Two groups with no recovery on either side are found out by their logs, which is [L19](bug-l19-restored-site-meets-later-server.md).

@@ -10,7 +10,7 @@ use std::{
 };
 
 use meridian_placement::{History, Map};
-use meridian_world::{Moment, ServerId};
+use meridian_world::{HashSet, Moment, RegionId, ServerId, Stamp};
 use parking_lot::{Condvar, Mutex};
 
 use crate::{
@@ -39,6 +39,16 @@ impl SavedHistory {
     /// Takes in the history that another server has told of. An error means this one must stop.
     pub fn hear(&self, history: &History) -> Result<(), Error> {
         self.0.member.hear(history)
+    }
+
+    /// Whether `history` has a recovery of regions that this server has heard run on after it.
+    pub fn disproves(&self, history: &History) -> bool {
+        self.0.member.disproves(history)
+    }
+
+    /// Halts the world, since the copy of `region` on `server` has forked from this server's.
+    pub fn halt_for_fork(&self, region: RegionId, server: ServerId) -> Error {
+        self.0.member.halt_for_fork(region, server)
     }
 }
 
@@ -84,6 +94,12 @@ impl Membership {
     /// Sets what the next report says. A server that stops calling this is taken to be hung.
     pub fn set_health(&self, health: Health) {
         self.shared.member.set_health(self.shared.now(), health);
+    }
+
+    /// Notes which regions the server hears, at this time of the cluster's day. Call it with
+    /// [`Self::set_health`], several times a second.
+    pub fn note_heard(&self, time_of_day: Stamp, regions: &HashSet<RegionId>) {
+        self.shared.member.note_heard(self.shared.now(), time_of_day, regions);
     }
 
     /// Takes up the orders to recover those of the stopped regions in the last health that an

@@ -72,11 +72,14 @@ mod revocations;
 mod rights;
 mod serving;
 mod snapshot;
+mod sole_layer;
+mod stranding;
+mod tally;
 mod toll;
 mod whereabouts;
 
 pub use absence_check::AbsenceCheck;
-pub use answer::{Answer, Contents, Found};
+pub use answer::{Answer, ChildNews, Contents, Found};
 #[cfg(feature = "planted-bugs")]
 pub use bug::Bug;
 pub use census::Affected;
@@ -98,3 +101,4 @@ pub use pages::{Cursor, Page};
 pub use receipts::MAX_PLAYER_RECEIPTS;
 pub use region::Region;
 pub use request::{Lead, Operation, Player, Request, Submission, WriterId};
+pub use tally::Tally;

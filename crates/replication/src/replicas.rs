@@ -10,7 +10,7 @@ use meridian_placement::Run;
 use meridian_world::{Moment, RegionId, ServerId};
 
 use crate::{
-    Config, Counters, ForceError, KeptCopy, Message, Saved, Status, Stored, Write,
+    Config, Counters, ForceError, Fork, KeptCopy, Message, Saved, Status, Stored, Write,
     context::{Context, Quota},
     domains::Domains,
     kept::KeptCopies,
@@ -271,6 +271,12 @@ impl Replicas {
         replica.force_recovery(context, order, genesis)
     }
 
+    /// Has the region's leader count it as stopped, for as long as it leads, so that recovery can be
+    /// forced here. The caller proposes nothing more.
+    pub fn halt(&mut self, region: RegionId) {
+        self.replicas.entry(region).and_modify(Replica::halt);
+    }
+
     /// Says that a recovery of the region has been forced, or is about to be, by the `order` with
     /// this number. A copy from before it takes no more part, unless recovery is forced on it again.
     pub fn set_last_recovery(&mut self, region: RegionId, order: u32) {
@@ -291,6 +297,12 @@ impl Replicas {
     /// Deletes one of those for good.
     pub fn drop_kept_copy(&mut self, copy: KeptCopy) {
         self.context.kept.discard(&mut self.context.writes, copy);
+    }
+
+    /// A copy elsewhere that has forked from one here, if any has been met. Neither has harmed the
+    /// other, but the shell should stop: only an operator can say which is the world's.
+    pub fn fork(&self) -> Option<Fork> {
+        self.context.fork
     }
 
     /// Takes a message from the server `from`.

@@ -22,8 +22,11 @@ pub struct DiskDelay {
 }
 
 impl DiskDelay {
+    /// The first call for a write counts, which is when the host hands it over.
     pub fn begin_write(&mut self, now: Moment) {
-        *self = Self { delay: self.at(now), counted_at: now, is_writing: true };
+        if !self.is_writing {
+            *self = Self { delay: self.at(now), counted_at: now, is_writing: true };
+        }
     }
 
     pub fn end_write(&mut self, now: Moment, size_bytes: usize) {
@@ -63,7 +66,27 @@ mod tests {
     }
 
     #[test]
+    fn a_write_counts_from_when_it_is_handed_over() {
+        let (mut delay, at) = (DiskDelay::default(), |second: u64| Moment(second * 1_000_000));
+        delay.begin_write(at(0));
+        assert_eq!(delay.at(at(12)).as_secs(), 12);
+        delay.begin_write(at(12));
+        delay.end_write(at(12), 9);
+        assert_eq!(delay.at(at(12)).as_secs(), 12);
+
+        // Waits that are short add up no more than quick writes do.
+        for second in 12..30 {
+            delay.begin_write(at(second));
+            delay.begin_write(at(second + 1));
+            delay.end_write(at(second + 1), 9);
+        }
+        assert!(delay.at(at(30)).is_zero());
+    }
+
+    #[test]
     fn the_parts_of_a_large_snapshot_may_each_take_longer() {
         assert_eq!(delay_after(64 << 20, &[(0, 3), (3, 6), (6, 9), (9, 12)]), 0);
+        // 400 MB and more, at under 20 MB a second.
+        assert_eq!(delay_after(64 << 20, &Vec::from_iter((0..7).map(|n| (4 * n, 4 * n + 4)))), 0);
     }
 }

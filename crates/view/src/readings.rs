@@ -1,8 +1,8 @@
 //! What reads by id have found of held objects that the mirror can't account for.
 
 use meridian_feed::Observation;
-use meridian_region::FormerChild;
-use meridian_world::{HashMap, ObjectId, Stamp};
+use meridian_region::ChildNews;
+use meridian_world::{HashMap, Object, ObjectId, Stamp};
 
 use crate::Step;
 
@@ -20,7 +20,8 @@ pub struct Reading {
 /// Each is kept until every viewer has had its turn. Then whoever still needs one asks again.
 #[derive(Debug, Default)]
 pub(crate) struct Readings {
-    objects: HashMap<ObjectId, (Reading, Step)>,
+    /// Each with the state that it has found.
+    objects: HashMap<ObjectId, ((Reading, Option<Object>), Step)>,
     /// By the parent.
     former_children: HashMap<ObjectId, (FormerChildren, Step)>,
 }
@@ -28,14 +29,14 @@ pub(crate) struct Readings {
 /// The answer to a read of one object's former children.
 #[derive(Debug)]
 pub struct FormerChildren {
-    /// The last news of each.
-    pub found: Box<[FormerChild]>,
+    /// What the parent knows of them.
+    pub found: ChildNews,
     /// [`View::steps`](crate::View::steps) when the read began.
     pub asked: Step,
 }
 
 impl Readings {
-    pub fn insert(&mut self, id: ObjectId, reading: Reading, keep_until: Step) {
+    pub fn insert(&mut self, id: ObjectId, reading: (Reading, Option<Object>), keep_until: Step) {
         self.objects.insert(id, (reading, keep_until));
     }
 
@@ -50,13 +51,22 @@ impl Readings {
 
     /// A reading that began after step `since`, and so is no older than what was held then.
     pub fn after(&self, id: ObjectId, since: Step) -> Option<Reading> {
-        self.objects.get(&id).map(|(reading, _)| *reading).filter(|reading| reading.asked > since)
+        self.objects
+            .get(&id)
+            .map(|((reading, _), _)| *reading)
+            .filter(|reading| reading.asked > since)
+    }
+
+    /// The same with the object's state, if it has found one.
+    pub fn state_after(&self, id: ObjectId, since: Step) -> Option<(Reading, &Object)> {
+        let ((_, state), _) = self.objects.get(&id)?;
+        self.after(id, since).zip(state.as_ref())
     }
 
     /// The same for the former children of `parent`.
-    pub fn former_children_after(&self, parent: ObjectId, since: Step) -> Option<&[FormerChild]> {
+    pub fn former_children_after(&self, parent: ObjectId, since: Step) -> Option<&FormerChildren> {
         let (children, _) = self.former_children.get(&parent)?;
-        (children.asked > since).then_some(&children.found)
+        (children.asked > since).then_some(children)
     }
 
     pub fn forget_old(&mut self, now: Step) {

@@ -1,9 +1,10 @@
 //! Two groups of servers each acknowledge changes while the other is off, and then meet.
 
-use std::{fs, path::PathBuf, process::Command};
+use std::{fs, path::PathBuf, process::Command, time::UNIX_EPOCH};
 
 use meridian_launcher::ServerPlan;
-use meridian_world::{ObjectId, Version};
+use meridian_world::{ObjectId, RegionId, Version};
+use serde_json::Value;
 
 use crate::{
     recovery::preview,
@@ -46,10 +47,13 @@ fn start_with_empty_directory(stage: &mut Stage, servers: &[usize]) {
 /// Copies the first server's folder and the directory's, and leaves all off.
 fn back_up(stage: &mut Stage) {
     cut_power(stage);
-    for folder in [DIRECTORY, FIRST_SERVER].map(|it| path(stage, it)) {
-        output_of(Command::new("cp").arg("-a").arg(&folder).arg(folder.with_extension("other")))
-            .unwrap();
-    }
+    [DIRECTORY, FIRST_SERVER].into_iter().for_each(|folder| copy(stage, folder));
+}
+
+fn copy(stage: &Stage, folder: &str) {
+    let folder = path(stage, folder);
+    output_of(Command::new("cp").arg("-a").arg(&folder).arg(folder.with_extension("other")))
+        .unwrap();
 }
 
 /// Exchanges a folder with its copy.
@@ -137,8 +141,106 @@ fn changes_on_copies_that_a_forgotten_recovery_passed_over_stay_until_the_operat
 
     give_up_the_first_server(&mut stage);
     assert_eq!(objects(&stage), [1, 3]);
+    cut_power(&mut stage);
     stage.run("salvage --all aside given-up.jsonl").unwrap();
     assert_says(&fs::read_to_string(path(&stage, "given-up.jsonl")).unwrap(), r#""id":2,"#);
+}
+
+#[test]
+fn a_restored_site_that_meets_a_later_server_stops_until_the_operator_chooses() {
+    const SITE: [&str; 4] = [DIRECTORY, FIRST_SERVER, "server-1", "server-2"];
+    let mut stage = Stage::new(3);
+    create(&stage, 1);
+    cut_power(&mut stage);
+    SITE.into_iter().for_each(|folder| copy(&stage, folder));
+    start(&mut stage, &[0, 1, 2]);
+    add_servers(&mut stage, 1);
+    create(&stage, 2);
+
+    cut_power(&mut stage);
+    SITE.into_iter().for_each(|folder| swap(&stage, folder));
+    start(&mut stage, &[0, 1, 2]);
+    create(&stage, 3);
+    stage.cluster.restart(3).unwrap();
+    eventually("a dispute", || {
+        let Ok(status) = stage.cluster.status() else { return false };
+        status.dispute.is_some_and(|said| said.contains("server-3"))
+            && status.servers.iter().all(|server| server.health.is_none())
+    });
+
+    cut_power(&mut stage);
+    fs::rename(path(&stage, "server-3"), path(&stage, "aside")).unwrap();
+    start_with_empty_directory(&mut stage, &[0, 1, 2, 3]);
+    stage.settle();
+    assert_eq!(objects(&stage), [1, 3]);
+}
+
+/// Waits until servers 1 and 2 have each noted once more that they hear regions run.
+fn await_sightings(stage: &Stage) {
+    let now_us = UNIX_EPOCH.elapsed().unwrap().as_micros() as u64;
+    for server in 1..3 {
+        eventually("a sighting", || {
+            let text = fs::read(stage.cluster.data_dir(server).join("sightings.json"));
+            let file: Value = serde_json::from_slice(&text.unwrap_or_default()).unwrap_or_default();
+            file["body"][0]["until"].as_u64() > Some(now_us)
+        });
+    }
+}
+
+/// Recovery is forced on server 0 with a directory of its own, while the real world takes object 2.
+fn test_a_backup() -> Stage {
+    let mut stage = Stage::new(3);
+    create(&stage, 1);
+    await_sightings(&stage);
+    // The other two are out of the test's reach, and never restart.
+    (1..3).for_each(|server| stage.cluster.pause(server));
+    stage.cluster.kill(0);
+    stage.cluster.directory().kill_all();
+    copy(&stage, DIRECTORY);
+    start(&mut stage, &[0]);
+    force_recovery(&mut stage);
+    stage.cluster.kill(0);
+    stage.cluster.directory().kill_all();
+    swap(&stage, DIRECTORY);
+
+    start(&mut stage, &[]);
+    (1..3).for_each(|server| stage.cluster.resume(server));
+    create(&stage, 2);
+    await_sightings(&stage);
+    stage
+}
+
+fn await_halt_of_the_first(stage: &mut Stage) {
+    eventually("it to halt", || stage.run("status").unwrap().contains("server-0 has halted"));
+}
+
+#[test]
+fn a_recovery_from_a_test_of_a_backup_does_not_pass_over_the_world_that_ran_on() {
+    let mut stage = test_a_backup();
+    stage.cluster.restart(0).unwrap();
+    await_halt_of_the_first(&mut stage);
+    assert_eq!(objects(&stage), [1, 2]);
+}
+
+#[test]
+fn nor_if_it_comes_in_a_power_cut_and_the_directory_is_the_last_to_start() {
+    let mut stage = test_a_backup();
+    cut_power(&mut stage);
+    (0..3).for_each(|server| stage.cluster.restart(server).unwrap());
+    let ledger = stage.cluster.data_dir(1).join("membership.json");
+    eventually("the two sides to meet", || {
+        let file: Value = serde_json::from_slice(&fs::read(&ledger).unwrap()).unwrap();
+        let history = &file["body"]["ledger"]["history"];
+        history["note_ids"][0].is_u64() || history["recoveries"][0].is_object()
+    });
+    start(&mut stage, &[]);
+    await_halt_of_the_first(&mut stage);
+
+    stage.cluster.kill(0);
+    fs::rename(path(&stage, FIRST_SERVER), path(&stage, "aside")).unwrap();
+    stage.cluster.restart(0).unwrap();
+    stage.settle();
+    assert_eq!(objects(&stage), [1, 2]);
 }
 
 /// Recovery is forced on server 0, which is then lost with the directory. It is forced on the others too.
@@ -171,4 +273,44 @@ fn if_that_order_was_lost_with_its_directory_the_operator_chooses() {
     start_with_empty_directory(&mut stage, &[0]);
     force_recovery(&mut stage);
     assert_eq!(objects(&stage), [1]);
+}
+
+#[test]
+fn servers_that_were_put_back_to_different_moments_stop_until_recovery_makes_them_agree() {
+    let mut stage = Stage::new(6);
+    stage.settle();
+    let map = stage.cluster.map().unwrap();
+    let (land, early) = (map.world.land, RegionId(4));
+    let folders = Vec::from_iter(map.servers_of(early).iter().map(|id| format!("server-{id}")));
+    let everyone = Vec::from_iter(0..stage.cluster.len());
+    cut_power(&mut stage);
+    folders.iter().for_each(|folder| copy(&stage, folder));
+    start(&mut stage, &everyone);
+    stage.settle();
+
+    // Their home hands these off to every region, and then forgets that it has.
+    let mut ids = (1..).filter(|&id| land.home_of(ObjectId(id)) == early);
+    let handed_off = Vec::from_iter(ids.by_ref().take(50));
+    handed_off.iter().for_each(|&id| create(&stage, id));
+    stage.run("export before.jsonl").unwrap();
+    cut_power(&mut stage);
+    folders.iter().for_each(|folder| swap(&stage, folder));
+    start(&mut stage, &everyone);
+
+    eventually("a world that has stopped, and says why", || {
+        stage.cluster.status().is_ok_and(|status| {
+            status.regions.iter().all(|region| region.owner.is_none())
+                && status.problems.iter().any(|it| it.contains("different moments"))
+        })
+    });
+    assert_says(&preview(&mut stage), "CAN LOSE");
+    stage.run("recover --if-safe").unwrap_err();
+    force_recovery(&mut stage);
+    stage.settle();
+
+    let later = Vec::from_iter(ids.take(50));
+    later.iter().for_each(|&id| create(&stage, id));
+    let world = stage.runtime.block_on(meridian_backup::export(&stage.connect(), |_| ())).unwrap();
+    let is_there = |id: &u64| world.items.contains_key(&ObjectId(*id));
+    assert!(later.iter().all(is_there) && handed_off.iter().any(is_there));
 }

@@ -106,6 +106,41 @@ fn but_a_leader_whose_links_stay_so_is_replaced_in_time() {
 }
 
 #[test]
+fn signs_of_life_keep_up_a_leaders_lease() {
+    for links in [[(0, 1), (0, 2)], [(1, 0), (2, 0)]] {
+        let mut cluster = running(&[0, 1, 2]);
+        for (from, to) in links {
+            cluster.network.congested_until_ms.insert((from, to), cluster.now_ms + 2_500);
+            let congested = links.iter().filter(|link| link.0 == from);
+            cluster.replicas(from).set_congested(congested.map(|link| ServerId(link.1 as u32)));
+        }
+        for _ in 0..240 {
+            cluster.run(10);
+            assert!(cluster.replicas(0).holds_lease(RegionId(0)));
+        }
+    }
+}
+
+/// The followers' last answers are held up, and then the leader is cut off.
+#[test]
+fn but_answers_that_come_late_do_not() {
+    for late_ms in (300..1_000).step_by(100) {
+        let mut cluster = running(&[0, 1, 2]);
+        let until_ms = cluster.now_ms + late_ms;
+        cluster.network.congested_until_ms.extend([1, 2].map(|from| ((from, 0), until_ms)));
+        cluster.run(120);
+        cluster.isolate(0);
+        let has_successor =
+            |it: &Cluster| (1..3).any(|server| it.status(server, 0).unwrap().role == Role::Leader);
+        assert!(cluster.run_until(2_000, has_successor));
+        for _ in 0..100 {
+            assert!(!cluster.replicas(0).holds_lease(RegionId(0)), "{late_ms} ms late");
+            cluster.run(10);
+        }
+    }
+}
+
+#[test]
 fn the_next_server_takes_over_from_a_dead_leader_within_a_second() {
     let mut cluster = running(&[0, 1, 2]);
     cluster.kill(0);
@@ -180,6 +215,20 @@ fn an_election_succeeds_on_disks_slower_than_its_timeout() {
     cluster.servers.iter_mut().for_each(|server| server.fsync_ms = 2_000);
     cluster.kill(0);
     assert!(cluster.run_until(60_000, |cluster| cluster.totals()["leaderships"] == 2));
+}
+
+#[test]
+fn an_election_waits_for_a_vote_that_is_being_saved_and_does_not_begin_again() {
+    for (seed, slow) in (0..20).zip([1, 2].into_iter().cycle()) {
+        let mut cluster = Cluster::found(seed, 3, &[&[0, 1, 2]], USUAL);
+        cluster.converge(200);
+        cluster.servers[slow].fsync_ms = 2_000;
+        cluster.run(3_000);
+        cluster.kill(0);
+        // One election timeout, the write that is under way, the vote, and the first entry.
+        let limit_ms = 1_000 + 3 * 2_000;
+        assert!(cluster.run_until(limit_ms, |it| it.totals()["leaderships"] == 2), "seed {seed}");
+    }
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use meridian_feed::{Observation, Scene};
 use meridian_protocol::frame::Set;
-use meridian_region::{FormerChild, Line};
+use meridian_region::{ChildNews, FormerChild, Line};
 use meridian_view::{FormerChildren, HeldSet, Source};
 use meridian_world::{Layer, Object, ObjectId, Offset, Pose, Stamp, Version};
 
@@ -11,17 +11,17 @@ use crate::{
     stage::{AVATAR, Client, Stage, east},
 };
 
-const BYSTANDER: u64 = 4;
+pub const BYSTANDER: u64 = 4;
 const NEWCOMER: u64 = 5;
 
-fn watch(stage: &mut Stage, avatar: u64) -> Client {
+pub fn watch(stage: &mut Stage, avatar: u64) -> Client {
     let mut client = stage.connect(avatar, 0, Set::default());
     size_after_a_step(stage, &mut client);
     client
 }
 
 /// Brings the client's set back in a Watch, which has this floor.
-fn reconnect(stage: &mut Stage, client: &mut Client, floor: Stamp) {
+pub fn reconnect(stage: &mut Stage, client: &mut Client, floor: Stamp) {
     let held = watch_of(client, floor);
     stage.open(client, &held);
 }
@@ -35,13 +35,13 @@ fn watch_of(client: &mut Client, floor: Stamp) -> HeldSet {
 }
 
 /// The mirror loses the friend, and can't say when. No read of it is ever answered.
-fn lose_the_friend(stage: &mut Stage) {
+pub fn lose_the_friend(stage: &mut Stage) {
     let (key, _) = stage.live.remove(&FRIEND).unwrap();
     stage.view.remove_as_read(key, Observation::of(None), stage.source.stamp);
 }
 
 #[track_caller]
-fn assert_current(stage: &Stage, client: &Client, id: u64) {
+pub fn assert_current(stage: &Stage, client: &Client, id: u64) {
     assert_eq!(client.set.get(ObjectId(id)), Some(&stage.live[&id].1));
 }
 
@@ -160,7 +160,7 @@ fn a_client_that_was_away_drops_a_deleted_parent_whose_child_the_mirror_saw_leav
 const BARGE: u64 = 6;
 
 /// The van's news that a rider has left it at `stamp`, and is in sight in the first of these states.
-fn leaving(stamp: Stamp, line: Vec<Object>) -> FormerChild {
+pub fn leaving(stamp: Stamp, line: Vec<Object>) -> FormerChild {
     let seen = Some((Pose { place: east(2), ..line[0].pose }, Layer::PUBLIC));
     FormerChild {
         id: line[0].id,
@@ -173,11 +173,17 @@ fn leaving(stamp: Stamp, line: Vec<Object>) -> FormerChild {
 }
 
 /// The next version of an object, on this parent or else on the ground.
-fn moved(stage: &Stage, id: u64, parent: Option<u64>) -> Object {
+pub fn moved(stage: &Stage, id: u64, parent: Option<u64>) -> Object {
     let old = stage.live[&id].1.clone();
     let place = if parent.is_some() { Offset::default().into() } else { east(2) };
     let data = old.data.with_parent(parent.map(ObjectId));
     Object { version: old.version.next(), pose: Pose { place, ..old.pose }, data, ..old }
+}
+
+/// Answers a read of a parent's former children.
+pub fn tell(stage: &mut Stage, parent: u64, found: ChildNews) {
+    let children = FormerChildren { found, asked: stage.view.steps() };
+    stage.view.handle_former_children(ObjectId(parent), children);
 }
 
 /// Lets time pass. Only reads of the van's former children are answered.
@@ -185,8 +191,7 @@ fn wait_with_news(stage: &mut Stage, client: &mut Client, news: &[FormerChild]) 
     for _ in 0..100 {
         size_after_a_step(stage, client);
         if stage.scratch.drain_parents().any(|it| it.0 == VAN) {
-            let children = FormerChildren { found: news.into(), asked: stage.view.steps() };
-            stage.view.handle_former_children(ObjectId(VAN), children);
+            tell(stage, VAN, ChildNews { former: news.into(), absent: Vec::new() });
         }
     }
 }
@@ -221,6 +226,48 @@ fn a_new_parent_enters_only_if_the_client_can_have_had_no_later_news_of_it() {
         wait_with_news(&mut stage, &mut client, &news);
         assert_eq!([BARGE, VAN].map(|id| client.ids().contains(&id)), [is_shown, !is_shown]);
     }
+}
+
+#[test]
+fn nor_if_this_view_has_shown_it_and_the_mirror_has_forgotten_its_deletion() {
+    let (mut stage, _) = ride(Layer::PUBLIC);
+    stage.remove(AVATAR);
+    stage.put(BYSTANDER, east(1));
+    let mut client = watch(&mut stage, BYSTANDER);
+    let barge = Object { id: ObjectId(BARGE), version: Version(1), ..moved(&stage, VAN, None) };
+    let news = [leaving(Stamp(99), vec![moved(&stage, FRIEND, Some(BARGE)), barge])];
+    stage.remove(VAN);
+    size_after_a_step(&mut stage, &mut client);
+    stage.put(BARGE, east(2));
+    assert_eq!(size_after_a_step(&mut stage, &mut client), 4);
+    stage.remove(BARGE);
+    (0..300).for_each(|_| _ = size_after_a_step(&mut stage, &mut client));
+    wait_with_news(&mut stage, &mut client, &news);
+    assert!(!client.ids().contains(&BARGE));
+}
+
+#[test]
+fn a_new_parent_that_cannot_be_shown_is_asked_whether_the_child_has_left_that_too() {
+    let (mut stage, _) = ride(Layer::PUBLIC);
+    stage.remove(AVATAR);
+    stage.put(BYSTANDER, east(1));
+    (0..5).for_each(|_| stage.tick_clock());
+    let mut client = watch(&mut stage, BYSTANDER);
+    let barge = Object { id: ObjectId(BARGE), version: Version(1), ..moved(&stage, VAN, None) };
+    let ashore = Object { version: Version(3), ..moved(&stage, FRIEND, None) };
+    let news = [
+        (VAN, leaving(Stamp(3), vec![moved(&stage, FRIEND, Some(BARGE)), barge])),
+        (BARGE, leaving(Stamp(4), vec![ashore.clone()])),
+    ];
+    stage.remove(VAN);
+    for _ in 0..100 {
+        size_after_a_step(&mut stage, &mut client);
+        for parent in Vec::from_iter(stage.scratch.drain_parents()) {
+            let former = news.iter().filter(|it| it.0 == parent.0).map(|it| it.1.clone()).collect();
+            tell(&mut stage, parent.0, ChildNews { former, absent: Vec::new() });
+        }
+    }
+    assert_eq!((client.ids(), client.set.get(ashore.id)), (vec![FRIEND, BYSTANDER], Some(&ashore)));
 }
 
 #[test]
