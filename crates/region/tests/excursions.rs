@@ -129,35 +129,68 @@ fn a_crate_on_its_way_back_is_told_of_as_it_was_when_it_set_out() {
     assert_eq!(stamp(&stage.regions[PORT.index()]), stamp(&stage.regions[B.index()]));
 }
 
-/// Serves a change as a gateway would, which sends it again for as long as it is told to.
-fn patiently(stage: &mut Stage, id: u64, edit: Edit) -> Result<(), Refusal> {
+/// Sends a change again for as long as it is told to wait for a moment.
+fn patiently(stage: &mut Stage, id: u64, edit: Edit) -> Answer {
     loop {
         match without_port(stage, id, edit.clone()) {
-            Answer::Elsewhere(region) => elapse(&mut stage.regions[region.index()], 100),
-            answer => return outcome(answer),
+            Answer::Elsewhere(region) if stage.at(id).is_some_and(|it| it.0 == region) => {
+                elapse(&mut stage.regions[region.index()], 100)
+            }
+            answer => return answer,
         }
     }
 }
 
 #[test]
 fn no_ancestor_is_deleted_or_takes_the_crate_to_another_layer_until_its_fate_is_known() {
-    let [bus, .., train, ferry] = ids::<5>();
+    let [bus, cargo, ship, train, ferry] = ids();
     let edits = [Edit::Delete, Edit::DeleteWithChildren, attach(ferry)];
     let hiding = [(train, extras(|it| it.layer = Some(ROOM)))];
     for (id, edit) in
         edits.into_iter().flat_map(|it| [(bus, it.clone()), (train, it)]).chain(hiding)
     {
-        let (mut stage, [_, cargo, ship]) = harbour();
+        let mut stage = harbour().0;
         stage.edit(train, create_in(B)).and(stage.edit(bus, attach(train))).unwrap();
         stage.edit(ferry, create_in(B)).unwrap();
         stage.edit(ferry, extras(|it| it.layer = Some(ROOM))).unwrap();
         stranded(&mut stage, cargo, ship);
-        assert_eq!(patiently(&mut stage, id, edit.clone()), Err(Refusal::Unavailable));
+        assert_eq!(patiently(&mut stage, id, edit.clone()), Answer::ChildOverdue);
         for harmless in [extras(|it| it.layer = Some(Layer::PUBLIC)), attach(CART), move_to(HOME)] {
-            assert_eq!(patiently(&mut stage.clone(), train, harmless), Ok(()));
+            assert_eq!(outcome(patiently(&mut stage.clone(), train, harmless)), Ok(()));
         }
         settle(&mut stage.regions);
-        assert_eq!(patiently(&mut stage, id, edit), Ok(()));
+        assert_eq!(stage.edit(id, edit), Ok(()));
+    }
+}
+
+#[test]
+fn later_in_the_outage_such_a_change_holds_up_its_writers_next_only_for_a_moment() {
+    let (mut stage, [bus, cargo, ship]) = harbour();
+    stranded(&mut stage, cargo, ship);
+    pass_time(&mut stage.regions, timing::REGION_STOPPED_AFTER);
+    for answer in [Answer::Elsewhere(B), Answer::ChildOverdue] {
+        assert_eq!(without_port(&mut stage, bus, Edit::Delete), answer);
+        elapse(&mut stage.regions[B.index()], 100);
+    }
+}
+
+#[test]
+fn nor_by_boarding_a_hidden_ferry_in_another_region() {
+    for layer in [ROOM, Layer::PUBLIC] {
+        let ((mut stage, [bus, cargo, ship]), [.., ferry]) = (harbour(), ids::<4>());
+        stage.edit(ferry, create_in(HOME)).unwrap();
+        stage.edit(ferry, extras(|it| it.layer = Some(layer))).unwrap();
+        stranded(&mut stage, cargo, ship);
+        stage.sequence += 1;
+        let (writer, boarding) = stage.request(bus, attach(ferry), Lead::In(HOME));
+        commit(&mut stage.regions[B.index()], &batch(writer, [boarding]));
+        hand_off_without_port(&mut stage);
+        if layer == ROOM {
+            assert_eq!(patiently(&mut stage, bus, attach(ferry)), Answer::ChildOverdue);
+            settle(&mut stage.regions);
+            stage.edit(bus, attach(ferry)).unwrap();
+        }
+        assert_eq!(stage.at(bus).unwrap().1, ferry);
     }
 }
 
@@ -225,7 +258,7 @@ fn a_change_that_fits_only_without_the_crate_is_made_once_that_is_known_to_have_
     let shipment = stage.regions[B.index()].ship(PORT, 0).unwrap();
     commit(&mut stage.regions[PORT.index()], &Command::Admit(shipment));
     pass_time(&mut stage.regions, timing::EXCURSION_HOLD);
-    assert_eq!(outcome(without_port(&mut stage, bus, attach(top))), Err(Refusal::Unavailable));
+    assert_eq!(patiently(&mut stage, bus, attach(top)), Answer::ChildOverdue);
 
     assert!(stage.regions[B.index()].wants_roll_call());
     let checks = commit(&mut stage.regions[B.index()], &absence_of(ObjectId(ship))).passed_on;
@@ -417,14 +450,11 @@ fn excursions_that_are_not_made_leave_no_trace_whatever_happens_meanwhile() {
                 continue;
             }
             (stage.player, twin.player) = (player.clone(), player);
-            // An object may have been dropped over the port's border.
-            let Some((answer, _)) = without_port(&mut stage, id, edit.clone()).outcome() else {
-                continue;
-            };
-            if answer == Err(Refusal::Unavailable) {
-                undecided += 1;
-                continue;
-            }
+            let answer = patiently(&mut stage, id, edit.clone());
+            let may_strand = edit.is_deletion() || edit.layer().is_some();
+            undecided += usize::from(answer == Answer::ChildOverdue && !may_strand);
+            // Or the object may have been dropped over the port's border.
+            let Some((answer, _)) = answer.outcome() else { continue };
             let theirs = outcome(without_port(&mut twin, id, edit.clone()));
             assert_eq!(
                 answer.is_ok(),
