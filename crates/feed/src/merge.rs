@@ -381,15 +381,15 @@ impl<K: Copy> Merge<K> {
         teller: RegionId,
         departure: &Departure,
     ) -> bool {
-        let Some(known) = self.objects.get(child).filter(|it| it.key.is_some()) else {
-            return false;
+        let Some(known) = self.objects.get(child) else {
+            return self.objects.get(parent).is_some_and(|it| it.teller != teller);
         };
         let last = self.handoffs.get(&child).map(|(it, _)| it);
         let is_expected =
             known.follows(teller) || last.is_some_and(|it| it.target == teller || it == departure);
         let is_with_parent = (self.objects.get(parent))
             .is_some_and(|it| it.teller == teller && it.stamp == departure.stamp);
-        known.stamp <= departure.stamp && !is_expected && !is_with_parent
+        known.key.is_some() && known.stamp <= departure.stamp && !is_expected && !is_with_parent
     }
 
     fn take_gone(

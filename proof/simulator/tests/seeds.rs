@@ -97,8 +97,8 @@ fn the_hostile_seeds_that_failed_once_keep_every_promise() {
 }
 
 #[test]
-fn and_so_do_those_in_which_a_change_was_refused_too_soon_for_an_absent_child() {
-    let seeds = [262100342, 262100354, 262100543, 262100631];
+fn and_so_do_those_that_failed_while_a_child_was_absent() {
+    let seeds = [262100342, 262100354, 262100543, 262100631, 262100660];
     check_recipes(seeds.map(|seed| format!("{seed} --hostile").parse().unwrap()).into());
 }
 

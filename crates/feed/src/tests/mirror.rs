@@ -205,6 +205,17 @@ fn a_region_that_a_child_passes_through_does_not_hang_it_on_a_parent_that_is_mis
     }
 }
 
+/// Whatever a viewer holds might have come to hang from that child, and would be misplaced with it.
+#[test]
+fn nor_a_child_that_is_new_to_the_mirror() {
+    let mut stage = Stage::new();
+    stage.tell(0, page(0, 2, Changes, &[present(8, 1)]));
+    stage.tell(1, page(1, 5, Changes, &[child(2, departure_to(2))]));
+    assert_eq!(stage.shown.list(), [(8, 1)]);
+    stage.tell(0, page(0, 4, Changes, &[present(8, 2), child(2, departure_to(1))]));
+    assert_eq!(stage.shown.list(), [(7, 2), (8, 2)]);
+}
+
 #[test]
 fn but_a_child_is_followed_from_one_region_to_the_next() {
     let mut stage = Stage::new();
