@@ -29,8 +29,9 @@ The narrower check of `UNAVAILABLE` found [W16](bug-w16-short-silence-counts-as-
 - A player's change that waits for its view is refused as `UNAVAILABLE` after 2 s, with no region stopped. So a claim, or a change that names a parent or a private layer, may still get that answer in any fault.
 - A change that was under way during a forced recovery may have been made in the lost part of the log. If it is answered with a version that has leapt, it counts as unanswered.
 - If a recovery commits a version again with another content, or several unanswered changes make an id's first version, the id is not traced from there on. That befalls one or two objects in each such run. The smaller checker still holds its frames and its loss to the promises.
+- Where one entry changes the parents of many objects that hang from each other, the checker tries every order of their versions. That may take too long: it had not finished `261002232 --hostile --links internet` at d8cddcd2 after 14 minutes.
 
-**False alarms of the narrower checks.** Large sweeps showed these, none more than about once in 500 hostile seeds. All but the last two have tests that the nearest real violation is still reported.
+**False alarms of the narrower checks.** Large sweeps showed these, none more than about once in 500 hostile seeds. All but the last have tests that the nearest real violation is still reported.
 
 - `52002696 --hostile --links internet`. A region refused a creation. A later forced recovery chose an older copy, which had an earlier attempt at that creation and not the refusal, and so made it. [No rule can do better without losing more](bug-lost-refusal.md).
   The checker accepts such a version only if the entry that made it was committed by the recovery itself, if that could lose entries, and if it was forced after the refusal.
@@ -40,5 +41,5 @@ The narrower check of `UNAVAILABLE` found [W16](bug-w16-short-silence-counts-as-
   The checker now asks that this is just what some deletion above it would have made of the restored state (`truth/groups/steps/restored.rs`).
 - `260000709 --hostile`. A server that was cut off held copies of changes that their writer had then sent elsewhere. A recovery onto that server lost those changes, and it made them again, so each was in effect once.
   The checker accepts that only of a change that the recovery undid, that had waited long enough to be sent twice, and that overtakes nothing which its writer has changed since.
-- `260000725 --hostile`. A session was told of its lost avatar over 11 s after the loss, since a second recovery had made it connect again. Its time is now counted from each census that finds the avatar lost.
+- `260000725 --hostile`. A session was told of its lost avatar over 11 s after the loss, since a second recovery had made it connect again. Its time is now counted from the loss or from the end of the last fault, whichever is later.
 - `54001608 --hostile`, at 851f27f. A change was refused as `UNAVAILABLE` after the census had ended in every home, but before the last verdict had reached its object's region. It did need that home. A census now counts until every region has all its verdicts, and a run that ends before that fails.

@@ -189,7 +189,10 @@ impl Truth {
             let excused = terms.normal.excused(track.as_slice());
             terms.note_miss(at..at, track.as_slice(), findings);
             let mut losses = track.iter().flat_map(|it| &it.lost_at);
-            let is_lost = losses.any(|&lost| (lost..lost + LOGIN_PATIENCE).contains(&at));
+            // Each connection has its own time for a login, and a later fault may have begun a new one.
+            let began = at - LOGIN_PATIENCE;
+            let is_lost =
+                losses.any(|&lost| lost <= at && (began < lost || excused.touches(began..at)));
             if at >= time(terms.run.timed_from) && !excused.touches(at..at + 1) && !is_lost {
                 let who = avatar.map_or("a writer".to_owned(), |id| format!("avatar {id}"));
                 findings.broke(Promise::Refused, at, || format!("{who} was turned away: {why}"));

@@ -58,9 +58,7 @@ impl Numbering {
             track.untraced_from = 1;
         }
         let losses = commits.values().filter(|it| it.origin == Origin::Loss);
-        // A session's time for its login begins again if a second recovery holds up the id's home.
-        let again = rollbacks.iter().flat_map(|(_, it)| &it.lost_at).copied();
-        track.lost_at = losses.filter_map(|it| it.committed).chain(again).collect();
+        track.lost_at = losses.filter_map(|it| it.committed).collect();
         let restorations = commits.iter().filter(|(_, it)| it.origin == Origin::Restoration);
         track.restorations = restorations.map(|(&it, _)| track.skips.close(it)).collect();
         track.is_rolled_back = rollbacks.is_some();

@@ -350,3 +350,28 @@ fn a_change_may_be_made_again_only_if_it_was_resent_and_a_recovery_has_undone_it
         check(&story, broken);
     }
 }
+
+/// A second fault ends at 20 s, long after the census.
+#[test]
+fn a_session_whose_avatar_was_lost_is_told_within_its_login_time_of_the_last_fault() {
+    const PLAYER: u64 = 9;
+    for (is_lost, told_ms, broken) in
+        [(true, 30_000, &[][..]), (true, 37_000, &[Refused]), (false, 30_000, &[Refused])]
+    {
+        let mut story = street();
+        story.write(500, PLAYER, Edit::Login(at_x(250_000), Default::default())).session = PLAYER;
+        let mut story = story.serve();
+        if is_lost {
+            story.rollbacks.push((4100, ObjectId(PLAYER), None));
+            story.stored.retain(|(_, it)| it.id != ObjectId(PLAYER));
+        }
+        story.run.end = ms(40_000);
+        story.run.excuses.push(Excuse {
+            from: ms(1900),
+            until: ms(20_000),
+            scope: Scope::Everything,
+        });
+        story.turned_away.push((PLAYER, told_ms));
+        check(&story, broken);
+    }
+}
