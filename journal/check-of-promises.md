@@ -1,10 +1,31 @@
 # A check of every promise
 
-[The list of promises](../docs/promises.md) was checked from outside, twice, by readers who wrote none of the code and didn't read the servers' source.
+[The list of promises](../docs/promises.md) was checked from outside, three times, by readers who wrote none of the code and didn't read the servers' source.
 Every server and the directory ran as a process of its own. Outside clients, written from the documents, recorded what they sent and got.
-The first check went from d486b28 to d16b4db, whose servers are those of b494d73. The second went on from there. Every run is listed, also those that failed or were invalid.
+The first check went from d486b28 to d16b4db, whose servers are those of b494d73. The second went on from there to 851f27f, and the third to b96717a. Every run is listed, also those that failed or were invalid.
 
-## What the checks found
+## What the third check found
+
+No run under load lost data, gave a wrong answer or sent a wrong state. These promises were still broken:
+
+- **A stopped region holds up a healthy vehicle whose cargo is in doubt there** (P46, W3). Its deletion is refused, and its moves wait 2 s behind that.
+- **Near objects pause for over 5 s in an overload** (P8, D3).
+- **A pair at the edge of sight stays wrong** for over 3 s, if the viewer is 220 ms away or more (P38, D5).
+- **A one-way partition paused a distant player's set for 3.1 s** (P45), where the goal is 3 s.
+
+These were broken during the check, and no longer are:
+
+- **A restored site lost acknowledged objects** (P1), when it met a later server (L19) or its disks were from different moments (L20). At f6990bd a folder from a test of a backup still did so, if recovery had been forced there (L22). The servers now halt in each case, and the documents' steps kept all of the side that was chosen.
+- **A viewer kept a deleted vehicle** while its cargo was in doubt in a stopped region (P6, P9, W3). The deletion is now refused. The probe was changed to look at that answer, and still fails if the vehicle is held after an accepted deletion.
+- **A rider was 319 ms late** in a van that jumped every 20 ms (P34, D10), and **a subscriber held a parent with no child** for a frame (P87, D13).
+- **`salvage` needed the directory** just when the steps for choosing a side had emptied it (P119, H26).
+
+The checker has one error that we left in it. It dates every change from its submission. So if a crate is hung on a vehicle in the instant before the vehicle's deletion commits, it takes the vehicle's one frame in a set for `leaked`.
+Each such report was traced by hand in the saved record, and the vehicle was gone within 140 ms of the deletion's submission.
+
+Nothing here checks a whole concert, a world of full size in motion, a real power cut, a real disk's delays or real networks.
+
+## What the first two checks found
 
 These promises were broken in the second check. No valid run under load lost data, gave a wrong answer or sent a wrong state.
 
@@ -75,9 +96,47 @@ The disks were in memory, so an fsync cost nothing. A seed repeats the moves, an
 | `giants` | Thirty servers mirror twelve objects of 500 m, which cross a border nine times a second. Servers are killed and paused. |
 | `crowd` | 2,000 to 2,500 moving objects and 80 fans share a square of 60 m. `crowd-faults` adds a kill, a pause, a drain and a restart, and `crowd-big` has 500 fans. |
 | `crowd-helpers`, `crowd-full` | 20 to 40 fans are judged while thousands more log in, until helpers are named, or until a single server refuses logins. |
+| `slow-one`, `slow-alone`, `slow-duty`, `slow-first` | One server has a few percent of a core, three times or once. It shares that core with busy loops, or is paused for 96 ms in every 100. |
+| `slow-mixed`, `split-mixed` | A server is slow while another is killed or drained. A split comes during a drain, or as the directory is emptied. |
+| `one-way-120ms` | A server can't hear, or can't be heard, twice each. Then one is killed, and one paused. |
+| `wide` | The world has 1,024 regions. A server is killed, one is emptied, and then all are killed. |
+| `crowd-full-reconnects` | As `crowd-full`, while the judged fans hang up and connect again. |
+| `long-stop`, `long-split` | These are the project's own `bench churn --scale 0.15 --servers 5 --seconds 60`, with two servers dead or split off for 45 s. The bench can't tell where every object was, so it counts some thousands of changes as `refused`. We sorted all of those with [the script that H9's author wrote](bug-h9-bus-frozen-by-stopped-region.md). |
 
 The findings are named as in [guarantees.md](../docs/guarantees.md). Besides those, `early_event` is an event that reached a subscriber without its state, `lingered` is an avatar or control that ended late,
 `paused` is a near object that stood still for over 5 s in an overload, `crashed` is a server that exited unasked, and `unrecovered` is a cluster that didn't become whole, or a command that failed.
+
+### The third check
+
+| commit | run | seed | million changes | findings |
+| --- | --- | --- | --- | --- |
+| 851f27f | `starved` | 4671 | 2.8 | 275 `late`, 323 `leaked`, 8,548 `stale`, 107 `late_event`, 22 `paused`. The longest pause was 17.6 s (D3). **Doubtful timing** for the rest, which came in two seconds in which the cores were full |
+| 851f27f | `slow-one` | 30477 | 4.7 | none |
+| 851f27f | `slow-alone` | 31725 | 4.7 | none |
+| 851f27f | `slow-duty` | 11377 | 4.7 | none |
+| 851f27f | `crowd-full-reconnects` | 22375 | 0.9 | none |
+| 851f27f | `one-way-120ms` | 17673 | 1.8 | none. One set paused for 3.1 s |
+| 851f27f | `wide` | 17117 | 0.7 | none |
+| 851f27f | `slow-first` | 29314 | 1.5 | none |
+| 851f27f | `slow-first` | 29314 | 1.5 | none |
+| 851f27f | `split-mixed` | 22305 | 1.6 | none |
+| 851f27f | `slow-mixed` | 32099 |  | no verdict. **Invalid:** the run was cut off |
+| 851f27f | `one-way-120ms` | 17673 | 1.8 | none. One set paused for 3.1 s |
+| 851f27f | `long-stop` | 26 | 1.5 | 4 `late`, 29 `stale`, 5,052 `refused`. Every refusal needed a stopped region. The others were of three objects whose home was stopped (H9) |
+| 851f27f | `tempest` | 25721 | 2.3 | none |
+| 851f27f | `woken` | 20487 | 1.4 | none |
+| 851f27f | `two-down-long` | 28243 | 1.6 | none |
+| 851f27f | `storm-lose` | 13859 | 2.4 | none |
+| 851f27f | `etcd` | 22220 | 1.4 | none |
+| 851f27f | `long-split` | 16 | 1.4 | 3,943 `refused`. Every refusal needed a stopped region |
+| 851f27f | `slow-mixed` | 16773 | 3.4 | none |
+| f6990bd | `recoveries` | 7504 | 2.4 | none |
+| f6990bd | `split` | 27275 | 1.7 | none |
+| f6990bd | `tempest` | 21038 | 2.1 | none |
+| f6990bd | `two-down` | 12966 | 1.7 | 2 `leaked`. Both were the checker's error: a crate was hung on a vehicle in the instant before both were deleted, and two viewers were rightly shown that for one frame |
+| f6990bd | `storm-dense` | 1466 | 1.3 | 1 `leaked`. It was the same error |
+| 0cbc9d8 | `split` | 20988 | 1.7 | 4 `stale`, 5 `refused`. A healthy vehicle's deletion was refused twice while its cargo was in doubt, and its moves waited 2.0 s behind that (W3) |
+| f31e5e0 | `two-down-120ms` | 22330 | 1.2 | 1 `leaked`, 71 `stale`. **Doubtful timing:** all came as the split healed and the cores were full, and took up to 279 ms |
 
 ### The second check
 
@@ -259,6 +318,26 @@ These are small scripted clusters, with TLS, tokens and the default caps, for th
 | shedding | One server owns all the regions that take 300,000 changes a second. |
 | restored site | Three servers are restored from backups and take changes, quietly or busily. Then a server starts that had joined after the backups, and before a restart of the first world. |
 | cargo in doubt | Cargo is sent from a vehicle to a region that is just stopping. A viewer holds both, while the vehicle drives on and is then deleted. |
+| hung disks | The fsyncs of two of a region's disks hang, and then those of one. Nothing may be acknowledged, shown or read in the first case. |
+| merged moves | Many moves of one object are sent at once, while it is watched and read. |
+| jumps, edge of sight, parent outside | The cases of D10, D5 and D13, on real processes. |
+| full size | Four million objects are imported into 1,024 regions on five servers. One server is killed, then all are, and the world is exported. |
+| upgrade and faults | A world is upgraded under load. Then one disk goes back to before the upgrade, alone and in a power cut, one is emptied, and a safe recovery is forced. Nothing may be lost, and nothing may halt. |
+| different moments | A site with vehicles and cargo is restored from backups that were made a little apart, while writers wait at its door. The operator does what the status says. |
+| choosing a side | A restored site meets a later server. The operator follows the four steps for each side in turn, and salvages the other. |
+| tested backup | A backup is started apart from the live world, in some cases by a forced recovery. One of its folders then replaces a dead disk of the live world. |
+| sightings | Each server's unsynced `sightings.json` is spoiled in a power cut. Then recovery is forced while two servers are dead, and while they are paused. Their return may halt nobody. |
+
+### The third check
+
+Up to five probes shared four cores.
+
+| commit | held | failed |
+| --- | --- | --- |
+| 851f27f | power cuts (5 servers, operated), power cuts (one server, small), power cuts (3 servers, small), power cuts (3 servers, large), power cuts (5 servers, small), power cuts (one server, large), merged moves, hung disks, full size, upgrade and faults (from b494d73), upgrade and faults (from d486b28) | parent outside: ten parents were held with no child for a frame (D13). jumps: a rider was 319 ms late, in a van that jumped every 20 ms (D10). edge of sight: a viewer that was 220 or 300 ms away lost its cargo for over 3 s (D5). different moments (seed 1, 4 servers): 14 objects that were created after the restore were gone (L20). choosing a side (the restored one): nobody halted (L19) |
+| f6990bd | different moments (seed 2, 6 servers), different moments (seed 1, 4 servers), different moments (seed 3, 3 servers), upgrade and faults (from d486b28), upgrade and faults (from b494d73), upgrade and faults (from 851f27f), upgrade (kill, from 851f27f), upgrade (recovered, from 851f27f), upgrade (recovered), upgrade (kill, from b494d73), restored site, parent outside, tested backup (in a power cut), jumps, choosing a side (the first world), choosing a side (the restored one), 1 case of L21 | choosing a side (the restored one): `salvage` needed the directory, which the steps had just emptied (H26). It passed once it salvaged last. choosing a side (the first world): `salvage` needed the directory, which the steps had just emptied (H26). It passed once it salvaged last. cargo in doubt: the viewer kept the deleted vehicle until the region was back (W3). tested backup (forced, with the directory down): all 100 acknowledged objects were set aside, and the status was clean (L19). tested backup (forced, in a power cut): all 100 acknowledged objects were set aside, and the status was clean (L19). a case of L20: **invalid**, since it took the world's stop, which is the fix, for a failure. edge of sight: a viewer that was 220 or 300 ms away lost its cargo for over 3 s (D5) |
+| f31e5e0 | cargo in doubt, 3 cases of H23, H24, H25 |  |
+| b96717a | tested backup (forced, in a power cut), choosing a side (the first world), tested backup (forced), tested backup (forced, with the directory down), doors, sightings, upgrade and faults (from 851f27f), rights, operating, keys, forced recoveries (seed 21, 5 servers), endings, SDKs, forced recoveries (seed 22, 3 servers), sundries, borrowed floor, pace, a rider and a private group, range of events, clocks, a rider that loses a layer, bystanders, merged moves, extreme requests, garbled sockets, hung disks, 72 cases of L1, L2, L3, L4, L5, L6, L7, L10, L11, L12, L13, L14, W1, W2, W3, W4, W5, W6, W8, W9, W10, W11, W12, S1, S2, S3, S4, S5, S6, S7, H1, H2, H3, H4, H5, H6, H7, H8, H9, H10, H11 | a case of H8: it reads the status once, as soon as a server is ready, and one region's owner had not yet reported. The damaged server had started, and every region ran |
 
 ### The second check
 
