@@ -85,11 +85,11 @@ fn the_hostile_seeds_that_failed_once_keep_every_promise() {
         1239, 1491, 1811, 3618, 4047, 4468, 11679, 11773, 20080, 101860, 105029, 113360, 117861,
         120396, 205695, 209888, 217352, 228501, 6065837, 6089555, 6089662, 7024858, 9011320,
         9141594, 9252202, 9351463, 9420208, 9451099, 13000299, 13000695, 13002483, 46000044,
-        46000337, 33002446, 53000983, 54001608, 260000277, 260000709,
+        46000337, 33002446, 53000983, 54001608, 260000277, 260000709, 260000725, 260001841,
     ];
     let distant = [
         7500603, 21000038, 21000189, 31000620, 46000041, 50001492, 50070319, 50080230, 52000610,
-        52001921, 52002696, 55000572, 261000262, 261000552,
+        52001921, 52002696, 55000572, 261000262, 261000552, 261001045, 261001742,
     ]
     .map(|seed| format!("{seed} --hostile --links internet"));
     let recipes = seeds.map(|seed| format!("{seed} --hostile")).into_iter().chain(distant);
@@ -97,8 +97,8 @@ fn the_hostile_seeds_that_failed_once_keep_every_promise() {
 }
 
 #[test]
-fn and_so_do_those_in_which_a_change_was_refused_too_soon_for_an_absent_child() {
-    let seeds = [262100342, 262100354, 262100543, 262100631];
+fn and_so_do_those_that_failed_while_a_child_was_absent() {
+    let seeds = [262100342, 262100354, 262100543, 262100631, 262100660];
     check_recipes(seeds.map(|seed| format!("{seed} --hostile").parse().unwrap()).into());
 }
 
