@@ -19,7 +19,7 @@ The test also fails when a listed seed passes, so no excuse outlives its use. Wh
 
 ## Why seeds were late
 
-These were traced at 851f27f, from their records and from each answer that a gateway got. Most take another course on later servers. A seed with no flags here has `--hostile --links internet`.
+These were traced at 851f27f, from their records and logs, and where need be from each answer that a gateway got. Most take another course on later servers. A seed with no flags here has `--hostile --links internet`.
 
 | cause | seeds |
 | --- | --- |
