@@ -151,11 +151,10 @@ fn and_so_is_a_whole_concert() {
     (0..3).into_par_iter().for_each(|luck| check(CONCERT, luck));
 }
 
-/// It is the only one of lucks 0 to 31 that fails.
+/// It was once the only one of lucks 0 to 31 that failed.
 #[test]
-#[should_panic(expected = "known issue D6")]
 fn and_so_is_the_concert_of_luck_3() {
-    assert_eq!(play(CONCERT, 3), Ok(()), "known issue D6");
+    assert_eq!(play(CONCERT, 3), Ok(()));
 }
 
 #[test]
