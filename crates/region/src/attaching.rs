@@ -130,7 +130,8 @@ fn judge_visitor<'a>(
     let id = attempt.id();
     match judge(commit, attempt) {
         Err(absent) if stranding::absent_under(commit, id).is_empty() => {
-            (!hold::wait_for(commit, absent)).then_some(Err(Refusal::Unavailable))
+            let is_early = stranding::is_too_early_to_refuse(commit, &absent);
+            (!hold::wait_for(commit, absent) && !is_early).then_some(Err(Refusal::Unavailable))
         }
         Err(_) => {
             commit.forest[id].links_mut().was_turned_back = true;

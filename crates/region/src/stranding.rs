@@ -61,6 +61,13 @@ pub(crate) fn put_off(commit: &mut Commit<impl Effects>, id: ObjectId, awaited: 
     }
 }
 
+/// Whether any of the `absent` children has set out so lately that its region can't count as stopped yet.
+pub(crate) fn is_too_early_to_refuse(commit: &Commit<impl Effects>, absent: &Absent) -> bool {
+    let patience = timing::EXCURSION_HOLD + LONG_INQUIRY;
+    let mut absences = absent.iter().filter_map(|&(parent, it)| commit.forest[parent].absence(it));
+    commit.rules.are_since_6() && absences.any(|it| commit.stamp <= hold::after(it.began, patience))
+}
+
 /// The absent children for whose sake an object that has been turned back doesn't set out again.
 pub(crate) fn awaited_before_visit(commit: &mut Commit<impl Effects>, id: ObjectId) -> Absent {
     let absent = absent_under(commit, id);

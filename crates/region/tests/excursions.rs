@@ -7,8 +7,8 @@ use std::time::Duration;
 use kit::{stage::*, *};
 use meridian_region::{Answer, Command, Entry, Lead, Operation, Player, Region, Unheard};
 use meridian_world::{
-    ControlChange, Data, Edit, ExtrasPatch, Layer, MAX_GROUP_DEPTH, Object, ObjectId, Offset,
-    Patch, Place, Refusal, RegionId, Rotation, Stamp, timing,
+    ControlChange, Data, Edit, ExtrasPatch, Layer, MAX_GROUP_DEPTH, MAX_GROUP_OBJECTS, Object,
+    ObjectId, Offset, Patch, Place, Refusal, RegionId, Rotation, Stamp, timing,
 };
 use rand::{RngExt, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 
@@ -265,6 +265,25 @@ fn a_change_that_fits_only_without_the_crate_is_made_once_that_is_known_to_have_
     check_absences(&mut stage.regions, checks);
     assert_eq!(outcome(without_port(&mut stage, bus, attach(top))), Ok(()));
     assert!(!stage.regions[B.index()].wants_roll_call());
+}
+
+#[test]
+fn a_visitor_that_fits_only_without_the_crate_is_not_refused_before_a_region_can_have_stopped() {
+    let (mut stage, [bus, cargo, ship]) = harbour();
+    let [_, _, _, visitor, seats @ ..] = ids::<{ 2 + MAX_GROUP_OBJECTS }>();
+    seats.into_iter().for_each(|seat| stage.hang(seat, bus, 0).unwrap());
+    stage.edit(visitor, create_in(HOME)).unwrap();
+    stranded(&mut stage, cargo, ship);
+    stage.sequence += 1;
+    let (writer, boarding) = stage.request(visitor, attach(bus), Lead::In(B));
+    let boarding = batch(writer, [boarding]);
+    for outcome in [None, Some(Err(Refusal::Unavailable))] {
+        commit(&mut stage.regions[HOME.index()], &boarding);
+        hand_off_without_port(&mut stage);
+        let answers = commit(&mut stage.regions[HOME.index()].clone(), &boarding).answers;
+        assert_eq!(answers[0].outcome().map(|(it, _)| it), outcome);
+        pass_time(&mut stage.regions, timing::REGION_STOPPED_AFTER);
+    }
 }
 
 #[test]
