@@ -61,6 +61,8 @@ impl Numbering {
         track.lost_at = losses.filter_map(|it| it.committed).collect();
         let restorations = commits.iter().filter(|(_, it)| it.origin == Origin::Restoration);
         track.restorations = restorations.map(|(&it, _)| track.skips.close(it)).collect();
+        let revivals = commits.iter().filter(|(_, it)| it.revived_at.is_some());
+        track.revivals = revivals.map(|(&it, _)| track.skips.close(it)).collect();
         track.is_rolled_back = rollbacks.is_some();
         let fork = rollbacks.and_then(|(_, it)| it.forked_from).map(|it| track.skips.close(it));
         Self { track, reports, record, attempts, fork }

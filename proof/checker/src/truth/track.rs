@@ -199,6 +199,8 @@ pub(crate) struct Track {
     pub(super) is_rolled_back: bool,
     /// The versions that are such earlier ones.
     pub(super) restorations: BTreeSet<u64>,
+    /// Those that only a recovery has committed, from a copy that may have been left behind.
+    pub(super) revivals: BTreeSet<u64>,
     /// When each such loss was.
     pub(super) lost_at: Vec<Time>,
     /// Whether any login was left unanswered.
@@ -245,6 +247,7 @@ impl Track {
             unseen_lives: Vec::new(),
             is_rolled_back: false,
             restorations: BTreeSet::new(),
+            revivals: BTreeSet::new(),
             lost_at: Vec::new(),
             has_open_login: false,
             round_trip: RoundTrip::default(),

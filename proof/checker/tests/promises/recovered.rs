@@ -6,7 +6,8 @@ use meridian_checker::{
     Scope,
 };
 use meridian_world::{
-    ControlChange, Edit, Emission, ExtrasPatch, Layer, Object, ObjectId, Refusal, Version,
+    ControlChange, Edit, Emission, ExtrasPatch, Layer, Object, ObjectId, Offset, Pose, Refusal,
+    Version,
 };
 
 use crate::story::*;
@@ -372,6 +373,33 @@ fn a_session_whose_avatar_was_lost_is_told_within_its_login_time_of_the_last_fau
             scope: Scope::Everything,
         });
         story.turned_away.push((PLAYER, told_ms));
+        check(&story, broken);
+    }
+}
+
+/// The chosen copy lacks the stand's move at 2 s, and has an entry that attaches the bulb in place.
+#[test]
+fn only_an_entry_that_a_recovery_commits_may_follow_from_an_older_state_of_a_parent() {
+    const STAND: u64 = 5;
+    const BULB: u64 = 6;
+    for (is_revived, x_mm, broken) in
+        [(true, 1000, &[][..]), (true, 1001, &[WrongState]), (false, 1000, &[WrongState])]
+    {
+        let mut story = street();
+        story.write(500, STAND, create(250_000));
+        story.write(600, BULB, create(251_000));
+        story.write(2000, STAND, move_to(245_000));
+        story.submit(1900, BULB, crate::groups::attach(STAND), None);
+        let loose = story.version(BULB, 1);
+        let pose = Pose { place: Offset::new(x_mm, 0, 0).into(), ..loose.pose };
+        let data = loose.data.with_parent(Some(ObjectId(STAND)));
+        let bulb = Object { version: Version(2), pose, data, ..loose };
+        let mut story = story.serve();
+        story.commits.push((4010, bulb.id, bulb.version, Some(bulb.clone())));
+        story.revivals.extend(is_revived.then_some((4000, bulb.id, bulb.version)));
+        story.stored.iter_mut().find(|it| it.1.id == bulb.id).unwrap().1 = bulb.clone();
+        let (from, until) = (ms(1900), story.run.end);
+        story.run.excuses.push(Excuse { from, until, scope: Scope::Everything });
         check(&story, broken);
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! It then goes back, and takes one more version if it can't hang there again. The cause of that
 //! version lies before its commit, so the usual check of a [`Step`] doesn't find it.
+//! The same goes for a version that the recovery itself commits, from an old entry.
 
 use meridian_world::ObjectId;
 
@@ -12,7 +13,21 @@ use crate::{
 };
 
 pub(super) fn explains(truth: &Truth, track: &Track, version: u64, step: &Step) -> bool {
-    is_restored_apart(truth, track, version, step) || has_caught_up(truth, track, version, step)
+    is_restored_apart(truth, track, version, step)
+        || has_caught_up(truth, track, version, step)
+        || is_revived(truth, track, version, step)
+}
+
+/// Whether `version` follows from the world as it was when the chosen copy was left behind.
+fn is_revived(truth: &Truth, track: &Track, version: u64, step: &Step) -> bool {
+    let states = track.possible(version).iter().map(Some);
+    track.revivals.contains(&version)
+        && states.chain(track.may_be_absent(version).then_some(None)).any(|after| {
+            truth.at_some_instant(&track.era(version - 1, truth.clock_error), |instant| {
+                instant.limit(track.id, version - 1..version);
+                Version { track, step, after }.follows(instant)
+            })
+        })
 }
 
 /// Whether `version` took the object off a parent that a forced recovery had lost or put back. A child
