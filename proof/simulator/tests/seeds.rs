@@ -89,7 +89,7 @@ fn the_hostile_seeds_that_failed_once_keep_every_promise() {
     ];
     let distant = [
         7500603, 21000038, 21000189, 31000620, 46000041, 50001492, 50070319, 50080230, 52000610,
-        52001921, 52002696, 55000572, 261000262, 261000552, 261001045, 261001742,
+        52001921, 52002696, 55000572, 261000262, 261000552, 261001045, 261001742, 263000623,
     ]
     .map(|seed| format!("{seed} --hostile --links internet"));
     let recipes = seeds.map(|seed| format!("{seed} --hostile")).into_iter().chain(distant);
@@ -97,8 +97,8 @@ fn the_hostile_seeds_that_failed_once_keep_every_promise() {
 }
 
 #[test]
-fn and_so_do_those_in_which_a_change_was_refused_too_soon_for_an_absent_child() {
-    let seeds = [262100342, 262100354, 262100543, 262100631];
+fn and_so_do_those_that_failed_while_a_child_was_absent() {
+    let seeds = [262100342, 262100354, 262100543, 262100631, 262100660];
     check_recipes(seeds.map(|seed| format!("{seed} --hostile").parse().unwrap()).into());
 }
 
