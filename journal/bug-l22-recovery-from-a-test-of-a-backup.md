@@ -1,6 +1,6 @@
 # L22. A recovery that was forced in a test of a backup passes over the live world
 
-State: partly fixed.
+State: fixed.
 
 ## How it showed
 
@@ -23,6 +23,10 @@ A recovery is ordered on the word that the missing servers are off. Servers now 
 
 It makes no difference whether the recovery comes through the directory or from a peer, or whether the live world has restarted since. The same rule catches a recovery that is forced while the missing servers run on behind a partition.
 
+The evidence also outlasts the disks that made it. At first it didn't, and an idle world whose three disks had been emptied in turn still had 100 of 100 objects set aside.
+Now each server's reports carry a summary of its sightings, in which processes that overlapped count as one. A server inherits the others' summaries when it starts, and whenever a drain begins. A new folder also gets that of the folder which it replaces.
+It inherits only from reports whose recoveries it has saved itself. Otherwise it would take what they heard of a recovered region to disprove that very recovery.
+
 Servers that were really off disprove nothing, even if they have run again since. Three things keep a true recovery from being doubted.
 
 - All times are those of the cluster's middle clock.
@@ -31,10 +35,11 @@ Servers that were really off disprove nothing, even if they have run again since
 
 Our first fix had the tested folder's server ask the directory which regions were running, just before it joined. It failed whenever the folder came in a power cut, or while the directory was down.
 We didn't use the stamps in the regions' logs. They are read only after a server has saved the directory's history, and one fast clock keeps them ahead for hours.
+Nor does a replaced folder make a note by itself. Servers that were really off, and had a disk replaced before they heard of a true recovery, would then stop the world.
 
 ## Tests
 
-- `directory/src/member/tests/drills.rs` has the case in virtual time, with restarts and with a directory that is lost or down. It also has the true recoveries that must stand, with the chosen server's clock wrong by seconds or by a day.
+- `directory/src/member/tests/drills.rs` has the case in virtual time, with restarts, replaced disks, a drain, and a directory that is lost or down. It also has the true recoveries that must stand: with the chosen server's clock wrong by seconds or by a day, and with the missing servers back on their own disks or on empty ones.
 - `server/src/peers/tests.rs` shows that no lane takes such a recovery in.
 - `cli/tests/operating/histories.rs` has it on real processes, also with a power cut and no directory.
 
@@ -42,14 +47,10 @@ We didn't use the stamps in the regions' logs. They are read only after a server
 
 - Each server writes over that file four times a second, and never waits for the disk. It has about 70 bytes for each of the 64 longest processes.
 - Servers that were declared dead, but run on or wake out of reach for over 2 s, now stop the world on their return if the recovered side has taken changes. They do so even if they have taken none themselves.
-- A server that joined after the test, or was off during it, has no evidence. It may take the recovery from the directory in the moment before the others object, and then halts with the tested folder. It keeps its copies.
-
-## What is left
-
-Sightings stay on the disk that made them. If every disk of the test's time has since been replaced or drained, nobody can disprove the recovery. It then stands, unless the live world has made a note since, as it does at the first change after a restart or a replaced folder.
-On real processes, an idle world whose three disks had been emptied in turn had 100 of 100 objects set aside. They were kept for `meridian salvage`.
-
-This isn't impossible to fix, and we have made no attempt. Servers could hand their sightings on through the ledger. `the_evidence_outlasts_the_disks_of_those_who_saw_it`, in `drills.rs`, is expected to fail.
+- A report is longer by about 70 bytes for each time that the whole world has been off, up to 16. Each server reads all reports once when it starts, and once for each drain.
+- A summary says less than the sightings do. It ends a process's evidence where the first region fell silent for good, and leaves out a process if there are over 16 regions that it never heard. It has only the 16 longest stretches.
+- If the tested folder's name has since gone to another folder, it halts without taking the name back. Its log says why, but the status only calls that server silent.
+- A server that has neither seen nor inherited the time of the test has no evidence. It may take the recovery from the directory in the moment before the others object, and then halts with the tested folder. It keeps its copies.
 
 ## What can't be helped
 
@@ -57,4 +58,4 @@ Take two stories. In the first, server 0 dies at noon and the others at one. Ser
 When the three folders meet at three, they hold the same bytes in both stories. In the first the operator has given up that hour's changes, and the world must go on. So it does in both.
 
 A wrong clock can turn either story into the other in the same way. If the test's clock reads three when it is half past twelve, its recovery stands. If server 0's reads half past twelve when it is two, a true recovery is doubted, which halts servers and loses nothing.
-A recovery also stands if it lists no time, or if the live world lost its power within half a minute of it, before its sightings were on disk. Whenever one stands, the other copies are kept for `meridian salvage`, and the status counts them.
+A recovery also stands if it lists no time, or if the live world lost its power within half a minute of it, before its sightings were on disk. So it does if every disk that saw it is gone, and no other server has inherited from them. Whenever one stands, the other copies are kept for `meridian salvage`, and the status counts them.

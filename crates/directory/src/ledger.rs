@@ -400,6 +400,12 @@ impl Ledger {
         }
     }
 
+    pub(crate) fn has_new_drain_since(&self, old: &Self) -> bool {
+        let is_draining =
+            |it: &Self, id| it.listings.get(id).is_some_and(|it| it.phase == Phase::Draining);
+        self.listings.keys().any(|id| is_draining(self, id) && !is_draining(old, id))
+    }
+
     /// Lets a draining server take work again.
     pub fn undrain(&mut self, server: &str) -> Result<(), Error> {
         let listing = self.listings.get_mut(&self.find(server)?);

@@ -267,6 +267,11 @@ impl Member {
         own: &Report,
         reporter: &mut Reporter,
     ) -> Result<(), Error> {
+        // First, since the report of a folder that this one has replaced is about to be written over.
+        if self.state.lock().wants_sightings() {
+            let reports = self.directory.last_reports()?;
+            self.state.lock().inherit_sightings(reports);
+        }
         if !self.state.lock().needs_levelling() && reporter.renew(now, own)? {
             return Ok(());
         }
@@ -490,6 +495,8 @@ impl Member {
         let is_saved =
             cache.save(&self.data).inspect_err(|error| tracing::warn!("{error}")).is_ok();
         let mut state = self.state.lock();
+        state.is_to_inherit |=
+            state.cache.as_ref().is_some_and(|it| cache.ledger.has_new_drain_since(&it.ledger));
         state.has_been_down &=
             state.cache.as_ref().is_some_and(|it| it.ledger.listings == cache.ledger.listings);
         (state.cache, state.is_saved, state.is_news) = (Some(cache), is_saved, true);

@@ -4,7 +4,7 @@ use meridian_placement::{HistoryEnd, Servers};
 use meridian_world::{RegionId, ServerId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Affected, KeptCopy, Stopped};
+use crate::{Affected, KeptCopy, Stopped, sightings::Life};
 
 /// What an operator gives a server, and the others need to know.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,6 +40,9 @@ pub struct Report {
     /// Where the history that it goes by ends.
     #[serde(default)]
     pub history: HistoryEnd,
+    /// When regions were heard to run, by servers that knew of no recovery beyond that history.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) sightings: Vec<Life>,
     /// For how long it has reported without a break.
     #[serde(default)]
     pub steady_ms: u64,
@@ -62,6 +65,7 @@ impl Report {
             pid: std::process::id(),
             uptime_ms: 0,
             history: HistoryEnd::default(),
+            sightings: Vec::new(),
             steady_ms: 0,
             halted: None,
             is_leaving: false,

@@ -5,6 +5,9 @@
 //! Nothing but the time tells the two apart. So a recovery lists when it was forced, and **a process
 //! that ran then, and heard the region later on without knowing of the recovery, disproves it**.
 //!
+//! That evidence must outlast the disk that has it. So each server's reports have a summary of it,
+//! which others inherit when they start, and when a server is drained.
+//!
 //! The clock never chooses a side. It only makes two histories contradict each other, and the
 //! usual rule then keeps whichever has something to lose.
 
@@ -23,19 +26,21 @@ const ECHO: Duration = Duration::from_secs(2);
 const STALL: Duration = Duration::from_secs(1);
 /// The shortest lives are forgotten first.
 const MAX_LIVES: usize = 64;
+/// A report has at most so many lives, and none that lists more regions than this.
+const MAX_IN_REPORT: usize = 16;
 
 #[derive(Clone, Default)]
 pub(crate) struct Sightings {
-    /// Of the processes that ran on this data folder before.
+    /// Of the processes that ran on this data folder before, and of those that it has inherited from.
     past: Vec<Life>,
     /// Of this one, once it has heard any region.
     present: Option<Life>,
     last_look: Option<Look>,
 }
 
-/// What one process has heard. All is by the cluster's time of day.
-#[derive(Clone, Serialize, Deserialize)]
-struct Life {
+/// What one process has heard, or several that overlapped. All is by the cluster's time of day.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Life {
     /// When it first heard any region.
     began: Stamp,
     /// When it last did.
@@ -59,8 +64,7 @@ impl Sightings {
             Ok(Some(loaded)) => loaded,
             Ok(None) | Err(_) => return Self::default(),
         };
-        past.sort_by_key(|life| std::cmp::Reverse(life.until.0.saturating_sub(life.began.0)));
-        past.truncate(MAX_LIVES - 1);
+        keep_longest(&mut past, MAX_LIVES - 1);
         Self { past, ..Self::default() }
     }
 
@@ -91,6 +95,22 @@ impl Sightings {
         });
     }
 
+    /// What others may inherit. It disproves nothing that these sightings don't.
+    pub fn summary(&self) -> Vec<Life> {
+        let outlines = self.lives().map(Life::outline);
+        let mut lives = join(outlines.filter(|it| it.unheard.len() <= MAX_IN_REPORT).collect());
+        keep_longest(&mut lives, MAX_IN_REPORT);
+        lives
+    }
+
+    /// Takes in others' summaries. The data folder must have every recovery that they knew of, or
+    /// it would take what they heard of a recovered region to disprove that very recovery.
+    pub fn inherit(&mut self, summaries: impl Iterator<Item = Life>) {
+        self.past.extend(summaries);
+        self.past = join(std::mem::take(&mut self.past));
+        keep_longest(&mut self.past, MAX_LIVES - 1);
+    }
+
     /// The time to list for a recovery of regions that were stopped at the last look. A clock that
     /// has gone back gives none, since it would put the recovery at a time when they still ran.
     pub fn time_of_recovery(&self) -> Option<Stamp> {
@@ -102,7 +122,7 @@ impl Sightings {
     /// Those of the regions of `recovery` that ran on after it was forced.
     pub fn regions_that_ran_on(&self, recovery: &ForcedRecovery) -> Vec<RegionId> {
         let Some(forced) = recovery.forced_at else { return Vec::new() };
-        let later = Stamp(forced.0.saturating_add(ECHO.as_micros() as u64));
+        let later = after_echo(forced);
         let ran_on = |&region: &RegionId| {
             self.lives().any(|life| life.began <= forced && life.last_heard(region) > later)
         };
@@ -110,7 +130,7 @@ impl Sightings {
     }
 
     fn lives(&self) -> impl Iterator<Item = &Life> {
-        self.past.iter().chain(&self.present)
+        self.present.iter().chain(&self.past)
     }
 }
 
@@ -118,4 +138,35 @@ impl Life {
     fn last_heard(&self, region: RegionId) -> Stamp {
         self.unheard.get(&region).copied().unwrap_or(self.until)
     }
+
+    /// This life up to when the first region fell silent. It lists only those that it never heard.
+    fn outline(&self) -> Self {
+        let (unheard, fell_silent): (BTreeMap<_, _>, _) =
+            self.unheard.iter().partition(|(_, last)| **last == Stamp(0));
+        let until = fell_silent.into_values().fold(self.until, Stamp::min);
+        Self { began: self.began, until, unheard }
+    }
+}
+
+/// Makes one of any lives that overlap so far that it disproves just what they do.
+fn join(mut lives: Vec<Life>) -> Vec<Life> {
+    lives.sort_by(|a, b| (&a.unheard, a.began).cmp(&(&b.unheard, b.began)));
+    lives.dedup_by(|next, life| {
+        let overlaps = after_echo(next.began).min(next.until) <= life.until;
+        let is_joined = overlaps && next.unheard == life.unheard;
+        if is_joined {
+            life.until = life.until.max(next.until);
+        }
+        is_joined
+    });
+    lives
+}
+
+fn keep_longest(lives: &mut Vec<Life>, count: usize) {
+    lives.sort_by_key(|life| std::cmp::Reverse(life.until.0.saturating_sub(life.began.0)));
+    lives.truncate(count);
+}
+
+fn after_echo(time: Stamp) -> Stamp {
+    Stamp(time.0.saturating_add(ECHO.as_micros() as u64))
 }

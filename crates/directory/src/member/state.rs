@@ -21,6 +21,8 @@ pub(super) struct State {
     pub examined_at: Option<Moment>,
     pub cache: Option<Cache>,
     pub sightings: Sightings,
+    /// Whether it has yet to read the others' sightings, since it started or a drain began.
+    pub is_to_inherit: bool,
     pub standing: Standing,
     /// Whether the directory has ever told this process that it has the name.
     pub was_listed: bool,
@@ -61,6 +63,7 @@ impl State {
             examined_at: None,
             cache,
             sightings,
+            is_to_inherit: true,
             standing: Standing::Unknown,
             was_listed: false,
             is_running: false,
@@ -106,6 +109,7 @@ impl State {
                 .as_ref()
                 .map(|cache| cache.ledger.history.end())
                 .unwrap_or_default(),
+            sightings: self.sightings.summary(),
             uptime_ms: (now - Moment(0)).as_millis() as u64,
             ..self.report.clone()
         })
@@ -125,6 +129,22 @@ impl State {
         let unknown = history.recoveries_unknown_to(&ledger.history).iter();
         let with_regions = unknown.map(|it| (it, self.sightings.regions_that_ran_on(it)));
         with_regions.filter(|(_, regions)| !regions.is_empty()).collect()
+    }
+
+    pub fn wants_sightings(&self) -> bool {
+        self.is_to_inherit && self.was_listed && self.is_saved
+    }
+
+    /// Takes in the sightings of the `reports` that know of no recovery which this folder lacks.
+    pub fn inherit_sightings(&mut self, reports: Vec<Report>) {
+        let (Some(Cache { ledger, .. }), true) = (&self.cache, self.is_saved) else { return };
+        let witnesses = reports.into_iter().filter(|report| {
+            report.halted.is_none()
+                && report.belongs_to.is_some_and(|(cluster, _)| cluster == ledger.cluster)
+                && ledger.history.includes(report.history)
+        });
+        self.sightings.inherit(witnesses.flat_map(|report| report.sightings));
+        self.is_to_inherit = false;
     }
 
     pub fn needs_levelling(&self) -> bool {

@@ -6,7 +6,7 @@ use super::{
     cluster::{Cluster, REGION, in_any_order},
     disputes::{check_dispute, serving},
 };
-use crate::Error;
+use crate::{Error, Order, directory::LEDGER};
 
 fn hear_region(cluster: &mut Cluster, machines: &[usize], seconds: u64) {
     machines.iter().for_each(|&machine| _ = cluster.process(machine).heard.insert(REGION));
@@ -99,7 +99,6 @@ fn if_it_took_a_change_the_operator_chooses() {
 }
 
 #[test]
-#[should_panic(expected = "known issue L22")]
 fn the_evidence_outlasts_the_disks_of_those_who_saw_it() {
     let cluster = &mut Cluster::found(1, 3);
     drill(cluster, false);
@@ -113,7 +112,95 @@ fn the_evidence_outlasts_the_disks_of_those_who_saw_it() {
     assert_eq!(serving(cluster, [1, 2]), [true; 2]);
     cluster.start(0);
     cluster.run(5);
-    assert_eq!(cluster.ledger().history.last_recovery_of(REGION), 0, "known issue L22");
+    assert_eq!(cluster.ledger().history.last_recovery_of(REGION), 0);
+}
+
+fn replace_disk(cluster: &mut Cluster, server: usize) {
+    cluster.kill(&[server]);
+    fs::remove_dir_all(cluster.data(server)).unwrap();
+    cluster.start(server);
+    hear_region(cluster, &[server], 15);
+}
+
+#[test]
+fn and_those_of_their_heirs_and_the_directory() {
+    in_any_order(|cluster| {
+        drill(cluster, false);
+        cluster.run(5);
+        [1, 2, 1, 2].into_iter().for_each(|server| replace_disk(cluster, server));
+        cluster.start_over(BTreeMap::new(), &[0, 1, 2]);
+        check_only_the_first_halts(cluster);
+    });
+}
+
+#[test]
+fn a_server_that_is_drained_leaves_its_evidence_to_those_that_run() {
+    let cluster = &mut Cluster::found(1, 7);
+    let bystanders = [3, 4, 5, 6];
+    let set_paused = |cluster: &mut Cluster, is_paused| {
+        bystanders.into_iter().for_each(|it| cluster.process(it).is_paused = is_paused);
+    };
+    set_paused(cluster, true);
+    drill(cluster, false);
+    set_paused(cluster, false);
+    cluster.run(5);
+    cluster.directory.give(&Order::Drain(vec!["1".to_owned()])).unwrap();
+    cluster.run(5);
+    cluster.kill(&[1, 2]);
+    cluster.start(0);
+    cluster.run(5);
+    assert_eq!(serving(cluster, [0, 3, 4]), [false, true, true]);
+}
+
+/// Server 0 runs through a true recovery, and so hears the region both before and after it.
+fn recover_truly(cluster: &mut Cluster) {
+    hear_region(cluster, &[0, 1, 2], 10);
+    cluster.kill(&[1, 2]);
+    cluster.process(0).heard.clear();
+    cluster.run(5);
+    cluster.force_recovery(0, &[1, 2]);
+    cluster.acknowledge(0, 1);
+    hear_region(cluster, &[0], 10);
+}
+
+#[test]
+fn a_true_recovery_stands_whether_the_missing_return_with_empty_disks_or_their_own() {
+    for emptied in [&[][..], &[1], &[1, 2]] {
+        in_any_order(|cluster| {
+            recover_truly(cluster);
+            emptied.iter().for_each(|&it| fs::remove_dir_all(cluster.data(it)).unwrap());
+            (1..3).for_each(|server| cluster.start(server));
+            hear_region(cluster, &[1, 2], 10);
+            check_recovery_stands(cluster);
+            cluster.start_over(BTreeMap::new(), &[0, 1, 2]);
+            check_recovery_stands(cluster);
+        });
+    }
+}
+
+#[test]
+fn nothing_is_inherited_from_a_server_that_knows_of_more_recoveries() {
+    in_any_order(|cluster| {
+        let old = cluster.back_directory_up();
+        recover_truly(cluster);
+        let mut mixed = cluster.back_directory_up();
+        mixed.insert(LEDGER.to_owned(), old[LEDGER].clone());
+        cluster.start_over(mixed, &[1, 2]);
+        cluster.start(0);
+        check_recovery_stands(cluster);
+    });
+}
+
+#[test]
+fn inherited_lives_do_not_bridge_the_time_when_all_were_off() {
+    in_any_order(|cluster| {
+        drill(cluster, true);
+        cluster.start_over(cluster.back_directory_up(), &[1, 2]);
+        hear_region(cluster, &[1, 2], 10);
+        (1..3).for_each(|server| replace_disk(cluster, server));
+        cluster.start(0);
+        check_recovery_stands(cluster);
+    });
 }
 
 #[test]
