@@ -42,5 +42,7 @@ The narrower check of `UNAVAILABLE` found [W16](bug-w16-short-silence-counts-as-
 - `260000709 --hostile`. A server that was cut off held copies of changes that their writer had then sent elsewhere. A recovery onto that server lost those changes, and it made them again, so each was in effect once.
   The checker accepts that only of a change that the recovery undid, that had waited long enough to be sent twice, and that overtakes nothing which its writer has changed since.
 - `263000623 --hostile --links internet`. A recovery committed an old entry that attached a crate in place, to a vehicle whose later moves it had lost. Such a version may follow from the world at any instant of the version before it.
+- `263001146 --hostile --links internet`. A census lost an avatar, and restored what it had carried 8 ms later, in another region. In between its player logged in again and hid, which seemed to hide that load too.
+  A child that is about to be restored no longer counts as hanging from an object that has been lost or restored already.
 - `260000725 --hostile`. A session was told of its lost avatar over 11 s after the loss, since a second recovery had made it connect again. Its time is now counted from the loss or from the end of the last fault, whichever is later.
 - `54001608 --hostile`, at 851f27f. A change was refused as `UNAVAILABLE` after the census had ended in every home, but before the last verdict had reached its object's region. It did need that home. A census now counts until every region has all its verdicts, and a run that ends before that fails.

@@ -149,6 +149,21 @@ impl<'a> Instant<'a> {
         chain
     }
 
+    /// Whether a census has lost or restored `ancestor`, and has yet to restore `id`. It does that region
+    /// by region, and meanwhile the last version of `id` is in no table, and hangs from nothing.
+    pub fn is_restored_after(&mut self, id: ObjectId, ancestor: ObjectId) -> bool {
+        let both = self.truth.track(id).zip(self.truth.track(ancestor));
+        let Some((own, above)) = both.filter(|(it, _)| !it.restorations.is_empty()) else {
+            return false;
+        };
+        let start = |track: &Track, version| track.era(version, 0).start;
+        let [version, its] = [id, ancestor].map(|it| self.ask(it, |version, _| version));
+        let restorations = above.restorations.iter().map(|&it| start(above, it));
+        let mut rollbacks = above.lost_at.iter().copied().chain(restorations);
+        own.restorations.contains(&(version + 1))
+            && rollbacks.any(|at| start(own, version) < at && at <= start(above, its))
+    }
+
     pub fn root(&mut self, id: ObjectId) -> ObjectId {
         self.upward(id).pop().unwrap_or(id)
     }

@@ -100,7 +100,9 @@ impl Case<'_> {
 
     /// The descendant in question, if it does hang from the object.
     fn descendant(&self, at: &mut Instant) -> Option<ObjectId> {
-        self.descendant.get().filter(|&it| at.upward(it).contains(&self.id))
+        let hangs =
+            |&it: &ObjectId| at.upward(it).contains(&self.id) && !at.is_restored_after(it, self.id);
+        self.descendant.get().filter(hangs)
     }
 
     fn owns(&self, id: ObjectId) -> bool {

@@ -403,3 +403,39 @@ fn only_an_entry_that_a_recovery_commits_may_follow_from_an_older_state_of_a_par
         check(&story, broken);
     }
 }
+
+/// A service has hung a bulb on a player's hidden stand. The player publishes that at 4.2 s, just after the
+/// census has restored it.
+#[test]
+fn a_child_is_no_load_only_between_its_parents_restoration_and_its_own() {
+    const STAND: u64 = 5;
+    const BULB: u64 = 6;
+    for (is_bulb_restored, broken) in [(true, &[][..]), (false, &[Exceeded])] {
+        let mut story = street();
+        let (avatar, objects) = (ObjectId(AVATAR), Some(ObjectId(STAND)..=ObjectId(STAND)));
+        let player = Player { avatar, objects, may_be_camera: false, layers: [].into() };
+        story.players.insert(AVATAR, player);
+        story.write(500, STAND, create(250_000));
+        story.write(550, STAND, crate::groups::put_on(7));
+        story.write(600, BULB, create(251_000));
+        story.write(700, BULB, crate::groups::attach(STAND));
+        let leapt = |it: Object, count| Object { version: Version(LEAP + count), ..it };
+        let (stand, bulb) = (leapt(story.version(STAND, 2), 2), leapt(story.version(BULB, 1), 1));
+        let mut public = leapt(stand.clone(), 3);
+        public.data.edit_extras(|it| it.layer = Layer::PUBLIC);
+        let entry = story.submit(4150, STAND, crate::groups::put_on(0), None);
+        (entry.session, entry.answer) = (AVATAR, Some((4230, Ok(public.version))));
+        let mut story = story.serve();
+        let commits = [(4100, stand, true), (4200, public, false), (4300, bulb, true)];
+        for (at_ms, object, is_restored) in
+            commits.into_iter().take(2 + usize::from(is_bulb_restored))
+        {
+            story.commits.push((at_ms, object.id, object.version, Some(object.clone())));
+            story.rollbacks.extend(is_restored.then_some((at_ms, object.id, Some(object.version))));
+            story.stored.iter_mut().find(|it| it.1.id == object.id).unwrap().1 = object.clone();
+        }
+        let (from, until) = (ms(1900), story.run.end);
+        story.run.excuses.push(Excuse { from, until, scope: Scope::Everything });
+        check(&story, broken);
+    }
+}

@@ -235,6 +235,8 @@ impl Story {
         for Entry { at_ms, change, answer, .. } in &self.entries {
             if let Some((_, Ok(version))) = *answer
                 && !matches!(change.edit, Edit::Emit(_))
+                // A story reports those that have leapt by itself.
+                && version.0 >> 32 == 0
             {
                 let object = self.versions[&change.id.0][version.0 as usize - 1].1.clone();
                 self.commits.push((at_ms + 10, change.id, version, object));
