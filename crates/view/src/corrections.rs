@@ -151,11 +151,13 @@ impl<'a> Corrections<'a> {
         let pose = world_pose(&line[0], &self.view.land, |id| {
             upward.iter().copied().find(|it| it.id == id)
         })?;
+        // It may hang from its own former child by now, which this very frame then takes away.
+        let stays = |below| self.is_left_as_it_is(below) && lacking.iter().all(|it| it.id != below);
         let has_children = || {
             self.viewer
                 .admission
                 .unnamed_parents()
-                .any(|(below, it)| it == child.id && self.is_left_as_it_is(below))
+                .any(|(below, it)| it == child.id && stays(below))
         };
         let is_seen = self.from.allows(layer) && (self.from.reaches(&pose) || has_children());
         is_seen.then(|| self.states.extend(lacking))

@@ -336,3 +336,26 @@ fn a_child_is_not_dropped_for_where_its_new_parent_was_before_the_version_that_i
     assert_eq!(client.ids(), [FRIEND, BYSTANDER, BARGE]);
     assert_eq!(client.set.get(sailor.id), Some(&sailor));
 }
+
+/// A tiny hook is held only for the friend that hangs from it. The two have changed places since.
+#[test]
+fn a_parent_is_not_sent_for_the_sake_of_a_child_that_its_own_news_takes_away() {
+    const HOOK: u64 = 7;
+    let (mut stage, _) = ride(Layer::PUBLIC);
+    stage.remove(AVATAR);
+    stage.put(BYSTANDER, east(1));
+    for (id, parent) in [(HOOK, VAN), (FRIEND, HOOK)] {
+        stage.edit(id, |it| {
+            it.pose.place = Offset::default().into();
+            it.pose.size_mm = if id == HOOK { 1 } else { it.pose.size_mm };
+            it.data = it.data.clone().with_parent(Some(ObjectId(parent)));
+        });
+    }
+    let mut client = watch(&mut stage, BYSTANDER);
+    let held = client.set.get(ObjectId(HOOK)).cloned().unwrap();
+    let line = vec![moved(&stage, HOOK, Some(FRIEND)), moved(&stage, FRIEND, None)];
+    let news = leaving(stage.source.stamp.next(), line);
+    stage.remove(VAN);
+    wait_with_news(&mut stage, &mut client, &[news]);
+    assert_eq!(client.set.get(held.id), Some(&held));
+}
