@@ -72,7 +72,72 @@ These held.
 - **Recoveries that were cut short.** 24 rounds lost none of 48,000 changes, and none needed `--accept-loss`.
 - **The SDKs.** About 200 connections were cut or stalled inside parts and pages, and 14,000 odd calls found only the one hole above.
 
+## The third attack: lost data
+
+A third round attacked the fixes for restores from backups, and ran four fixes that had only been read. Each hole was reproduced on real processes, unless its row says otherwise.
+
+| bug | the hole | now |
+| --- | --- | --- |
+| [L19](bug-l19-restored-site-meets-later-server.md) | One folder from a test of a backup overwrote both true copies, in a world that had never restarted. | fixed |
+| [L20](bug-l20-regions-restored-to-different-moments.md) | Regions that were put back to different moments swallowed changes that were acknowledged after the restore. | fixed |
+| [L21](bug-l21-export-to-a-pipe.md) | An export to a pipe reported success, and couldn't be imported. | fixed |
+| [L22](bug-l22-recovery-from-a-test-of-a-backup.md) | A recovery that was forced in a test of a backup passed over the live world. The first repair failed if the folder came in a power cut, or while the directory was down. | fixed |
+| [L15](bug-l15-the-wrong-history-stands.md) | Once the history had notes from a past with more restarts, the present made none. A recovery that was forced elsewhere then set 100 of 100 acknowledged objects aside, with a clean status. | fixed |
+| [L20](bug-l20-regions-restored-to-different-moments.md) | A world on which d486b28 had once forced a recovery stopped only in part. Nothing was lost in that run. | fixed |
+| [L20](bug-l20-regions-restored-to-different-moments.md) | Changes that are acknowledged after the restore, but before the world stops, can be undone by the recovery. That was 8 of 149 in one run, 11 of 67 in another, and none in two more. | left; `recover` and the guide now say so |
+| [L22](bug-l22-recovery-from-a-test-of-a-backup.md) | A suspended machine could doubt a true recovery when it woke, and halt the world. This was found by reading. | fixed |
+| [L22](bug-l22-recovery-from-a-test-of-a-backup.md) | If every live server's disk has been replaced since the test, and no change has been made since, the test's recovery stands. All 100 objects were set aside. | left |
+
+These held.
+
+- **Restores to different moments.** Eleven worlds of two to six servers and up to 144 regions were restored from staggered backups, four of them from older releases' backups. Some had a server down, a restart or a power cut around the recovery.
+  Each came back whole. No object that was created after the restore was lost, and no id was in two regions. Objects that had crossed a border between the backups' moments could be gone, which `recover` says. Four more worlds went back to their own disks, and lost nothing.
+- **No healthy world halted.** That covers 40 rounds of kills, pauses, empty and old disks and forced recoveries under changes of every kind, and 11 runs of random faults. It also covers upgrades from three older builds under load, and 15 meetings with a server on its old lone folder.
+- **Tests of backups.** The tested folder, or the tested directory, came back in a power cut, after nine restarts, after a recovery of the live world, and with the directory down or emptied. Nothing was lost. A recovery behind a partition halted both sides, and two hung servers that woke after a true one halted nobody.
+  With only one witness left, a second server halted beside the tested folder, and the regions stopped.
+- **L9.** In 12 rounds, recovery was forced on copies with changes that were never committed, and no later change was lost. d486b28 lost six objects' changes in its third round.
+- **L10.** Exports went to pipes, links, full disks and the same file six at a time, and were killed in the middle. Each left a whole backup, old or new, or reported its failure.
+- **L18.** In four runs a leader had a map from before the domains changed, and one domain then lost all its disks. None of 107,000 changes was lost. No run reached the seed's own case of three voters.
+- **W13.** In 15 rounds an operator repeated `recover` while one server was cut off, in one direction or both. No recovery went ahead, and nothing was lost.
+- **Two slow servers.** Six rounds with a further fault lost none of 135,000 changes.
+
+H22's patience in elections and the handoff window's share for a stopped region were only read, and were in the builds that the random faults ran on. L10 was not run under emulated power cuts again.
+
+## The third attack: everything else
+
+Two more people attacked the rest of what was left unread, and the fixes that were made after 78aefb7. Each hole was reproduced on real processes. Again all came from reading.
+
+| bug | the hole | now |
+| --- | --- | --- |
+| [W3](bug-w3-deleted-parent-stays.md) | A parent that was kept for a late child was kept up to date wherever it went. So a player who replayed an old Watch during any failover was sent another player's place and data, from a kilometre away. That came with the fix, and was never released. | fixed |
+| [W3](bug-w3-deleted-parent-stays.md) | Each deletion or hiding of a vehicle whose cargo was in doubt waited 2 s for its refusal, and its writer's moves waited behind it. With one retry a second, 126 of 200 moves were late. That came with the fix too. | fixed: none late |
+| [H25](bug-h25-reads-of-a-stopped-region-starve-the-rest.md) | Reads that waited for a stopped region used up a server's room for reads. Deleted objects of running regions stayed in bystanders' sets for as long as it was stopped. | fixed: 0.25 s |
+| [H23](bug-h23-stopped-region-holds-the-handoff-window.md) | Handoffs that waited for a stopped region kept their server's whole window, so 2,000 objects took 15 s to cross between running regions. That came with the fix for H1. | fixed: 0.2 s |
+| [H24](bug-h24-pausing-server-puts-refusals-off.md) | A server that kept pausing put refusals off for 26 s, and left some changes unanswered. | fixed: all 12 answered, the slowest in 10.4 s |
+| [H9](bug-h9-bus-frozen-by-stopped-region.md) | An attachment within a running region waited 2 s if its parent's home had just stopped. | fixed: 30 ms |
+| [W19](bug-w19-config-takes-bad-input.md) | A config's third region count, and a threshold's surplus digits, were dropped in silence. | fixed; read, not run again |
+| the status | It called regions stopped when their owner was only silent to the directory. | fixed |
+| [H12](bug-h12-failing-disk-counts-as-copy.md) | A disk's thread that stuck between two writes was never reported. Only a debugger could cause that. | fixed |
+| [H27](bug-h27-reads-queue-behind-a-stopped-region.md) | An SDK's reads of running regions queue behind its reads of a stopped one: 9 s and rising, at 50 reads a second. No deadline is promised for reads. | **open** |
+
+These held.
+
+- **Views.** Twelve players reconnected about 2,300 times in five runs, with riders, vans that jumped every 15 ms, layers and faults. No version went back, no event came twice, nothing was sent out of sight, and every set ended exact. A subscriber heard none of 5,100 events twice or before its state, and lost none while it stayed connected.
+- **A vehicle whose cargo is in doubt.** Each of 14 ways to delete, hide or move it was either refused, or shown to its viewer. Each that was refused was accepted once the region was back. A viewer that lost its layer was sent nothing more of it. It still keeps, as last seen, a vehicle that was hidden after its cargo's last change.
+- **Refusals (W16, W18).** One server at a time was paused for up to 7 s, also in bursts, and none of 24,000 changes was refused as `UNAVAILABLE`. With a region stopped as well, 4 of 6,100 were, each through a server that was being paused. Of the three that we looked at, one was for an id whose home was the stopped region, and two were attachments.
+- **The lease (S8).** In 8 splits, nothing private was sent or accepted after a revocation. Disks that took 1 s for each write didn't freeze a player with a private layer.
+- **Deletions (W7).** 160 children went with their parents after 12 idle minutes, while some homes were stopped. After a power cut and a recovery, all were still remembered nine minutes later.
+- **Terms (W8).** 24 claims of six kinds went unread through two recoveries. Each was then told its term.
+- **Riders (W17).** 36 nested riders came off where they had been. But that case passes without the fix too, so it only shows that W17 has no sibling among deletions.
+- **Two slow servers, and then another fault.** In 17 rounds nothing hung, and every region was back within 0.8 s of the healing. But with two of a region's disks at 1.5 s for each write, the loss of the third server held it up for 12 to 38 s.
+- **Fuzzing.** At f763cc9e, ten minutes of extreme messages (314,000 of them) and ten of garbled connections (86,769) found nothing. Nor did eight more minutes of the messages at 23d5f83a.
+- **Earlier:** 29 origins (S4), 15,000 strangers at every port (S5), ten pauses in turn (H4), each thread held in turn (H11), slow readers, 22 extreme configs, nine kinds of orderly stop, and 65 bad commands.
+- **D7 and D11.** Ten copies of a running server's folder were salvaged, and a starved server told its unread writers within 0.5 s.
+
+Not tried: D9, W20, W21 and W22's visitor were only read, or met only by chance in the random runs. One account that reconnects to a set of 100 MB and reads nothing costs a server 1 GB, which security.md's costly player covers.
+
+Ten minutes of random input to whole clusters, and ten to their sockets, killed no server and leaked nothing at f763cc9e.
+
 ## What was not tried
 
-L9, L10, L18, W7, W8, W13, W16, S4, H11, D7, D9 and D11 were only read, or had their old cases run again. A region of over 2 GiB was not run.
-By reading, claims with a wrong `expected_version` on claimable parts can still weigh a vehicle down, as they could at d486b28.
+W17, W19 to W22, H26, D9 and D13 were only read, or had their own cases run again. So were the last repairs of H12 and of the status. A region of over 2 GiB was not run.

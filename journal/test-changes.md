@@ -717,3 +717,29 @@ One person who wrote none of these changes read every hunk that removes a line f
 | The tests of views, attachments, D9, D11 and H19 | As strict or stricter. |
 | A cheat's round in the bench is given up if a change is `UNAVAILABLE` | **Weaker in one point.** A leak that showed only as an occasional `UNAVAILABLE` would be missed. A constant one still fails the bench. |
 | Six seeds that passed at b494d73 have lines in the list of known failures, and ten lines have gone | **Weaker for those six.** The reader confirmed that each had passed, but didn't check the bugs that they are tied to. `30 --overload` is one of the first seeds, which all had to pass. Two are [D13](bug-d13-parent-outlasts-child-by-a-frame.md), which came with the fix of W9. [The entry](bug-t1-failing-seeds-were-swapped.md) has the other three. |
+
+## The corrections after 78aefb7
+
+Two people who wrote none of these changes read every hunk that removes a line from a test, a checker or the simulator.
+
+| change | verdict |
+| --- | --- |
+| A refused change may be made after all by a forced recovery | **Weaker**, and so is the promise. At the reader's request it is excused only if that recovery could lose entries, and itself committed the change. |
+| An accepted change that a recovery undid may be made once more | **Weaker**, only if its answer had taken over 250 ms. At the reader's request, the guarantees now say so. |
+| A child that a recovery restored while it was away may come off, or catch up with a deletion above it | Accepted. The checker works out the exact outcome, and its tests have the near misses. |
+| A change that names a parent whose creation was refused may be refused too | Accepted. The documents said so before. |
+| A census counts until every region has its verdicts | Weaker by the time of one message. At the reader's request, a run now fails if a census never ends. |
+| A vehicle whose cargo is in doubt had to be deleted. It must now be either refused, or dropped by its viewers | Less availability is asked, and more safety. The old rule is still tested on entries of the old format. **The test of twin worlds plays less**: it skips the deletions and changes of layer that now wait. |
+| Such a refusal counts as needing the regions of the cargo's last excursion | Weaker in that case. At the reader's request it lasts only while the vehicle may not know how that excursion has ended. |
+| A change that fits only without an absent child had to be refused after 3 s. It now waits until a region has stopped | Stricter, since that refusal could be false. |
+| The session of an avatar that a recovery has lost may be closed within 11 s of any later fault, and not only of the loss | Slightly weaker, and only for such an avatar. Accepted. |
+| A version that a lossy recovery itself committed may follow from the world as its copy knew it | Weaker for those versions alone. The exact pose is still demanded. Accepted. |
+| A child is no load between its ancestor's restoration and its own | Weaker only in that moment of a census. Accepted. |
+| The planted double admission stays on while the handoff model's properties are checked | As strict. It plants the same bug. |
+| L19's expected failure compared two histories. It is gone, and a test on real processes demands the halt | It asks the same of the whole system, since the fix is in the logs. |
+| The expected failures of W3's kept parent, D10, D13, D3's server with a hundredth of its CPU, and D6's concert of luck 3 | Plain tests, with the same assertions or more. |
+| The gateway's tests of a stopped region allow a read of the parent | As strict. They still allow nothing of the child. |
+| The regions' models confirm handoffs with tallies | As strict, and they now fail if regions are falsely at odds. The recovery model counts two tallies of one number as the same. |
+| The lists of hostile seeds | They only gained. |
+| The list of known failures lost seven lines, and gained none | Stricter, since those seeds must now pass. No second reader saw this. |
+| The test of a recovery from a test of a backup waits for the live servers' sightings, and not their reports | It has the same assertions, and follows [the new fix](bug-l22-recovery-from-a-test-of-a-backup.md). Read as it was merged. |
