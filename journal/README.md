@@ -126,7 +126,7 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [L19](bug-l19-restored-site-meets-later-server.md) | A site that was restored from a backup takes a later server's copy for its own. | fixed |
 | [L20](bug-l20-regions-restored-to-different-moments.md) | Regions that were restored to different moments swallow later changes. | fixed |
 | [L21](bug-l21-export-to-a-pipe.md) | An export to a pipe reports success, and can't be imported. | fixed |
-| [L22](bug-l22-recovery-from-a-test-of-a-backup.md) | A recovery that was forced in a test of a backup passes over the live world. | fixed |
+| [L22](bug-l22-recovery-from-a-test-of-a-backup.md) | A recovery that was forced in a test of a backup passes over the live world. | partly fixed |
 | **Wrong answers** | | |
 | [W1](bug-w1-flipped-ledger-spreads.md) | One flipped bit in a ledger changes the world's threshold on every server. | fixed |
 | [W2](bug-w2-two-servers-one-id.md) | An old or stale directory gives two servers one id. | fixed |
@@ -147,6 +147,9 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [W17](bug-w17-rider-left-in-the-wrong-place.md) | A rider on another rider's load was left behind in the wrong place. | fixed |
 | [W18](bug-w18-a-pause-counts-as-a-stop.md) | A server counted its own pause as a region's stop. | fixed |
 | [W19](bug-w19-config-takes-bad-input.md) | A world's config was silently read as another. | fixed |
+| [W20](bug-w20-child-overtakes-its-parent.md) | A child that passed through a region overtook its parent's news. | fixed |
+| [W21](bug-w21-dropped-for-an-old-place.md) | A child was dropped for where its new parent had once been. | fixed |
+| [W22](bug-w22-refused-before-any-region-has-stopped.md) | A change was refused for an absent child before any region had stopped. | fixed |
 | **Security** | | |
 | [S1](bug-s1-forged-parents.md) | One player froze other players' views with false parents in a Watch. | fixed |
 | [S2](bug-s2-revoked-layer-in-a-split.md) | A revoked layer stayed open for as long as a split lasted. | fixed |
@@ -179,11 +182,12 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [H19](bug-h19-power-cut-during-forced-recovery.md) | A power cut during a forced recovery leaves the region waiting for the operator. | fixed |
 | [H20](bug-h20-garbage-after-goodbye.md) | A stranger can crash a server that was built with debug assertions. | fixed |
 | [H21](bug-h21-slow-watch-never-arrives.md) | A viewer with a large set and a narrow uplink reconnected for ever. | fixed |
-| [H22](bug-h22-crawling-disk-counts-as-a-copy.md) | A server whose disk crawled still counted as a copy. | fixed |
+| [H22](bug-h22-crawling-disk-counts-as-a-copy.md) | A server whose disk crawled still counted as a copy. | partly fixed |
 | [H23](bug-h23-stopped-region-holds-the-handoff-window.md) | Handoffs to a stopped region slowed all of a server's others. | fixed |
 | [H24](bug-h24-pausing-server-puts-refusals-off.md) | A server that kept pausing put a stopped region's refusals off. | fixed |
 | [H25](bug-h25-reads-of-a-stopped-region-starve-the-rest.md) | Reads that waited for a stopped region kept deleted objects in everybody's sets. | fixed |
 | [H26](bug-h26-salvage-needs-a-directory.md) | `salvage` needs a directory, just when there is none. | fixed |
+| [H27](bug-h27-reads-queue-behind-a-stopped-region.md) | A client's reads of running regions queue behind its reads of a stopped one. | open |
 | **Deadlines, and other promises** | | |
 | [D1](bug-d1-attachments-wait-a-step-at-each-hop.md) | Attachments missed the 250 ms on an idle cluster. | partly fixed |
 | [D2](bug-d2-mutual-attachments.md) | Roots that attach to each other passed on the way. | partly fixed |
@@ -199,6 +203,7 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [D12](bug-d12-held-changes-count-as-overload.md) | Changes that waited for a stopped region made their server refuse logins. | fixed |
 | [D13](bug-d13-parent-outlasts-child-by-a-frame.md) | A subscriber held a parent from outside its area for one frame too long. | fixed |
 | [D14](bug-d14-search-for-an-object-is-slow.md) | The first change to an object whose home has stopped can be late. | open |
+| [D15](bug-d15-claim-waits-for-a-moving-connection.md) | A claim can be late if the avatar jumps just as the connection moves. | open |
 | **Holes in the tests** | | |
 | [T1](bug-t1-failing-seeds-were-swapped.md) | Failing seeds were swapped, and not fixed. | partly fixed |
 | [T2](bug-t2-checker-overlooks-a-lost-object.md) | The checker passed the loss of an object that it could not trace. | fixed |

@@ -131,12 +131,10 @@ These held.
 - **Riders (W17).** 36 nested riders came off where they had been. But that case passes without the fix too, so it only shows that W17 has no sibling among deletions.
 - **Two slow servers, and then another fault.** In 17 rounds nothing hung, and every region was back within 0.8 s of the healing. But with two of a region's disks at 1.5 s for each write, the loss of the third server held it up for 12 to 38 s.
 - **Fuzzing.** At f763cc9e, ten minutes of extreme messages (314,000 of them) and ten of garbled connections (86,769) found nothing. Nor did eight more minutes of the messages at 23d5f83a.
-- **Earlier:** 29 origins (S4), 15,000 strangers at every port (S5), ten pauses in turn (H4), each thread held in turn (H11), slow readers, 22 extreme configs, nine kinds of orderly stop, and 65 bad commands.
+- **Limits and commands.** 29 origins (S4), 15,000 strangers at every port (S5), ten pauses in turn (H4), each thread held in turn (H11), slow readers, 22 extreme configs, nine kinds of orderly stop, and 65 bad commands.
 - **D7 and D11.** Ten copies of a running server's folder were salvaged, and a starved server told its unread writers within 0.5 s.
 
-Not tried: D9, W20, W21 and W22's visitor were only read, or met only by chance in the random runs. One account that reconnects to a set of 100 MB and reads nothing costs a server 1 GB, which security.md's costly player covers.
-
-Ten minutes of random input to whole clusters, and ten to their sockets, killed no server and leaked nothing at f763cc9e.
+One account that reconnects to a set of 100 MB and reads nothing costs a server 1 GB, which security.md's costly player covers.
 
 ## What was not tried
 
