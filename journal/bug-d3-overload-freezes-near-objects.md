@@ -4,6 +4,16 @@ State: partly fixed.
 
 **How it shows.** With two very slow servers, near objects have paused for up to 59 s. With every server on an eighth of the CPU that it needs, they have paused for 27 s. The promise is 5 s.
 
+Two slow servers now seldom stop a region for long, one very slow server gives its work away in time, and a squeeze of all servers no longer drives out the busiest. **A deep squeeze of all servers is no better than it was.**
+These are 2,000 seeds that nothing was tuned on, from `simulate 9000000 --count 2000 --overload`. Neither run broke a promise that holds whatever fails.
+
+| | 851f27f | with the fixes below, before 4f3bc324 |
+| --- | --- | --- |
+| seeds in which a near object paused for over 5 s | 93 | 93 |
+| seeds that missed a deadline over 5 s after the trouble | 8 | 2 |
+| the pause of near objects: median, 99th percentile and longest | 1.5, 9.9 and 18.4 s | 1.5, 10.2 and 18.4 s |
+| the pause after one machine's fault: 99th percentile and longest | 4.5 and 5.6 s | 3.5 and 4.4 s |
+
 ## Two slow servers: much shorter, but not always within 5 s
 
 **The cause.** A region with two slow servers among its three can't commit without one of them, and nothing moved a copy off a slow server. The slow servers were also sent more entries than they could save, so each of their turns took longer than the last.
@@ -13,9 +23,12 @@ And a slow leader read its followers' answers too late to trust any of them with
 
 - While most of a region's servers say that they are slow, each host puts a healthy server in the place of one, by the usual change of voters (`host/src/stand_ins.rs`). The copy goes back once the slow server has recovered.
 - That move needs two commits with a slow voter's help. So for up to 10 s the region takes no other change, and the slow servers are sent no entries that commits can do without (`replication/src/replica/slow_voters.rs`).
-- A slow leader hands over to any follower that has all that is committed, prefers one that isn't starved, and tries again at once if that fails.
+- A slow leader hands over to any follower that has all that is committed, prefers one that isn't starved, and tries again at once if that fails. It begins without waiting for a heartbeat.
+- An election that needs a slow server's vote is given six times as long, so that a candidate doesn't throw away votes that are on their way.
+- A server that has just been found slow puts off its snapshots and the applying of other owners' entries for 10 s. For their first 10 s, the slow servers are sent no feeds and no commands.
+- A server finds itself slow even if its peers are behind, provided that they get four times its CPU. A server that comes back from a silence overloaded, while the rest keep up, is given no views (`mesh/src/outlier.rs`, `mesh.rs`).
 
-**The results.** These are 16 simulated cities of four servers, two of which are throttled for 20 s. Each cell counts the cities whose near objects paused for over 5 s.
+**The results.** The table is from before the last three of those rules. It has 16 simulated cities of four servers, two of which are throttled for 20 s. Each cell counts the cities whose near objects paused for over 5 s.
 
 | share of its usual CPU | before | after |
 | --- | --- | --- |
@@ -24,13 +37,31 @@ And a slow leader read its followers' answers too late to trust any of them with
 | 20% | 2 | 1 |
 | 30% | 0, with one at just 5 s | 1 |
 
-On real processes, `bench churn --scale 0.15 --servers 5 --seconds 80 --faults two-slow --seed 15` had near objects up to 48 s behind, trouble for the whole minute, and pauses of up to 14 s. Now there is one pause, at the start.
-On a busy machine it lasted 9.4 s in one run and 4.5 s in another, and 4.7 s with seed 16. The first of those runs also missed deadlines 10 s after the end, which we didn't trace.
+With all the rules, the three cities of the tests keep within 5 s at 5% too, and still don't at 3%.
 
-**What is left.** The handover and the move take about eight of a slow server's turns, and at a twentieth of its CPU a turn takes a second or more. Such a server may not even get to say that it is slow.
+On real processes, `bench churn --scale 0.15 --servers 5 --seconds 80 --faults two-slow --seed 15` had near objects up to 48 s behind, and pauses of up to 14 s. In one run with all the rules, on a busy machine, it was clean and paused for 2.2 s.
+In [the check of promises](check-of-promises.md), `two-slow` leaves each of two servers about a tenth of the CPU that it was using, for 60 s. Its longest pause in each of four runs was 2.4, 5.5, 7.4 and **60 s**.
+Two of those runs also missed deadlines by up to 31 ms some 35 s after the end, which is when the slow servers take their work back. We didn't trace those misses.
+
+**What is left.** A region that doesn't get away in the first 10 s may never do so. In the run of 60 s, one region's handover failed, and its slow leader stepped down. The healthy server didn't win the election, probably because its log was the shortest.
+After 10 s the slow servers were sent every region's entries again, and fell so far behind that their links timed out. Sparing them for as long as they are behind might cure that. We didn't build it: many regions would have only two current copies for much longer.
+
+The handover and the move take about eight of a slow server's turns, and at a thirtieth of its CPU a turn takes seconds.
 With only three failure domains, and no healthy server in either slow one, a copy has nowhere to go. And where the two healthy servers of four are overloaded by all that they take on, the extra copies make that a little worse, as the last row shows.
 
-**The cost.** For those 10 s, a region with one slow voter has only two copies that are up to date.
+**The cost.** For those 10 s, a region with one slow voter has only two copies that are up to date. If the healthy leader of two slow followers dies, they wait six times as long before they elect one of themselves.
+
+## The busiest server took a general squeeze for its own slowness: fixed
+
+**The cause.** When all servers lose half their CPU, those with little to do still keep up. The server with the crowd then found itself slow, though it was getting more CPU than any other. Its region, views and writers overloaded the others for the rest of the squeeze.
+
+**The fix.** Heartbeats say whether a host is often woken late (`host/src/lateness.rs`). Such a peer counts as no better off, unless it gets more CPU than the server that is judging itself.
+
+    meridian bench concert --fans 500 --side 2 --servers 4 --links 40 --seconds 44 --faults squeeze:0.5:30 --seed 31001
+
+That paused near objects for 22.6 s in one run before the fix. Afterwards it paused for 2.3 and 3.2 s, and for 5.6 s with seed 31002. These were development builds on six cores of a busy machine, so they are rough.
+
+**The cost.** If all machines are somewhat short of CPU, a slow one that still gets more than the rest keeps its work.
 
 ## All servers slow: open, after an attempt that was taken out again
 
@@ -66,12 +97,23 @@ On real processes we had four cores of a busy machine, so the concert was halved
 | a quarter | 15.7, 12.0 | 8.5, 10.8 |
 
 The rules also brought faults of their own. A pause of half a second passed for an overload, and made moves late afterwards, which took one more rule to mend. Seeds 16 and 30 began to fail. And in one run of the check of promises,
-two slow servers stopped their regions for all of 60 s, where they had for 7 s before. Two other runs paused for 4.4 s and 5.8 s, and one without the rules for 10.2 s. So we don't know whether the rules caused that stop, and it may happen without them. So we took them all out. Sending services away looked the best on real processes, and deserves a trial on a quiet machine.
+two slow servers stopped their regions for all of 60 s, where they had for 7 s before. Two other runs paused for 4.4 s and 5.8 s, and one without the rules for 10.2 s. So we don't know whether the rules caused that stop, and it may happen without them. So we took them all out. The last two have since come back by themselves, as described above.
 
 Four more ideas made no pause shorter: a window of four or eight times as many changes for services, writing frames by the clock and more seldom, having a slow server's front and views step only once a second, and finding a server slow after two heartbeats.
 Repeated batches are no cause either: with repeats turned off, 14 seeds paused for as long as before.
 
-Seed 12 had a pause of 3.8 s at d486b28, and of 5.6 s at b494d73. We found no cause for the rise, and didn't bisect it. Of seeds 0 to 499, 15 fail at either commit, five of them different ones, and the median pause is 1.5 s at both. So we take it for chance.
+**A second attempt tried one rule at a time, and kept none of these.** The simulator's figures count the failures among 137 hard seeds, of which 37 fail with no rule.
+
+| the rule | in the simulator | on real processes |
+| --- | --- | --- |
+| Send a service from a starved server to one with a half or a third of its load. | 37 | The halved concert at a quarter paused for 6.8, 10.7, 10.8 and 13.8 s, mostly with a form of the next rule too, against 11.4 and 24.6 s. The whole one at a half paused for 3.0 and 7.6 s, against 2.3 and 5.6 s. |
+| While most servers are starved, stretch timeouts by the highest load and not the median. | 31 | No shorter. It would also lengthen an owner's lease on private layers, so we left it out. |
+| Hold back an object's newest move while older ones are sent again, so that it goes on merging. | 37 | No shorter, in the check's `squeezed`. |
+| Read each client more often, or more seldom, or five times as much at once. | 42 to 58, 38, 38 | |
+| End every tick within 2.5 s. | 36 | |
+
+**Seeds 12 and 30 once passed, and now pause for 5.5 and 5.2 s.** In both a server fails during a squeeze. In seed 12 the dead server's service goes to a server that has one already, whose steps then take half a second.
+We didn't bisect either. Under the rules above, which hardly change the totals, seed 12 paused for anything from 4.2 to 11.0 s, and seed 30 mostly from 3.7 to 5.4 s. So their passing was probably luck.
 
 ## The causes that are left
 
@@ -81,10 +123,15 @@ Seed 12 had a pause of 3.8 s at d486b28, and of 5.6 s at b494d73. We found no ca
 - A simulated server at 12% has 52 ms of CPU a second. Its 26,000 changes take 29, and heartbeats and fsyncs take 3. One commit of every moving object takes 21 ms, and one frame for every viewer 25 ms.
   With the other 20 ms a second it can do both once in 2.3 s. A change may wait for one round and then for the other, which is 4.6 s before any hop. A server with a fifth more changes than the mean needs 6.6 s.
 
-At a half and a quarter there is CPU left over, so those misses could be removed. They come from the second and sixth rows of the first table.
+On real processes, `bench city --side 4 --servers 4 --links internet --seconds 44 --seed 31001` paused for 1.6 s at a half, 2.6 s at a quarter and 14.9 s at an eighth, in one squeeze of 30 s each.
+The machine was busy, and those runs missed deadlines before the squeeze as well as after it, so they say nothing of recovery.
+
+**The services share one server.** In the concert they all dial the same one. At a quarter it can't read them as fast as they write, and near objects pause for 11 to 30 s.
+In one such run its host also fell silent for so long that its regions changed owner again and again, since timeouts stretch only with the median load.
+
+**An object crosses a border at every move.** Each crossing takes two commits, and at a ninth of the usual CPU a commit takes seconds. In the check's `squeezed`, near objects paused for up to 20 s, and the worst in each of two runs hung from an object that kept crossing.
 
 **A server fails during a squeeze.** Timeouts are then stretched up to eight times, so the failure may be noticed only after 5.6 s. Its clients all go to the first server that greets them, and each view that is opened again costs as much as 27 frames.
 
-**One very slow server finds out too late.** It needs three heartbeats, and they can be seconds apart (`simulate 3687 --overload`). Until then it still offers to take views.
-
-**Tests.** In `proof/simulator/src/simulation/stories/overload.rs`, `a_region_moves_a_copy_away_while_two_of_its_servers_have_a_tenth_of_their_cpu` passes. The four tests after it are expected to fail: one for two slow servers, and one for each of these three causes.
+**Tests.** In `proof/simulator/src/simulation/stories/overload.rs`, three tests pass: two slow servers at a tenth and at a twentieth, and one at a hundredth. Three are expected to fail: two servers at 3%, all at an eighth, and a failure during a squeeze.
+The elections are tested in `replication/src/tests/slow_servers.rs`. `the_busiest_server_is_not_slow_while_its_idle_peers_are_kept_waiting_too` is in `mesh/src/outlier.rs`.
