@@ -42,6 +42,7 @@ Nor does a replaced folder make a note by itself. Servers that were really off, 
 - `directory/src/member/tests/drills.rs` has the case in virtual time, with restarts, replaced disks, a drain, and a directory that is lost or down. It also has the true recoveries that must stand: with the chosen server's clock wrong by seconds or by a day, and with the missing servers back on their own disks or on empty ones.
 - `server/src/peers/tests.rs` shows that no lane takes such a recovery in.
 - `cli/tests/operating/histories.rs` has it on real processes, also with a power cut and no directory.
+- We also emptied all three disks in turn on real processes, before the tested folder came. It halted alone, and all 100 objects stayed, also when it came in a power cut.
 
 ## The cost
 
