@@ -7,9 +7,10 @@ State: fixed.
 **Cause.** Each region that an excursion passes through tells mirrors of the child, but not of its parent. The feed of the first region was late. So the mirror had the child's new offset before it had the parent's matching state,
 and placed the child where it had never been.
 
-**Fix.** A mirror takes such news only if it expected the child in that region, or if the parent comes with it (`has_overtaken_its_parent`, in `feed/src/merge.rs`). Otherwise it keeps the state that it has, and treats the child as an orphan until some region says more.
+**Fix.** A mirror takes such news only if it expected the child in that region, or if the parent comes with it (`has_overtaken_its_parent`, in `feed/src/merge.rs`). Otherwise it passes over the news, as if that feed were the late one.
 A child that is new to the mirror is left out meanwhile, since something that a viewer holds may hang from it.
 
 **Test.** `a_region_that_a_child_passes_through_does_not_hang_it_on_a_parent_that_is_missing_or_older`, in `feed/src/tests/mirror.rs`. The seed passes too, but takes another course with the fix.
 
-**Cost.** One read by id, whenever a later region's news of an excursion comes before an earlier one's.
+**The first version made the child an orphan too.** The mirror then ignored the first region's own word that the child had set out, so the child left its viewers' sets when its old parent was hidden.
+`simulate 262003818 --hostile` showed that. It is a test now, as is `the_region_that_it_came_from_is_still_listened_to`, and both failed before.

@@ -278,10 +278,7 @@ impl<K: Copy> Merge<K> {
             Event::Present { id, data: Some(ref data), departure: Some(ref departure), .. }
                 if (data.parent()).is_some_and(|it| {
                     self.has_overtaken_its_parent(id, it, page.region, departure)
-                }) =>
-            {
-                self.orphan(vec![id], departure.stamp, scene)
-            }
+                }) => {}
             Event::Present { .. } => self.take_state(now, page, e, scene),
             Event::Gone(id, last, bounds) => {
                 self.take_gone(now, (id, last, bounds), page.stamp, scene)
@@ -372,7 +369,7 @@ impl<K: Copy> Merge<K> {
 
     /// Each region that an excursion passes through tells of the child, but not of its parent. Until the
     /// region that it came from has told of both, the mirror may lack that parent, or have it in a place
-    /// from before the child was hung on it.
+    /// from before the child was hung on it. Such news is passed over, since that region will bring it too.
     #[cold]
     fn has_overtaken_its_parent(
         &self,

@@ -198,7 +198,6 @@ fn a_region_that_a_child_passes_through_does_not_hang_it_on_a_parent_that_is_mis
         stage.tell(0, page(0, 2, Changes, before));
         stage.tell(1, page(1, 5, Changes, &[child(2, departure_to(2))]));
         assert_eq!(stage.shown.list()[0], (7, 1));
-        assert_eq!(stage.mirror.orphans().count(), 1, "region 0 may never say more");
         stage.tell(0, page(0, 4, Changes, &[present(8, 2), child(2, None)]));
         assert_eq!(stage.shown.list(), [(7, 2), (8, 2)]);
         assert_eq!(stage.mirror.orphans().count(), 0);
@@ -214,6 +213,20 @@ fn nor_a_child_that_is_new_to_the_mirror() {
     assert_eq!(stage.shown.list(), [(8, 1)]);
     stage.tell(0, page(0, 4, Changes, &[present(8, 2), child(2, departure_to(1))]));
     assert_eq!(stage.shown.list(), [(7, 2), (8, 2)]);
+}
+
+/// The view must learn that the child has set out, before it takes any later state of the parent.
+#[test]
+fn the_region_that_it_came_from_is_still_listened_to() {
+    let mut stage = Stage::new();
+    stage.tell(0, page(0, 2, Changes, &[present(8, 1), child(1, None)]));
+    stage.tell(1, page(1, 9, Changes, &[child(2, departure_to(2))]));
+    let mut leaving = child(2, departure_to(1));
+    if let Event::Present { data, .. } = &mut leaving {
+        *data = None;
+    }
+    stage.tell(0, page(0, 5, Changes, &[leaving]));
+    assert_eq!(stage.shown.list(), [(7, 2), (8, 1)]);
 }
 
 #[test]
