@@ -126,7 +126,7 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [L19](bug-l19-restored-site-meets-later-server.md) | A site that was restored from a backup takes a later server's copy for its own. | fixed |
 | [L20](bug-l20-regions-restored-to-different-moments.md) | Regions that were restored to different moments swallow later changes. | fixed |
 | [L21](bug-l21-export-to-a-pipe.md) | An export to a pipe reports success, and can't be imported. | fixed |
-| [L22](bug-l22-recovery-from-a-test-of-a-backup.md) | A recovery that was forced in a test of a backup passes over the live world. | partly fixed |
+| [L22](bug-l22-recovery-from-a-test-of-a-backup.md) | A recovery that was forced in a test of a backup passes over the live world. | fixed |
 | **Wrong answers** | | |
 | [W1](bug-w1-flipped-ledger-spreads.md) | One flipped bit in a ledger changes the world's threshold on every server. | fixed |
 | [W2](bug-w2-two-servers-one-id.md) | An old or stale directory gives two servers one id. | fixed |
