@@ -86,7 +86,8 @@ A third round attacked the fixes for restores from backups, and ran four fixes t
 | [L20](bug-l20-regions-restored-to-different-moments.md) | A world on which d486b28 had once forced a recovery stopped only in part. Nothing was lost in that run. | fixed |
 | [L20](bug-l20-regions-restored-to-different-moments.md) | Changes that are acknowledged after the restore, but before the world stops, can be undone by the recovery. That was 8 of 149 in one run, 11 of 67 in another, and none in two more. | left; `recover` and the guide now say so |
 | [L22](bug-l22-recovery-from-a-test-of-a-backup.md) | A suspended machine could doubt a true recovery when it woke, and halt the world. This was found by reading. | fixed |
-| [L22](bug-l22-recovery-from-a-test-of-a-backup.md) | If every live server's disk has been replaced since the test, and no change has been made since, the test's recovery stands. All 100 objects were set aside. | left |
+| [L22](bug-l22-recovery-from-a-test-of-a-backup.md) | If every live server's disk has been replaced since the test, and no change has been made since, the test's recovery stands. All 100 objects were set aside. | fixed |
+| [L22](bug-l22-recovery-from-a-test-of-a-backup.md) | That repair let a sighting from a time when all clocks were ahead spread to other servers, so that a tested recovery stood. | fixed; a true recovery can still be doubted then, which loses nothing |
 
 These held.
 

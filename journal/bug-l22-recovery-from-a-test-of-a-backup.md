@@ -53,6 +53,9 @@ Nor does a replaced folder make a note by itself. Servers that were really off, 
 - If the tested folder's name has since gone to another folder, it halts without taking the name back. Its log says why, but the status only calls that server silent.
 - A server that has neither seen nor inherited the time of the test has no evidence. It may take the recovery from the directory in the moment before the others object, and then halts with the tested folder. It keeps its copies.
 
+At first a server passed on even a sighting that a wrong clock had put in the future. Its heirs then listed no time for a recovery, and so a tested one stood. Such sightings are no longer passed on.
+A server that starts or stops *while* most clocks are ahead can still keep one. Until that time has passed it lists no time for a recovery, and may doubt a true one.
+
 ## What can't be helped
 
 Take two stories. In the first, server 0 dies at noon and the others at one. Server 0 is repaired, and recovery is forced on it at two. In the second, server 0 is backed up at noon, the whole site is switched off at one, and the backup is tested at two.

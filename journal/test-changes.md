@@ -741,5 +741,6 @@ Two people who wrote none of these changes read every hunk that removes a line f
 | The gateway's tests of a stopped region allow a read of the parent | As strict. They still allow nothing of the child. |
 | The regions' models confirm handoffs with tallies | As strict, and they now fail if regions are falsely at odds. The recovery model counts two tallies of one number as the same. |
 | The lists of hostile seeds | They only gained. |
-| The list of known failures lost seven lines, and gained none | Stricter, since those seeds must now pass. No second reader saw this. |
+| The list of known failures lost seven lines, and gained none | Stricter, since those seeds must now pass. |
 | The test of a recovery from a test of a backup waits for the live servers' sightings, and not their reports | It has the same assertions, and follows [the new fix](bug-l22-recovery-from-a-test-of-a-backup.md). Read as it was merged. |
+| The test of [W20](bug-w20-child-overtakes-its-parent.md) no longer demands that the child is made an orphan | That was the mechanism of the first fix, which caused a flicker of its own. All that it asserts of what is shown stays. Accepted. |

@@ -97,7 +97,9 @@ impl Sightings {
 
     /// What others may inherit. It disproves nothing that these sightings don't.
     pub fn summary(&self) -> Vec<Life> {
-        let outlines = self.lives().map(Life::outline);
+        // One that ends in the future was timed by a wrong clock, and would keep its heirs from timing a recovery.
+        let is_over = |life: &&Life| self.last_look.is_some_and(|it| life.until <= it.time_of_day);
+        let outlines = self.lives().filter(is_over).map(Life::outline);
         let mut lives = join(outlines.filter(|it| it.unheard.len() <= MAX_IN_REPORT).collect());
         keep_longest(&mut lives, MAX_IN_REPORT);
         lives
@@ -169,4 +171,24 @@ fn keep_longest(lives: &mut Vec<Life>, count: usize) {
 
 fn after_echo(time: Stamp) -> Stamp {
     Stamp(time.0.saturating_add(ECHO.as_micros() as u64))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_life_that_a_wrong_clock_ended_in_the_future_is_not_passed_on() {
+        let life = |began, until| Life {
+            began: Stamp(began),
+            until: Stamp(until),
+            unheard: BTreeMap::new(),
+        };
+        let look = Look { at: Moment(0), time_of_day: Stamp(50), awake_since: Moment(0) };
+        let past = vec![life(10, 20), life(30, 3_600_000_000)];
+        let witness = Sightings { past, present: None, last_look: Some(look) };
+        let mut heir = Sightings { last_look: Some(look), ..Sightings::default() };
+        heir.inherit(witness.summary().into_iter());
+        assert_eq!((heir.time_of_recovery(), heir.past), (Some(Stamp(50)), vec![life(10, 20)]));
+    }
 }

@@ -15,7 +15,7 @@
 use std::collections::BTreeMap;
 
 use meridian_mesh::Load;
-use meridian_placement::Map;
+use meridian_placement::{Map, Standing};
 use meridian_world::{Moment, RegionId, ServerId, timing};
 
 /// Above this, a host has too little slack for a snapshot or a hiccup.
@@ -85,7 +85,10 @@ impl Ceding {
         self.hosts = hosts;
         self.cede(now, map, &slow_in);
         self.keep(now, map, &slow_in);
-        let choice = |led: &Led| led.successor.or((now < led.kept_until).then_some(self.me));
+        let is_staying =
+            map.members.get(&self.me).is_some_and(|it| it.standing == Standing::Serving);
+        let is_kept = |led: &Led| is_staying && now < led.kept_until;
+        let choice = |led: &Led| led.successor.or(is_kept(led).then_some(self.me));
         let placed =
             self.led.iter().filter(|(region, _)| map.servers_of(**region).contains(&self.me));
         placed.filter_map(|(&region, led)| Some((region, choice(led)?))).collect()
@@ -151,10 +154,21 @@ fn is_outdone(busy: Load, theirs: Load) -> bool {
 mod tests {
     use std::time::Duration;
 
-    use meridian_placement::{Member, Standing};
+    use meridian_placement::Member;
     use meridian_world::World;
 
     use super::*;
+
+    fn map_of_three() -> Map {
+        let world = "name = ''\nregions = [2, 1]\nregion_side_m = 256\nthreshold = 0.02";
+        let member = |id: u32| {
+            let [peer_address, client_url, domain] = [id; 3].map(|id| id.to_string());
+            (ServerId(id), Member { peer_address, client_url, domain, standing: Standing::Serving })
+        };
+        let members = (0..3).map(member).collect();
+        let map = Map::found(1, World::from_toml(world).unwrap(), members, BTreeMap::new());
+        Map { placement: vec![(0..3).map(ServerId).collect(); 2], ..map }
+    }
 
     /// Whom server `me` prefers as the first region's leader after each stage. A stage lasts so many
     /// seconds, and says how busy servers 0, 1 and 2 are. One that is 0% busy can't be reached.
@@ -168,15 +182,7 @@ mod tests {
         shares: &[u64],
         stages: &[(u64, [u16; 3])],
     ) -> Vec<Option<u32>> {
-        let world = "name = ''\nregions = [2, 1]\nregion_side_m = 256\nthreshold = 0.02";
-        let member = |id: u32| {
-            let [peer_address, client_url, domain] = [id; 3].map(|id| id.to_string());
-            (ServerId(id), Member { peer_address, client_url, domain, standing: Standing::Serving })
-        };
-        let members = (0..3).map(member).collect();
-        let map = Map::found(1, World::from_toml(world).unwrap(), members, BTreeMap::new());
-        let map = Map { placement: vec![(0..3).map(ServerId).collect(); 2], ..map };
-        let mut now = Moment(0);
+        let (map, mut now) = (map_of_three(), Moment(0));
         let play = |&(seconds, busy): &(u64, [u16; 3])| {
             let hosts: Hosts =
                 (0..).map(ServerId).zip(busy.map(Load)).filter(|(_, it)| it.0 > 0).collect();
@@ -214,6 +220,21 @@ mod tests {
         ceding.hosts.insert(ServerId(0), Load(80));
         ceding.handle_handover(Moment(0), RegionId(0), &[0, 1, 2].map(ServerId));
         assert_eq!(choices_of(ceding, &[1], &[(29, [24, 24, 80])]), [Some(2)]);
+    }
+
+    #[test]
+    fn but_a_server_that_is_leaving_keeps_none() {
+        let (me, region, mut map) = (ServerId(2), RegionId(0), map_of_three());
+        let mut ceding = Ceding::new(me);
+        ceding.hosts.insert(ServerId(0), Load(80));
+        ceding.handle_handover(Moment(0), region, &[0, 1, 2].map(ServerId));
+        for (standing, choices) in
+            [(Standing::Serving, vec![(region, me)]), (Standing::Draining, vec![])]
+        {
+            map.members.get_mut(&me).unwrap().standing = standing;
+            let (hosts, work) = (Hosts::from([(me, Load(20))]), [(region, 1)].into_iter());
+            assert_eq!(ceding.review(Moment(0), &map, hosts, work, |_| Vec::new()), choices);
+        }
     }
 
     #[test]
