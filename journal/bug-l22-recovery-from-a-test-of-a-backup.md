@@ -54,7 +54,7 @@ Nor does a replaced folder make a note by itself. Servers that were really off, 
 - A server that has neither seen nor inherited the time of the test has no evidence. It may take the recovery from the directory in the moment before the others object, and then halts with the tested folder. It keeps its copies.
 
 At first a server passed on even a sighting that a wrong clock had put in the future. Its heirs then listed no time for a recovery, and so a tested one stood. Such sightings are no longer passed on.
-A server that starts or stops *while* most clocks are ahead can still keep one. Until that time has passed it lists no time for a recovery, and may doubt a true one.
+A server that starts or stops *while* most clocks are ahead can still keep one. Until that time has passed it lists no time for a recovery, and may doubt a true one, which halts the servers and loses nothing. It can't simply drop such a sighting, since it would see just the same if the sighting were right and the clocks were now behind.
 
 ## What can't be helped
 
