@@ -3,11 +3,13 @@
 State: open.
 
 **How it shows.** In `simulate 262006927 --hostile`, a region is stopped for 41 s. Just after it is back, one of its servers is paused, which stops it again, and another server crashes. A writer then connects to a third server.
-Its six changes to a crate are refused as `UNAVAILABLE` 5 s later, though the crate is in the next region, which has not been stopped for that long. The changes have no effect, and nothing is lost.
+Its six changes to a crate are refused as `UNAVAILABLE`, though the crate is in the next region, which has not been stopped for 5 s. The changes have no effect, and nothing is lost.
 
-**What is known of the cause.** The new gateway looks for the crate in the stopped region, which the crate had left a moment before. No other region's answer to those changes reaches it, and it refuses them once that region counts as stopped (`Gateway::hold`).
-The crate's region commits entries meanwhile, with gaps. So this is a sibling of [W4](bug-w4-stale-route-refuses-healthy-object.md) and [W16](bug-w16-short-silence-counts-as-a-stop.md), but we have not found out why the search misses.
-The last large sweep showed it once. No fix has been tried.
+**Cause.** The new gateway begins at the stopped region, which the crate had left a moment before, and then searches. The crate's own region has no owner for 1.3 s. It then has one that doesn't answer the probe, and 2.7 s later has none again.
+A refusal is put off only for the elections that were under way when it was first put off (`Detour::awaits_election`), so that [a server which keeps pausing](bug-h24-pausing-server-puts-refusals-off.md) can't put it off for ever. The second election doesn't count.
+So the changes are refused about 4.9 s after that region's trouble began, and though it had an owner for part of that time.
+
+The last large sweep showed it once. No fix has been tried. One might count a region as stopped once it has answered nothing for 5 s, whatever owners it has had, and put the refusal off until then.
 
 **Two more refusals that the simulator reports.** In `262006027 --hostile`, and in `263006745 --hostile --links internet`, a vehicle's deletion is refused during a long split.
 [That is intended](../docs/attachments.md#changes) while the vehicle doesn't know how a child's excursion has ended.
