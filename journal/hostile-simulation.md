@@ -87,6 +87,36 @@ The first fix to the checker was itself wrong, and raised three false alarms in 
 
 **One clean sweep proves less than it seems to.** All three seeds of the fourth row fail at c20d459 too, whose own sweep was clean. Faults that show once in 100,000 seeds probably remain, in the servers and in the checker.
 
+### Sweeps with the narrower checker
+
+These ran while the last bugs were being fixed, each batch on the newest code. They have 28,000 new hostile seeds, of which 13,250 had `--links internet`. The first two rows are from 54000000 and 55000000.
+The rest are from between 260000000 and 264000000, and so have the crates and vehicles.
+
+| commits | seeds | only late | graver | what the graver ones were |
+| --- | --- | --- | --- | --- |
+| 851f27f | 4,000 | 4 | 2 | [False alarms](bug-t3-excuses-too-wide.md) |
+| 6c7c34f | 2,000 | 3 | 0 | |
+| 76757aa, f2089f9 | 2,000 | 3 | 4 | False alarms after forced recoveries |
+| 60ae45b | 2,500 | 4 | 3 | [W20](bug-w20-child-overtakes-its-parent.md), [W21](bug-w21-dropped-for-an-old-place.md) and [W22](bug-w22-refused-before-any-region-has-stopped.md), all fixed |
+| c2393e3, cad19b6, 23d5f83 | 3,500 | 0 | 1 | A false alarm after a forced recovery |
+| 034eb50, 7f91694, 64a14e9 | 1,500 | 0 | 1 | A false alarm after a forced recovery |
+| 9f45fb4 | 2,000 | 1 | 1 | [W23](bug-w23-parent-and-child-change-places.md), fixed |
+| a484cb3, 854e4b2 | 3,000 | 1 | 1 | A flicker that the first fix of W20 had caused, fixed |
+| 5698d47, 198b387 | 3,500 | 7 | 1 | A refusal, listed under [W24](bug-w24-refused-for-a-region-that-is-not-needed.md), which is open |
+| a665a9d | 4,000 | 4 | 2 | Two more refusals, also under W24 |
+| **all** | **28,000** | **27** | **16** | 8 false alarms, 5 bugs that are fixed, and 3 refusals that are open |
+
+The last two rows have all of those fixes. In their 7,500 seeds nothing was lost, no right was exceeded, nothing hidden was told, and no event was lost in normal time. But the aim was 30,000 seeds in a row with no wrong answer, and **that was not reached**.
+Bugs in the servers showed about once in 4,000 seeds to the end, so more probably remain where attachments across regions meet faults.
+
+With every feature and `--links 120`, 2,000 seeds from 2000260000000 ran on the commits from 034eb50 on. One was late, 2000260001847 at a665a9d, and none was graver.
+
+**The late seeds.** All but one had `--links internet`, and that one was a false alarm. We have not traced the rest step by step. In those of the last four rows, the first miss was by about 0.1 s at most.
+At a665a9d they are 263007030, 263007097, 263007671 and 263007812.
+
+**Five batches are not counted**, with 1,500 seeds, since they didn't end within 8 minutes or more. In four we found the checker [trying every order of one large entry](bug-t3-excuses-too-wide.md), and the fifth was not examined.
+Two of them were run again seed by seed. 498 passed, and 262002792 and 263002022 at 9f45fb4 have no verdict.
+
 ## Wrong guesses
 
 - The test of secrecy first delayed packets at random, and out of order. 18 seeds of 300 then differed between their two runs. In those that we read, one run was only late. Its links now keep order, and runs that differ get 3 s more to agree.
