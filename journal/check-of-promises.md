@@ -1,17 +1,20 @@
 # A check of every promise
 
-[The list of promises](../docs/promises.md) was checked from outside, three times, by readers who wrote none of the code and didn't read the servers' source.
+[The list of promises](../docs/promises.md) was checked from outside, three times, by readers who wrote none of the code. The first two didn't read the servers' source.
 Every server and the directory ran as a process of its own. Outside clients, written from the documents, recorded what they sent and got.
-The first check went from d486b28 to d16b4db, whose servers are those of b494d73. The second went on from there to 851f27f, and the third to b96717a. Every run is listed, also those that failed or were invalid.
+The first check went from d486b28 to d16b4db, whose servers are those of b494d73. The second went on from there to 851f27f, and the third to a665a9d. Every run is listed, also those that failed or were invalid.
 
 ## What the third check found
 
-No run under load lost data, gave a wrong answer or sent a wrong state. These promises were still broken:
+No run under load lost data, gave a wrong answer or sent a wrong state. The servers changed a little from build to build while the last runs went on, so [the list](../docs/promises.md) says which build each verdict rests on. These promises were still broken:
 
-- **A stopped region holds up a healthy vehicle whose cargo is in doubt there** (P46, W3). Its deletion is refused, and its moves wait 2 s behind that.
-- **Near objects pause for over 5 s in an overload** (P8, D3).
+- **Near objects pause for over 5 s in an overload** (P8, D3). They paused for up to 15 s when five servers had a fifth of a core between them. With two thirds of a core, and with two slow servers, they now kept the promise, in one run each.
+- **A stopped region holds up some of the healthy world** (P46). A change to an object whose home is stopped took up to 0.9 s to show (D14), and at 851f27f once 2.4 s. A vehicle or an avatar can't be deleted or change layer while its cargo is in doubt there, which is the price of the fix for W3. Three of the five runs of `split` had such refusals, and one of those was on the last commit.
 - **A pair at the edge of sight stays wrong** for over 3 s, if the viewer is 220 ms away or more (P38, D5).
-- **A one-way partition paused a distant player's set for 3.1 s** (P45), where the goal is 3 s.
+- **A one-way partition paused a distant player's set for 3.1 s** (P45), in two runs at 851f27f. The goal is 3 s. The same seed later gave 2.1 s, but no fix was aimed at it.
+- **After a power cut, regions wait for a server that never returns** (P7), which [can't be fixed](bug-power-cut-waits-for-all.md).
+
+Three runs had misses of up to 283 ms just as two servers returned, and filled the four cores that all shared. We can't say whether separate machines would have them. One run had misses of up to 392 ms, 5 s into a split, that we didn't explain.
 
 These were broken during the check, and no longer are:
 
@@ -19,11 +22,13 @@ These were broken during the check, and no longer are:
 - **A viewer kept a deleted vehicle** while its cargo was in doubt in a stopped region (P6, P9, W3). The deletion is now refused. The probe was changed to look at that answer, and still fails if the vehicle is held after an accepted deletion.
 - **A rider was 319 ms late** in a van that jumped every 20 ms (P34, D10), and **a subscriber held a parent with no child** for a frame (P87, D13).
 - **`salvage` needed the directory** just when the steps for choosing a side had emptied it (P119, H26).
+- **A server kept four regions through all of its orderly stop** (P98, D16), in one run of `planned`. The second check had met this in `planned-80ms` at cdd2722, and put it down to busy cores. The seed has also passed without the fix, so only the fix's own test shows that it works.
 
 The checker has one error that we left in it. It dates every change from its submission. So if a crate is hung on a vehicle in the instant before the vehicle's deletion commits, it takes the vehicle's one frame in a set for `leaked`.
 Each such report was traced by hand in the saved record, and the vehicle was gone within 140 ms of the deletion's submission.
 
-Nothing here checks a whole concert, a world of full size in motion, a real power cut, a real disk's delays or real networks.
+The third reader wrote none of the servers' code, but did read a little of it, to find the cause of D16 and the wording of the status.
+The probes "overload" and "shedding", one slow server, and a crowd with helpers were not repeated after the last fixes, though some of those changed how slow servers are handled. Nothing here checks a whole concert, a world of full size in motion, a real power cut, a real disk's delays or real networks.
 
 ## What the first two checks found
 
@@ -110,7 +115,7 @@ The findings are named as in [guarantees.md](../docs/guarantees.md). Besides tho
 
 | commit | run | seed | million changes | findings |
 | --- | --- | --- | --- | --- |
-| 851f27f | `starved` | 4671 | 2.8 | 275 `late`, 323 `leaked`, 8,548 `stale`, 107 `late_event`, 22 `paused`. The longest pause was 17.6 s (D3). **Doubtful timing** for the rest, which came in two seconds in which the cores were full |
+| 851f27f | `starved` | 4671 | 2.8 | 275 `late`, 323 `leaked`, 8,548 `stale`, 107 `late_event`, 22 `paused`. Near objects paused for up to 10 s (D3). **Doubtful timing** for the rest, which came in two seconds in which the cores were full |
 | 851f27f | `slow-one` | 30477 | 4.7 | none |
 | 851f27f | `slow-alone` | 31725 | 4.7 | none |
 | 851f27f | `slow-duty` | 11377 | 4.7 | none |
@@ -122,7 +127,7 @@ The findings are named as in [guarantees.md](../docs/guarantees.md). Besides tho
 | 851f27f | `split-mixed` | 22305 | 1.6 | none |
 | 851f27f | `slow-mixed` | 32099 |  | no verdict. **Invalid:** the run was cut off |
 | 851f27f | `one-way-120ms` | 17673 | 1.8 | none. One set paused for 3.1 s |
-| 851f27f | `long-stop` | 26 | 1.5 | 4 `late`, 29 `stale`, 5,052 `refused`. Every refusal needed a stopped region. The others were of three objects whose home was stopped (H9) |
+| 851f27f | `long-stop` | 26 | 1.5 | 4 `late`, 29 `stale`, 5,052 `refused`. Every refusal needed a stopped region. The others were of three objects whose home was stopped (H9, D14) |
 | 851f27f | `tempest` | 25721 | 2.3 | none |
 | 851f27f | `woken` | 20487 | 1.4 | none |
 | 851f27f | `two-down-long` | 28243 | 1.6 | none |
@@ -137,6 +142,40 @@ The findings are named as in [guarantees.md](../docs/guarantees.md). Besides tho
 | f6990bd | `storm-dense` | 1466 | 1.3 | 1 `leaked`. It was the same error |
 | 0cbc9d8 | `split` | 20988 | 1.7 | 4 `stale`, 5 `refused`. A healthy vehicle's deletion was refused twice while its cargo was in doubt, and its moves waited 2.0 s behind that (W3) |
 | f31e5e0 | `two-down-120ms` | 22330 | 1.2 | 1 `leaked`, 71 `stale`. **Doubtful timing:** all came as the split healed and the cores were full, and took up to 279 ms |
+| 23d5f83 | `split` | 20988 | 1.7 | 2 `refused`. The same two deletions were refused, now within 140 ms, and no move was late (W3) |
+| 23d5f83 | `calm-120ms` | 15671 | 1.2 | none |
+| 23d5f83 | `long-stop` | 7101 | 1.4 | 13 `leaked`, 84 `stale`, 2,402 `refused`. Every refusal needed a stopped region. The worst of the others were of two avatars whose home was stopped, and took up to 0.9 s (H9, D14) |
+| d5597d0 | `tempest` | 15803 | 2.5 | none |
+| 034eb50 | `split` | 28510 | 1.6 | none |
+| 034eb50 | `two-down` | 2263 | 1.7 | 9 `stale`. **Doubtful timing:** all came as the two servers returned and the cores were full, and took up to 261 ms |
+| 034eb50 | `calm` | 15083 | 1.2 | none |
+| 12143a9 | `calm-120ms` | 3986 | 1.2 | none |
+| 12143a9 | `reconnects` | 31889 | 1.0 | none |
+| 12143a9 | `storm-dense` | 8707 | 1.3 | none |
+| 12143a9 | `recoveries` | 4290 | 2.4 | none |
+| 12143a9 | `long-stop` | 26 | 1.5 | 5,015 `refused`. Every refusal needed a stopped region |
+| 12143a9 | `long-split` | 16 | 1.4 | 3,813 `refused`. Every refusal needed a stopped region |
+| 12143a9 | `two-down-long` | 2189 | 1.6 | 9 `stale`. **Doubtful timing:** all came as the two servers returned and the cores were full, and took up to 283 ms |
+| 12143a9 | `planned` | 28523 | 1.9 | 183 `late`, 148 `leaked`, 1,433 `stale`, 53 `late_event`. A server that was asked to stop kept four regions for the whole 20 s, and they then failed over (D16) |
+| 854e4b2 | `blackouts` | 27599 | 1.3 | none |
+| 854e4b2 | `planned` | 28523 | 1.4 | none. This was before the fix of D16, so the seed shows that only by chance |
+| 198b387 | `directory` | 3452 | 1.5 | none |
+| 198b387 | `one-way-120ms` | 17673 | 1.8 | none. The longest pause was 2.3 s |
+| 198b387 | `power-cut` | 32277 | 1.5 | 1 `stopped`. This [can't be fixed](bug-power-cut-waits-for-all.md) |
+| 198b387 | `two-slow-20s` | 12997 | 1.7 | none. The longest pause was 3.4 s |
+| 198b387 | `partitions` | 3482 | 2.6 | none |
+| 198b387 | `squeezed` | 8100 | 1.7 | 502 `paused`. Near objects paused for up to 15 s (D3), all in the harder squeeze |
+| 198b387 | `long-split` | 7102 | 1.5 | 2 `late`, 11 `leaked`, 14 `stale`, 4,748 `refused`. Every refusal needed a stopped region. The two `late` are D14. The rest came 5 s after the split began, took up to 392 ms, and were not explained |
+| 198b387 | `racks` | 8820 | 1.9 | none |
+| a665a9d | `etcd` | 8122 | 1.4 | none |
+| a665a9d | `planned` | 28523 | 1.4 | none |
+| a665a9d | `tempest` | 19442 | 2.3 | none |
+| a665a9d | `crowd-faults` | 31066 | 1.4 | none |
+| a665a9d | `split` | 5824 | 1.6 | 1 `stale`, 3 `refused`. An avatar's change of layer was refused twice while a crate that had hung from it was in doubt, and its next change took 690 ms to show (W3) |
+| a665a9d | `woken` | 7308 | 1.4 | none |
+| a665a9d | `calm-120ms` | 5988 | 1.2 | none |
+| a665a9d | `giants` | 2 | 0.1 | none |
+| a665a9d | `crowd-full-reconnects` | 21889 | 0.9 | none |
 
 ### The second check
 
@@ -330,14 +369,16 @@ These are small scripted clusters, with TLS, tokens and the default caps, for th
 
 ### The third check
 
-Up to five probes shared four cores.
+Up to twelve probes shared four cores.
 
 | commit | held | failed |
 | --- | --- | --- |
 | 851f27f | power cuts (5 servers, operated), power cuts (one server, small), power cuts (3 servers, small), power cuts (3 servers, large), power cuts (5 servers, small), power cuts (one server, large), merged moves, hung disks, full size, upgrade and faults (from b494d73), upgrade and faults (from d486b28) | parent outside: ten parents were held with no child for a frame (D13). jumps: a rider was 319 ms late, in a van that jumped every 20 ms (D10). edge of sight: a viewer that was 220 or 300 ms away lost its cargo for over 3 s (D5). different moments (seed 1, 4 servers): 14 objects that were created after the restore were gone (L20). choosing a side (the restored one): nobody halted (L19) |
 | f6990bd | different moments (seed 2, 6 servers), different moments (seed 1, 4 servers), different moments (seed 3, 3 servers), upgrade and faults (from d486b28), upgrade and faults (from b494d73), upgrade and faults (from 851f27f), upgrade (kill, from 851f27f), upgrade (recovered, from 851f27f), upgrade (recovered), upgrade (kill, from b494d73), restored site, parent outside, tested backup (in a power cut), jumps, choosing a side (the first world), choosing a side (the restored one), 1 case of L21 | choosing a side (the restored one): `salvage` needed the directory, which the steps had just emptied (H26). It passed once it salvaged last. choosing a side (the first world): `salvage` needed the directory, which the steps had just emptied (H26). It passed once it salvaged last. cargo in doubt: the viewer kept the deleted vehicle until the region was back (W3). tested backup (forced, with the directory down): all 100 acknowledged objects were set aside, and the status was clean (L19). tested backup (forced, in a power cut): all 100 acknowledged objects were set aside, and the status was clean (L19). a case of L20: **invalid**, since it took the world's stop, which is the fix, for a failure. edge of sight: a viewer that was 220 or 300 ms away lost its cargo for over 3 s (D5) |
 | f31e5e0 | cargo in doubt, 3 cases of H23, H24, H25 |  |
-| b96717a | tested backup (forced, in a power cut), choosing a side (the first world), tested backup (forced), tested backup (forced, with the directory down), doors, sightings, upgrade and faults (from 851f27f), rights, operating, keys, forced recoveries (seed 21, 5 servers), endings, SDKs, forced recoveries (seed 22, 3 servers), sundries, borrowed floor, pace, a rider and a private group, range of events, clocks, a rider that loses a layer, bystanders, merged moves, extreme requests, garbled sockets, hung disks, 72 cases of L1, L2, L3, L4, L5, L6, L7, L10, L11, L12, L13, L14, W1, W2, W3, W4, W5, W6, W8, W9, W10, W11, W12, S1, S2, S3, S4, S5, S6, S7, H1, H2, H3, H4, H5, H6, H7, H8, H9, H10, H11 | a case of H8: it reads the status once, as soon as a server is ready, and one region's owner had not yet reported. The damaged server had started, and every region ran |
+| b96717a | tested backup (forced, in a power cut), choosing a side (the first world), tested backup (forced), tested backup (forced, with the directory down), doors, sightings, upgrade and faults (from 851f27f), rights, operating, keys, forced recoveries (seed 21, 5 servers), endings, SDKs, forced recoveries (seed 22, 3 servers), sundries, borrowed floor, pace, a rider and a private group, range of events, clocks, a rider that loses a layer, bystanders, merged moves, extreme requests, garbled sockets, hung disks, 96 cases of L1, L2, L3, L4, L5, L6, L7, L10, L11, L12, L13, L14, W1, W2, W3, W4, W5, W6, W8, W9, W10, W11, W12, S1, S2, S3, S4, S5, S6, S7, H1, H2, H3, H4, H5, H6, H7, H8, H9, H10, H11, H12, H13, H14, H15, H16, H17, H18, D1, D2, D4, D7, older bugs | a case of H8: it reads the status once, as soon as a server is ready, and one region's owner had not yet reported. The damaged server had started, and every region ran |
+| 12143a9 | upgrade and faults (from d486b28), sightings, sundries, operating, tested backup (forced, with the directory down), tested backup (forced), power cuts (3 servers, small), rights, hung disks, choosing a side (the restored one), choosing a side (the first world), restored site, keys, tested backup (in a power cut), tested backup (forced, in a power cut), bystanders, SDKs, extreme requests, clocks, different moments (seed 1, 4 servers), different moments (seed 2, 6 servers), garbled sockets, pace, upgrade (recovered, from 851f27f), range of events, upgrade (recovered), doors, cargo in doubt, upgrade (kill, from 851f27f), endings, upgrade (kill, from b494d73), parent outside, borrowed floor, a rider and a private group, a rider that loses a layer, merged moves, upgrade and faults (from 851f27f), forced recoveries (seed 23, 5 servers), a late retry, 104 cases of L1, L2, L3, L4, L5, L6, L7, L8, L10, L11, L12, L13, L14, L21, W1, W2, W3, W4, W5, W6, W7, W8, W9, W10, W11, W12, S1, S2, S3, S4, S5, S6, S7, H1, H2, H3, H4, H5, H6, H7, H8, H9, H10, H11, H12, H13, H14, H15, H16, H17, H18, H23, H24, H25, D1, D2, D4, D7, older bugs | upgrade and faults (from 851f27f): **invalid**, since another program still had its ports, and no world was made. forced recoveries (seed 23, 5 servers): **invalid**, since it hung before its first fault, most likely for the same reason. Both passed on free ports |
+| a665a9d | tested backup (forced, in a power cut), choosing a side (the first world), tested backup (forced), tested backup (forced, with the directory down), cargo in doubt, sightings, forced recoveries (seed 24, 3 servers), jumps, 5 cases of L6, W3 | edge of sight: a viewer that was 220 or 300 ms away lost its cargo for over 3 s (D5) |
 
 ### The second check
 
