@@ -18,14 +18,14 @@ Three runs had misses of up to 283 ms just as two servers returned, and filled t
 
 These were broken during the check, and no longer are:
 
-- **A restored site lost acknowledged objects** (P1), when it met a later server (L19) or its disks were from different moments (L20). At f6990bd a folder from a test of a backup still did so, if recovery had been forced there (L22). The servers now halt in each case, and the documents' steps kept all of the side that was chosen.
+- **A restored site lost acknowledged objects** (P1), when it met a later server (L19) or its disks were from different moments (L20). At f6990bd a folder from a test of a backup still did so, if recovery had been forced there (L22). Servers now halt in each case, and the documents' steps kept all of the side that was chosen.
 - **A viewer kept a deleted vehicle** while its cargo was in doubt in a stopped region (P6, P9, W3). The deletion is now refused. The probe was changed to look at that answer, and still fails if the vehicle is held after an accepted deletion.
 - **A rider was 319 ms late** in a van that jumped every 20 ms (P34, D10), and **a subscriber held a parent with no child** for a frame (P87, D13).
 - **`salvage` needed the directory** just when the steps for choosing a side had emptied it (P119, H26).
 - **A server kept four regions through all of its orderly stop** (P98, D16), in one run of `planned`. The second check had met this in `planned-80ms` at cdd2722, and put it down to busy cores. The seed has also passed without the fix, so only the fix's own test shows that it works.
 
 The checker has one error that we left in it. It dates every change from its submission. So if a crate is hung on a vehicle in the instant before the vehicle's deletion commits, it takes the vehicle's one frame in a set for `leaked`.
-Each such report was traced by hand in the saved record, and the vehicle was gone within 140 ms of the deletion's submission.
+Two runs had such reports. We traced one of each by hand in the saved record, and the vehicle was gone within 140 ms of the deletion's submission.
 
 The third reader wrote none of the servers' code, but did read a little of it, to find the cause of D16 and the wording of the status.
 The probes "overload" and "shedding", one slow server, and a crowd with helpers were not repeated after the last fixes, though some of those changed how slow servers are handled. Nothing here checks a whole concert, a world of full size in motion, a real power cut, a real disk's delays or real networks.
@@ -106,7 +106,7 @@ The disks were in memory, so an fsync cost nothing. A seed repeats the moves, an
 | `one-way-120ms` | A server can't hear, or can't be heard, twice each. Then one is killed, and one paused. |
 | `wide` | The world has 1,024 regions. A server is killed, one is emptied, and then all are killed. |
 | `crowd-full-reconnects` | As `crowd-full`, while the judged fans hang up and connect again. |
-| `long-stop`, `long-split` | These are the project's own `bench churn --scale 0.15 --servers 5 --seconds 60`, with two servers dead or split off for 45 s. The bench can't tell where every object was, so it counts some thousands of changes as `refused`. We sorted all of those with [the script that H9's author wrote](bug-h9-bus-frozen-by-stopped-region.md). |
+| `long-stop`, `long-split` | These are the project's own `bench churn --scale 0.15 --servers 5 --seconds 60`, with two servers dead or split off for 45 s. The bench can't tell where every object was, so it counts some thousands of changes as `refused`. We sorted all of those [as was done for H9](bug-h9-bus-frozen-by-stopped-region.md), by the same rules, which that fix's author wrote. |
 
 The findings are named as in [guarantees.md](../docs/guarantees.md). Besides those, `early_event` is an event that reached a subscriber without its state, `lingered` is an avatar or control that ended late,
 `paused` is a near object that stood still for over 5 s in an overload, `crashed` is a server that exited unasked, and `unrecovered` is a cluster that didn't become whole, or a command that failed.
@@ -138,7 +138,7 @@ The findings are named as in [guarantees.md](../docs/guarantees.md). Besides tho
 | f6990bd | `recoveries` | 7504 | 2.4 | none |
 | f6990bd | `split` | 27275 | 1.7 | none |
 | f6990bd | `tempest` | 21038 | 2.1 | none |
-| f6990bd | `two-down` | 12966 | 1.7 | 2 `leaked`. Both were the checker's error: a crate was hung on a vehicle in the instant before both were deleted, and two viewers were rightly shown that for one frame |
+| f6990bd | `two-down` | 12966 | 1.7 | 2 `leaked`. The one that we traced was the checker's error: a crate was hung on a vehicle in the instant before both were deleted, and a viewer was rightly shown that for one frame. The other came in the same second, and was no longer |
 | f6990bd | `storm-dense` | 1466 | 1.3 | 1 `leaked`. It was the same error |
 | 0cbc9d8 | `split` | 20988 | 1.7 | 4 `stale`, 5 `refused`. A healthy vehicle's deletion was refused twice while its cargo was in doubt, and its moves waited 2.0 s behind that (W3) |
 | f31e5e0 | `two-down-120ms` | 22330 | 1.2 | 1 `leaked`, 71 `stale`. **Doubtful timing:** all came as the split healed and the cores were full, and took up to 279 ms |
