@@ -1,20 +1,23 @@
-# W24. A change can still be refused for a stopped region that doesn't have its object
+# W24. A change can be refused for a stopped region that it doesn't need
 
-State: open.
+State: partly fixed.
 
-**How it shows.** In `simulate 262006927 --hostile`, a region is stopped for 41 s. Just after it is back, one of its servers is paused, which stops it again, and another server crashes. A writer then connects to a third server.
-Its six changes to a crate are refused as `UNAVAILABLE`, though the crate is in the next region, which has not been stopped for 5 s. The changes have no effect, and nothing is lost.
+**How it showed.** In `simulate 262006927 --hostile`, a region was stopped for 41 s. Just after it was back, one of its servers was paused, which stopped it again, and another server crashed.
+Six changes to a crate were refused as `UNAVAILABLE`, though the crate was in the next region, which had not been stopped for 5 s. The changes had no effect, and nothing was lost.
 
-**Cause.** The new gateway begins at the stopped region, which the crate had left a moment before, and then searches. The crate's own region has no owner for 1.3 s. It then has one that doesn't answer the probe, and 2.7 s later has none again.
-A refusal is put off only for the elections that were under way when it was first put off (`Detour::awaits_election`), so that [a server which keeps pausing](bug-h24-pausing-server-puts-refusals-off.md) can't put it off for ever. The second election doesn't count.
-So the changes are refused about 4.9 s after that region's trouble began, and though it had an owner for part of that time.
+**Cause.** The crate's own region had no owner for 1.3 s. It then had one that never answered, and 2.7 s later had none again. A refusal was put off only for the elections that were under way when it was first put off,
+so that [a server which keeps pausing](bug-h24-pausing-server-puts-refusals-off.md) can't put it off for ever. The second election didn't count.
 
-The last large sweep showed it once. No fix has been tried. One might count a region as stopped once it has answered nothing for 5 s, whatever owners it has had, and put the refusal off until then.
+**Fix.** An election that begins up to 5 s later counts too, if that region has never answered the search (`Detour::awaits_election`). Our first try took a question that was lost for one that had been answered, and changed nothing.
 
-**Two more refusals that the simulator reports.** In `262006027 --hostile`, and in `263006745 --hostile --links internet`, a vehicle's deletion is refused during a long split.
+**Cost.** Where faults overlap, such a refusal can come up to 5 s later.
+
+**What is open.** In `262006027 --hostile`, and in `263006745 --hostile --links internet`, a vehicle's deletion is refused during a long split.
 [That is intended](../docs/attachments.md#changes) while the vehicle doesn't know how a child's excursion has ended.
 
 - In the first, a child reached its new parent on the far side just as the split began. The simulator takes the word of that to have arrived within 10 s, so this looks like its own mistake.
 - In the second, the region answered that a child was overdue. We have not found out which, nor whether its news needed the stopped region.
 
-**Tests.** `no_change_is_refused_for_a_region_that_its_object_has_left` and `no_deletion_is_refused_for_a_child_whose_news_needs_no_stopped_region`, in `proof/simulator/tests/seeds.rs`, are expected to fail.
+No fix has been tried for those two. The gateway gives such a deletion up if *any* region has stopped, since it isn't told which one has the child.
+
+**Tests.** `no_change_is_refused_for_a_region_that_its_object_has_left`, in `proof/simulator/tests/seeds.rs`, and one beside the fix. `no_deletion_is_refused_for_a_child_whose_news_needs_no_stopped_region`, in `seeds.rs`, is expected to fail.

@@ -79,18 +79,14 @@ fn the_first_seeds_with_crates_between_vehicles_keep_every_promise() {
 }
 
 #[test]
-#[should_panic(expected = "known issue W24")]
 fn no_change_is_refused_for_a_region_that_its_object_has_left() {
-    check_no_false_refusal(&["262006927 --hostile"]);
+    check_recipes(vec!["262006927 --hostile".parse().unwrap()]);
 }
 
 #[test]
 #[should_panic(expected = "known issue W24")]
 fn no_deletion_is_refused_for_a_child_whose_news_needs_no_stopped_region() {
-    check_no_false_refusal(&["262006027 --hostile", "263006745 --hostile --links internet"]);
-}
-
-fn check_no_false_refusal(recipes: &[&str]) {
+    let recipes = ["262006027 --hostile", "263006745 --hostile --links internet"];
     let failures = recipes.iter().filter_map(|it| Failure::of(it.parse().unwrap()));
     let failures = Vec::from_iter(failures.map(|it| it.to_string()));
     let is_refusal = |it: &String| it.contains("was refused as unavailable");
