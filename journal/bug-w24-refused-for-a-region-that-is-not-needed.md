@@ -8,7 +8,7 @@ Six changes to a crate were refused as `UNAVAILABLE`, though the crate was in th
 **Cause.** The crate's own region had no owner for 1.3 s. It then had one that never answered, and 2.7 s later had none again. A refusal was put off only for the elections that were under way when it was first put off,
 so that [a server which keeps pausing](bug-h24-pausing-server-puts-refusals-off.md) can't put it off for ever. The second election didn't count.
 
-**Fix.** An election that begins up to 5 s later counts too, if that region has never answered the search (`Detour::awaits_election`). Our first try took a question that was lost for one that had been answered, and changed nothing.
+**Fix.** An election that begins up to 5 s later counts too, if it is in the region where the object was last known to be (`Detour::awaits_election`). Our first fix counted those of every region that had never answered the search, and brought H24 back.
 
 **Cost.** Where faults overlap, such a refusal can come up to 5 s later.
 

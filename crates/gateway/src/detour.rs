@@ -80,9 +80,6 @@ pub(crate) struct Detour {
     pause: Duration,
     /// Since when a refusal has been put off for the sake of an election.
     put_off_since: Option<Moment>,
-    /// The stop that it was last sent to, and the regions that have ever answered it.
-    last_stop: Option<RegionId>,
-    heard: BTreeSet<RegionId>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -103,15 +100,12 @@ impl Detour {
             repeat_at: None,
             pause: timing::SEARCH_AGAIN_AFTER,
             put_off_since: None,
-            last_stop: None,
-            heard: BTreeSet::new(),
         }
     }
 
     /// Leaves a `stop` that has lost its owner to be tried later. Returns where to go on from, unless the
     /// search is no longer for the sake of another region.
     pub fn skip(&mut self, stop: RegionId, clients: &impl Clients) -> Option<RegionId> {
-        self.last_stop = None;
         if stop == self.origin || clients.owner(self.origin).is_some() {
             return None;
         }
@@ -124,13 +118,13 @@ impl Detour {
     /// comes with the time since which it has had no owner.
     ///
     /// The elections count that were under way when it was first put off. Later ones count only for a
-    /// while, and only in regions that it has never heard. Or a server that keeps coming and going would
+    /// while, and only in the region for whose sake it searches. Or a server that keeps coming and going would
     /// put it off for ever.
     pub fn awaits_election(&mut self, now: Moment, electing: &[(RegionId, Moment)]) -> bool {
         let first = self.put_off_since.unwrap_or(now);
         let counts = |&(region, since): &(RegionId, Moment)| {
             since <= first
-                || (!self.heard.contains(&region) && since - first < timing::REGION_STOPPED_AFTER)
+                || (region == self.origin && since - first < timing::REGION_STOPPED_AFTER)
         };
         self.put_off_since = electing.iter().any(counts).then_some(first);
         self.put_off_since.is_some()
@@ -145,7 +139,6 @@ impl Detour {
         may_tour: bool,
         clients: &impl Clients,
     ) -> Stop {
-        self.heard.extend(self.last_stop.take());
         let began = match self.round {
             Round::NotBefore(then) if now < then => return Stop::Later,
             Round::NotBefore(_) => now,
@@ -154,14 +147,12 @@ impl Detour {
         self.round = Round::Since(began);
         if let Some(region) = self.likely(land, clues, clients) {
             self.asked.insert(region);
-            self.last_stop = Some(region);
             return Stop::Likely(region);
         }
         if clues.may_be_anywhere && now - began < timing::SEARCH_ROUND {
             if !may_tour {
                 return Stop::Later;
             } else if let Some(region) = self.tour(now, land, clues, clients) {
-                self.last_stop = Some(region);
                 return Stop::Unlikely(region);
             }
         }
@@ -237,12 +228,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_later_election_puts_a_refusal_off_for_a_while_if_its_region_has_never_answered() {
+    fn a_later_election_puts_a_refusal_off_for_a_while_if_the_search_is_for_that_region() {
         let (region, at) = (RegionId(1), |seconds| Moment(0) + Duration::from_secs(seconds));
-        for (was_heard, since, awaits) in [(false, 4, true), (true, 4, false), (false, 5, false)] {
-            let mut detour = Detour::new(at(0), RegionId(0));
+        for (origin, since, awaits) in [(1, 4, true), (0, 4, false), (1, 5, false)] {
+            let mut detour = Detour::new(at(0), RegionId(origin));
             assert!(detour.awaits_election(at(0), &[(region, at(0))]));
-            detour.heard.extend(was_heard.then_some(region));
             assert_eq!(detour.awaits_election(at(6), &[(region, at(since))]), awaits);
         }
     }
