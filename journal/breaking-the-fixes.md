@@ -137,6 +137,11 @@ These held.
 
 One account that reconnects to a set of 100 MB and reads nothing costs a server 1 GB, which security.md's costly player covers.
 
+## The last fixes
+
+Two more readers attacked what was fixed at the very end. Seventeen true recoveries all stood beside [L22's inherited sightings](bug-l22-recovery-from-a-test-of-a-backup.md), and the hole that they found is in the table of lost data.
+The first fix of [W24](bug-w24-refused-for-a-region-that-is-not-needed.md) brought H24 back, and was narrowed. H24's case then passed in 72 runs.
+
 ## What was not tried
 
-W17, W19 to W22, H26, D9 and D13 were only read, or had their own cases run again. So were the last repairs of H12 and of the status. A region of over 2 GiB was not run.
+Nobody else has read D16's fix, or W24's since it was narrowed. W17, W19 to W23, H26, D9 and D13 were only read, or had their own cases run again. So were the last repairs of H12 and of the status. A region of over 2 GiB was not run.
