@@ -205,7 +205,7 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [D12](bug-d12-held-changes-count-as-overload.md) | Changes that waited for a stopped region made their server refuse logins. | fixed |
 | [D13](bug-d13-parent-outlasts-child-by-a-frame.md) | A subscriber held a parent from outside its area for one frame too long. | fixed |
 | [D14](bug-d14-search-for-an-object-is-slow.md) | The first change to an object whose home has stopped can be late. | open |
-| [D15](bug-d15-claim-waits-for-a-moving-connection.md) | A claim can be late if the avatar jumps just as the connection moves. | open |
+| [D15](bug-d15-claim-waits-for-a-moving-connection.md) | A claim can be late if the avatar jumps just as the connection moves. | fixed |
 | [D16](bug-d16-stopping-server-keeps-its-regions.md) | A server that was told to stop kept regions that it had just been handed. | fixed |
 | **Holes in the tests** | | |
 | [T1](bug-t1-failing-seeds-were-swapped.md) | Failing seeds were swapped, and not fixed. | partly fixed |

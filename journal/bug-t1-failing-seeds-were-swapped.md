@@ -29,7 +29,7 @@ These were traced at 851f27f, from their records and logs, and where need be fro
 | A rider's view was opened at the wrong place, since an answer outranked what the last view had seen ([D10](bug-d10-misses-as-moves-coincide.md), fixed). | 55001087, 55001452 |
 | A rider's vehicle jumped again before the new view had written a frame (D10, fixed). | 55002405, 50100673 |
 | A viewer's frame fell due just as its avatar left a hidden vehicle for one in another region. That frame was skipped, and the next came a tick later (D10, fixed). | `2000056002832 --links 120` |
-| A distant player claimed an object just as its avatar jumped and its connection moved. The claim was made only when it was sent again ([D15](bug-d15-claim-waits-for-a-moving-connection.md), open). | 55001413 |
+| A distant player claimed an object just as its avatar jumped and its connection moved. The claim was made only when it was sent again ([D15](bug-d15-claim-waits-for-a-moving-connection.md), fixed). | 55001413 |
 | A near and a distant writer moved one object in and out of sight by turns. Each of the distant one's places was replaced before a frame could show it ([D5](bug-d5-edge-of-sight.md), open). | `112104693 --links internet` |
 
 One more is tied only by its look. In 55002518, a subscriber had an object from outside its area for the 1 ms between two frames that were sent together, as in [D13](bug-d13-parent-outlasts-child-by-a-frame.md). It passes since that was fixed.

@@ -91,6 +91,8 @@ pub struct Opening {
     pub is_chasing: bool,
     /// What a player may be shown. A service may be shown anything.
     pub clearance: Option<Box<Clearance>>,
+    /// The session's earlier connection, if that may still be taking changes. It is sent [`FromView::Reopened`].
+    pub earlier: Option<(ServerId, ViewId)>,
     /// What the client holds.
     pub held: Arc<HeldSet>,
     /// As in [`ToView::Poll`].
@@ -137,7 +139,12 @@ pub enum FromView {
         frames: u64,
         /// What it knows of the avatar.
         avatar: Option<Observation>,
+        /// The server of the connection that had it, and that one's name for it.
+        from: (ServerId, ViewId),
     },
+    /// To a connection whose view was adopted: the session's next view has written its first frame, on the
+    /// server that says so.
+    Reopened,
     /// There is no such view here.
     Unknown,
 }

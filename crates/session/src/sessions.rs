@@ -91,11 +91,14 @@ impl<O: Outlet> Sessions<O> {
     /// A view has something to say. One that no session listens to is closed.
     pub fn handle_view(&mut self, cx: &mut Context, from: (ServerId, ViewId), message: FromView) {
         let id = from.1.connection;
-        let is_sight = matches!(message, FromView::Seen(..));
-        let source = if is_sight { Connection::witness } else { Connection::view };
-        if self.table.get(id).and_then(source) == Some(from) {
+        let is_heard = |it: &Connection<O>| match message {
+            FromView::Seen(..) => it.witness() == Some(from),
+            FromView::Reopened => it.witness().is_some_and(|(_, view)| view == from.1),
+            _ => it.view() == Some(from),
+        };
+        if self.table.get(id).is_some_and(is_heard) {
             self.act_on_session(cx, id, |session, line, cx, shared| {
-                session.hear(message, line, cx, shared)
+                session.hear((from.0, message), line, cx, shared)
             });
         } else if matches!(message, FromView::Frame(..)) {
             self.shared.to_views.push_back((from, ToView::Close));

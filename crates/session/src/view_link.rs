@@ -29,7 +29,8 @@ pub(crate) enum ViewLink {
     Adopting { at: Address },
     /// Frames are coming.
     Live(Live),
-    /// Another connection has adopted the view. This one only takes changes until it is closed.
+    /// Another connection has adopted the view. This one only takes changes until it is closed. For those
+    /// it asks the server that the session's view was last heard `from`, under its own old name for the view.
     Moved { since: Moment, from: Option<Address> },
 }
 

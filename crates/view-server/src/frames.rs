@@ -101,6 +101,7 @@ impl Job {
             view.write_frames(mirror, memory, |header, frame| {
                 self.frames.push((session, FromView::Frame(header, Bytes::copy_from_slice(frame))));
             });
+            self.frames.extend(view.take_earlier().map(|it| (it, FromView::Reopened)));
             let mut missing =
                 Vec::from_iter(self.scratch.drain_parents().map(Query::FormerChildren));
             missing.extend(self.scratch.drain_missing().filter(|_| *is_fed).map(Query::State));

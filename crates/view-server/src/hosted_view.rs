@@ -37,6 +37,8 @@ pub(crate) struct HostedView {
     leaving: Option<Departure>,
     /// Until its first frame: its set, if the mirror knew more of that than the session does.
     resumed: Option<Arc<HeldSet>>,
+    /// Until its first frame: the connection that is to be told of that.
+    earlier: Option<Box<(ServerId, ViewId)>>,
 }
 
 /// What frames are written from.
@@ -95,11 +97,17 @@ impl HostedView {
             is_rationed: false,
             leaving: None,
             resumed,
+            earlier: opening.earlier.map(Box::new),
         }
     }
 
     pub fn session(&self) -> (ServerId, ViewId) {
         self.session
+    }
+
+    /// The session's earlier connection, once, as soon as that may ask here what the avatar sees.
+    pub fn take_earlier(&mut self) -> Option<(ServerId, ViewId)> {
+        self.earlier.take_if(|_| self.frames > 0).map(|it| *it)
     }
 
     pub fn viewer(&self) -> &Viewer {

@@ -188,14 +188,15 @@ impl ViewServer {
             return FromView::Unknown;
         };
         let (frames, avatar) = (view.frames(), self.state.view.observe(view.viewer().avatar()));
-        self.outbox.push_back((view.session(), FromView::Moved { frames }));
+        let from = view.session();
+        self.outbox.push_back((from, FromView::Moved { frames }));
         if session.0 != self.me {
             // That session must have the set in case this server dies, and gets it when the view ends.
             view.stop();
         }
         self.views.rename(now, old, session);
         self.counters.adopted += 1;
-        FromView::Adopted { frames, avatar }
+        FromView::Adopted { frames, avatar, from }
     }
 
     fn close(&mut self, name: Name) {
@@ -526,6 +527,7 @@ mod tests {
             version,
             is_chasing,
             clearance,
+            earlier: None,
             held,
             credit: 12,
             terms,
@@ -587,6 +589,7 @@ mod tests {
                 version,
                 is_chasing: false,
                 clearance: None,
+                earlier: None,
                 held,
                 credit: 12,
                 terms,

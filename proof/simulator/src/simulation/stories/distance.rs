@@ -171,9 +171,8 @@ fn a_rider_that_changes_hidden_vans_across_a_border_loses_no_tick() {
 }
 
 /// One teleport makes its connection move, and the next ends its view while the old server is still
-/// taking its changes. That server can't follow the view, so it can judge no claim.
+/// taking its changes. That server must follow the view, or it can judge no claim.
 #[test]
-#[should_panic(expected = "known issue D15")]
 fn a_distant_players_claims_are_made_in_time_although_it_jumps_as_its_connection_moves() {
     journey::with_luck((2400..2800).step_by(20).collect(), |luck, jumps_ms| {
         let (mut scenario, mut service) = (far_and_calm(luck), Role::default());
@@ -195,6 +194,38 @@ fn a_distant_players_claims_are_made_in_time_although_it_jumps_as_its_connection
         (scenario.roles, scenario.quiet) = (vec![service, player], after_opening(3200));
         let verdict = scenario.run();
         assert!(verdict.harms().iter().all(|it| *it == crate::Harm::MissedDeadline), "{verdict}");
-        assert!(verdict.is_clean(), "known issue D15, with luck {luck}: {verdict}");
+        assert!(verdict.is_clean(), "with luck {luck}: {verdict}");
+    });
+}
+
+/// The old server has no part in the second jump. The pebble is too small to be seen from either place.
+#[test]
+fn and_if_a_service_makes_it_jump_but_it_claims_nothing_that_it_cannot_see() {
+    journey::with_luck((2400..3000).step_by(20).collect(), |luck, jumps_ms| {
+        let (mut scenario, mut service) = (far_and_calm(luck), Role::default());
+        let ([avatar, balloon, pebble], goal) = ([1, 2, 3].map(ObjectId), RegionId(2));
+        let mut player = Role::viewer(OPENING, avatar, spot(RegionId(0), 0));
+        let grant = Grant::new("ada", meridian_access::Role::Player);
+        player.grant = Some(Grant { avatar: Some(avatar), ..grant });
+        player.move_to(after_opening(1500), avatar, spot(RegionId(4), 0));
+        for (id, size_mm) in [(balloon, 100_000), (pebble, 10)] {
+            let control = Control::new(None, true, Version(0));
+            let data = Data::default().with_extras(Extras { control, ..Extras::NONE });
+            let place = spot(RegionId(3), 0);
+            service.submit(OPENING, id, Edit::Create(pose(place, size_mm), data));
+            let control = Some(ControlChange::Claim(Tenure { avatar, term: Version(0) }));
+            let claim = ExtrasPatch { control, ..ExtrasPatch::default() };
+            let lift = Patch { place: Some(Place { z: 1000, ..place }), ..claim.into() };
+            player.submit(after_opening(jumps_ms + 20), id, Edit::Update(lift));
+        }
+        service.move_to(after_opening(jumps_ms), avatar, spot(goal, 0));
+        (scenario.roles, scenario.quiet) = (vec![service, player], after_opening(3400));
+        let mut simulation = Simulation::new(&scenario);
+        simulation.open();
+        simulation.play_until(scenario.quiet + Duration::from_millis(200));
+        let version = |id| simulation.commits.stock.object(id).unwrap().version.0;
+        assert_eq!([balloon, pebble].map(version), [2, 1], "with luck {luck}");
+        let verdict = simulation.finish();
+        assert!(verdict.is_clean(), "with luck {luck}: {verdict}");
     });
 }
