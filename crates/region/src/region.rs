@@ -309,6 +309,11 @@ impl Region {
         self.forest.get(id).map(|record| record.body.is_some())
     }
 
+    /// Whether `parent` lacks word of a `child` that has set out for another parent, if its record is here.
+    pub fn awaits_word_of(&self, parent: ObjectId, child: ObjectId) -> Option<bool> {
+        Some(self.forest.get(parent)?.absences().any(|(ticket, _)| ticket.child == child))
+    }
+
     /// Where a record that isn't here was last known to go, and at which version.
     pub fn trail(&self, id: ObjectId) -> Option<(RegionId, Version)> {
         let hint = self.exchange.whereabouts().hint(id).filter(|hint| hint.region != self.id);

@@ -102,7 +102,7 @@ impl Commits {
                     stock.note_census(now, owner);
                 }
                 stock.censuses.note_entry(now, owner);
-                stock.excursions.end_entry();
+                stock.excursions.end_entry(now, owner);
             }
             Event::Leading { region, .. } => _ = self.reviving.remove(&region),
             _ => {}

@@ -7,10 +7,10 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use meridian_region::{Departure, Transition};
+use meridian_region::{Departure, Region, Transition};
 use meridian_world::{Moment, ObjectId, RegionId, Stamp, timing};
 
-/// If the word of an excursion's end is lost, the old parent has asked by then.
+/// If the word of an excursion's end is lost, the old parent has it once all regions have run for so long.
 const WORD_TIME: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
@@ -24,19 +24,20 @@ pub(super) struct Excursions {
     away: BTreeMap<ObjectId, Excursion>,
     /// Those whose excursions this entry has ended, if they were on any.
     landed: Vec<ObjectId>,
-    /// Each object's last one, for as long as its old parent may not know how that has ended.
-    routes: BTreeMap<ObjectId, Route>,
+    /// By the parent that was left, and the object. Each is kept until the parent must have heard of its end.
+    words: BTreeMap<(ObjectId, ObjectId), Word>,
+    /// When a server last knew of no owner for some region.
+    pub troubled_at: Moment,
     /// How many have ended, and how many of those after their ancestors had gone on.
     pub ended: u64,
     pub ended_late: u64,
 }
 
-pub(super) struct Route {
-    /// The one that was left.
-    pub parent: ObjectId,
-    /// Those that the object was sent to.
-    pub regions: Vec<RegionId>,
+/// When an excursion ended, and when the old parent's region committed the word of that.
+#[derive(Default)]
+struct Word {
     ended_at: Option<Moment>,
+    heard_at: Option<Moment>,
 }
 
 #[derive(Clone, Copy)]
@@ -52,9 +53,9 @@ impl Excursions {
         self.entry = Some(stamp).filter(|it| it > newest);
         *newest = stamp.max(*newest);
         self.with_roots.clear();
-        self.routes.retain(|id, route| {
-            let is_heard = route.regions.last() == Some(&region) && !self.away.contains_key(id);
-            !is_heard || now - *route.ended_at.get_or_insert(now) < WORD_TIME
+        self.words.retain(|(_, id), word| {
+            self.away.contains_key(id)
+                || now - self.troubled_at.max(*word.ended_at.get_or_insert(now)) < WORD_TIME
         });
         let has_lapsed =
             |it: &&mut Excursion| age_us(it, stamp) > timing::EXCURSION_HOLD.as_micros();
@@ -81,10 +82,8 @@ impl Excursions {
                     self.away.remove(&step.id);
                 }
                 if !self.away.contains_key(&step.id) {
-                    let route = |parent| Route { parent, regions: Vec::new(), ended_at: None };
-                    self.routes.extend(parent.map(|parent| (step.id, route(parent))));
+                    self.words.extend(parent.map(|parent| ((parent, step.id), Word::default())));
                 }
-                self.routes.entry(step.id).and_modify(|route| route.regions.push(it.target));
                 self.away.entry(step.id).or_insert(Excursion { began, lapsed_at: None });
             }
             departure => {
@@ -94,11 +93,20 @@ impl Excursions {
         }
     }
 
-    pub fn routes(&self) -> &BTreeMap<ObjectId, Route> {
-        &self.routes
+    /// Each parent that has lacked the word of a child at any time since `then`, and that child.
+    pub fn unheard_since(&self, then: Moment) -> impl Iterator<Item = (ObjectId, ObjectId)> {
+        let unheard =
+            self.words.iter().filter(move |(_, it)| it.heard_at.is_none_or(|at| at >= then));
+        unheard.map(|(pair, _)| *pair)
     }
 
-    pub fn end_entry(&mut self) {
+    /// The entry has been applied to this `region`.
+    pub fn end_entry(&mut self, now: Moment, region: &Region) {
+        for (&(parent, child), word) in self.words.iter_mut().filter(|_| self.entry.is_some()) {
+            if let Some(awaits) = region.awaits_word_of(parent, child) {
+                word.heard_at = (!awaits).then(|| word.heard_at.unwrap_or(now));
+            }
+        }
         for excursion in self.landed.drain(..).filter_map(|id| self.away.remove(&id)) {
             self.ended += 1;
             self.ended_late += u64::from(excursion.lapsed_at.is_some());

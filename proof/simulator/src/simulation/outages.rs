@@ -90,6 +90,7 @@ impl Simulation<'_> {
                     ownerless_since.remove(&(server, region));
                 } else {
                     let since = *ownerless_since.entry((server, region)).or_insert(now);
+                    self.commits.stock.excursions.troubled_at = now;
                     let has_stopped = now - since + UNNOTICED >= REGION_STOPPED_AFTER;
                     stopped.extend(has_stopped.then_some((server, region)));
                 }
@@ -150,13 +151,12 @@ impl Simulation<'_> {
             }
         }
         let stock = &self.commits.stock;
-        for (&child, route) in stock.excursions.routes() {
-            let above = successors(Some(route.parent), |&it| stock.object(it)?.data.parent());
+        for (parent, child) in stock.excursions.unheard_since(refused.at) {
+            let above = successors(Some(parent), |&it| stock.object(it)?.data.parent());
             if may_delete_or_hide(&refused.change)
                 && above.take(MAX_GROUP_DEPTH).any(|it| it == refused.change.id)
             {
-                ids.extend([child, route.parent]);
-                regions.extend(&route.regions);
+                ids.insert(child);
             }
         }
         let visited = |id: &ObjectId| self.commits.stock.visits.regions_since(*id, Moment(since));

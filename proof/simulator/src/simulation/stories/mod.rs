@@ -11,6 +11,7 @@ mod former_children;
 mod forwarders;
 mod handoff;
 mod journey;
+mod lost_words;
 mod overload;
 mod recoveries;
 mod retry_limit;

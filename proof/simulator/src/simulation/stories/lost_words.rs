@@ -1,0 +1,126 @@
+//! A crate has gone from a bus to a ship in another region, and the word of that is lost. The bus can't be
+//! deleted without that word, but the deletion is refused only if the crate is in a region that has stopped.
+
+use rayon::prelude::*;
+
+use super::*;
+
+const STOPS_MS: u64 = 2000;
+const FAILS_MS: u64 = STOPS_MS + 4000;
+/// The bus's region has stopped waiting for the crate by then.
+const DELETION_MS: u64 = FAILS_MS + 8000;
+const SERVERS: usize = 9;
+const STOPPED: RegionId = RegionId(3);
+
+/// Why the bus's region can't get the word by itself when the deletion comes.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Obstacle {
+    /// The answer to its question goes by way of the bus's home, which has stopped.
+    HomeOfBus,
+    /// The bus has gone on to a region that knows nothing of the crate, whose home has stopped.
+    HomeOfCrate,
+    /// The ship's region is slow, and the stopped one has nothing to do with either.
+    SlowPort,
+    /// The ship's region has stopped too.
+    StoppedPort,
+}
+
+/// The owner of the ship's region is killed `early_ms` after the crate is sent. The bus is then deleted so many
+/// `times` at once. Returns how many of those were refused, and whether the word was missing before.
+fn delete_the_bus(obstacle: Obstacle, early_ms: u64, times: u64) -> (u64, bool) {
+    let mut scenario = Scenario::strip(12, SERVERS, 0);
+    // Regions ask after absent children at their roll calls, which are then far apart.
+    scenario.world.avatar_grace_ms = 600_000;
+    let (placement, land) = (scenario.placement(), scenario.world.land);
+    let victims = &placement[STOPPED.index()][..2];
+    let losses = |it: RegionId, dead: &[usize]| {
+        placement[it.index()].iter().filter(|server| dead.contains(server)).count()
+    };
+    let port = land.regions().find(|&it| losses(it, victims) == 0).unwrap();
+    let (crew, is_stopped) = (&placement[port.index()], obstacle == Obstacle::StoppedPort);
+    let (killed, for_s) = match obstacle {
+        Obstacle::HomeOfBus | Obstacle::SlowPort => (&crew[..1], 2),
+        // The bus's region asks after the crate until the bus leaves, and must get no answer.
+        Obstacle::HomeOfCrate => (&crew[..2], 4),
+        Obstacle::StoppedPort => (&crew[..2], 14),
+    };
+    let dead = if is_stopped { killed.to_vec() } else { [victims, killed].concat() };
+    let mut running = land.regions().filter(|&it| it != port && losses(it, &dead) < 2);
+    let (depot, yard) = (running.next().unwrap(), running.next().unwrap());
+
+    let home = |it| if obstacle == it { STOPPED } else { depot };
+    let homes = [port, home(Obstacle::HomeOfBus), home(Obstacle::HomeOfCrate)];
+    let [ship, bus, cargo] = [0, 1, 2].map(|n| scenario.ids_of(homes[n]).nth(n).unwrap());
+    let entrance = (0..SERVERS).find(|it| !dead.contains(it) && !crew.contains(it));
+    let mut writer = Role { entrance, ..Role::default() };
+    for (id, region) in [(ship, port), (bus, depot), (cargo, depot)] {
+        writer.create(after_opening(0), id, spot(region, 0), 100);
+    }
+    writer.submit(after_opening(1000), cargo, Edit::Update(Patch::attach(bus)));
+    writer.move_to(after_opening(FAILS_MS - 200), ship, spot(port, 1));
+    let aboard = Patch::attach_at(ship, Default::default(), Default::default());
+    writer.submit(after_opening(FAILS_MS - early_ms), cargo, Edit::Update(aboard));
+    if obstacle == Obstacle::HomeOfCrate {
+        writer.move_to(after_opening(FAILS_MS + 1000), bus, spot(yard, 0));
+    }
+    (0..times).for_each(|_| writer.submit(after_opening(DELETION_MS), bus, Edit::Delete));
+    scenario.roles = vec![writer];
+
+    let seconds = Duration::from_secs;
+    scenario.strike(Blow::Kill, killed, after_opening(FAILS_MS), seconds(for_s));
+    if obstacle == Obstacle::SlowPort {
+        let fault = Fault::SlowDisk { servers: crew.clone(), most_fsync_ms: 400 };
+        scenario.faults.push((after_opening(DELETION_MS - 500)..after_opening(18_000), fault));
+    }
+    if !is_stopped {
+        scenario.strike(Blow::Kill, victims, after_opening(STOPS_MS), seconds(18));
+    }
+    scenario.quiet = scenario.healed;
+
+    let mut simulation = Simulation::new(&scenario);
+    simulation.open();
+    simulation.play_until(after_opening(DELETION_MS - 1));
+    let was_missing = simulation.commits.stock.excursions.unheard_since(after_opening(DELETION_MS));
+    let was_missing = was_missing.count() > 0;
+    let patience_ms = if obstacle == Obstacle::SlowPort { 3000 } else { 1000 };
+    simulation.play_until(after_opening(DELETION_MS + patience_ms));
+    // If the ship's region has stopped, the crate's own change waits for it.
+    let waiting = simulation.counters(entrance.unwrap()).gateway.waiting;
+    assert!(waiting <= is_stopped.into(), "{obstacle:?}, {early_ms} ms: {waiting} changes wait");
+    let verdict = simulation.finish();
+    let refused = verdict.coverage.get("changes refused by a stopped region").copied();
+    assert!(
+        verdict.harms().iter().all(|it| *it == crate::Harm::MissedDeadline),
+        "{obstacle:?}, {early_ms} ms: {verdict}"
+    );
+    (refused.unwrap_or(0), was_missing)
+}
+
+/// Tries each step at which the owner can die, of which some must lose the word.
+fn check(obstacle: Obstacle, times: u64, refused_if_lost: u64) {
+    let outcomes = Vec::from_iter((0..48).step_by(2)).into_par_iter();
+    let outcomes: Vec<_> = outcomes.map(|ms| delete_the_bus(obstacle, ms, times)).collect();
+    assert!(outcomes.iter().any(|(_, was_lost)| *was_lost), "the word was never lost");
+    let is_right = |&(refused, was_lost)| refused == if was_lost { refused_if_lost } else { 0 };
+    assert!(outcomes.iter().all(is_right), "refusals, and whether the word was lost: {outcomes:?}");
+}
+
+#[test]
+fn a_bus_is_deleted_although_a_region_has_stopped_that_its_crate_never_went_to() {
+    check(Obstacle::SlowPort, 1, 0);
+}
+
+#[test]
+fn and_although_its_own_home_has_stopped() {
+    check(Obstacle::HomeOfBus, 1, 0);
+}
+
+#[test]
+fn and_although_the_home_of_its_crate_has_stopped() {
+    check(Obstacle::HomeOfCrate, 1, 0);
+}
+
+#[test]
+fn but_twenty_deletions_are_refused_within_a_second_if_the_crate_is_in_a_stopped_region() {
+    check(Obstacle::StoppedPort, 20, 20);
+}
