@@ -367,7 +367,7 @@ fn no_search_ends_in_a_refusal_while_a_region_that_it_missed_may_only_be_electin
     stage.submit(2, PARENT, Edit::Create(Pose::default(), Data::default()));
     stage.submit(3, sought, Edit::Delete);
     assert_eq!(refused_in(&mut stage, timing::REGION_STOPPED_AFTER), [2]);
-    assert_eq!(refused_in(&mut stage, timing::SEARCH_ROUND), [3]);
+    assert_eq!(refused_in(&mut stage, timing::LONGEST_SURVEY), [3]);
 }
 
 /// So it does if it makes a majority only with a server that keeps pausing.

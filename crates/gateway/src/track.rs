@@ -6,14 +6,14 @@
 
 use std::time::Duration;
 
-use meridian_region::{Answer, Batch, Lead, Operation, Replaced, Request};
+use meridian_region::{Answer, Batch, Lead, Operation, Replaced, Request, Trace};
 use meridian_world::{
     Edit, Land, Moment, ObjectId, Place, Refusal, RegionId, Stamp, Version, timing,
 };
 use smallvec::SmallVec;
 
 use crate::{
-    detour::{Clues, Detour, Stop},
+    detour::{Detour, Outlook, Stop},
     gateway::{Clients, Sighting},
     writers::{Handoff, Writer},
 };
@@ -132,6 +132,17 @@ impl Pending {
         !self.is_in_doubt && matches!(self.operation, Operation::Change(_))
     }
 
+    /// Whether it is a change that the gateway can't refuse, since a copy of it may have been made.
+    pub(crate) fn may_have_happened(&self) -> bool {
+        self.is_in_doubt && matches!(self.operation, Operation::Change(_))
+    }
+
+    /// Whether it is a read or a scan.
+    pub(crate) fn is_read(&self) -> bool {
+        use Operation::{Read, ReadWithRevocations, Scan};
+        matches!(self.operation, Read(_) | ReadWithRevocations(_) | Scan)
+    }
+
     /// How much it carries besides its few fixed fields.
     pub(crate) fn carried_bytes(&self) -> usize {
         if let Operation::Change(it) = &self.operation { it.change.edit.carried_bytes() } else { 0 }
@@ -147,12 +158,6 @@ impl Pending {
         let Operation::Change(it) = &self.operation else { return None };
         let Edit::Update(patch) = &it.change.edit else { return None };
         patch.place
-    }
-
-    /// The place in the world that it gives its object.
-    fn place(&self) -> Option<Place> {
-        let Operation::Change(it) = &self.operation else { return None };
-        it.change.edit.place()
     }
 
     /// The parent that it names, and what is known of where that is.
@@ -254,37 +259,56 @@ impl Track {
     }
 
     /// Where else to look for its object, or for the parent that it seeks, since its region has no owner.
-    /// Unless it `may_tour`, it goes only where a clue points.
     pub fn look_elsewhere(
         &mut self,
         writer: &mut Writer,
-        now: Moment,
+        outlook: Outlook,
         land: &Land,
-        may_tour: bool,
         clients: &impl Clients,
     ) -> Stop {
-        let clues = match (self.sought(), self.subject) {
-            (_, Subject::Region(_)) => return Stop::Nowhere,
-            (Some(id), _) => Clues { id, places: SmallVec::new(), may_be_anywhere: true },
-            (None, Subject::Object(id)) if !self.may_be_anywhere(land, clients) => {
-                Clues { id, places: SmallVec::new(), may_be_anywhere: false }
-            }
-            (None, Subject::Object(id)) => {
-                let ends = self.queue.first().into_iter().chain(self.queue.last());
-                let places = ends.filter_map(Pending::place).filter(|&it| land.contains(it));
-                Clues { id, places: places.collect(), may_be_anywhere: true }
-            }
-        };
-        let detour =
-            writer.detours.entry(self.subject).or_insert_with(|| Detour::new(now, self.region));
-        let stop = detour.next(now, land, &clues, may_tour, clients);
-        if let Stop::Likely(region) | Stop::Unlikely(region) = stop {
-            (self.region, self.is_told) = (region, false);
-            let needs_probe =
-                self.sought().is_none() && self.queue.iter().any(Pending::is_refusable_change);
-            self.errand = needs_probe.then_some(Errand::Probe);
+        let may_be_anywhere = self.may_be_anywhere(land, clients);
+        let Some(detour) = self.detour(writer, land) else { return Stop::Nowhere };
+        let stop = detour.next(outlook, may_be_anywhere, clients);
+        if let Stop::Likely(region) = stop {
+            self.try_region(region);
         }
         stop
+    }
+
+    /// Its search, which begins now if it has none. A scan has nothing to search for.
+    pub fn detour<'a>(&mut self, writer: &'a mut Writer, land: &Land) -> Option<&'a mut Detour> {
+        let Subject::Object(own) = self.subject else { return None };
+        let id = self.sought().unwrap_or(own);
+        let fresh = || Detour::new(self.region, id, land);
+        let detour = writer.detours.entry(self.subject).or_insert_with(fresh);
+        if !detour.is_for(id) {
+            *detour = fresh();
+        }
+        Some(detour)
+    }
+
+    fn try_region(&mut self, region: RegionId) {
+        (self.region, self.is_told) = (region, false);
+        let needs_probe =
+            self.sought().is_none() && self.queue.iter().any(Pending::is_refusable_change);
+        self.errand = needs_probe.then_some(Errand::Probe);
+    }
+
+    /// Takes the newest `trace` that a survey has found of what it seeks.
+    pub fn follow(&mut self, writer: &mut Writer, trace: Option<Trace>, clients: &impl Clients) {
+        if let Some(Trace::Held(region)) = trace {
+            (self.region, self.is_told, self.errand) = (region, true, None);
+            writer.end_detour(self.subject);
+        } else if let Some(detour) = writer.detours.get_mut(&self.subject)
+            && let Some(region) = detour.follow(trace, clients)
+        {
+            self.try_region(region);
+        }
+    }
+
+    /// Whether the gateway can refuse any of its operations, or give up the search for a parent.
+    pub fn has_refusable(&mut self) -> bool {
+        self.sought().is_some() || !self.queue.iter().rev().all(Pending::may_have_happened)
     }
 
     pub fn is_probing(&self) -> bool {

@@ -652,6 +652,7 @@ impl Host {
                 self.rush(region, command, quarry)
             }
             Message::Host(ForHost::Search(region, search)) => self.search(region, search),
+            Message::Host(ForHost::Survey(survey)) => self.answer_survey(from, &survey),
             Message::Host(ForHost::Tallies(tallies)) => self.check_tallies(tallies),
             Message::Host(ForHost::OutOfStep { last_recovery }) => {
                 self.stop_until_recovered(last_recovery)

@@ -9,7 +9,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use meridian_world::{Land, RegionId, Stamp};
+use meridian_world::{Land, ObjectId, RegionId, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -21,6 +21,8 @@ use crate::{
 
 /// Keeps a backlog from becoming one huge log entry at the target.
 const MAX_SHIPMENT_RECORDS: usize = 4096;
+/// A longer backlog is not searched for one record.
+const MAX_SEARCHED_RECORDS: usize = 256;
 
 /// What became of a shipment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -123,6 +125,14 @@ impl Outbox {
 
     pub fn census_notes(&self) -> usize {
         self.census_notes
+    }
+
+    /// False only if `target` has confirmed every handoff of the id's record.
+    pub fn may_hold(&self, target: RegionId, id: ObjectId) -> bool {
+        let Some(waiting) = self.waiting.get(&target) else { return false };
+        let mut records = waiting.iter().flat_map(Handoff::records).enumerate();
+        waiting.len() > MAX_SEARCHED_RECORDS
+            || records.any(|(nth, (held, _))| held == id || nth == MAX_SEARCHED_RECORDS)
     }
 
     pub fn has_hints_for(&self, target: RegionId) -> bool {

@@ -4,7 +4,7 @@ use meridian_world::{Bounds, Land, Object, ObjectId, RegionId, Stamp, Version};
 use serde::Deserialize;
 
 use crate::{
-    AbsenceCheck, Affected, Command, Contents, Effects, Entry, HolderCheck, Shipment, Tally,
+    AbsenceCheck, Affected, Command, Contents, Effects, Entry, HolderCheck, Shipment, Tally, Trace,
     Transition, WriterId, append,
     arrival::{Arrivals, Duplicates},
     batch_reader::BatchReader,
@@ -313,6 +313,15 @@ impl Region {
     pub fn trail(&self, id: ObjectId) -> Option<(RegionId, Version)> {
         let hint = self.exchange.whereabouts().hint(id).filter(|hint| hint.region != self.id);
         hint.map(|hint| (hint.region, hint.version))
+    }
+
+    /// What it knows of where an id's record is.
+    pub(crate) fn trace(&self, id: ObjectId) -> Option<Trace> {
+        if self.forest.has(id) {
+            return Some(Trace::Held(self.id));
+        }
+        let (to, progress) = self.trail(id)?;
+        Some(Trace::Sent { progress, to, is_under_way: self.exchange.outbox().may_hold(to, id) })
     }
 
     /// How many records it has, and pointers to records that are elsewhere.

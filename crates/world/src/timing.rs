@@ -69,9 +69,9 @@ pub const RECOVERY: Duration = ms(5000);
 pub const FEED_STOPPED_AFTER: Duration = RECOVERY.saturating_sub(ms(500));
 /// Few failovers take longer. A request that has waited for one looks for its object in other regions.
 pub const SEARCH_AFTER: Duration = ms(1500);
-/// A round of that search lasts at most this long, which is enough for 150 regions.
-pub const SEARCH_ROUND: Duration = ms(3000);
-/// The pause between two rounds. A new request waits it out before it can be refused.
+/// A survey of the running regions that has not had all its answers by then is made afresh.
+pub const LONGEST_SURVEY: Duration = ms(3000);
+/// The first pause between two rounds of a search. A request that can be refused doesn't wait it out.
 pub const SEARCH_AGAIN_AFTER: Duration = ms(500);
 /// A region with no owner for longer than any failover takes has lost its majority.
 pub const REGION_STOPPED_AFTER: Duration = RECOVERY;
@@ -186,7 +186,7 @@ const _: () = {
         REGION_STOPPED_AFTER,
     ]);
     // Running regions are searched before a request is refused.
-    rising(&[SEARCH_AGAIN_AFTER, SEARCH_AFTER, SEARCH_ROUND, REGION_STOPPED_AFTER]);
+    rising(&[SEARCH_AGAIN_AFTER, SEARCH_AFTER, LONGEST_SURVEY, REGION_STOPPED_AFTER]);
     rising(&[FIRST_HANDOFF_PATIENCE, LAST_HANDOFF_PATIENCE, RECOVERY]);
     // No excursion is judged by ancestors that have moved on, and no wait for one outlasts its fault.
     rising(&[EXCURSION_TIME, EXCURSION_HOLD, RECOVERY]);

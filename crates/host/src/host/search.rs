@@ -1,10 +1,10 @@
-//! Finding a parent for a gateway, without a commit at each region on the way.
+//! Finding a parent or a lost object for a gateway, without a commit at each region on the way.
 //!
 //! A gateway needs only a lead, which the parent's region checks when the child gets there. So each
 //! owner answers from what it has applied, which may be out of date. Only the word that there is no such
 //! object must be true, and that still comes from the log.
 
-use meridian_region::{Answer, Batch, Command, Operation, Request, WriterId};
+use meridian_region::{Answer, Batch, Command, Operation, Request, Survey, WriterId};
 use meridian_world::{ObjectId, RegionId, ServerId, Stamp, Version};
 use serde::{Deserialize, Serialize};
 
@@ -46,6 +46,13 @@ impl Search {
 }
 
 impl Host {
+    /// Leaves out any region that may have a newer owner. The gateway then asks again.
+    pub(super) fn answer_survey(&mut self, gateway: ServerId, survey: &Survey) {
+        let regions = self.owned_regions().filter(|it| self.replicas.holds_lease(it.id()));
+        let findings = survey.answer(&Vec::from_iter(regions));
+        self.send(gateway, Message::Front(ForFront::Findings(findings)));
+    }
+
     pub(super) fn search(&mut self, here: RegionId, search: Search) {
         let region = self.regions.get(&here).filter(|_| self.owned.contains_key(&here));
         let home = self.map.world.land.home_of(search.id);

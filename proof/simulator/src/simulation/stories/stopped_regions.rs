@@ -120,9 +120,8 @@ fn waiting_too_long(mut outage: Outage, roles: Vec<Role>, ms: u64) -> usize {
     outage.waiting(&simulation)
 }
 
-/// Nothing points to its region, so the running ones are asked in turn.
+/// Nothing points to its region, so all the running ones must be asked.
 #[test]
-#[should_panic(expected = "known issue D14")]
 fn and_it_is_found_in_time_although_the_world_has_forty_regions() {
     let outage = Outage::in_strip_of(40, Blow::Kill, 0);
     let (id, farthest) = (outage.scenario.ids_of(outage.stopped).next(), outage.running.last());
@@ -131,7 +130,7 @@ fn and_it_is_found_in_time_although_the_world_has_forty_regions() {
     let mut roles = Vec::from_iter(outage.survivors.iter().map(|&it| through(it)));
     roles.iter_mut().for_each(|it| it.submit(after_opening(LATER_MS), id, resize()));
     roles.push(maker);
-    assert_eq!(waiting_too_long(outage, roles, LATER_MS), 0, "known issue D14");
+    assert_eq!(waiting_too_long(outage, roles, LATER_MS), 0);
 }
 
 /// The first writer is told that it is on its way, but the second has it back before it can leave.
