@@ -6,6 +6,7 @@
 mod connection_id;
 mod detour;
 mod gateway;
+mod inquiry;
 mod surveys;
 #[cfg(test)]
 mod tests;

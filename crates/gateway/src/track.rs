@@ -15,6 +15,7 @@ use smallvec::SmallVec;
 use crate::{
     detour::{Detour, Outlook, Stop},
     gateway::{Clients, Sighting},
+    inquiry::Inquiry,
     writers::{Handoff, Writer},
 };
 
@@ -187,6 +188,8 @@ pub(crate) struct Track {
     /// The same for the region that it goes back to after a search.
     pub was_told: bool,
     pub errand: Option<Errand>,
+    /// The search for a child that its first change needs word of, or the last one if that was in vain.
+    pub inquiry: Option<Box<Inquiry>>,
     /// Whether another writer moves the object too, and the newest version that it was followed to.
     pub is_contested: bool,
     pub chased: Version,
@@ -205,6 +208,7 @@ impl Track {
             is_told: false,
             was_told: false,
             errand: None,
+            inquiry: None,
             is_contested: false,
             chased: Version(0),
             queue: SmallVec::new(),
@@ -348,7 +352,10 @@ impl Track {
         writer: &Writer,
         clock: Stamp,
     ) -> usize {
-        if let Some(id) = self.sought() {
+        if let Some(child) = self.sought_child() {
+            requests.push(Request::new(writer.id, Operation::Read(child)));
+            return 1;
+        } else if let Some(id) = self.sought() {
             let search =
                 match (timing::STEP * self.queue[0].summons_steps.into()).as_millis() as u32 {
                     0 => Operation::Locate(id),
@@ -385,9 +392,27 @@ impl Track {
         }
     }
 
-    /// The parent that its first change waits for. Meanwhile it carries only a read of that.
+    /// The absent child that its first change waits for.
+    #[inline]
+    pub fn sought_child(&self) -> Option<ObjectId> {
+        self.inquiry.as_ref()?.sought()
+    }
+
+    /// Ends the search for that child, which has led to the `stopped` region, and goes back to its own object.
+    pub fn give_up_inquiry(&mut self, writer: &mut Writer, stopped: RegionId) {
+        let Some(inquiry) = &mut self.inquiry else { return };
+        let last = self.queue.iter().rfind(|it| matches!(it.operation, Operation::Change(_)));
+        inquiry.give_up(stopped, last.map_or(0, |it| it.number));
+        (self.region, self.is_told) = (inquiry.origin, true);
+        writer.end_detour(self.subject);
+    }
+
+    /// The child or the parent that its first change waits for. Meanwhile it carries only a read of that.
     #[inline]
     pub fn sought(&mut self) -> Option<ObjectId> {
+        if let Some(child) = self.sought_child() {
+            return Some(child);
+        }
         let (parent, lead) = self.queue.first_mut()?.parent()?;
         matches!(lead, Lead::SoughtFor(_)).then_some(parent)
     }

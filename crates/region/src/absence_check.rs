@@ -18,6 +18,27 @@ use crate::{
 /// Either object may be on the move.
 const HOPS: u8 = 16;
 
+/// One departure of one child from one parent, which has yet to hear how that has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Absentee {
+    pub(crate) parent: ObjectId,
+    pub(crate) ticket: Ticket,
+}
+
+impl Absentee {
+    /// The object that has set out.
+    pub fn child(self) -> ObjectId {
+        self.ticket.child
+    }
+
+    /// Tells the parent that the excursion is over. That is true once any region's log has served a read of the child
+    /// which was sent after the child had set out.
+    pub fn word(self) -> Command {
+        let news = FormerChildren::default();
+        Command::CheckAbsence(AbsenceCheck::answer(self.parent, self.ticket, news))
+    }
+}
+
 /// The question whether a child's excursion is over, or the answer that it is.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct AbsenceCheck {

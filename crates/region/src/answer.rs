@@ -5,7 +5,7 @@ use meridian_world::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Cursor, FormerChild, Merged, Page};
+use crate::{Absentee, Cursor, FormerChild, Merged, Page};
 
 /// A region's reply to one [`Request`](crate::Request).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,9 +42,9 @@ pub enum Answer {
     FormerChildren(Box<ChildNews>),
     /// The region that seems to have an object, or to be about to. Only a host gives it.
     Located(RegionId),
-    /// Nothing was done, since the change needs word of a child that has been absent for seconds. Ask again, with
-    /// a veto if a region has stopped.
-    ChildOverdue,
+    /// Nothing was done, since the change needs word of this child, which has been absent for seconds. Look for the
+    /// child, and ask again: after [the word](Absentee::word) if it is found, and with a veto if its region has stopped.
+    ChildOverdue(Box<Absentee>),
 }
 
 /// What one object knows of those that have left it.
@@ -106,7 +106,7 @@ impl Answer {
             Self::Read(Some(found)) => found.world.fits(land) && land.contains(found.bounds.place),
             Self::Touched(Err(_)) | Self::Unmet | Self::Read(None) | Self::Scanned(_) => true,
             Self::Unavailable | Self::Seek(_) | Self::ReadWithRevocations(_) => true,
-            Self::ChildOverdue => true,
+            Self::ChildOverdue(_) => true,
         }
     }
 }

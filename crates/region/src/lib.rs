@@ -79,7 +79,7 @@ mod tally;
 mod toll;
 mod whereabouts;
 
-pub use absence_check::AbsenceCheck;
+pub use absence_check::{AbsenceCheck, Absentee};
 pub use answer::{Answer, ChildNews, Contents, Found};
 #[cfg(feature = "planted-bugs")]
 pub use bug::Bug;

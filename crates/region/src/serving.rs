@@ -203,7 +203,7 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
     }
 
     fn note_if_deferred(&mut self, attempt: Attempt, answer: Answer) -> Answer {
-        if matches!(answer, Answer::Seek(_) | Answer::ChildOverdue)
+        if matches!(answer, Answer::Seek(_) | Answer::ChildOverdue(_))
             || answer == Answer::Elsewhere(self.commit.here)
         {
             let (writer, id) = (attempt.writer, attempt.id());

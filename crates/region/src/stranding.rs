@@ -10,7 +10,7 @@ use std::time::Duration;
 use meridian_world::{ObjectId, timing};
 
 use crate::{
-    Answer, Effects,
+    Absentee, Answer, Effects,
     absence::Absent,
     commit::Commit,
     hold,
@@ -46,18 +46,19 @@ pub(crate) fn awaited(commit: &Commit<impl Effects>, id: ObjectId, permit: &Perm
     if is_grave { absent_under(commit, id) } else { Absent::new() }
 }
 
-/// Asks after the `awaited` children, and answers the change. Only its gateway knows whether any region has
-/// stopped, so that decides when to give up.
+/// Asks after the `awaited` children, and answers the change. Only its gateway can find out whether a child is in a
+/// stopped region, so that decides when to give up.
 pub(crate) fn put_off(commit: &mut Commit<impl Effects>, id: ObjectId, awaited: Absent) -> Answer {
     let absences = awaited.iter().filter_map(|&(parent, it)| commit.forest[parent].absence(it));
     let ends =
         absences.map(|it| hold::after(it.began, timing::EXCURSION_HOLD + LONG_INQUIRY)).min();
     let inquiry = if ends < Some(commit.stamp) { SHORT_INQUIRY } else { LONG_INQUIRY };
-    match hold::wait_for(commit, awaited)
-        || hold::is_inquiring(commit, id, inquiry.as_millis() as u32)
-    {
-        true => Answer::Elsewhere(commit.here),
-        false => Answer::ChildOverdue,
+    let first = awaited.first().map(|&(parent, ticket)| Absentee { parent, ticket });
+    let waits = hold::wait_for(commit, awaited)
+        || hold::is_inquiring(commit, id, inquiry.as_millis() as u32);
+    match first {
+        Some(absentee) if !waits => Answer::ChildOverdue(Box::new(absentee)),
+        _ => Answer::Elsewhere(commit.here),
     }
 }
 

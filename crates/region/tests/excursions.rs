@@ -141,6 +141,11 @@ fn patiently(stage: &mut Stage, id: u64, edit: Edit) -> Answer {
     }
 }
 
+/// The child that an answer names as overdue.
+fn overdue(answer: Answer) -> Option<u64> {
+    if let Answer::ChildOverdue(it) = answer { Some(it.child().0) } else { None }
+}
+
 #[test]
 fn no_ancestor_is_deleted_or_takes_the_crate_to_another_layer_until_its_fate_is_known() {
     let [bus, cargo, ship, train, ferry] = ids();
@@ -154,7 +159,7 @@ fn no_ancestor_is_deleted_or_takes_the_crate_to_another_layer_until_its_fate_is_
         stage.edit(ferry, create_in(B)).unwrap();
         stage.edit(ferry, extras(|it| it.layer = Some(ROOM))).unwrap();
         stranded(&mut stage, cargo, ship);
-        assert_eq!(patiently(&mut stage, id, edit.clone()), Answer::ChildOverdue);
+        assert_eq!(overdue(patiently(&mut stage, id, edit.clone())), Some(cargo));
         for harmless in [extras(|it| it.layer = Some(Layer::PUBLIC)), attach(CART), move_to(HOME)] {
             assert_eq!(outcome(patiently(&mut stage.clone(), train, harmless)), Ok(()));
         }
@@ -168,10 +173,9 @@ fn later_in_the_outage_such_a_change_holds_up_its_writers_next_only_for_a_moment
     let (mut stage, [bus, cargo, ship]) = harbour();
     stranded(&mut stage, cargo, ship);
     pass_time(&mut stage.regions, timing::REGION_STOPPED_AFTER);
-    for answer in [Answer::Elsewhere(B), Answer::ChildOverdue] {
-        assert_eq!(without_port(&mut stage, bus, Edit::Delete), answer);
-        elapse(&mut stage.regions[B.index()], 100);
-    }
+    assert_eq!(without_port(&mut stage, bus, Edit::Delete), Answer::Elsewhere(B));
+    elapse(&mut stage.regions[B.index()], 100);
+    assert_eq!(overdue(without_port(&mut stage, bus, Edit::Delete)), Some(cargo));
 }
 
 #[test]
@@ -186,7 +190,7 @@ fn nor_by_boarding_a_hidden_ferry_in_another_region() {
         commit(&mut stage.regions[B.index()], &batch(writer, [boarding]));
         hand_off_without_port(&mut stage);
         if layer == ROOM {
-            assert_eq!(patiently(&mut stage, bus, attach(ferry)), Answer::ChildOverdue);
+            assert_eq!(overdue(patiently(&mut stage, bus, attach(ferry))), Some(cargo));
             settle(&mut stage.regions);
             stage.edit(bus, attach(ferry)).unwrap();
         }
@@ -258,7 +262,7 @@ fn a_change_that_fits_only_without_the_crate_is_made_once_that_is_known_to_have_
     let shipment = stage.regions[B.index()].ship(PORT, 0).unwrap();
     commit(&mut stage.regions[PORT.index()], &Command::Admit(shipment));
     pass_time(&mut stage.regions, timing::EXCURSION_HOLD);
-    assert_eq!(patiently(&mut stage, bus, attach(top)), Answer::ChildOverdue);
+    assert_eq!(overdue(patiently(&mut stage, bus, attach(top))), Some(cargo));
 
     assert!(stage.regions[B.index()].wants_roll_call());
     let checks = commit(&mut stage.regions[B.index()], &absence_of(ObjectId(ship))).passed_on;
@@ -471,7 +475,7 @@ fn excursions_that_are_not_made_leave_no_trace_whatever_happens_meanwhile() {
             (stage.player, twin.player) = (player.clone(), player);
             let answer = patiently(&mut stage, id, edit.clone());
             let may_strand = edit.is_deletion() || edit.layer().is_some();
-            undecided += usize::from(answer == Answer::ChildOverdue && !may_strand);
+            undecided += usize::from(overdue(answer.clone()).is_some() && !may_strand);
             // Or the object may have been dropped over the port's border.
             let Some((answer, _)) = answer.outcome() else { continue };
             let theirs = outcome(without_port(&mut twin, id, edit.clone()));

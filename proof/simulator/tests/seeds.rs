@@ -83,15 +83,11 @@ fn no_change_is_refused_for_a_region_that_its_object_has_left() {
     check_recipes(vec!["262006927 --hostile".parse().unwrap()]);
 }
 
+/// In each, a child reaches its new parent just as a split begins, and the word of that is lost.
 #[test]
-#[should_panic(expected = "known issue W24")]
 fn no_deletion_is_refused_for_a_child_whose_news_needs_no_stopped_region() {
     let recipes = ["262006027 --hostile", "263006745 --hostile --links internet"];
-    let failures = recipes.iter().filter_map(|it| Failure::of(it.parse().unwrap()));
-    let failures = Vec::from_iter(failures.map(|it| it.to_string()));
-    let is_refusal = |it: &String| it.contains("was refused as unavailable");
-    assert!(failures.iter().all(is_refusal), "{failures:#?}");
-    assert!(failures.is_empty(), "known issue W24: {failures:#?}");
+    check_recipes(recipes.map(|it| it.parse().unwrap()).into());
 }
 
 /// Each showed a fault in the servers or in the checker.
