@@ -222,7 +222,8 @@ fn and_if_a_service_makes_it_jump_but_it_claims_nothing_that_it_cannot_see() {
         (scenario.roles, scenario.quiet) = (vec![service, player], after_opening(3400));
         let mut simulation = Simulation::new(&scenario);
         simulation.open();
-        simulation.play_until(scenario.quiet + Duration::from_millis(200));
+        // The claims have taken 60 ms to come. Sending them again would take 120 ms more.
+        simulation.play_until(after_opening(jumps_ms + 20 + 60 + 40));
         let version = |id| simulation.commits.stock.object(id).unwrap().version.0;
         assert_eq!([balloon, pebble].map(version), [2, 1], "with luck {luck}");
         let verdict = simulation.finish();
