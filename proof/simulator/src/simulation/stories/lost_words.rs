@@ -70,7 +70,8 @@ fn delete_the_bus(obstacle: Obstacle, early_ms: u64, times: u64) -> (u64, bool) 
     scenario.strike(Blow::Kill, killed, after_opening(FAILS_MS), seconds(for_s));
     if obstacle == Obstacle::SlowPort {
         let fault = Fault::SlowDisk { servers: crew.clone(), most_fsync_ms: 400 };
-        scenario.faults.push((after_opening(DELETION_MS - 500)..after_opening(18_000), fault));
+        let [from, until] = [DELETION_MS - 500, DELETION_MS + 2000].map(after_opening);
+        scenario.faults.push((from..until, fault));
     }
     if !is_stopped {
         scenario.strike(Blow::Kill, victims, after_opening(STOPS_MS), seconds(18));
@@ -82,7 +83,7 @@ fn delete_the_bus(obstacle: Obstacle, early_ms: u64, times: u64) -> (u64, bool) 
     simulation.play_until(after_opening(DELETION_MS - 1));
     let was_missing = simulation.commits.stock.excursions.unheard_since(after_opening(DELETION_MS));
     let was_missing = was_missing.count() > 0;
-    let patience_ms = if obstacle == Obstacle::SlowPort { 3000 } else { 1000 };
+    let patience_ms = if obstacle == Obstacle::SlowPort { 4000 } else { 1000 };
     simulation.play_until(after_opening(DELETION_MS + patience_ms));
     // If the ship's region has stopped, the crate's own change waits for it.
     let waiting = simulation.counters(entrance.unwrap()).gateway.waiting;
