@@ -111,16 +111,19 @@ impl Detour {
     /// while, and only in the region for whose sake it searches. Or a server that keeps coming and going would
     /// put it off for ever.
     pub fn awaits_election(&mut self, now: Moment, electing: &[(RegionId, Moment)]) -> bool {
-        let first = self.put_off_since.unwrap_or(now);
-        let counts = |&(region, since): &(RegionId, Moment)| {
+        self.put_off_since.get_or_insert(now);
+        let awaits = self.is_put_off(electing);
+        self.put_off_since.take_if(|_| !awaits);
+        awaits
+    }
+
+    /// Whether a refusal has been put off so, and must still wait.
+    pub fn is_put_off(&self, electing: &[(RegionId, Moment)]) -> bool {
+        let Some(first) = self.put_off_since else { return false };
+        electing.iter().any(|&(region, since)| {
             since <= first
                 || (region == self.origin && since - first < timing::REGION_STOPPED_AFTER)
-        };
-        let awaits = electing.iter().any(counts);
-        if awaits {
-            self.put_off_since = Some(first);
-        }
-        awaits
+        })
     }
 
     /// It makes no survey unless the object `may_be_anywhere`.
@@ -149,7 +152,6 @@ impl Detour {
         }
         self.round = Round { comebacks, not_before: Some(now + self.pause), ..Round::default() };
         self.pause = LONGEST_PAUSE.min(2 * self.pause);
-        self.put_off_since.take_if(|_| is_urgent);
         Stop::Nowhere
     }
 

@@ -22,7 +22,7 @@ const LOOKUPS_A_STEP: usize = 1 << 15;
 const FEWEST_TRACKS: usize = 8;
 const MOST_TRACKS: usize = 1024;
 /// A track may go on to ask its home, which takes a commit.
-const MOST_TRACKS_OF_A_LINE: usize = 256;
+const TRACKS_OF_A_LINE_A_STEP: usize = 256;
 
 /// The lines take turns. So a writer's searches hold up no other writer's, nor its repeats its first ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -136,8 +136,8 @@ impl Surveys {
         let awaited = BTreeSet::from_iter(land.regions().filter(|&it| clients.owner(it).is_some()));
         let steps = owners(&awaited, clients).len().div_ceil(OWNERS_A_STEP).max(1);
         let room = (steps * LOOKUPS_A_STEP / land.region_count()).clamp(FEWEST_TRACKS, MOST_TRACKS);
-        let room =
-            room.min(self.lines.values().map(|it| it.len().min(MOST_TRACKS_OF_A_LINE)).sum());
+        let shares = self.lines.values().map(|it| it.len().min(steps * TRACKS_OF_A_LINE_A_STEP));
+        let room = room.min(shares.sum());
         let mut sought = BTreeMap::<_, Sought>::new();
         for (key, id) in std::iter::from_fn(|| self.take_next()).take(room) {
             sought.entry(id).or_default().tracks.push(key);

@@ -1,9 +1,11 @@
 //! A writer that creates a parent and names it, without waiting for the answer.
 
+mod searches;
+
 use std::time::Duration;
 
 use meridian_region::{
-    Answer, Batch, Command, Lead, Operation, Pace, Player, Submission, WriterId,
+    Answer, Batch, Command, Findings, Lead, Operation, Pace, Player, Submission, Trace, WriterId,
 };
 use meridian_world::{
     Change, Data, Edit, Land, Moment, ObjectId, Patch, Pose, Refusal, RegionId, ServerId, Stamp,
@@ -99,22 +101,25 @@ impl Stage {
         self.front.stopped = None;
     }
 
+    /// Answers the surveys that are due, of which no region knows anything. Returns the ids that were sought.
+    fn survey_in_vain(&mut self) -> Vec<ObjectId> {
+        let mut sought = Vec::new();
+        for (_, survey) in self.gateway.poll_surveys(self.now, &self.front) {
+            let regions = LAND.regions().filter(|&it| self.front.owner(it).is_some()).collect();
+            let findings = Findings { number: survey.number, regions, traces: Vec::new() };
+            self.gateway.handle_findings(findings, &self.front);
+            sought.extend(survey.ids);
+        }
+        sought
+    }
+
     /// Nothing is sent, except that a creation which is in doubt looks for what it may have made.
     fn search_in_vain(&mut self) {
-        let elsewhere = Answer::Elsewhere(LAND.home_of(PARENT));
-        while let mut orders = self.gateway.flush((self.now, Stamp(0)), &mut self.front)
-            && let Some((.., command)) = orders.pop()
-        {
-            assert!(orders.is_empty());
-            let (Command::Serve(batch) | Command::Pursue { batch, .. }) = command else { panic!() };
+        let [] = self.flush();
+        for id in self.survey_in_vain() {
             assert!(self.gateway.counters().retried_batches > 0, "nothing is in doubt");
-            let is_parents = |it: &Operation| match it {
-                Operation::Change(it) => it.change.id == PARENT,
-                probe => *probe == Operation::Read(PARENT),
-            };
-            assert!(batch.requests.iter().all(|it| is_parents(&it.operation)));
-            let answers = vec![elsewhere.clone(); batch.requests.len()];
-            self.answer(&batch, answers);
+            assert_eq!(id, PARENT);
+            let [] = self.flush();
         }
     }
 }
@@ -136,6 +141,11 @@ fn a_creation_finds_its_id_in_use_although_the_homes_pointer_leads_to_a_stopped_
             };
             let Stage { gateway, front, now, .. } = &mut stage;
             gateway.handle_answers(*now, region, batch.number, vec![answer], front);
+        }
+        for (_, survey) in stage.gateway.poll_surveys(stage.now, &stage.front) {
+            let traces = vec![(PARENT, Trace::Held(holder))];
+            let findings = Findings { number: survey.number, regions: vec![holder], traces };
+            stage.gateway.handle_findings(findings, &stage.front);
         }
     }
     assert_eq!(stage.front.replies, [(1, true)]);
@@ -303,24 +313,19 @@ fn one_writers_many_searches_do_not_hold_up_anothers_and_die_down() {
         let pending = Pending::new(Operation::Change(deletion), number, true);
         stage.gateway.submit(stage.now, (connection, Subject::Object(id)), pending, |_| None);
     }
-    let mut count_requests = |span: Duration| {
-        let (mut requests, until) = (Vec::new(), stage.now + span);
+    let others = (2..).map(ObjectId).filter(|&id| LAND.home_of(id) == home).nth(2000).unwrap();
+    let mut sought_in = |span: Duration| {
+        let (mut sought, until) = (Vec::new(), stage.now + span);
         while stage.now < until {
             stage.now = stage.now + timing::STEP;
-            for (.., command) in stage.gateway.flush((stage.now, Stamp(0)), &mut stage.front) {
-                let (Command::Serve(batch) | Command::Pursue { batch, .. }) = command else {
-                    panic!()
-                };
-                stage.answer(&batch, vec![Answer::Elsewhere(home); batch.requests.len()]);
-                requests.extend(batch.requests);
-            }
+            let [] = stage.flush();
+            sought.extend(stage.survey_in_vain());
         }
-        [2, 4].map(|id| requests.iter().filter(|it| it.writer == WriterId(id)).count())
+        sought
     };
-    let running = LAND.region_count() - 1;
-    assert_eq!(count_requests(timing::SEARCH_AFTER + 10 * timing::STEP)[1], running);
-    count_requests(Duration::from_secs(60));
-    assert!(count_requests(Duration::from_secs(30))[0] <= 2000 * running);
+    assert!(sought_in(timing::STEP).contains(&others));
+    sought_in(Duration::from_secs(60));
+    assert!(sought_in(Duration::from_secs(30)).len() <= 2001);
 }
 
 #[test]
@@ -351,12 +356,8 @@ fn no_search_ends_in_a_refusal_while_a_region_that_it_missed_may_only_be_electin
         let until = stage.now + span;
         while stage.now < until {
             stage.now = stage.now + timing::STEP;
-            for (.., command) in stage.gateway.flush((stage.now, Stamp(0)), &mut stage.front) {
-                let (Command::Serve(batch) | Command::Pursue { batch, .. }) = command else {
-                    panic!()
-                };
-                stage.answer(&batch, vec![Answer::Elsewhere(home); batch.requests.len()]);
-            }
+            let [] = stage.flush();
+            stage.survey_in_vain();
         }
         Vec::from_iter(stage.front.replies.drain(..).map(|(number, _)| number))
     };
@@ -367,7 +368,7 @@ fn no_search_ends_in_a_refusal_while_a_region_that_it_missed_may_only_be_electin
     stage.submit(2, PARENT, Edit::Create(Pose::default(), Data::default()));
     stage.submit(3, sought, Edit::Delete);
     assert_eq!(refused_in(&mut stage, timing::REGION_STOPPED_AFTER), [2]);
-    assert_eq!(refused_in(&mut stage, timing::LONGEST_SURVEY), [3]);
+    assert_eq!(refused_in(&mut stage, 3 * timing::STEP), [3]);
 }
 
 /// So it does if it makes a majority only with a server that keeps pausing.

@@ -276,7 +276,7 @@ impl Track {
     }
 
     /// Its search, which begins now if it has none. A scan has nothing to search for.
-    pub fn detour<'a>(&mut self, writer: &'a mut Writer, land: &Land) -> Option<&'a mut Detour> {
+    fn detour<'a>(&mut self, writer: &'a mut Writer, land: &Land) -> Option<&'a mut Detour> {
         let Subject::Object(own) = self.subject else { return None };
         let id = self.sought().unwrap_or(own);
         let fresh = || Detour::new(self.region, id, land);

@@ -201,13 +201,3 @@ fn a_session_whose_renewal_was_never_read_goes_on_with_its_new_token() {
     stage.say("b", close(CloseReason::TokenExpired, 0));
     assert!(stage.session.end().is_some());
 }
-
-/// A server takes seconds to refuse a read of an object in a stopped region.
-#[test]
-#[should_panic(expected = "known issue H27")]
-fn a_read_is_sent_although_many_earlier_ones_wait_for_a_stopped_region() {
-    let mut stage = Stage::connected();
-    (1..=300).for_each(|id| _ = stage.session.read(ObjectId(id)).unwrap());
-    let is_last = |it: &Kind| matches!(it, Kind::Read(wire::Read { id: 300, .. }));
-    assert!(stage.inbox("a").iter().any(is_last), "known issue H27");
-}

@@ -59,8 +59,8 @@ struct Client<'a> {
     session: Option<Session>,
     sights: Option<SightLog>,
     pipes: BTreeMap<ConnectionId, usize>,
-    /// For each read that is awaited, when it was asked for and the oldest version that it may find.
-    reads: BTreeMap<u64, (Moment, Version)>,
+    /// For each read that is awaited, its object, when it was asked for, and the oldest version that it may find.
+    reads: BTreeMap<u64, (ObjectId, Moment, Version)>,
     /// A player's unanswered claims and boardings, each with the object that it must see. An entry goes
     /// once the set has lacked that.
     needs: Vec<(u64, ObjectId)>,
@@ -113,6 +113,12 @@ impl<'a> Clients<'a> {
         self.all[client].session.as_ref().is_some_and(|it| it.set().get(id).is_some())
     }
 
+    /// The objects of a client's unanswered reads, each with when it was asked for.
+    #[cfg(test)]
+    pub fn awaited_reads(&self, client: usize) -> impl Iterator<Item = (ObjectId, Moment)> {
+        self.all[client].reads.values().map(|&(id, at, _)| (id, at))
+    }
+
     /// The address that a client is reading, and all its pipes.
     pub fn connections(&self, client: usize) -> Option<(&str, impl Iterator<Item = usize>)> {
         let client = &self.all[client];
@@ -163,7 +169,7 @@ impl<'a> Clients<'a> {
     fn read(&mut self, index: usize, now: Moment, id: ObjectId) {
         let (oldest, client) = (self.newest(id), &mut self.all[index]);
         let request = client.session.as_mut().and_then(|it| it.read(id).ok());
-        client.reads.extend(request.map(|request| (request, (now, oldest))));
+        client.reads.extend(request.map(|request| (request, (id, now, oldest))));
     }
 
     fn newest(&self, id: ObjectId) -> Version {
@@ -453,7 +459,12 @@ impl Simulation<'_> {
 
     fn take_reading(&mut self, index: usize, request: u64, result: Result<Object, Refusal>) {
         let asked = self.clients.all[index].reads.remove(&request);
-        let (Ok(found), Some((asked_at, oldest))) = (result, asked) else { return };
+        let Some((id, asked_at, oldest)) = asked else { return };
+        if result == Err(Refusal::Unavailable) {
+            self.count("reads refused by a stopped region", 1);
+            self.judge_unavailable_read(index, id, asked_at);
+        }
+        let Ok(found) = result else { return };
         self.clients.log.read(index as u64, asked_at..self.agenda.now, &found);
         if let Object { id, version, .. } = found
             && version < oldest

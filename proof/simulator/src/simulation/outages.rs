@@ -1,4 +1,4 @@
-//! Was a change that was refused as `UNAVAILABLE` really in need of a region that had stopped?
+//! Was a change or a read that was refused as `UNAVAILABLE` really in need of a region that had stopped?
 //!
 //! The checker can't tell, since a history doesn't say which regions each server could reach.
 
@@ -116,18 +116,42 @@ impl Simulation<'_> {
         {
             return;
         }
-        let needed = self.regions_needed(refused, own);
+        let what = format!("change {sequence} of client {client} to {}", refused.change.id);
+        self.complaints.extend(self.find_fault_with(client, refused, own, &what));
+    }
+
+    /// A read needs what an empty update would. But a player's may also have waited for its view.
+    pub(super) fn judge_unavailable_read(&mut self, client: usize, id: ObjectId, at: Moment) {
+        if self.scenario.roles.get(client).is_none_or(|it| it.grant.is_some()) {
+            return;
+        }
+        self.note_outages();
+        let change = Change { id, edit: Edit::Update(Default::default()), expected: None };
+        let read = Submitted { sequence: 0, change, at, answered_at: None, was_unavailable: true };
+        let own = self.clients.outages.submitted.get(&client).map_or(&[][..], Vec::as_slice);
+        let what = format!("a read of {id} by client {client}");
+        self.complaints.extend(self.find_fault_with(client, &read, own, &what));
+    }
+
+    /// Says what is wrong with a refusal, unless the request needed a region that had stopped.
+    fn find_fault_with(
+        &self,
+        client: usize,
+        refused: &Submitted,
+        own: &[Submitted],
+        what: &str,
+    ) -> Option<String> {
+        let (outages, needed) = (&self.clients.outages, self.regions_needed(refused, own));
         let had_stopped = |&region: &RegionId| {
             outages.last_stopped.get(&(client, region)).is_some_and(|&at| at + GLANCE >= refused.at)
         };
         let stopped = BTreeSet::from_iter(self.scenario.world.land.regions().filter(had_stopped));
-        if needed.is_disjoint(&stopped) {
-            self.complaints.push(format!(
-                "change {sequence} of client {client} to {} was refused as unavailable, though it \
-                 needed {needed:?}, and only {stopped:?} had stopped",
-                refused.change.id
-            ));
-        }
+        needed.is_disjoint(&stopped).then(|| {
+            format!(
+                "{what} was refused as unavailable, though it needed {needed:?}, and only \
+                 {stopped:?} had stopped"
+            )
+        })
     }
 
     /// The regions of its object and of that one's home. It also waits for the `earlier` changes to

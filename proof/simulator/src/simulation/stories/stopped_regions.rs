@@ -10,6 +10,7 @@ const STOPS_MS: u64 = 4000;
 /// By then the regions have been stopped for longer than any fault excuses.
 const LATER_MS: u64 = STOPS_MS + 7000;
 const REFUSALS: &str = "changes refused by a stopped region";
+const REFUSED_READS: &str = "reads refused by a stopped region";
 
 /// Two servers of seven fail, which stops some regions for twenty seconds.
 struct Outage {
@@ -38,7 +39,7 @@ impl Outage {
         Self { scenario, victims, survivors, stopped, running }
     }
 
-    /// Returns how many changes were refused during the outage, and how many were left waiting in it.
+    /// Returns how many requests were refused during the outage, and how many were left waiting in it.
     fn play(mut self, roles: Vec<Role>) -> (u64, usize) {
         self.scenario.roles = roles;
         let mut simulation = Simulation::new(&self.scenario);
@@ -49,7 +50,8 @@ impl Outage {
         assert!(verdict.harms().iter().all(|it| *it == crate::Harm::MissedDeadline), "{verdict}");
         let report = judge(&verdict.history.unwrap());
         assert!(verdict.complaints.is_empty() && report.false_refusals == 0, "{report}");
-        (verdict.coverage.get(REFUSALS).copied().unwrap_or(0), waiting)
+        let count = |what| verdict.coverage.get(what).copied().unwrap_or(0);
+        (count(REFUSALS) + count(REFUSED_READS), waiting)
     }
 
     fn waiting(&self, simulation: &Simulation) -> usize {
@@ -131,6 +133,78 @@ fn and_it_is_found_in_time_although_the_world_has_forty_regions() {
     roles.iter_mut().for_each(|it| it.submit(after_opening(LATER_MS), id, resize()));
     roles.push(maker);
     assert_eq!(waiting_too_long(outage, roles, LATER_MS), 0);
+}
+
+/// Regions answer a search at different moments, and such an object is often in none of them.
+#[test]
+fn nor_is_it_ever_refused_although_it_keeps_crossing_borders() {
+    journey::with_luck(vec![20, 30, 50, 110], |luck, gap_ms| {
+        let mut outage = Outage::in_strip_of(14, Blow::Kill, 0);
+        outage.scenario.luck = luck;
+        let (mut mover, mut roles) = (through(outage.survivors[0]), Vec::new());
+        let ids = Vec::from_iter(outage.scenario.ids_of(outage.stopped).take(40));
+        for (n, &id) in (0..).zip(&ids) {
+            let route = outage.running.iter().cycle().skip(n as usize).step_by(1 + n as usize % 3);
+            let begins = LATER_MS + 53 * n;
+            mover.create(after_opening(0), id, spot(outage.running[0], 0), 100);
+            for (ms, &region) in (begins - 500..begins + 500).step_by(gap_ms).zip(route) {
+                mover.move_to(after_opening(ms), id, spot(region, 0));
+            }
+        }
+        mover.cues.sort_by_key(|(at, _)| *at);
+        for (offset, &server) in (0..).step_by(21).zip(&outage.survivors) {
+            let (mut writer, mut reader) = (through(server), through(server));
+            for (n, &id) in (0..).zip(&ids) {
+                let at = after_opening(LATER_MS + 53 * n + offset);
+                writer.submit(at, id, resize());
+                reader.cues.push((at, Cue::Read(id)));
+            }
+            roles.extend([writer, reader]);
+        }
+        roles.push(mover);
+        assert_eq!(outage.play(roles), (0, 0));
+    });
+}
+
+/// The longest that a client's reads of a running region wait, if it has read another object of a stopped
+/// region at each of these `times_ms`. It reads the running one at the last of them, and at every tenth before.
+fn longest_wait_behind_reads(times_ms: Vec<u64>) -> Duration {
+    let mut outage = Outage::in_strip_of(40, Blow::Kill, 0);
+    let (mut maker, mut reader) = (Role::default(), through(outage.survivors[0]));
+    let well = outage.scenario.ids_of(outage.running[0]).next().unwrap();
+    maker.create(after_opening(0), well, spot(outage.running[0], 0), 100);
+    for (to_come, (id, &ms)) in (0..times_ms.len()).rev().zip((1000..).map(ObjectId).zip(&times_ms))
+    {
+        maker.create(after_opening(0), id, spot(outage.stopped, 0), 100);
+        reader.cues.push((after_opening(ms), Cue::Read(id)));
+        reader.cues.extend((to_come % 10 == 0).then_some((after_opening(ms), Cue::Read(well))));
+    }
+    outage.scenario.roles = vec![reader, maker];
+    let (mut simulation, mut longest) = (Simulation::new(&outage.scenario), Duration::ZERO);
+    simulation.open();
+    for now in (LATER_MS..STOPS_MS + 19_000).step_by(5).map(after_opening) {
+        simulation.play_until(now);
+        let awaited = simulation.clients.awaited_reads(0).filter(|(id, _)| *id == well);
+        longest = awaited.map(|(_, asked_at)| now - asked_at).fold(longest, Duration::max);
+    }
+    let verdict = simulation.finish();
+    assert!(verdict.complaints.is_empty(), "{verdict}");
+    assert_eq!(verdict.coverage.get(REFUSED_READS), Some(&(times_ms.len() as u64)));
+    longest
+}
+
+/// An SDK has only 64 reads on their way, and nobody has yet asked that server for the stopped region.
+#[test]
+fn reads_of_a_stopped_region_do_not_hold_up_those_of_a_running_one() {
+    let longest = longest_wait_behind_reads((LATER_MS..LATER_MS + 5000).step_by(5).collect());
+    assert!(longest <= Duration::from_millis(100), "{longest:?}");
+}
+
+/// They go in five lots, each of which takes a few steps.
+#[test]
+fn and_three_hundred_at_once_do_so_only_for_a_moment() {
+    let longest = longest_wait_behind_reads(vec![LATER_MS; 300]);
+    assert!(longest <= Duration::from_millis(400), "{longest:?}");
 }
 
 /// The first writer is told that it is on its way, but the second has it back before it can leave.
