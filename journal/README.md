@@ -189,7 +189,7 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [H24](bug-h24-pausing-server-puts-refusals-off.md) | A server that kept pausing put a stopped region's refusals off. | fixed |
 | [H25](bug-h25-reads-of-a-stopped-region-starve-the-rest.md) | Reads that waited for a stopped region kept deleted objects in everybody's sets. | fixed |
 | [H26](bug-h26-salvage-needs-a-directory.md) | `salvage` needs a directory, just when there is none. | fixed |
-| [H27](bug-h27-reads-queue-behind-a-stopped-region.md) | A client's reads of running regions queue behind its reads of a stopped one. | open |
+| [H27](bug-h27-reads-queue-behind-a-stopped-region.md) | A client's reads of running regions queued behind its reads of a stopped one. | fixed |
 | **Deadlines, and other promises** | | |
 | [D1](bug-d1-attachments-wait-a-step-at-each-hop.md) | Attachments missed the 250 ms on an idle cluster. | partly fixed |
 | [D2](bug-d2-mutual-attachments.md) | Roots that attach to each other passed on the way. | partly fixed |
@@ -204,7 +204,7 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [D11](bug-d11-writer-not-told-of-push-back.md) | A starved server leaves writers unread, and doesn't tell them. | fixed |
 | [D12](bug-d12-held-changes-count-as-overload.md) | Changes that waited for a stopped region made their server refuse logins. | fixed |
 | [D13](bug-d13-parent-outlasts-child-by-a-frame.md) | A subscriber held a parent from outside its area for one frame too long. | fixed |
-| [D14](bug-d14-search-for-an-object-is-slow.md) | The first change to an object whose home has stopped can be late. | open |
+| [D14](bug-d14-search-for-an-object-is-slow.md) | The first change to an object whose home had stopped was late. | fixed |
 | [D15](bug-d15-claim-waits-for-a-moving-connection.md) | A claim can be late if the avatar jumps just as the connection moves. | open |
 | [D16](bug-d16-stopping-server-keeps-its-regions.md) | A server that was told to stop kept regions that it had just been handed. | fixed |
 | **Holes in the tests** | | |

@@ -119,7 +119,7 @@ Two more people attacked the rest of what was left unread, and the fixes that we
 | [W19](bug-w19-config-takes-bad-input.md) | A config's third region count, and a threshold's surplus digits, were dropped in silence. | fixed; read, not run again |
 | the status | It called regions stopped when their owner was only silent to the directory. | fixed |
 | [H12](bug-h12-failing-disk-counts-as-copy.md) | A disk's thread that stuck between two writes was never reported. Only a debugger could cause that. | fixed |
-| [H27](bug-h27-reads-queue-behind-a-stopped-region.md) | An SDK's reads of running regions queue behind its reads of a stopped one: 9 s and rising, at 50 reads a second. No deadline is promised for reads. | **open** |
+| [H27](bug-h27-reads-queue-behind-a-stopped-region.md) | An SDK's reads of running regions queue behind its reads of a stopped one: 9 s and rising, at 50 reads a second. No deadline is promised for reads. | fixed later: 0.12 s |
 
 These held.
 

@@ -1,16 +1,29 @@
-# D14. The first change to an object whose home has stopped can be late
+# D14. The first change to an object whose home had stopped was late
 
-State: open.
+State: fixed.
 
-**How it shows.** In `meridian bench churn --scale 0.15 --servers 5 --seconds 60 --faults long-stop --seed 26`, a service's first changes to two objects in running regions were answered after about 200 ms, and were seen up to 35 ms late.
-Some regions had been stopped for many seconds, and the homes of both ids were among them.
+**How it showed.** In `meridian bench churn --scale 0.15 --servers 5 --seconds 60 --faults long-stop --seed 26`, a service's first changes to two objects in running regions were seen up to 35 ms late.
+Some regions had been stopped for many seconds, and the homes of both ids were among them. With 100 regions such a change took up to 1.5 s.
+With 144 regions and under load, some reads of such objects were even refused as `UNAVAILABLE`, since their search ran out of time.
 
-[The check of promises](check-of-promises.md) has since seen such a change take 0.9 s to show.
+**Cause.** A gateway finds an object by its own last answer, its mirror, the place that the change names, or else the id's home. With none of those, it [asked the running regions in turn](bug-w4-stale-route-refuses-healthy-object.md), one in each 20 ms step at best.
+It could not ask all at once, since each question took a commit, and every request for an object that really is in a stopped region makes the same search.
 
-**Cause.** A gateway finds an object by its own last answer, its mirror, the place that the change names, or else the id's home. With none of those, it [asks the running regions in turn](bug-w4-stale-route-refuses-healthy-object.md), one in each 20 ms step at best.
-So the more regions a world has, the later such a change can be. The writer's later changes to that object go straight there.
+**Fix.** A *survey* has replaced that tour (`gateway/src/surveys.rs`). It is one message to each server that owns a region, and names up to 1,024 ids.
+The server looks in all its regions, with no commit, and says which has each record, or where that was last sent. The request then goes there, and is served from the log as ever. So no change and no reading rests on a survey.
 
-**Why it is open.** No fix has been built. Asking all regions at once would mend one search, but every request for an object that really is in a stopped region makes one too, and there can be 10,000 of those a second. They would load the running regions at the worst of times.
-It needs a cheaper question, which each server can answer for all its regions without a commit, and for many ids at once.
+A refusal does, in part. It needs all of these:
 
-**Test.** `and_it_is_found_in_time_although_the_world_has_forty_regions`, in `proof/simulator/src/simulation/stories/stopped_regions.rs`, is expected to fail.
+- Every region that has an owner has answered the survey. An owner answers only while it is sure to be the only one. No time limit stands in for an answer.
+- The newest pointer that any region has doesn't lead to a running region, or has been shown to be out of date. So an object that is between two regions is not missed. The argument is at the top of `gateway/src/detour.rs`.
+- After that the id's home, if it runs, has been asked through its log.
+- No region has come back meanwhile, and [none that was missed may only be electing](bug-w16-short-silence-counts-as-a-stop.md).
+
+No client is told what a survey finds. A player's refusals are [held back](bug-s7-unpadded-refusals.md) as before, and a search now ends well within that time.
+
+**Tests.** `and_it_is_found_in_time_although_the_world_has_forty_regions` and the next, in `proof/simulator/src/simulation/stories/stopped_regions.rs`, and `gateway/src/tests/searches.rs`.
+In every seed the simulator now also checks that a service's read is refused only for a region that it needs.
+
+**Cost.** The links' format is 16. While it has searches, a gateway sends each owner one survey a step, and fewer if there are over 80 owners: 13 a second with 256.
+Its surveys cost all the owners together at most 32,768 lookups a step, one for each id in each region. That is 16,000 searches a second with 100 regions, and 1,600 with 1,024.
+Searches beyond that wait, and are late. Each connection's first searches and its repeats take turns with those of all others.

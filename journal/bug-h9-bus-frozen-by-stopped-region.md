@@ -6,7 +6,7 @@ State: fixed.
 
 A change that was resent went to the id's home, and stayed there while that was stopped, with all later ones behind it. It now [searches the running regions](bug-w4-stale-route-refuses-healthy-object.md), like any other.
 The test is `an_object_whose_home_has_stopped_is_found_in_whichever_running_region_has_it`, in `proof/simulator/src/simulation/stories/stopped_regions.rs`.
-The first such change of each writer [can be late](bug-d14-search-for-an-object-is-slow.md), if nothing points to the object's region.
+The first such change of each writer [was late](bug-d14-search-for-an-object-is-slow.md), if nothing pointed to the object's region.
 
 ## A change waited for a handoff that never began
 

@@ -744,3 +744,14 @@ Two people who wrote none of these changes read every hunk that removes a line f
 | The list of known failures lost seven lines, and gained none | Stricter, since those seeds must now pass. |
 | The test of a recovery from a test of a backup waits for the live servers' sightings, and not their reports | It has the same assertions, and follows [the new fix](bug-l22-recovery-from-a-test-of-a-backup.md). Read as it was merged. |
 | The test of [W20](bug-w20-child-overtakes-its-parent.md) no longer demands that the child is made an orphan | That was the mechanism of the first fix, which caused a flicker of its own. All that it asserts of what is shown stays. Accepted. |
+
+## The search for an object
+
+[Surveys](bug-d14-search-for-an-object-is-slow.md) have replaced the tour of all regions.
+
+| change | why | verdict |
+| --- | --- | --- |
+| H27's expected failure is gone. It asked the SDK to send 300 reads to a server that answers none. Two stories play the same SDK against a whole cluster: 300 reads at once may hold a later one up for 400 ms, and 200 a second for 100 ms | A server closes a connection that has over 256 reads unanswered, so no correct client could pass | Not yet read |
+| The gateway's tests of a stopped region answer surveys, where they answered a read in each region | The question has changed. They allow no batch where they allowed probes. Another writer's search must begin in the first step, and a refusal must follow an election within three steps, where it had 3 s | Not yet read |
+| The test of which regions are near a place is gone | So is that function | Not yet read |
+| The simulator judges a service's refused reads as it does refused changes, and the stories of stopped regions count them | It judged none | Not yet read |
