@@ -15,5 +15,7 @@ mod packet;
 mod relay;
 
 pub use clearance::Clearance;
-pub use message::{Body, Ending, FrameHeader, FromView, Message, Opening, Terms, ToView, ViewId};
+pub use message::{
+    Body, Ending, FrameHeader, FromView, Heir, Message, Opening, Terms, ToView, ViewId,
+};
 pub use relay::{Received, Relay};

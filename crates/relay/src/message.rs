@@ -22,6 +22,9 @@ pub struct ViewId {
     pub number: u64,
 }
 
+/// A view of the connection that a session has moved to: that connection's server, and its number for the view.
+pub type Heir = (ServerId, u64);
+
 /// One message about one view.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Message {
@@ -60,9 +63,11 @@ pub enum ToView {
         /// How the client wants to be served now.
         terms: Terms,
     },
-    /// Whether an avatar sees an object. Answered by [`FromView::Seen`]. Once the view has ended or
-    /// been adopted, only a yes is given.
+    /// Whether an avatar sees an object. Answered by [`FromView::Seen`]. Once the view has ended,
+    /// only a yes is given.
     Sees {
+        /// From a connection whose view was adopted: the view that is to answer.
+        heir: Option<Heir>,
         /// The session's avatar.
         avatar: ObjectId,
         /// The object.
@@ -132,6 +137,8 @@ pub enum FromView {
     Moved {
         /// How many.
         frames: u64,
+        /// Its name from here on.
+        heir: Heir,
     },
     /// The view is this connection's from here on.
     Adopted {
@@ -142,9 +149,9 @@ pub enum FromView {
         /// The server of the connection that had it, and that one's name for it.
         from: (ServerId, ViewId),
     },
-    /// To a connection whose view was adopted: the session's next view has written its first frame, on the
+    /// To a connection whose view was adopted: this next view of the session has written its first frame, on the
     /// server that says so.
-    Reopened,
+    Reopened(Heir),
     /// There is no such view here.
     Unknown,
 }

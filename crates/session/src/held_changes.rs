@@ -75,6 +75,11 @@ impl HeldChanges {
         !self.queue.is_empty() && std::mem::replace(&mut self.asked, view) != view
     }
 
+    /// Another view answers now, though it may have the same address.
+    pub fn ask_again(&mut self) {
+        self.asked = None;
+    }
+
     /// Fills in the timestamp of a Submit that names none. One that is held back must not be
     /// taken for the connection's newest.
     pub fn complete(&mut self, submit: Envelope) -> Envelope {

@@ -93,7 +93,7 @@ impl<O: Outlet> Sessions<O> {
         let id = from.1.connection;
         let is_heard = |it: &Connection<O>| match message {
             FromView::Seen(..) => it.witness() == Some(from),
-            FromView::Reopened => it.witness().is_some_and(|(_, view)| view == from.1),
+            FromView::Reopened(_) => it.witness().is_some_and(|(_, view)| view == from.1),
             _ => it.view() == Some(from),
         };
         if self.table.get(id).is_some_and(is_heard) {

@@ -9,7 +9,7 @@ use std::{mem, sync::Arc};
 
 use bytes::Bytes;
 use meridian_protocol::wire::close::Reason;
-use meridian_relay::{Ending, FrameHeader, ViewId};
+use meridian_relay::{Ending, FrameHeader, Heir, ViewId};
 use meridian_view::HeldSet;
 use meridian_world::{Moment, ServerId, Stamp};
 
@@ -30,8 +30,8 @@ pub(crate) enum ViewLink {
     /// Frames are coming.
     Live(Live),
     /// Another connection has adopted the view. This one only takes changes until it is closed. For those
-    /// it asks the server that the session's view was last heard `from`, under its own old name for the view.
-    Moved { since: Moment, from: Option<Address> },
+    /// it asks that connection's newest view. The answers come `from` there, under this one's old name for its view.
+    Moved { since: Moment, from: Option<Address>, heir: Option<Heir> },
 }
 
 pub(crate) struct Live {
@@ -93,6 +93,11 @@ impl ViewLink {
         }
     }
 
+    /// The view that is to answer there, if it is another connection's.
+    pub fn heir(&self) -> Option<Heir> {
+        if let Self::Moved { heir, .. } = *self { heir } else { None }
+    }
+
     /// How many frames that view has brought.
     pub fn frames(&self) -> u64 {
         self.live().map_or(0, |live| live.frames)
@@ -137,20 +142,23 @@ impl ViewLink {
     pub fn end(&mut self, now: Moment, ending: Option<Ending>) -> Result<bool, Farewell> {
         let ending = ending.filter(|it| self.expect(it.frames).is_ok());
         let (handed_back, advice) = ending.map_or((None, None), |it| (it.held, it.next));
-        let (held, was_live) = match mem::replace(self, Self::Moved { since: now, from: None }) {
-            Self::Opening { held, .. } if held.bookmark.is_some() => {
-                // Its server has said what it knows of the set, or never will.
-                let as_it_came = || Arc::new(HeldSet { bookmark: None, ..HeldSet::clone(&held) });
-                (Some(handed_back.unwrap_or_else(as_it_came)), false)
-            }
-            Self::Opening { held, .. } => (Some(held), false),
-            Self::Live(Live { copy, floor, is_replayable, .. }) => {
-                let followed =
-                    || Some(Arc::new(HeldSet { is_replayable, ..copy?.into_held(floor).ok()? }));
-                (handed_back.or_else(followed), true)
-            }
-            _ => (None, false),
-        };
+        let (held, was_live) =
+            match mem::replace(self, Self::Moved { since: now, from: None, heir: None }) {
+                Self::Opening { held, .. } if held.bookmark.is_some() => {
+                    // Its server has said what it knows of the set, or never will.
+                    let as_it_came =
+                        || Arc::new(HeldSet { bookmark: None, ..HeldSet::clone(&held) });
+                    (Some(handed_back.unwrap_or_else(as_it_came)), false)
+                }
+                Self::Opening { held, .. } => (Some(held), false),
+                Self::Live(Live { copy, floor, is_replayable, .. }) => {
+                    let followed = || {
+                        Some(Arc::new(HeldSet { is_replayable, ..copy?.into_held(floor).ok()? }))
+                    };
+                    (handed_back.or_else(followed), true)
+                }
+                _ => (None, false),
+            };
         let problem = "this connection can't carry on the frames; connect again, and send a Watch";
         let held = held.ok_or_else(|| Farewell::new(Reason::Unavailable, problem))?;
         *self = Self::Idle { held, not_before: now, advice };

@@ -11,6 +11,7 @@ use crate::{
     Query,
     hosted_view::{HostedView, Mirrored},
     mirror_state::MirrorState,
+    view_table::name_of,
 };
 
 /// Few enough that threads finish together, and enough that neighbours share a thread's cache.
@@ -101,7 +102,8 @@ impl Job {
             view.write_frames(mirror, memory, |header, frame| {
                 self.frames.push((session, FromView::Frame(header, Bytes::copy_from_slice(frame))));
             });
-            self.frames.extend(view.take_earlier().map(|it| (it, FromView::Reopened)));
+            self.frames
+                .extend(view.take_earlier().map(|it| (it, FromView::Reopened(name_of(session)))));
             let mut missing =
                 Vec::from_iter(self.scratch.drain_parents().map(Query::FormerChildren));
             missing.extend(self.scratch.drain_missing().filter(|_| *is_fed).map(Query::State));

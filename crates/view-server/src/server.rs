@@ -127,11 +127,15 @@ impl ViewServer {
         message: ToView,
     ) {
         let Conditions { now, config, is_overloaded, .. } = *conditions;
-        let reply = match (message, self.views.get_mut(name_of(session))) {
+        let name = match message {
+            ToView::Sees { heir: Some(heir), .. } => heir,
+            _ => name_of(session),
+        };
+        let reply = match (message, self.views.get_mut(name)) {
             (ToView::Open(opening), _) => self.open(conditions, session, &opening),
             (ToView::Adopt { from, writer }, _) => Some(self.adopt(now, from, writer, session)),
             (ToView::Close, _) => return self.close(name_of(session)),
-            (ToView::Sees { avatar, id, clearance }, view) => {
+            (ToView::Sees { avatar, id, clearance, .. }, view) => {
                 let is_cleared =
                     clearance.is_none_or(|it| self.state.may_show(now, (avatar, None), &it));
                 // A mirror that lacks the avatar, or may be behind the client, says nothing yet.
@@ -189,7 +193,7 @@ impl ViewServer {
         };
         let (frames, avatar) = (view.frames(), self.state.view.observe(view.viewer().avatar()));
         let from = view.session();
-        self.outbox.push_back((from, FromView::Moved { frames }));
+        self.outbox.push_back((from, FromView::Moved { frames, heir: name_of(session) }));
         if session.0 != self.me {
             // That session must have the set in case this server dies, and gets it when the view ends.
             view.stop();
@@ -500,7 +504,11 @@ mod tests {
             let object = Object { id, version: Version(1), pose, data: Default::default() };
             let source = Source { region: Some(RegionId(region)), stamp: Stamp(1) };
             server.state.view.insert(object, source);
-            server.handle(&conditions, session, ToView::Sees { avatar, id: cup, clearance: None });
+            server.handle(
+                &conditions,
+                session,
+                ToView::Sees { heir: None, avatar, id: cup, clearance: None },
+            );
             server.poll_message().map(|(_, reply)| reply)
         };
         // The cup is just over the border, and its region's feed comes after the avatar's.

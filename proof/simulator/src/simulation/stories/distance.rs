@@ -230,3 +230,27 @@ fn and_if_a_service_makes_it_jump_but_it_claims_nothing_that_it_cannot_see() {
         assert!(verdict.is_clean(), "with luck {luck}: {verdict}");
     });
 }
+
+/// The step waits for the boarding, which only a view can refuse.
+#[test]
+fn nor_does_it_stand_still_if_it_tries_to_board_what_it_cannot_see_as_its_connection_moves() {
+    journey::with_luck((2400..3000).step_by(20).collect(), |luck, boards_ms| {
+        let (mut scenario, mut service) = (far_and_calm(luck), Role::default());
+        let ([avatar, pebble], plaza) = ([1, 2].map(ObjectId), RegionId(4));
+        let mut player = Role::viewer(OPENING, avatar, spot(RegionId(0), 0));
+        let grant = Grant::new("ada", meridian_access::Role::Player);
+        player.grant = Some(Grant { avatar: Some(avatar), ..grant });
+        service.create(OPENING, pebble, spot(plaza, 50_000), 10);
+        player.move_to(after_opening(1500), avatar, spot(plaza, 0));
+        player.submit(after_opening(boards_ms), avatar, Edit::Update(Patch::attach(pebble)));
+        player.move_to(after_opening(boards_ms), avatar, spot(plaza, 1000));
+        (scenario.roles, scenario.quiet) = (vec![service, player], after_opening(3400));
+        let mut simulation = Simulation::new(&scenario);
+        simulation.open();
+        simulation.play_until(after_opening(boards_ms + 60 + 40));
+        let place = simulation.commits.stock.object(avatar).unwrap().pose.place;
+        assert_eq!(place, spot(plaza, 1000), "with luck {luck}");
+        let verdict = simulation.finish();
+        assert!(verdict.is_clean(), "with luck {luck}: {verdict}");
+    });
+}
