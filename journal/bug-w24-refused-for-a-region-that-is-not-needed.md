@@ -2,6 +2,8 @@
 
 State: partly fixed.
 
+## A second election
+
 **How it showed.** In `simulate 262006927 --hostile`, a region was stopped for 41 s. Just after it was back, one of its servers was paused, which stopped it again, and another server crashed.
 Six changes to a crate were refused as `UNAVAILABLE`, though the crate was in the next region, which had not been stopped for 5 s. The changes had no effect, and nothing was lost.
 
@@ -12,12 +14,41 @@ so that [a server which keeps pausing](bug-h24-pausing-server-puts-refusals-off.
 
 **Cost.** Where faults overlap, such a refusal can come up to 5 s later.
 
-**What is open.** In `262006027 --hostile`, and in `263006745 --hostile --links internet`, a vehicle's deletion is refused during a long split.
-[That is intended](../docs/attachments.md#changes) while the vehicle doesn't know how a child's excursion has ended.
+**Tests.** `no_change_is_refused_for_a_region_that_its_object_has_left`, in `proof/simulator/tests/seeds.rs`, and one beside the fix.
 
-- In the first, a child reached its new parent on the far side just as the split began. The simulator takes the word of that to have arrived within 10 s, so this looks like its own mistake.
-- In the second, the region answered that a child was overdue. We have not found out which, nor whether its news needed the stopped region.
+## A deletion was given up if any region had stopped
 
-No fix has been tried for those two. The gateway gives such a deletion up if *any* region has stopped, since it isn't told which one has the child.
+**How it showed.** A crate goes from a bus to a ship in another region, whose owner dies before it has told the bus. A third region has stopped. The bus's deletion was then refused as `UNAVAILABLE`, though the bus and the crate were both in running regions.
 
-**Tests.** `no_change_is_refused_for_a_region_that_its_object_has_left`, in `proof/simulator/tests/seeds.rs`, and one beside the fix. `no_deletion_is_refused_for_a_child_whose_news_needs_no_stopped_region`, in `seeds.rs`, is expected to fail.
+**Cause.** The bus [can't be deleted](../docs/attachments.md#changes) until it has word of the crate. Its region said only that some child was overdue, and the gateway gave the change up if *any* region had stopped.
+But the word can be late for other reasons. The ship's region may be slow. And a region's question and its answer only follow pointers, so both are lost if they pass through the stopped home of the crate or of the bus.
+It would not have been enough to name the region that the crate was sent to. The crate may have gone on from there, and with a stopped home the deletion would then have waited for the whole outage.
+
+**Fix.** The region now names the child, and the gateway looks for that child [as for any other object](bug-d14-search-for-an-object-is-slow.md) (`gateway/src/inquiry.rs`).
+
+- If some region's log serves a read of the child, the excursion is over. That is just what a region concludes when its own question gets there. The gateway sends the bus's region the same word as the child's would have, and then the change.
+- If the search ends in vain at a stopped region, the gateway sends the change again. It vetoes the change only if that same child is still overdue. The changes that were waiting behind it need no search of their own.
+
+**Tests.** The simulator's `stories/lost_words.rs` kills the ship's owner at 24 moments, of which 10 lose the word. Before the fix, each of those 10 had its deletion refused if the port was slow, if the bus's home had stopped, or if the crate's had. None is refused now.
+A fourth story stops the ship's region, and demands that twenty deletions are all refused within a second.
+
+**Cost.** The links are in format 16. Nothing that is stored or replayed has changed. A refusal that is due takes a search and 80 ms more, and the writer's later changes to the bus wait for that.
+
+### Two seeds were the simulator's mistake
+
+`262006027 --hostile` and `263006745 --hostile --links internet` were taken for this bug, but their refusals were right.
+
+| seed | what happened | why the simulator complained |
+| --- | --- | --- |
+| 262006027 | A child left region 3 at 5.905 s, and region 2 hung it on its new parent at 5.913 s. The split had begun at 5.912 s, so region 3 never had the word. It refused the deletion at 16.6 s. | The child set out again at 6.3 s, and the simulator remembered only each child's last excursion. |
+| 263006745 | A child left region 2 at 5.575 s, and region 3 hung it on its new parent at 5.580 s, just as the split stopped that region. Region 2 refused the deletion at 23.7 s. | The simulator took any word to have arrived within 10 s. |
+
+The simulator [now reads](test-changes.md#the-word-of-an-excursion) from the parent's committed record whether the word has come. Both seeds are kept, in `no_deletion_is_refused_for_a_child_whose_news_needs_no_stopped_region`.
+
+## What is open
+
+An attachment across regions is judged in its new parent's region, where no gateway waits for an answer. If it fits the limits only without an absent child of that group, the region refuses it by itself, once the child has been absent for 7 s.
+That is wrong if the child's region runs, and only the word was lost. It takes a group that is at one of its limits. It also takes a stopped home, a slow region, or a grace of about two minutes or more, since otherwise a roll call mends the loss first.
+
+That refusal is a rule by which logs are replayed, so a fix needs a new format of the regions. The visitor would be sent back, and its gateway would look for the child as above. That has not been built.
+`nor_later_if_no_region_has_stopped`, in `region/tests/excursions.rs`, shows it, and is expected to fail.

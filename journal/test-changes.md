@@ -755,3 +755,15 @@ Two people who wrote none of these changes read every hunk that removes a line f
 | The gateway's tests of a stopped region answer surveys, where they answered a read in each region | The question has changed. They allow no batch where they allowed probes. Another writer's search must begin in the first step, and a refusal must follow an election within three steps, where it had 3 s | Not yet read |
 | The test of which regions are near a place is gone | So is that function | Not yet read |
 | The simulator judges a service's refused reads as it does refused changes, and the stories of stopped regions count them | It judged none | Not yet read |
+
+## The word of an excursion
+
+The simulator complains if a change is refused as `UNAVAILABLE` and needed no stopped region. A vehicle's deletion also needs its absent children. Two seeds of [W24](bug-w24-refused-for-a-region-that-is-not-needed.md#two-seeds-were-the-simulators-mistake) showed that rule to be wrong.
+
+| change | why | verdict |
+| --- | --- | --- |
+| A child counted as needed for 10 s after its last excursion had ended. It now counts only if its old parent's committed record lacked the word at some time after the change was sent | The word usually comes in milliseconds, so this is stricter. But a word that is lost as a region stops doesn't come for as long as that lasts | Not yet read |
+| The 10 s remain as a limit, but count only while every server knows of an owner for every region | So a parent that never gets the word still excuses nothing for long | Not yet read |
+| Only the child's own regions and home count. Those that it had passed through and the old parent's home counted too | The gateway now looks for the child itself. This is stricter | Not yet read |
+| The region's tests check which child is overdue | They checked only that one was | Not yet read |
+| The expected failures of those two seeds, and of [D15](bug-d15-claim-waits-for-a-moving-connection.md), are plain tests | They pass | Not yet read |

@@ -290,6 +290,28 @@ fn a_visitor_that_fits_only_without_the_crate_is_not_refused_before_a_region_can
     }
 }
 
+/// The port runs, and has made the crate's change. Only its word of that is lost.
+#[test]
+#[should_panic(expected = "known issue W24")]
+fn nor_later_if_no_region_has_stopped() {
+    let (mut stage, [bus, cargo, ship]) = harbour();
+    let [_, _, _, visitor, seats @ ..] = ids::<{ 2 + MAX_GROUP_OBJECTS }>();
+    seats.into_iter().for_each(|seat| stage.hang(seat, bus, 0).unwrap());
+    stage.edit(visitor, create_in(HOME)).unwrap();
+    without_port(&mut stage, cargo, attach(ship));
+    let shipment = stage.regions[B.index()].ship(PORT, 0).unwrap();
+    commit(&mut stage.regions[PORT.index()], &Command::Admit(shipment));
+    pass_time(&mut stage.regions, timing::EXCURSION_HOLD + timing::REGION_STOPPED_AFTER);
+    stage.sequence += 1;
+    let (writer, boarding) = stage.request(visitor, attach(bus), Lead::In(B));
+    let boarding = batch(writer, [boarding]);
+    commit(&mut stage.regions[HOME.index()], &boarding);
+    settle(&mut stage.regions);
+    let answers = commit(&mut stage.regions[HOME.index()], &boarding).answers;
+    let outcome = answers[0].outcome().map(|(it, _)| it);
+    assert_ne!(outcome, Some(Err(Refusal::Unavailable)), "known issue W24");
+}
+
 #[test]
 fn a_passenger_may_step_onto_a_crate_that_turns_out_to_stay_on_its_bus() {
     let (mut stage, [bus, cargo, ship]) = harbour();
