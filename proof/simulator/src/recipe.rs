@@ -19,6 +19,9 @@ pub struct Recipe {
     /// Charge virtual time for work, and draw overload and slow machines as the faults.
     #[arg(long)]
     pub overload: bool,
+    /// Have a handful of objects change parents in quick bursts, while feeds are late.
+    #[arg(long, conflicts_with_all = ["hostile", "overload"])]
+    pub tumble: bool,
     /// How far away the players are: `local`, `internet`, or a round trip in milliseconds.
     #[arg(long, value_name = "PROFILE", default_value_t = Links::Local)]
     pub links: Links,
@@ -27,7 +30,7 @@ pub struct Recipe {
 impl Recipe {
     /// A seed with no flags.
     pub fn plain(seed: u64) -> Self {
-        Self { seed, hostile: false, overload: false, links: Links::Local }
+        Self { seed, hostile: false, overload: false, tumble: false, links: Links::Local }
     }
 
     /// The same flags with each seed from this one on.
@@ -40,6 +43,7 @@ impl Recipe {
         let draw = match (self.hostile, self.overload) {
             (true, _) => Scenario::hostile,
             (_, true) => Scenario::with_overload,
+            _ if self.tumble => Scenario::tumble,
             _ => Scenario::new,
         };
         Scenario { links: self.links, ..draw(self.seed) }
@@ -57,7 +61,9 @@ impl FromStr for Recipe {
 impl fmt::Display for Recipe {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}", self.seed)?;
-        for (is_set, flag) in [(self.hostile, "hostile"), (self.overload, "overload")] {
+        for (is_set, flag) in
+            [(self.hostile, "hostile"), (self.overload, "overload"), (self.tumble, "tumble")]
+        {
             if is_set {
                 write!(f, " --{flag}")?;
             }

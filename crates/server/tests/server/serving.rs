@@ -1,5 +1,7 @@
+use std::{io::Write, thread};
+
 use meridian_protocol::wire::{self, close::Reason, request::Kind};
-use meridian_world::Version;
+use meridian_world::{Version, timing};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tungstenite::Message;
 
@@ -63,6 +65,25 @@ fn a_watch_may_list_a_hundred_thousand_objects() {
     messages.into_iter().for_each(|message| client.socket.send(message).unwrap());
     client.expect(|notice| notice.renumber.then_some(()));
     assert_eq!(client.set.len(), 100_002);
+}
+
+/// The socket must tell the session of each part, or that gives up after [`timing::WATCH_TIME`].
+#[test]
+fn a_watch_may_trickle_in_for_longer_than_a_silent_client_is_given() {
+    let cluster = Cluster::start(1, |_| {});
+    let (mut client, [hello, watch]) = reconnecting(&cluster, 100);
+    client.socket.send(hello).unwrap();
+    let watch = watch.into_data();
+    // A binary frame with a length of 16 bits, and a mask that alters nothing.
+    let header = [[0x82, 0xfe], (watch.len() as u16).to_be_bytes(), [0; 2], [0; 2]];
+    let bytes = [header.as_flattened(), &watch].concat();
+    let gap = timing::WATCH_TIME.mul_f64(1.2) / bytes.len() as u32;
+    for byte in bytes {
+        thread::sleep(gap);
+        client.socket.get_mut().write_all(&[byte]).unwrap();
+    }
+    client.expect(|notice| notice.renumber.then_some(()));
+    assert_eq!(client.set.len(), 102);
 }
 
 #[test]

@@ -11,6 +11,7 @@ pub(crate) mod overload;
 pub(crate) mod players;
 pub(crate) mod rights;
 mod subscriptions;
+mod tumble;
 pub(crate) mod workload;
 
 use std::{fmt, ops::Range, time::Duration};
