@@ -43,6 +43,7 @@ impl Scenario {
             has_layers: dice.chance(30),
             has_deletions: dice.chance(60),
             event_percent: dice.pick(&[0, 30, 70]),
+            pace: dice.pick(&[3, 6, 12]),
             world: &world,
             dice,
             faults: Vec::new(),
@@ -89,6 +90,8 @@ struct Tumble<'a> {
     has_layers: bool,
     has_deletions: bool,
     event_percent: u32,
+    /// The most changes to one object in one burst.
+    pace: u32,
     faults: Vec<(Range<Moment>, Fault)>,
     bursts: Vec<Range<Moment>>,
 }
@@ -97,7 +100,7 @@ impl Tumble<'_> {
     /// Each burst of changes may have faults of its own, which begin with it or in its middle.
     fn plan(&mut self, machines: &[usize]) {
         let map = founding_map(self.world, machines, &mut Dice::new(0));
-        let (mut at, is_calm) = (OPENING + Duration::from_millis(700), self.dice.chance(10));
+        let (mut at, is_calm) = (OPENING + Duration::from_millis(700), self.dice.chance(25));
         for _ in 0..self.dice.roll(2..=5) {
             let length_ms = self.dice.scale(30..=800);
             self.bursts.push(at..at + Duration::from_millis(length_ms.into()));
@@ -119,6 +122,9 @@ impl Tumble<'_> {
                 let to = to.into_iter().filter(|it| !replicas[..2].contains(it)).collect();
                 replicas.truncate(self.dice.pick(&[1, 2, 2]));
                 let is_held = self.dice.chance(50);
+                if replicas.len() == 2 && self.dice.chance(35) {
+                    self.stop(start + brief / 2, long, replicas.clone(), count);
+                }
                 (brief, Fault::Cut { from: replicas, to, is_both_ways: false, is_held })
             }
             5 | 6 => {
@@ -137,13 +143,26 @@ impl Tumble<'_> {
         self.faults.push((start..start + length, fault));
     }
 
+    /// A region stops with its last news untold, and viewers may have to connect again meanwhile.
+    fn stop(&mut self, start: Moment, length: Duration, servers: Vec<usize>, count: usize) {
+        let crash = Fault::Crash { servers: servers.clone(), is_power_loss: true, lie: None };
+        let fault = self.dice.pick(&[crash, Fault::Pause { servers }]);
+        self.faults.push((start..start + length, fault));
+        if self.dice.chance(60) {
+            let cut = Fault::CutFromClients { servers: self.dice.some_of(count) };
+            let fault = self.dice.pick(&[cut, Fault::Resets { percent: 100 }]);
+            let from = start + self.dice.millis(0..2000);
+            self.faults.push((from..from + self.dice.millis(50..4000), fault));
+        }
+    }
+
     /// Each object has a writer of its own, so that one's wait holds no other up.
     fn writers(&mut self) -> Vec<Role> {
         let mut roles = Vec::new();
         for id in self.ids.clone() {
             let mut role = Role::default();
             role.cues.push((OPENING, submit(id, Edit::Create(self.pose(), Data::default()))));
-            for at in self.moments(4) {
+            for at in self.moments(self.pace) {
                 let edit = self.edit(id);
                 let is_gone = edit.is_deletion();
                 role.cues.push((at, submit(id, edit)));
@@ -182,7 +201,7 @@ impl Tumble<'_> {
                 let layer = Some(self.dice.pick(&[Layer::PUBLIC, HOLD]));
                 ExtrasPatch { layer, ..ExtrasPatch::default() }.into()
             }
-            4 => Patch::detach(),
+            3 | 4 => Patch::detach(),
             5..=9 => Patch { place: Some(self.place()), ..Patch::detach() },
             10 => Patch::move_to_offset(self.offset()),
             11 => Patch { size_mm: Some(self.pose().size_mm), ..Patch::default() },
@@ -237,7 +256,7 @@ impl Tumble<'_> {
 
     /// Two of the longest are too much for one group.
     fn offset(&mut self) -> Offset {
-        let most_mm = self.dice.pick(&[2000, 40_000, 100_000]);
+        let most_mm = self.dice.pick(&[2000, 40_000, 100_000, 200_000]);
         let [x, y] = [(); 2].map(|()| self.dice.roll(0..=2 * most_mm) as i32 - most_mm as i32);
         Offset::new(x, y, if self.dice.chance(10) { -260_000 } else { 0 })
     }
