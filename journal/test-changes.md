@@ -744,3 +744,8 @@ Two people who wrote none of these changes read every hunk that removes a line f
 | The list of known failures lost seven lines, and gained none | Stricter, since those seeds must now pass. |
 | The test of a recovery from a test of a backup waits for the live servers' sightings, and not their reports | It has the same assertions, and follows [the new fix](bug-l22-recovery-from-a-test-of-a-backup.md). Read as it was merged. |
 | The test of [W20](bug-w20-child-overtakes-its-parent.md) no longer demands that the child is made an orphan | That was the mechanism of the first fix, which caused a flicker of its own. All that it asserts of what is shown stays. Accepted. |
+
+
+## Frames that are read together
+
+The checker now counts frames with the same time as a microsecond apart ([D17](bug-d17-ancestors-outlast-their-child-by-a-frame.md)). That removes a false alarm, and lets it see a parent that is left without its child between two such frames.

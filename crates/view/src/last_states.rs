@@ -127,6 +127,11 @@ impl<'a> Prelude<'a> {
         self.members.iter().filter(move |(_, it)| it.parent == Some(id)).map(|(&child, _)| child)
     }
 
+    /// A member and its ancestors.
+    fn upward(&self, id: ObjectId) -> impl Iterator<Item = ObjectId> {
+        std::iter::successors(Some(id), |id| self.members.get(id)?.parent).take(self.members.len())
+    }
+
     fn has_children(&self, id: ObjectId) -> bool {
         self.children_of(id).next().is_some()
     }
@@ -175,8 +180,10 @@ impl<'a> Prelude<'a> {
     fn send_line(&mut self, line: &'a [Object], former_parents: &[ObjectId]) {
         let lacking =
             Vec::from_iter(line.iter().filter(|it| self.version_held(it.id) != Some(it.version)));
-        let mut altered = lacking.iter().map(|it| &it.id).chain(former_parents);
-        if self.parts.is_empty() || altered.any(|&id| self.is_placed(id)) {
+        let may_leave = former_parents.iter().flat_map(|&id| self.upward(id));
+        let is_altered =
+            lacking.iter().map(|it| it.id).chain(may_leave).any(|id| self.is_placed(id));
+        if self.parts.is_empty() || is_altered {
             self.parts.push(Part::default());
         }
         // Every frame is seen from the camera as it is now.
@@ -221,17 +228,14 @@ impl<'a> Prelude<'a> {
         let last_seen = objects.last_key(id).and_then(|key| groups.last_seen(key, objects, index));
         let is_in_area = last_seen.is_some_and(|(pose, _)| self.from.reaches(&pose));
         let is_pinned = || self.viewer.admission.unnamed_parents().any(|(_, parent)| parent == id);
-        // No state may follow a leave whose only cause may be a deletion.
-        let needs_it = |it: &Logged| {
-            !self.has_state_of(it) && it.event.origin.line.0.iter().any(|state| state.id == id)
-        };
-        let is_lost =
-            last_seen.is_none() && self.view.observe(id).is_none_or(|it| it.pose.is_none());
-        let gives_cause = |it: &Logged| needs_it(it) && self.puts_outside(it, id);
-        if is_lost && events.clone().any(needs_it) && !events.clone().any(gives_cause) {
-            return;
-        }
-        if is_in_area || self.is_placed(id) || self.has_children(id) || is_pinned() {
+        // No state may follow a leave unless it is at least as new as the leave's cause.
+        let is_shown_inside = |it: &Logged| !self.has_state_of(it) && self.puts_inside(it, id);
+        if is_in_area
+            || self.is_placed(id)
+            || self.has_children(id)
+            || is_pinned()
+            || events.clone().any(is_shown_inside)
+        {
             return;
         }
         let is_due = |it: &&Logged| it.id == id && self.is_for_main_frame(it);
@@ -247,14 +251,14 @@ impl<'a> Prelude<'a> {
         member.parent.into_iter().for_each(|parent| self.let_go(parent, events.clone()));
     }
 
-    /// Whether the states that came with an event have `id` outside the area, and are no older than the client's.
-    fn puts_outside(&self, logged: &Logged, id: ObjectId) -> bool {
+    /// Whether the states that came with an event have `id` inside the area, and are no older than the client's.
+    fn puts_inside(&self, logged: &Logged, id: ObjectId) -> bool {
         let line = logged.event.origin.line.whole().unwrap_or_default();
         let is_recent =
-            |it: &&Object| self.version_held(it.id).is_some_and(|held| held <= it.version);
+            |it: &&Object| self.version_held(it.id).is_none_or(|held| held <= it.version);
         let find = |id| line.iter().find(|it| it.id == id).filter(is_recent);
         let pose = find(id).and_then(|it| world_pose(it, &self.view.land, find));
-        pose.is_some_and(|it| !self.from.reaches(&it))
+        pose.is_some_and(|it| self.from.reaches(&it))
     }
 
     /// Appends its frames, and notes in `frames` where each is, with the digest after it.

@@ -121,6 +121,13 @@ fn and_so_do_those_that_failed_while_a_child_was_absent() {
 }
 
 #[test]
+fn the_first_seeds_with_quick_changes_of_parent_keep_every_promise_and_so_do_those_that_failed() {
+    check_first(60, "0 --tumble");
+    let seeds = [618, 1360, 2155, 2921];
+    check_recipes(seeds.map(|seed| format!("{seed} --tumble").parse().unwrap()).into());
+}
+
+#[test]
 fn nothing_hidden_shows_in_the_first_tests_of_secrecy() {
     let giveaways: Vec<_> =
         (100..160).into_par_iter().filter_map(|seed| giveaway(seed, None)).collect();

@@ -571,12 +571,6 @@ fn nor_if_it_is_about_to_have_another() {
 #[test]
 fn nor_if_it_is_then_deleted_with_all_that_it_hangs_from() {
     let [clapper, rope, tower] = [3, 4, 5];
-    let hang = |stage: &mut Stage, id, parent, x_mm| {
-        stage.edit(id, |it| {
-            it.pose.place = Offset::new(x_mm, 0, 0).into();
-            it.data = it.data.clone().with_parent(Some(ObjectId(parent)));
-        });
-    };
     for has_tower in [false, true] {
         let (mut stage, mut client) = scene();
         subscribe(&mut stage, [15, 200]);
@@ -600,4 +594,55 @@ fn nor_if_it_is_then_deleted_with_all_that_it_hangs_from() {
         assert!(at((BELL, None)) < at((clapper, Some(2))), "{story:?}");
         assert!([clapper, rope].iter().all(|&id| story.contains(&(id, Some(0)))), "{story:?}");
     }
+}
+
+#[test]
+fn nor_are_its_ancestors_if_the_highest_has_just_been_shown_for_its_own_event() {
+    let [clapper, rope, tower] = [3, 4, 5];
+    let (mut stage, mut client) = scene();
+    subscribe(&mut stage, [15, 200]);
+    stage.put(tower, east(10));
+    for (id, parent, x_mm) in [(BELL, tower, 0), (rope, BELL, 0), (clapper, rope, 9000)] {
+        hang(&mut stage, id, parent, x_mm);
+    }
+    story_of_a_step(&mut stage, &mut client);
+    stage.put(tower, east(11));
+    let ringing = event(&stage, tower, 9, 1);
+    let group = Bounds { radius_mm: 9000, ..ringing.pose.into() };
+    stage.view.hear(ObjectId(tower), Emitted { group: Some(group), ..ringing }, false);
+    take_off_and_emit(&mut stage, clapper, 10);
+    stage.remove(clapper);
+    let story = story_of_a_step(&mut stage, &mut client);
+    let at = |what| story.iter().position(|it| *it == what).unwrap();
+    assert!(at((tower, Some(2))) < at((tower, None)), "{story:?}");
+    assert!([rope, BELL, tower].iter().all(|&id| at((id, None)) < at((clapper, Some(2)))));
+}
+
+#[test]
+fn but_a_parent_stays_if_it_has_yet_to_be_shown_inside_the_area() {
+    const CLAPPER: u64 = 3;
+    let (mut stage, mut client) = scene();
+    subscribe(&mut stage, [0, 30]);
+    hang(&mut stage, CLAPPER, BELL, 0);
+    story_of_a_step(&mut stage, &mut client);
+    take_off_and_emit(&mut stage, CLAPPER, 10);
+    stage.remove(CLAPPER);
+    stage.put(BELL, east(20));
+    ring(&mut stage, 11);
+    stage.put(BELL, east(40));
+    let story = story_of_a_step(&mut stage, &mut client);
+    let of_bell = Vec::from_iter(story.iter().filter(|it| it.0 == BELL).map(|it| it.1));
+    assert_eq!(of_bell, [Some(2), None, Some(0)]);
+}
+
+fn hang(stage: &mut Stage, id: u64, parent: u64, x_mm: i32) {
+    stage.edit(id, |it| {
+        it.pose.place = Offset::new(x_mm, 0, 0).into();
+        it.data = it.data.clone().with_parent(Some(ObjectId(parent)));
+    });
+}
+
+fn take_off_and_emit(stage: &mut Stage, id: u64, stamp: u64) {
+    stage.edit(id, |it| (it.pose.place, it.data) = (east(19), it.data.clone().with_parent(None)));
+    stage.view.hear(ObjectId(id), event(stage, id, stamp, 1), false);
 }

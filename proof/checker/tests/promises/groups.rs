@@ -172,3 +172,28 @@ fn an_orphan_is_due_when_the_life_of_its_parent_ends_that_it_hung_from() {
         story.check(broken);
     }
 }
+
+#[test]
+fn a_parent_that_is_out_of_sight_is_judged_after_each_of_several_frames_that_are_read_together() {
+    for (does_cart_follow, broken) in [(true, &[][..]), (false, &[Leaked])] {
+        let mut story = Story::new();
+        story.write(500, CART, Edit::Create(Pose { size_mm: 1, ..at_x(110_000) }, Data::default()));
+        story.write(600, LAMP, child_of(CART, 1000));
+        story.write(3000, LAMP, Edit::Update(Patch::detach()));
+        story.write(3005, LAMP, attach(CART));
+        story.write(3010, LAMP, Edit::Update(Patch::detach()));
+        let mut story = story.serve();
+        let (cart, avatar_version) = (story.version(CART, 1), story.frame(3100).avatar_version);
+        let frames = Vec::from_iter((2..=4).map(|version| {
+            let mut events = vec![Event::Update(story.version(LAMP, version))];
+            events.extend((does_cart_follow || version == 4).then(|| match version % 2 {
+                0 => Event::Leave(cart.id),
+                _ => Event::Enter(cart.clone()),
+            }));
+            Frame { at_ms: 3100, avatar_version, events }
+        }));
+        let nth = story.frames.iter().position(|it| it.at_ms == 3100).unwrap();
+        story.frames.splice(nth..=nth, frames);
+        story.check(broken);
+    }
+}
