@@ -749,3 +749,13 @@ Two people who wrote none of these changes read every hunk that removes a line f
 ## Frames that are read together
 
 The checker now counts frames with the same time as a microsecond apart ([D17](bug-d17-ancestors-outlast-their-child-by-a-frame.md)). That removes a false alarm, and lets it see a parent that is left without its child between two such frames.
+## The search for an object
+
+[Surveys](bug-d14-search-for-an-object-is-slow.md) have replaced the tour of all regions.
+
+| change | why | verdict |
+| --- | --- | --- |
+| H27's expected failure is gone. It asked the SDK to send 300 reads to a server that answers none. Two stories play the same SDK against a whole cluster: 300 reads at once may hold a later one up for 400 ms, and 200 a second for 100 ms | A server closes a connection that has over 256 reads unanswered, so no correct client could pass | Not yet read |
+| The gateway's tests of a stopped region answer surveys, where they answered a read in each region | The question has changed. They allow no batch where they allowed probes. Another writer's search must begin in the first step, and a refusal must follow an election within three steps, where it had 3 s | Not yet read |
+| The test of which regions are near a place is gone | So is that function | Not yet read |
+| The simulator judges a service's refused reads as it does refused changes, and the stories of stopped regions count them | It judged none | Not yet read |
