@@ -30,7 +30,7 @@ It inherits only from reports whose recoveries it has saved itself. Otherwise it
 Servers that were really off disprove nothing, even if they have run again since. Three things keep a true recovery from being doubted.
 
 - All times are those of the cluster's middle clock.
-- A server whose clock reads less than its own last sighting lists no time for a recovery.
+- A server whose clock has gone back into its own sightings lists no time for a recovery. Only [a server that still hears the region](bug-l25-wrong-clocks-hide-a-test.md) disproves that one.
 - A process that was paused, or whose machine was suspended, notes nothing for 2 s, since it still seems to hear regions that have stopped.
 
 Our first fix had the tested folder's server ask the directory which regions were running, just before it joined. It failed whenever the folder came in a power cut, or while the directory was down.
@@ -50,16 +50,20 @@ Nor does a replaced folder make a note by itself. Servers that were really off, 
 - Servers that were declared dead, but run on or wake out of reach for over 2 s, now stop the world on their return if the recovered side has taken changes. They do so even if they have taken none themselves.
 - A report is longer by about 70 bytes for each time that the whole world has been off, up to 16. Each server reads all reports once when it starts, and once for each drain.
 - A summary says less than the sightings do. It ends a process's evidence where the first region fell silent for good, and leaves out a process if there are over 16 regions that it never heard. It has only the 16 longest stretches.
-- If the tested folder's name has since gone to another folder, it halts without taking the name back. Its log says why, but the status only calls that server silent.
+- If the tested folder's name has since gone to another folder, it halts without taking the name back. It reports under a key of its own, which stays in the directory, and the status shows that report while the other folder is silent.
 - A server that has neither seen nor inherited the time of the test has no evidence. It may take the recovery from the directory in the moment before the others object, and then halts with the tested folder. It keeps its copies.
 
 At first a server passed on even a sighting that a wrong clock had put in the future. Its heirs then listed no time for a recovery, and so a tested one stood. Such sightings are no longer passed on.
-A server that starts or stops *while* most clocks are ahead can still keep one. Until that time has passed it lists no time for a recovery, and may doubt a true one, which halts the servers and loses nothing. It can't simply drop such a sighting, since it would see just the same if the sighting were right and the clocks were now behind.
+A server that stops *while* most clocks are ahead still keeps one. While the true time lies within that sighting, the server lists no time for a recovery, and [may doubt a true one](#what-cant-be-helped).
 
 ## What can't be helped
 
 Take two stories. In the first, server 0 dies at noon and the others at one. Server 0 is repaired, and recovery is forced on it at two. In the second, server 0 is backed up at noon, the whole site is switched off at one, and the backup is tested at two.
-When the three folders meet at three, they hold the same bytes in both stories. In the first the operator has given up that hour's changes, and the world must go on. So it does in both.
+When the three folders meet at three, they hold the same bytes in both stories. In the first the operator has given up that hour's changes, and the world must go on. So it does in both, as `inherited_lives_do_not_bridge_the_time_when_all_were_off` shows in `drills.rs`.
+Halting in both would turn every loss that an operator has accepted into an outage, whenever a missing server came back.
 
 A wrong clock can turn either story into the other in the same way. If the test's clock reads three when it is half past twelve, its recovery stands. If server 0's reads half past twelve when it is two, a true recovery is doubted, which halts servers and loses nothing.
-A recovery also stands if it lists no time, or if the live world lost its power within half a minute of it, before its sightings were on disk. So it does if every disk that saw it is gone, and no other server has inherited from them. Whenever one stands, the other copies are kept for `meridian salvage`, and the status counts them.
+So is one that is forced after most clocks have leapt ahead, if the missing servers died before the clocks were set right. Their sightings then cover the whole leap. They can't leave it out, since machines that are suspended see just the same leap, and those may have run on after a test and taken changes.
+Two tests in `drills.rs` show this. One plays both stories, and finds the same sightings on every disk. The other, `a_true_recovery_stands_after_most_clocks_were_ahead`, is expected to fail.
+
+A recovery also stands if it lists no time and the live servers have stopped, or if the live world lost its power within half a minute of it, before its sightings were on disk. So it does if every disk that saw it is gone, and no other server has inherited from them. Whenever one stands, the other copies are kept for `meridian salvage`, and the status counts them.

@@ -56,8 +56,12 @@ fn print(status: &Status) {
     }
 }
 
-fn row(ServerStatus { id, profile, phase, health, .. }: &ServerStatus) -> [String; 9] {
-    let state = if health.is_some() { phase.to_string() } else { format!("{phase}, silent") };
+fn row(ServerStatus { id, profile, phase, health, halted, .. }: &ServerStatus) -> [String; 9] {
+    let state = match (health, halted) {
+        (Some(_), _) => phase.to_string(),
+        (None, Some(_)) => "halted".to_owned(),
+        (None, None) => format!("{phase}, silent"),
+    };
     let figures = health.as_ref().map(|health| {
         let load: u64 = health.owned.iter().filter_map(|owned| owned.load).sum();
         [health.owned.len(), health.copies, health.viewers, load as usize].map(|n| n.to_string())

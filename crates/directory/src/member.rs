@@ -175,6 +175,11 @@ impl Member {
         let saving = self.saving.lock();
         let Some(mut cache) = self.state.lock().cache.clone() else { return Ok(()) };
         if let Some(ledger) = cache.ledger.having_given_up(history) {
+            if !self.state.lock().was_listed {
+                // Only the directory can say whether it is still the one that took the order. The
+                // two get no link meanwhile.
+                return Ok(());
+            }
             cache.ledger = ledger;
             self.extend(&saving, cache.clone());
         }
@@ -281,6 +286,11 @@ impl Member {
         let standing = self.state.lock().standing;
         match (standing, found) {
             (Standing::Listed, _) => reporter.take_name(now, own, true),
+            (Standing::Displaced, _) if own.halted.is_some() => {
+                let name = Report::name_when_displaced(&self.name);
+                let profile = Profile { name, ..own.profile.clone() };
+                reporter.take_name(now, &Report { profile, ..own.clone() }, true)
+            }
             _ if own.halted.is_some() => Ok(()),
             (Standing::Displaced, Some((ledger, read_at))) => {
                 let Some(silent_at) = reporter.await_silence(now, own)? else { return Ok(()) };

@@ -56,6 +56,11 @@ pub struct Report {
 }
 
 impl Report {
+    /// Under which a server says that it has halted, if another data folder has its own `name`.
+    pub(crate) fn name_when_displaced(name: &str) -> String {
+        format!("{name}/displaced")
+    }
+
     pub(crate) fn new(profile: Profile, incarnation: u64) -> Self {
         Self {
             profile,

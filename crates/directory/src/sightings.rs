@@ -4,6 +4,7 @@
 //! just such a recovery in a data folder, while the real region runs on and has no restart to note.
 //! Nothing but the time tells the two apart. So a recovery lists when it was forced, and **a process
 //! that ran then, and heard the region later on without knowing of the recovery, disproves it**.
+//! If the recovery has no time that can be right, a process disproves it that still hears the region.
 //!
 //! That evidence must outlast the disk that has it. So each server's reports have a summary of it,
 //! which others inherit when they start, and when a server is drained.
@@ -35,6 +36,8 @@ pub(crate) struct Sightings {
     past: Vec<Life>,
     /// Of this one, once it has heard any region.
     present: Option<Life>,
+    /// When that began, by the steady clock.
+    present_since: Option<Moment>,
     last_look: Option<Look>,
 }
 
@@ -88,8 +91,11 @@ impl Sightings {
         let before = self.present.take();
         let last_heard = |region| before.as_ref().map_or(Stamp(0), |it| it.last_heard(region));
         let unheard = land.regions().filter(|region| !heard.contains(region));
+        // The clocks may have been ahead when it began, and have been set right since.
+        let age = now - *self.present_since.get_or_insert(now);
+        let began = Stamp(time_of_day.0.saturating_sub(age.as_micros() as u64));
         self.present = Some(Life {
-            began: before.as_ref().map_or(time_of_day, |it| it.began),
+            began: before.as_ref().map_or(began, |it| it.began.min(began)),
             until: time_of_day,
             unheard: unheard.map(|region| (region, last_heard(region))).collect(),
         });
@@ -114,21 +120,31 @@ impl Sightings {
     }
 
     /// The time to list for a recovery of regions that were stopped at the last look. A clock that
-    /// has gone back gives none, since it would put the recovery at a time when they still ran.
+    /// has gone back into a life gives none, since it would put the recovery at a time when they
+    /// still ran. A life that lies wholly in the future is no reason to go without the time.
     pub fn time_of_recovery(&self) -> Option<Stamp> {
         let now = self.last_look?.time_of_day;
-        let mut times = self.lives().flat_map(|it| it.unheard.values().chain([&it.until]));
+        let begun = self.lives().filter(|it| it.began <= after_echo(now));
+        let mut times = begun.flat_map(|it| it.unheard.values().chain([&it.until]));
         times.all(|&time| time <= now).then_some(now)
     }
 
     /// Those of the regions of `recovery` that ran on after it was forced.
     pub fn regions_that_ran_on(&self, recovery: &ForcedRecovery) -> Vec<RegionId> {
-        let Some(forced) = recovery.forced_at else { return Vec::new() };
-        let later = after_echo(forced);
-        let ran_on = |&region: &RegionId| {
-            self.lives().any(|life| life.began <= forced && life.last_heard(region) > later)
+        // A time from before all that this server knows of is likelier wrong than right.
+        let forced = recovery.forced_at.filter(|&at| self.lives().any(|life| life.began <= at));
+        let ran_on = |&region: &RegionId| match forced {
+            Some(forced) => (self.lives())
+                .any(|life| life.began <= forced && life.last_heard(region) > after_echo(forced)),
+            None => self.still_hears(region),
         };
         recovery.regions.iter().copied().filter(ran_on).collect()
+    }
+
+    /// Whether the last look found `region` running.
+    fn still_hears(&self, region: RegionId) -> bool {
+        let both = self.present.as_ref().zip(self.last_look);
+        both.is_some_and(|(life, look)| life.last_heard(region) == look.time_of_day)
     }
 
     fn lives(&self) -> impl Iterator<Item = &Life> {
@@ -186,7 +202,7 @@ mod tests {
         };
         let look = Look { at: Moment(0), time_of_day: Stamp(50), awake_since: Moment(0) };
         let past = vec![life(10, 20), life(30, 3_600_000_000)];
-        let witness = Sightings { past, present: None, last_look: Some(look) };
+        let witness = Sightings { past, last_look: Some(look), ..Sightings::default() };
         let mut heir = Sightings { last_look: Some(look), ..Sightings::default() };
         heir.inherit(witness.summary().into_iter());
         assert_eq!((heir.time_of_recovery(), heir.past), (Some(Stamp(50)), vec![life(10, 20)]));

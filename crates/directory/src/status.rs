@@ -151,7 +151,9 @@ impl Status {
         let map = ledger.map();
         let servers: Vec<_> = (ledger.listings.iter())
             .map(|(&id, listing)| {
-                ServerStatus::new(id, listing, live.remove(&listing.profile.name))
+                let name = &listing.profile.name;
+                let displaced = live.remove(&Report::name_when_displaced(name));
+                ServerStatus::new(id, listing, live.remove(name).or(displaced))
             })
             .collect();
         let doubts = find_doubts(ledger, &servers);
@@ -204,6 +206,12 @@ impl Status {
     pub fn is_reconciled(&self) -> bool {
         let epoch = Some(self.epoch());
         self.regions.iter().all(|region| region.epoch == epoch && !region.is_reconciling)
+    }
+
+    /// Whether regions have stopped because they were put back to different moments.
+    pub fn is_out_of_step(&self) -> bool {
+        let healths = self.servers.iter().filter_map(|server| server.health.as_ref());
+        healths.flat_map(|health| &health.stopped).any(|it| it.risk == Risk::OutOfStep)
     }
 
     /// The copies that running servers have set aside after forced recoveries.
@@ -287,8 +295,7 @@ impl Status {
         list("that have met two records for one id, which their owners' logs show", &|r| {
             r.duplicates > 0
         });
-        let healths = self.servers.iter().filter_map(|server| server.health.as_ref());
-        if healths.flat_map(|health| &health.stopped).any(|it| it.risk == Risk::OutOfStep) {
+        if self.is_out_of_step() {
             problems.push(OUT_OF_STEP.into());
         }
         problems.extend(self.servers.iter().filter_map(wrong_clock));

@@ -330,9 +330,11 @@ impl History {
             || !self.note_ids.is_subset(&other.note_ids)
     }
 
+    /// The operator's order rested on the rival's being off, so it counts for nothing if that ran on.
     fn has_given_up(&self, rival: &Self) -> bool {
-        let theirs = rival.recoveries_unknown_to(self);
-        !theirs.is_empty() && theirs.iter().all(|it| self.given_up.contains(&it.id))
+        let (ours, theirs) = (self.recoveries_unknown_to(rival), rival.recoveries_unknown_to(self));
+        let has_run_on = ours.iter().any(|it| rival.note_ids.contains(&it.id));
+        !has_run_on && !theirs.is_empty() && theirs.iter().all(|it| self.given_up.contains(&it.id))
     }
 
     fn differs_in_servers(&self, other: &Self) -> bool {

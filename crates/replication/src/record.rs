@@ -173,6 +173,13 @@ impl Stored {
         self.regions.is_empty()
     }
 
+    /// For each region that it takes part in, the number of the last forced recovery that it has
+    /// been through, or 0.
+    pub fn last_recoveries(&self) -> impl Iterator<Item = (RegionId, u32)> {
+        let in_use = self.regions.range(..RegionId(meridian_world::Land::MAX_REGIONS));
+        in_use.map(|(&region, (header, _))| (region, (header.lineage >> 32) as u32))
+    }
+
     /// After a gap the region is forgotten, until a record that needs no earlier one.
     pub(crate) fn replay(&mut self, record: Record) -> Result<(), Gap> {
         let Record { region, header, base, entries } = record;

@@ -472,8 +472,13 @@ impl Peers {
         let Greeting { from, lane, folders, history, offered, .. } =
             self.greeting.check(packet, expected)?;
         let me = &self.greeting.from;
-        if let (Some(own), Some(listed)) = (self.greeting.folders.get(me), folders.get(me)) {
-            self.is_replaced |= own.id != listed.id && own.since < listed.since;
+        if let (Some(own), Some(listed)) = (self.greeting.folders.get(me), folders.get(me))
+            && own.id != listed.id
+            && own.since < listed.since
+        {
+            // It may have been replaced only in another past, such as a test of a backup.
+            self.is_replaced |=
+                !history.contradicts(&self.greeting.history) && !self.keeper.disproves(&history);
         }
         let folder = folders.get(&from).copied();
         let known = self.peers.get(&from).and_then(|peer| peer.folder);

@@ -302,23 +302,47 @@ fn servers_that_went_through_different_recoveries_are_not_linked_and_the_one_tha
     );
 }
 
+/// Disproves every recovery.
+struct Witness;
+
+impl HistoryKeeper for Witness {
+    fn record(&self, _: &History) -> anyhow::Result<()> {
+        Ok(())
+    }
+    fn hear(&self, _: &History) -> anyhow::Result<()> {
+        Ok(())
+    }
+    fn disproves(&self, history: &History) -> bool {
+        history.recoveries().next().is_some()
+    }
+    fn halt_for_fork(&self, region: RegionId, server: ServerId) -> anyhow::Error {
+        NoKeeper.halt_for_fork(region, server)
+    }
+}
+
+#[test]
+fn a_peer_from_another_past_is_not_believed_that_this_server_was_replaced() {
+    for is_disproved in [true, false] {
+        let (listeners, mut map) = cluster("127.0.0.1");
+        let tested = with_recovery(&with_replacement(&mut map), 1);
+        if !is_disproved {
+            map = with_recovery(&map, 0);
+        }
+        let [mut a, mut b] =
+            [(0, &tested), (1, &map)].map(|(me, it)| End::new(me, SECRET, &listeners, it));
+        if is_disproved {
+            b.peers.set_keeper(Arc::new(Witness));
+        }
+        run(&mut a, &mut b, |a, b| {
+            a.send(b"you were replaced");
+            b.peers.rival.is_some()
+        });
+        assert!(!b.peers.is_replaced());
+    }
+}
+
 #[test]
 fn nor_is_a_recovery_taken_in_on_any_lane_if_the_keeper_disproves_it() {
-    struct Witness;
-    impl HistoryKeeper for Witness {
-        fn record(&self, _: &History) -> anyhow::Result<()> {
-            Ok(())
-        }
-        fn hear(&self, _: &History) -> anyhow::Result<()> {
-            Ok(())
-        }
-        fn disproves(&self, history: &History) -> bool {
-            history.recoveries().next().is_some()
-        }
-        fn halt_for_fork(&self, region: RegionId, server: ServerId) -> anyhow::Error {
-            NoKeeper.halt_for_fork(region, server)
-        }
-    }
     let (listeners, map) = cluster("127.0.0.1");
     let forced = with_recovery(&map, 1);
     let [mut a, mut b] =

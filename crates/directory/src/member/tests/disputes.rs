@@ -171,6 +171,25 @@ fn and_not_against_a_side_that_was_ordered_to_give_this_one_up() {
 }
 
 #[test]
+fn nor_does_a_folder_that_only_remembers_such_an_order_give_anyone_up() {
+    let cluster = &mut Cluster::found(1, 3);
+    let backup = cluster.back_directory_up();
+    cluster.start_over(BTreeMap::new(), &[0]);
+    recover_on_the_first(cluster);
+    // This is the later recovery, and the directory that took the earlier one is gone.
+    cluster.start_over(backup, &[1, 2]);
+    cluster.force_recovery(1, &[0]);
+    cluster.acknowledge(1, 1);
+    cluster.run(2);
+    let later = cluster.ledger().history;
+    cluster.set_directory_down(true);
+    cluster.start(0);
+    cluster.process(0).member.hear(&later).unwrap();
+    cluster.set_directory_down(false);
+    check_dispute(cluster);
+}
+
+#[test]
 fn servers_that_meet_while_the_directory_is_down_halt_and_tell_it_later() {
     in_any_order(|cluster| {
         let backup = cluster.back_directory_up();
