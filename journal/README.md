@@ -127,6 +127,10 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [L20](bug-l20-regions-restored-to-different-moments.md) | Regions that were restored to different moments swallow later changes. | fixed |
 | [L21](bug-l21-export-to-a-pipe.md) | An export to a pipe reports success, and can't be imported. | fixed |
 | [L22](bug-l22-recovery-from-a-test-of-a-backup.md) | A recovery that was forced in a test of a backup passes over the live world. | fixed |
+| [L23](bug-l23-recovery-hides-different-moments.md) | A recovery hides that regions were restored to different moments, and two of them own one object. | fixed |
+| [L24](bug-l24-tested-folder-without-its-ledger.md) | A tested folder that has lost its ledger passes over the live world. | fixed |
+| [L25](bug-l25-wrong-clocks-hide-a-test.md) | Clocks that were once wrong hide a test of a backup. | fixed |
+| [L26](bug-l26-test-gives-up-the-live-world.md) | A test of a backup gives up the live world's own recovery. | fixed |
 | **Wrong answers** | | |
 | [W1](bug-w1-flipped-ledger-spreads.md) | One flipped bit in a ledger changes the world's threshold on every server. | fixed |
 | [W2](bug-w2-two-servers-one-id.md) | An old or stale directory gives two servers one id. | fixed |
@@ -190,6 +194,7 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [H25](bug-h25-reads-of-a-stopped-region-starve-the-rest.md) | Reads that waited for a stopped region kept deleted objects in everybody's sets. | fixed |
 | [H26](bug-h26-salvage-needs-a-directory.md) | `salvage` needs a directory, just when there is none. | fixed |
 | [H27](bug-h27-reads-queue-behind-a-stopped-region.md) | A client's reads of running regions queue behind its reads of a stopped one. | open |
+| [H28](bug-h28-tested-folder-stops-live-servers.md) | A tested folder makes the live servers exit. | fixed |
 | **Deadlines, and other promises** | | |
 | [D1](bug-d1-attachments-wait-a-step-at-each-hop.md) | Attachments missed the 250 ms on an idle cluster. | partly fixed |
 | [D2](bug-d2-mutual-attachments.md) | Roots that attach to each other passed on the way. | partly fixed |

@@ -15,6 +15,6 @@ Stopping only those two would not do, since an object may have passed through th
 Every other story and model of `region` fails if a world that has lost nothing is ever found at odds.
 
 **What can't be helped.** An object that crossed a border between the two moments may be in neither copy. And two regions can compare nothing until both run. A change that one of them takes before then, to an object that both own, may be undone by the recovery.
-All that is acknowledged after the recovery is safe.
+All that is acknowledged after the recovery is safe. The last test in `region/tests/tallies.rs` shows both losses. If a recovery is needed before the regions can compare, [its census finds them out](bug-l23-recovery-hides-different-moments.md).
 
 **The cost.** The regions' [format is now 6](stored-formats.md#format-6), and each confirmation is about 13 bytes longer. One region that was put back stops the whole world until an operator acts. Handoffs that an earlier release made are counted, but are not in the checksum.

@@ -15,6 +15,8 @@ use crate::console::{self, Console};
 const PATIENCE: Duration = Duration::from_secs(60);
 /// A server that has just started is heard by the others within this time.
 const GREETING_TIME: Duration = Duration::from_secs(5);
+const OUT_OF_STEP: &str = "the regions turn out to have been put back to different moments, so all \
+of them have stopped; run the command again to make them agree";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -78,8 +80,16 @@ fn status_without_objection(
 
 fn carry_out(console: &Console, plan: &Plan, old_epoch: u64) -> Result<()> {
     console.give(&Order::Recover(plan.orders().into()))?;
+    // The census may show that the regions which were running are out of step too.
+    let was_out_of_step = plan.is_for_regions_out_of_step();
+    let wait_for = |console, problem, is_done: &dyn Fn(&Status) -> bool| {
+        let is_news = |status: &Status| status.is_out_of_step() && !was_out_of_step;
+        let status = wait_for(console, problem, |status| is_done(status) || is_news(status))?;
+        ensure!(!is_news(&status), OUT_OF_STEP);
+        Ok(status)
+    };
     let problem = "some are still stopped, and the order has lapsed; see their servers' logs, and run the command again";
-    wait_for(console, problem, |status| {
+    wait_for(console, problem, &|status| {
         !stopped_regions(status).any(|region| plan.covers(region))
     })?;
     let count = plan.orders().len();
@@ -90,7 +100,7 @@ fn carry_out(console: &Console, plan: &Plan, old_epoch: u64) -> Result<()> {
     }
     let problem = "the regions have yet to agree on their objects; see `meridian status`";
     let is_done = |status: &Status| status.epoch() > old_epoch && status.is_reconciled();
-    aftermath::print(&wait_for(console, problem, is_done)?);
+    aftermath::print(&wait_for(console, problem, &is_done)?);
     Ok(())
 }
 

@@ -16,13 +16,21 @@
 //!    may have been lost, and drops the others.
 //!
 //! Records that are held by regions that lost nothing are served throughout. This module is a home's part.
+//!
+//! Regions that weren't recovered may have been put back from backups all the same, and a new epoch
+//! wipes the [tallies](crate::Tally) that would have shown it. So the home checks the claims, and
+//! gives no verdict if they can't all be true. The world then stops, as for tallies that are at odds.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_world::{Land, ObjectId, RegionId, Stamp, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::{format::since_4, format2, horizon::Horizon};
+use crate::{
+    format::{since_4, since_7},
+    format2,
+    horizon::Horizon,
+};
 
 /// What a home is told of one doubtful record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -138,6 +146,29 @@ struct Count {
     best: BTreeMap<ObjectId, (Offer, RegionId)>,
     /// The ids for which a recovered region has offered anything.
     of_recovered: BTreeSet<ObjectId>,
+    /// Absent if a release before format 7 began the census.
+    #[serde(with = "since_7")]
+    claims: Option<Claims>,
+}
+
+/// Which ids a home can believe that another region held as it entered the epoch.
+///
+/// No record passes from one epoch into another, so only one region held each. And a home that has
+/// lost nothing had a pointer to it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Claims {
+    /// The ids that the home held itself, and those that have been claimed since.
+    held: BTreeSet<ObjectId>,
+    /// Those that it had pointers for.
+    away: BTreeSet<ObjectId>,
+    /// A region that has claimed what it can't have held.
+    at_odds_with: Option<RegionId>,
+}
+
+impl Claims {
+    pub fn new(held: impl Iterator<Item = ObjectId>, away: impl Iterator<Item = ObjectId>) -> Self {
+        Self { held: held.collect(), away: away.collect(), at_odds_with: None }
+    }
 }
 
 impl Census {
@@ -179,9 +210,15 @@ impl Census {
     }
 
     /// Starts to wait for all other regions. Each will make its offers afresh.
-    pub fn begin(&mut self, me: RegionId, land: &Land, has_lost_its_past: bool) {
+    pub fn begin(
+        &mut self,
+        me: RegionId,
+        land: &Land,
+        has_lost_its_past: bool,
+        claims: Option<Claims>,
+    ) {
         let awaited = land.regions().filter(|&region| region != me).collect();
-        self.count = Some(Count { awaited, ..Count::default() });
+        self.count = Some(Count { awaited, claims, ..Count::default() });
         self.is_incomplete |= has_lost_its_past;
         self.news = News::None;
         self.version_floor = Version(self.lineages.values().max().map_or(0, |it| it >> 32 << 32));
@@ -194,6 +231,29 @@ impl Census {
     /// Whether ids may be in use that this home doesn't know of.
     pub fn is_incomplete(&self) -> bool {
         self.is_incomplete
+    }
+
+    /// Notes that `region` holds these `ids`, and returns whether that can be true. If not, the
+    /// census goes on waiting for that region, until another recovery begins a new one.
+    pub fn check_claims(
+        &mut self,
+        region: RegionId,
+        mut ids: impl Iterator<Item = ObjectId>,
+    ) -> bool {
+        let Some(claims) = self.count.as_mut().and_then(|it| it.claims.as_mut()) else {
+            return true;
+        };
+        let is_sound = ids
+            .all(|id| claims.held.insert(id) && (self.is_incomplete || claims.away.contains(&id)));
+        if !is_sound {
+            claims.at_odds_with = Some(region);
+        }
+        is_sound
+    }
+
+    /// A region whose claims this census could not believe.
+    pub fn at_odds_with(&self) -> Option<RegionId> {
+        self.count.as_ref()?.claims.as_ref()?.at_odds_with
     }
 
     /// Takes a region's offers. That is the last that the census needs from it.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Admission, Affected, Contents, Departure, Shipment, Tally, Transition,
-    census::{Census, News, Origin},
+    census::{Census, Claims, News, Origin},
     doubtful::Doubtful,
     forest::Forest,
     format::Rules,
@@ -137,8 +137,10 @@ impl Exchange {
         match note {
             Note::Hints(hints) => self.hear_hints(hints, forest),
             Note::Claims { held, offers } => {
-                self.hear_hints(held, forest);
-                self.census.hear(source, offers);
+                if self.census.check_claims(source, held.iter().map(|(id, _)| *id)) {
+                    self.hear_hints(held, forest);
+                    self.census.hear(source, offers);
+                }
             }
             Note::Verdict(verdict) => self.doubtful.hear(source, verdict),
             Note::Doubtful { id, record, is_from_old_copy } => {
@@ -286,7 +288,12 @@ impl Exchange {
         rules: Rules,
     ) {
         let epoch = self.census.newest_epoch();
-        self.census.begin(self.here, &self.land, recovered.is_some());
+        let claims = rules.are_since_7().then(|| {
+            let is_at_home = |id: &ObjectId| self.land.home_of(*id) == self.here;
+            let held = forest.iter().map(|(id, _)| id).filter(|_| recovered.is_none());
+            Claims::new(held.filter(is_at_home), self.whereabouts.ids().filter(is_at_home))
+        });
+        self.census.begin(self.here, &self.land, recovered.is_some(), claims);
         self.inbox = Inbox::new(epoch, BTreeMap::new());
         self.whereabouts.doubt_all(|id| self.land.home_of(id) == self.here);
         let outbox = std::mem::replace(&mut self.outbox, Outbox::new(epoch, BTreeMap::new()));

@@ -376,6 +376,12 @@ impl Region {
         self.exchange.is_at_odds_with(tally)
     }
 
+    /// A region that claims, in the present census, an id which another holds too, or which this home
+    /// has forgotten. Then some region has lost part of its past, and has not been recovered.
+    pub fn claims_at_odds_with(&self) -> Option<RegionId> {
+        self.exchange.census().at_odds_with()
+    }
+
     /// Whether a [`Command::Report`] would do anything.
     pub fn wants_report(&self) -> bool {
         self.exchange.wants_report()

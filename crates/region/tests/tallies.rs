@@ -139,3 +139,75 @@ fn whatever_the_moments_each_later_object_ends_in_one_region_with_a_recovery_if_
     }
     assert!((500..1900).contains(&recoveries), "{recoveries}");
 }
+
+/// Like [`end_census`], but it goes on past any claims that are at odds. Returns whether none were.
+fn is_census_believed(world: &mut [Region]) -> bool {
+    for from in (0..30).map(|turn| RegionId(turn % 3)) {
+        commit_even_at_odds(&mut world[from.index()], &Command::Report);
+        for to in LAND.regions() {
+            let Some(shipment) = world[from.index()].ship(to, 0) else { continue };
+            commit_even_at_odds(&mut world[to.index()], &Command::Admit(shipment));
+            let tally = world[to.index()].tally_for(from);
+            commit_even_at_odds(&mut world[from.index()], &Command::Confirm(tally));
+            // Any replica may take over, from a snapshot.
+            world[to.index()] = Region::restore(&world[to.index()].snapshot());
+        }
+    }
+    world.iter().all(|it| it.claims_at_odds_with().is_none())
+}
+
+#[test]
+fn nor_does_a_recovery_that_comes_before_the_regions_have_compared_leave_two_owners() {
+    let mut stops = 0;
+    for seed in 0..2000 {
+        let (mut rng, mut world) = (SmallRng::seed_from_u64(seed), regions());
+        let mut backups = Vec::new();
+        for round in 0..3 {
+            play(&mut world, &mut rng, 100 * round + 1);
+            backups.push(world.clone());
+        }
+        let moments = [(); 3].map(|()| rng.random_range(0..3));
+        world = (0..3).map(|region| backups[moments[region]][region].clone()).collect();
+        recover(&mut world, HOME, 1);
+        if !is_census_believed(&mut world) {
+            let is_one_moment = moments[A.index()] == moments[B.index()];
+            assert!(!is_one_moment, "stopped without need, seed {seed}");
+            LAND.regions().for_each(|region| recover(&mut world, region, 2));
+            stops += 1;
+        }
+        end_census(&mut world);
+        let ids = owned(&world);
+        assert_eq!(ids.len(), BTreeSet::from_iter(&ids).len(), "two owners, seed {seed}");
+        for id in ids {
+            let again = batch(99_999, [change_to(id, 1, create_in(A), Lead::Unknown)]);
+            let answers = commit(&mut world[LAND.home_of(id).index()], &again).answers;
+            assert!(!matches!(answers[0], Answer::Changed(Ok(_), _)), "made twice, seed {seed}");
+        }
+    }
+    assert!((200..1800).contains(&stops), "{stops}");
+}
+
+/// No rule can do better. In the first case no copy has the object. In the second, the earlier region
+/// is just as it would be after a power cut in which the later one had yet to come back.
+#[test]
+fn an_object_that_crossed_between_the_two_moments_is_gone_or_loses_what_was_changed_before_the_stop()
+ {
+    for earlier in [B, A] {
+        let world = &mut regions();
+        create(world, CUP, A);
+        assert!(all_agree(world));
+        let backup = world[earlier.index()].clone();
+        let change = |writer, to| batch(writer, [change_to(CUP, 1, move_to(to), Lead::Unknown)]);
+        commit(&mut world[A.index()], &change(101, B));
+        assert!(all_agree(world));
+        world[earlier.index()] = backup;
+
+        let answers = commit(&mut world[A.index()], &change(102, A)).answers;
+        assert_eq!(matches!(answers[0], Answer::Changed(Ok(_), _)), earlier == A);
+        assert!(!all_agree(world));
+        LAND.regions().for_each(|region| recover(world, region, 1));
+        end_census(world);
+        let counts = [A, B].map(|it| scan(&world[it.index()]).owned.len());
+        assert_eq!(counts, [0, usize::from(earlier == A)]);
+    }
+}

@@ -64,7 +64,7 @@ impl Plan {
     pub fn print_verdict(&self) {
         let verdict = if self.is_safe() {
             NOTHING_CAN_BE_LOST
-        } else if self.orders.iter().any(|order| order.stopped.risk == Risk::OutOfStep) {
+        } else if self.is_for_regions_out_of_step() {
             WHAT_THE_BACKUPS_LACK
         } else {
             WHAT_MAY_BE_LOST
@@ -87,6 +87,10 @@ impl Plan {
     pub fn is_safe(&self) -> bool {
         !self.is_in_doubt
             && self.orders.iter().all(|order| order.stopped.risk == Risk::MinorityAbsent)
+    }
+
+    pub fn is_for_regions_out_of_step(&self) -> bool {
+        self.orders.iter().any(|order| order.stopped.risk == Risk::OutOfStep)
     }
 
     pub fn leaves_some_stopped(&self) -> bool {

@@ -2,8 +2,9 @@
 
 use std::{fs, path::PathBuf, process::Command, time::UNIX_EPOCH};
 
+use meridian_directory::{RegionStatus, Status};
 use meridian_launcher::ServerPlan;
-use meridian_world::{ObjectId, RegionId, Version};
+use meridian_world::{ObjectId, Place, Pose, RegionId, ServerId, Version};
 use serde_json::Value;
 
 use crate::{
@@ -243,6 +244,24 @@ fn nor_if_it_comes_in_a_power_cut_and_the_directory_is_the_last_to_start() {
     assert_eq!(objects(&stage), [1, 2]);
 }
 
+#[test]
+fn nor_if_its_folder_has_lost_its_ledger() {
+    let mut stage = test_a_backup();
+    fs::remove_file(stage.cluster.data_dir(0).join("membership.json")).unwrap();
+    // By the second start it has the live world's ledger.
+    for _ in 0..2 {
+        stage.cluster.restart(0).unwrap();
+        let mut ending = Ok(());
+        eventually("it to be refused, or to do harm", || {
+            ending = stage.cluster.check();
+            ending.is_err() || stage.cluster.status().is_ok_and(|it| it.kept_copies().count() > 0)
+        });
+        assert_eq!(objects(&stage), [1, 2]);
+        assert_says(&ending.unwrap_err().to_string(), "a forced recovery that the world");
+        stage.cluster.kill(0);
+    }
+}
+
 /// Recovery is forced on server 0, which is then lost with the directory. It is forced on the others too.
 fn recover_twice() -> Stage {
     let mut stage = Stage::new(3);
@@ -313,4 +332,64 @@ fn servers_that_were_put_back_to_different_moments_stop_until_recovery_makes_the
     let world = stage.runtime.block_on(meridian_backup::export(&stage.connect(), |_| ())).unwrap();
     let is_there = |id: &u64| world.items.contains_key(&ObjectId(*id));
     assert!(later.iter().all(is_there) && handed_off.iter().any(is_there));
+}
+
+#[test]
+fn also_if_a_missing_server_calls_for_a_recovery_before_the_regions_can_compare() {
+    let mut stage = Stage::new(6);
+    stage.settle();
+    let map = stage.cluster.map().unwrap();
+    let (land, early) = (map.world.land, RegionId(4));
+    let is_early = |server: &ServerId| map.servers_of(early).contains(server);
+    let late = land.regions().find(|&it| !map.servers_of(it).iter().all(is_early)).unwrap();
+    let is_missing = |it: &&ServerId| !is_early(it) && !map.servers_of(late).contains(it);
+    let missing = *map.members.keys().find(is_missing).unwrap();
+    let home = land.regions().find(|&it| map.servers_of(it).contains(&missing)).unwrap();
+    let id = (1..).map(ObjectId).find(|&id| land.home_of(id) == home).unwrap();
+    let place = |it: RegionId| Place::new(it.0 % 3 * 100_000 + 5, it.0 / 3 * 100_000 + 5, 0);
+    let move_to = |stage: &Stage, region| {
+        stage.runtime.block_on(stage.connect().move_to(id, place(region))).unwrap();
+    };
+    let owners = |stage: &Stage| {
+        let client = stage.connect();
+        let owns =
+            |&it: &RegionId| !stage.runtime.block_on(client.scan(it)).unwrap().owned.is_empty();
+        Vec::from_iter(land.regions().filter(owns))
+    };
+    let pose = Pose { place: place(early), size_mm: 1000, ..Pose::default() };
+    stage.runtime.block_on(stage.connect().create(id, pose, b"")).unwrap();
+    eventually("it to arrive", || owners(&stage) == [early]);
+
+    // It goes by way of its home, so the two regions that own it in the end never deal with each other.
+    let folders = Vec::from_iter(map.servers_of(early).iter().map(|id| format!("server-{id}")));
+    let mut servers = Vec::from_iter(0..stage.cluster.len());
+    cut_power(&mut stage);
+    folders.iter().for_each(|folder| copy(&stage, folder));
+    start(&mut stage, &servers);
+    stage.settle();
+    [home, late].into_iter().for_each(|region| move_to(&stage, region));
+    eventually("it to arrive", || owners(&stage) == [late]);
+    cut_power(&mut stage);
+    folders.iter().for_each(|folder| swap(&stage, folder));
+    servers.remove(missing.0 as usize);
+    start(&mut stage, &servers);
+
+    eventually("the other regions to run", || {
+        stage.cluster.status().is_ok_and(|status| {
+            let waits = |it: &RegionStatus| map.servers_of(it.region).contains(&missing);
+            status.regions.iter().all(|it| it.owner.is_some() || waits(it))
+        })
+    });
+    preview(&mut stage);
+    assert_says(&stage.run("recover --accept-loss").unwrap_err(), "different moments");
+
+    // Restarting the servers doesn't make them forget it.
+    cut_power(&mut stage);
+    start(&mut stage, &Vec::from_iter(0..6));
+    eventually("a world that has stopped, and says why", || {
+        let is_stopped = |it: &Status| it.regions.iter().all(|region| region.owner.is_none());
+        stage.cluster.status().is_ok_and(|it| is_stopped(&it) && it.is_out_of_step())
+    });
+    force_recovery(&mut stage);
+    assert_eq!(owners(&stage), [late]);
 }

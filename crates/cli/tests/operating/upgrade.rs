@@ -50,6 +50,13 @@ fn a_world_in_format_3_that_was_recovered_by_force_opens_with_nothing_lost_and_g
     }
 }
 
+#[test]
+fn a_world_in_format_6_that_was_recovered_by_force_opens_with_nothing_lost_and_goes_on() {
+    let old = Fixture::new(6, "recovered").open(4);
+    old.check_control();
+    old.check();
+}
+
 /// The files that an old release left. Their folder's README says what they are.
 struct Fixture {
     format: u32,

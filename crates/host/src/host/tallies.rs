@@ -3,7 +3,8 @@
 //! Regions compare their [tallies](Tally) whenever either has a new owner, and again at each
 //! collection. If any two are at odds, *every* region stops until it has been recovered by force.
 //! Stopping those two would not do: an object may have passed through them from a third region,
-//! which still owns it too, and has nothing to show for that.
+//! which still owns it too, and has nothing to show for that. A census that finds such an object stops
+//! the world in the same way.
 
 use std::collections::BTreeMap;
 
@@ -50,7 +51,7 @@ impl Host {
         }
     }
 
-    /// `region` has committed a tally from `other` that it is at odds with.
+    /// `region` has committed a tally or a claim from `other` that it is at odds with.
     pub(super) fn handle_odds(&mut self, region: RegionId, other: RegionId) {
         tracing::error!(%region, %other, "a region has forgotten handoffs that another remembers");
         // The history lists an older release's recoveries only once their regions have reported.

@@ -86,6 +86,7 @@ pub fn commit_even_at_odds(region: &mut Region, command: &Command) -> Heard {
         elapse(region, GRACE_MS / ROLL_CALLS_PER_GRACE);
     }
     region.apply(&Entry::encode(Stamp(0), &command.encode()), &mut heard);
+    heard.at_odds_with = heard.at_odds_with.or(region.claims_at_odds_with());
     heard
 }
 
