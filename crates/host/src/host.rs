@@ -25,9 +25,18 @@ use meridian_world::{
 };
 
 use crate::{
-    ForFront, ForHost, Instruction, Message, News, Peers, ToFront, ToHost, ceding::Ceding,
-    courier::Window, expiry::Reach, follower::Unapplied, lateness::Lateness, ownership::Ownership,
-    pace::Paces, scans::Scans, stand_ins::StandIns, succession::Successions,
+    ForFront, ForHost, Instruction, Message, News, Peers, ToFront, ToHost,
+    ceding::Ceding,
+    courier::Window,
+    disk_watch::DiskWatch,
+    expiry::Reach,
+    follower::Unapplied,
+    lateness::{Lateness, time_for_size},
+    ownership::Ownership,
+    pace::Paces,
+    scans::Scans,
+    stand_ins::StandIns,
+    succession::Successions,
     wall_clocks::WallClocks,
 };
 
@@ -62,6 +71,7 @@ pub struct Host {
     timeouts: TimeoutClock,
     lateness: Lateness,
     outlier: Outlier,
+    disk_watch: DiskWatch,
     /// Until then this server has only just been found slow, and puts off all the work that it can.
     handing_over_until: Moment,
     /// The hybrid logical clock: at least the wall clock, and every stamp heard of.
@@ -164,6 +174,7 @@ impl Host {
             timeouts: TimeoutClock::new(now),
             lateness: Lateness::new(now, timing::STEP),
             outlier: Outlier::default(),
+            disk_watch: DiskWatch::default(),
             handing_over_until: now,
             clock: newest_stamp(&stored),
             wall_clocks: WallClocks::default(),
@@ -284,6 +295,7 @@ impl Host {
     pub fn handle_saved(&mut self, now: Moment, saved: Saved) {
         self.now = self.timeouts.advance(now);
         self.lateness.note_saved(now);
+        self.disk_watch.note_saved();
         self.replicas.handle_saved(saved);
     }
 
@@ -365,6 +377,11 @@ impl Host {
         self.timeouts.real_now() < self.hurried_until
     }
 
+    /// Whether its disk is so much slower than its peers' that its copies are to go to them.
+    pub fn is_disk_crawling(&self) -> bool {
+        self.disk_watch.is_crawling()
+    }
+
     /// The next packet to send.
     pub fn poll_packet(&mut self) -> Option<(ServerId, Bytes)> {
         self.catch_up();
@@ -393,7 +410,10 @@ impl Host {
             self.catch_up();
             self.replicas.poll_write()
         });
-        write.inspect(|it| self.lateness.note_write(self.timeouts.real_now(), it.data_bytes()))
+        let write = write.or_else(|| self.disk_watch.wants_probe().then(Write::empty))?;
+        self.lateness.note_write(self.timeouts.real_now(), write.data_bytes());
+        self.disk_watch.note_write(time_for_size(write.data_bytes()));
+        Some(write)
     }
 
     /// The next thing to tell this server's front.
@@ -451,6 +471,7 @@ impl Host {
     fn tick(&mut self) {
         let real_now = self.timeouts.real_now();
         self.lateness.note_tick(real_now);
+        self.disk_watch.note_tick();
         self.timeouts.set_stretch(self.mesh.median_load(self.lateness.load(real_now)).stretch());
         self.replicas.handle_timeout(self.now);
         self.catch_up();
@@ -503,6 +524,7 @@ impl Host {
             }
             _ => {}
         }
+        self.review_disk();
         if is_slow && !was_slow {
             self.handing_over_until = self.now + timing::HANDING_OVER_WHEN_SLOW;
         }
@@ -517,6 +539,8 @@ impl Host {
             millicores: self.lateness.millicores(),
             is_starved: self.lateness.is_starved(),
             wakes_late: self.lateness.wakes_late(),
+            write_ms: self.disk_watch.write_time().as_millis().try_into().unwrap_or(u16::MAX),
+            is_disk_crawling: self.disk_watch.is_crawling(),
             wall_clock: self.wall_clocks.reading(self.timeouts.real_now()),
             ..self.presence.clone()
         });
@@ -552,6 +576,18 @@ impl Host {
         self.publisher.keep_alive();
         self.tell_front_of(peers);
         self.mesh.lossy().collect::<Vec<_>>().into_iter().for_each(|server| self.mend_loss(server));
+    }
+
+    fn review_disk(&mut self) {
+        let was_crawling = self.disk_watch.is_crawling();
+        let peers = self.mesh.heard().map(|said| Duration::from_millis(said.write_ms.into()));
+        self.disk_watch.review(self.outlier.is_slow(), peers);
+        if self.disk_watch.is_crawling() && !was_crawling {
+            tracing::warn!(
+                write_ms = self.disk_watch.write_time().as_millis(),
+                "this server's disk is far slower than its peers', so its copies go to any that can take them; check the disk"
+            );
+        }
     }
 
     fn compare_clocks(&mut self, peers: &[(ServerId, ServerId, Presence)]) {

@@ -15,6 +15,11 @@ const MOST_OVERSLEEP: Load = Load(10);
 /// A sound disk writes at least this fast. A crowd's snapshot may then take a good part of a second.
 const LEAST_BYTES_PER_S: f32 = 20e6;
 
+/// The time that a write of so many `bytes` may take for its size alone.
+pub(crate) fn time_for_size(bytes: usize) -> Duration {
+    Duration::from_secs_f32(bytes as f32 / LEAST_BYTES_PER_S)
+}
+
 /// All its moments are the steady clock's.
 pub(crate) struct Lateness {
     tick: Duration,
@@ -59,8 +64,7 @@ impl Lateness {
 
     /// A write of so many `bytes` begins.
     pub fn note_write(&mut self, now: Moment, bytes: usize) {
-        self.saving_since
-            .get_or_insert(now + Duration::from_secs_f32(bytes as f32 / LEAST_BYTES_PER_S));
+        self.saving_since.get_or_insert(now + time_for_size(bytes));
     }
 
     pub fn note_saved(&mut self, now: Moment) {

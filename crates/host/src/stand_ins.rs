@@ -1,8 +1,10 @@
-//! Where a region's copies go for a while, if most of its servers are slow.
+//! Where a region's copies go for a while, if most of its servers are slow, or if one's disk crawls.
 //!
 //! Every commit of such a region waits for a slow server, even after that has given away all its
 //! other work. So slow servers make way for healthy ones, until those are a majority. Each host works
 //! this out from heartbeats, and each leader acts on its own host's word, as it would on the map's.
+//!
+//! A server whose disk crawls makes way even if it is the only slow one (see `disk_watch.rs`).
 
 use std::collections::BTreeSet;
 
@@ -18,12 +20,20 @@ pub(crate) struct StandIns {
     /// it doesn't come back to a slow one just because another has recovered.
     lately_slow: BTreeSet<ServerId>,
     healthy: BTreeSet<ServerId>,
+    /// The slow ones whose disks crawl.
+    crawling: BTreeSet<ServerId>,
 }
 
 impl StandIns {
-    /// Takes the health of this server and of those in reach. Returns whether a placement may have changed.
-    pub fn review(&mut self, me: ServerId, heard: &[(ServerId, Health)]) -> bool {
-        let before = (self.slow.clone(), self.healthy.clone());
+    /// Takes the health of this server and of those in reach, and which of them say that their disks
+    /// are `crawling`. Returns whether a placement may have changed.
+    pub fn review(
+        &mut self,
+        me: ServerId,
+        heard: &[(ServerId, Health)],
+        crawling: &[ServerId],
+    ) -> bool {
+        let before = (self.slow.clone(), self.healthy.clone(), self.crawling.clone());
         // A slow server loses touch with the others through no fault of theirs.
         if !heard.contains(&(me, Health::Slow)) {
             self.healthy.retain(|server| heard.iter().any(|(it, _)| it == server));
@@ -40,8 +50,11 @@ impl StandIns {
         let were_several = self.lately_slow.len() > 1;
         self.lately_slow.retain(|_| !self.slow.is_empty());
         self.lately_slow.extend(&self.slow);
-        (were_several || self.lately_slow.len() > 1)
-            && (&before.0, &before.1) != (&self.slow, &self.healthy)
+        self.crawling.extend(crawling);
+        self.crawling.retain(|server| self.slow.contains(server));
+        let has_stand_ins = were_several || self.lately_slow.len() > 1 || !self.crawling.is_empty();
+        before.2 != self.crawling
+            || (has_stand_ins && (&before.0, &before.1) != (&self.slow, &self.healthy))
     }
 
     /// The slow servers, if there are enough of them to be some region's majority.
@@ -49,15 +62,17 @@ impl StandIns {
         self.slow.iter().copied().filter(|_| self.slow.len() > 1)
     }
 
-    /// The map's placement, unless most of that is slow. Then the slow servers that stay come last.
+    /// The map's placement, unless most of that is slow or a disk in it crawls. Then the slow servers
+    /// that stay come last.
     pub fn placement(&self, map: &Map, region: RegionId) -> Servers {
         let mut servers = Servers::from(map.servers_of(region));
         let slow_count =
             |servers: &Servers| servers.iter().filter(|it| self.lately_slow.contains(it)).count();
         // With only two copies, every commit would still need the slow one that stays.
+        let leavers =
+            |servers: &Servers| if slow_count(servers) > 1 { &self.slow } else { &self.crawling };
         while servers.len() > 2
-            && slow_count(&servers) > 1
-            && let Some((at, stand_in)) = self.next_swap(map, region, &servers)
+            && let Some((at, stand_in)) = self.next_swap(map, region, &servers, leavers(&servers))
         {
             servers.remove(at);
             servers.push(stand_in);
@@ -66,19 +81,20 @@ impl StandIns {
         servers
     }
 
-    /// The last slow server that a healthy one can replace with no two copies in one domain.
+    /// The last of the `leavers` that a healthy one can replace with no two copies in one domain.
     fn next_swap(
         &self,
         map: &Map,
         region: RegionId,
         servers: &Servers,
+        leavers: &BTreeSet<ServerId>,
     ) -> Option<(usize, ServerId)> {
         // Each region's search begins at another member, which spreads the work.
         let members = map.members.iter().cycle().skip(region.index() % map.members.len());
         let candidates = members
             .take(map.members.len())
             .filter(|(id, it)| self.healthy.contains(id) && it.standing == Standing::Serving);
-        (0..servers.len()).rev().filter(|at| self.slow.contains(&servers[*at])).find_map(|at| {
+        (0..servers.len()).rev().filter(|at| leavers.contains(&servers[*at])).find_map(|at| {
             let staying = || servers.iter().filter(|it| **it != servers[at]);
             let is_taken = |domain| {
                 staying().any(|it| map.members.get(it).map(|it| &it.domain) == Some(domain))
@@ -98,7 +114,7 @@ mod tests {
     use super::*;
 
     /// Where a region of servers 0, 1 and 2 goes, after each of `stages` in turn. Each letter is a
-    /// server's domain, in capitals if it is slow.
+    /// server's domain, in capitals if it is slow. The disks of those from `X` on crawl.
     fn check(stages: &str, expected: [u32; 3]) {
         let servers = stages.split(' ').next().unwrap();
         let member = |letter: char| Member {
@@ -116,7 +132,9 @@ mod tests {
             |letter: char| if letter.is_uppercase() { Health::Slow } else { Health::Healthy };
         let mut stand_ins = StandIns::default();
         for stage in stages.split(' ') {
-            stand_ins.review(ServerId(2), &Vec::from_iter(ids().zip(stage.chars().map(health))));
+            let crawling = ids().zip(stage.chars()).filter(|(_, it)| ('X'..='Z').contains(it));
+            let heard = Vec::from_iter(ids().zip(stage.chars().map(health)));
+            stand_ins.review(ServerId(2), &heard, &Vec::from_iter(crawling.map(|(id, _)| id)));
         }
         assert_eq!(stand_ins.placement(&map, RegionId(0))[..], expected.map(ServerId), "{stages}");
     }
@@ -130,6 +148,17 @@ mod tests {
         check("ABcc", [0, 1, 2]);
         check("ABca", [2, 3, 1]);
         check("ABCdef", [3, 4, 0]);
+    }
+
+    #[test]
+    fn a_crawling_disk_makes_way_even_alone_but_only_for_a_healthy_server_of_a_free_domain() {
+        check("Xbcd", [1, 2, 3]);
+        check("Xbcx", [1, 2, 3]);
+        check("XYcde", [2, 3, 4]);
+        check("Xbc", [0, 1, 2]);
+        check("Xbcb", [0, 1, 2]);
+        check("XbcD", [0, 1, 2]);
+        check("Xbcd xbcd", [0, 1, 2]);
     }
 
     #[test]

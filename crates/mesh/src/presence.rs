@@ -58,6 +58,10 @@ pub struct Presence {
     pub is_starved: bool,
     /// Whether its host is often woken late. It may keep up, but it has no CPU to spare.
     pub wakes_late: bool,
+    /// How long its disk has last taken over a write.
+    pub write_ms: u16,
+    /// Whether it is slow, and its disk has been far slower than most for seconds. Its copies are then to go too.
+    pub is_disk_crawling: bool,
     /// Its own, however wrong.
     pub wall_clock: WallClock,
     /// Whether it is too overloaded for new players.

@@ -48,6 +48,11 @@ pub struct Write {
 }
 
 impl Write {
+    /// One that changes nothing, to see how long the disk takes. Saving it vouches for no other.
+    pub fn empty() -> Self {
+        Self { id: WriteId::default(), records: Vec::new(), size_bytes: 0 }
+    }
+
     /// About how much it adds to the disk.
     pub fn size_bytes(&self) -> usize {
         self.size_bytes

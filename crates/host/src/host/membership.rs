@@ -71,7 +71,9 @@ impl Host {
         };
         let heard = peers.iter().map(|(id, _, said)| (*id, doubted(said.health, said.is_starved)));
         let heard = heard.chain([(me, doubted(own, self.lateness.is_starved()))]);
-        if self.stand_ins.review(me, &Vec::from_iter(heard)) {
+        let crawling = peers.iter().filter(|(.., said)| said.is_disk_crawling).map(|(id, ..)| *id);
+        let crawling = Vec::from_iter(crawling.chain(self.disk_watch.is_crawling().then_some(me)));
+        if self.stand_ins.review(me, &Vec::from_iter(heard), &crawling) {
             self.replicas.set_slow_together(self.stand_ins.slow_together());
             self.follow_map();
             let relieved =

@@ -231,7 +231,7 @@ fn an_election_waits_for_a_vote_that_is_being_saved_and_does_not_begin_again() {
     }
 }
 
-/// Such disks aren't slow enough for their servers to be replaced.
+/// No host moves the copies here, just as none can where there is no server to take them.
 #[test]
 #[should_panic(expected = "known issue H22")]
 fn a_region_goes_on_within_5_s_of_a_crash_that_leaves_two_disks_of_a_second_and_a_half() {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::inlet::Lane;
 
 /// The version of everything that servers say to each other. Raise it when a message changes.
-const FORMAT: u32 = 15;
+const FORMAT: u32 = 16;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Greeting {

@@ -15,6 +15,7 @@ mod overload;
 mod recoveries;
 mod retry_limit;
 mod revocations;
+mod slow_disks;
 mod slow_links;
 mod stopped_regions;
 mod transfers;

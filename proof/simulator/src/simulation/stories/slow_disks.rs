@@ -1,0 +1,112 @@
+//! A disk that crawls must not add to what the next failure costs.
+
+use meridian_checker::{Excuse, Scope};
+use meridian_world::ServerId;
+use rayon::prelude::*;
+
+use super::*;
+
+const SERVERS: usize = 5;
+const STAGE: RegionId = RegionId(0);
+/// Writes take from a quarter of this to all of it, and so 1.5 s on average.
+const MOST_FSYNC_MS: u32 = 2400;
+const SLOW_FROM_MS: u64 = 6000;
+const END_MS: u64 = 36_000;
+
+/// Each region has a viewer, and the first so many have an object that keeps moving.
+fn town(busy_regions: usize, luck: u64) -> Scenario {
+    let mut scenario = Scenario::strip(SERVERS as u32, SERVERS, luck);
+    (scenario.healed, scenario.quiet) = (after_opening(END_MS), after_opening(END_MS));
+    for region in scenario.world.land.regions() {
+        let ids = Vec::from_iter(scenario.ids_of(region).take(2));
+        scenario.roles.push(Role::viewer(after_opening(0), ids[0], spot(region, 0)));
+        let mut driver = Role::default();
+        driver.create(after_opening(0), ids[1], spot(region, 0), 1800);
+        for step in (1..END_MS / 50).filter(|_| region.index() < busy_regions) {
+            driver.move_to(after_opening(50 * step), ids[1], spot(region, step as u32));
+        }
+        scenario.roles.push(driver);
+    }
+    scenario
+}
+
+fn slow_down(scenario: &mut Scenario, servers: &[usize]) {
+    let fault = Fault::SlowDisk { servers: servers.to_vec(), most_fsync_ms: MOST_FSYNC_MS };
+    scenario.faults.push((after_opening(SLOW_FROM_MS)..scenario.healed, fault));
+}
+
+/// The last so many of the stage's disks are slow, and its owner is killed so much later.
+fn crash_beside(slow_disks: usize, later_ms: u64, luck: u64) -> Scenario {
+    let mut scenario = town(SERVERS, luck);
+    let servers = scenario.placement().swap_remove(STAGE.index());
+    slow_down(&mut scenario, &servers[3 - slow_disks..]);
+    let from = after_opening(SLOW_FROM_MS + later_ms);
+    scenario.strike(Blow::Kill, &servers[..1], from, scenario.healed - from);
+    scenario
+}
+
+fn assert_on_time(scenario: &Scenario) {
+    let verdict = scenario.run();
+    assert!(verdict.is_clean(), "{scenario}{verdict}");
+}
+
+#[test]
+fn deadlines_hold_within_5_s_of_a_crash_beside_a_disk_of_a_second_and_a_half() {
+    (0..8).into_par_iter().for_each(|luck| assert_on_time(&crash_beside(1, 5000, luck)));
+}
+
+#[test]
+fn and_beside_two_such_disks() {
+    (0..8).into_par_iter().for_each(|luck| {
+        let scenario = crash_beside(2, 20_000, luck);
+        // Until its copies have moved, the stage has no sound majority.
+        let (from, until) = (after_opening(SLOW_FROM_MS), after_opening(SLOW_FROM_MS + 15_000));
+        let verdict = scenario.run();
+        let mut history = verdict.history.unwrap();
+        history.run.excuses.push(Excuse { from, until, scope: Scope::Everything });
+        assert_kept(&history, &verdict.complaints, &scenario.to_string());
+    });
+}
+
+#[test]
+fn the_copies_come_back_once_the_disk_is_well_and_not_before() {
+    let mut scenario = town(SERVERS, 0);
+    let slow = scenario.placement()[STAGE.index()][2];
+    // Long after its last write, and after a slow server's first rest would have ended.
+    scenario.healed = after_opening(80_000);
+    slow_down(&mut scenario, &[slow]);
+    let mut simulation = Simulation::new(&scenario);
+    simulation.open();
+    let votes = (15..120).map(|second| {
+        simulation.play_until(after_opening(1000 * second));
+        let host = &simulation.servers[slow].process.as_ref().unwrap().host;
+        let has_vote =
+            host.replicas().status().any(|it| it.voters.contains(&ServerId(slow as u32)));
+        (second, has_vote)
+    });
+    let mut changes = Vec::from_iter(votes);
+    changes.dedup_by_key(|(_, has_vote)| *has_vote);
+    assert!(matches!(changes[..], [(15, false), (110..115, true)]), "{changes:?}");
+}
+
+/// Whether any server ever takes its own disk for a crawling one.
+fn finds_a_crawling_disk(scenario: &Scenario) -> bool {
+    let mut simulation = Simulation::new(scenario);
+    simulation.open();
+    (0..END_MS).step_by(100).any(|ms| {
+        simulation.play_until(after_opening(ms));
+        let mut processes = simulation.servers.iter().flat_map(|server| &server.process);
+        processes.any(|process| process.host.is_disk_crawling())
+    })
+}
+
+#[test]
+fn no_disk_is_given_up_while_all_are_slow_even_if_some_are_idle() {
+    (0..8).into_par_iter().for_each(|luck| {
+        for (slow, is_found) in [(&[0][..], true), (&[0, 1, 2, 3, 4], false)] {
+            let mut scenario = town([1, SERVERS][luck as usize % 2], luck);
+            slow_down(&mut scenario, slow);
+            assert_eq!(finds_a_crawling_disk(&scenario), is_found, "{scenario}");
+        }
+    });
+}
