@@ -32,14 +32,13 @@ impl Inquiry {
         Self { absentee, origin, dead_end: None }
     }
 
-    /// The child, while the search goes on.
-    pub fn sought(&self) -> Option<ObjectId> {
-        self.dead_end.is_none().then(|| self.absentee.child())
+    pub fn child(&self) -> ObjectId {
+        self.absentee.child()
     }
 
     /// What to tell the parent's region, once a read of the child has been served.
-    pub fn into_word(self) -> (RegionId, Command) {
-        (self.origin, self.absentee.word())
+    pub fn word(&self) -> (RegionId, Command) {
+        self.absentee.word()
     }
 
     pub fn give_up(&mut self, stopped: RegionId, last_sequence: u64) {

@@ -15,7 +15,6 @@ use smallvec::SmallVec;
 use crate::{
     detour::{Detour, Outlook, Stop},
     gateway::{Clients, Sighting},
-    inquiry::Inquiry,
     writers::{Handoff, Writer},
 };
 
@@ -176,6 +175,8 @@ pub(crate) enum Errand {
     FirstSearch,
     /// Where its own object is.
     Probe,
+    /// Where [an absent child](crate::inquiry) is, of which its first change needs word.
+    Inquiry,
 }
 
 #[derive(Debug)]
@@ -188,8 +189,6 @@ pub(crate) struct Track {
     /// The same for the region that it goes back to after a search.
     pub was_told: bool,
     pub errand: Option<Errand>,
-    /// The search for a child that its first change needs word of, or the last one if that was in vain.
-    pub inquiry: Option<Box<Inquiry>>,
     /// Whether another writer moves the object too, and the newest version that it was followed to.
     pub is_contested: bool,
     pub chased: Version,
@@ -208,7 +207,6 @@ impl Track {
             is_told: false,
             was_told: false,
             errand: None,
-            inquiry: None,
             is_contested: false,
             chased: Version(0),
             queue: SmallVec::new(),
@@ -236,7 +234,7 @@ impl Track {
         writer: &mut Writer,
         clients: &impl Clients,
     ) -> Option<RegionId> {
-        let handoff = writer.handoff(self.subject).filter(|_| self.sought().is_none())?;
+        let handoff = writer.handoff(self.subject).filter(|_| !self.seeks_another())?;
         let Handoff { source, target, .. } = *handoff;
         clients.owner(target).filter(|_| now - handoff.since < timing::RECOVERY)?;
         let asks_source = handoff.is_sources_turn && clients.owner(source).is_some();
@@ -259,7 +257,7 @@ impl Track {
         // A new creation expects to find nothing, and only the id's home can confirm that.
         // But if the home runs and has sent it on, the id is in use.
         let is_new = self.queue.first().is_some_and(|it| it.is_creation() && !it.is_in_doubt);
-        self.sought().is_some() || !is_new || clients.owner(land.home_of(id)).is_some()
+        self.seeks_another() || !is_new || clients.owner(land.home_of(id)).is_some()
     }
 
     /// Where else to look for its object, or for the parent that it seeks, since its region has no owner.
@@ -282,7 +280,7 @@ impl Track {
     /// Its search, which begins now if it has none. A scan has nothing to search for.
     fn detour<'a>(&mut self, writer: &'a mut Writer, land: &Land) -> Option<&'a mut Detour> {
         let Subject::Object(own) = self.subject else { return None };
-        let id = self.sought().unwrap_or(own);
+        let id = self.sought_child(writer).or(self.sought()).unwrap_or(own);
         let fresh = || Detour::new(self.region, id, land);
         let detour = writer.detours.entry(self.subject).or_insert_with(fresh);
         if !detour.is_for(id) {
@@ -293,15 +291,17 @@ impl Track {
 
     fn try_region(&mut self, region: RegionId) {
         (self.region, self.is_told) = (region, false);
-        let needs_probe =
-            self.sought().is_none() && self.queue.iter().any(Pending::is_refusable_change);
-        self.errand = needs_probe.then_some(Errand::Probe);
+        if !self.seeks_another() {
+            let needs_probe = self.queue.iter().any(Pending::is_refusable_change);
+            self.errand = needs_probe.then_some(Errand::Probe);
+        }
     }
 
     /// Takes the newest `trace` that a survey has found of what it seeks.
     pub fn follow(&mut self, writer: &mut Writer, trace: Option<Trace>, clients: &impl Clients) {
         if let Some(Trace::Held(region)) = trace {
-            (self.region, self.is_told, self.errand) = (region, true, None);
+            (self.region, self.is_told) = (region, true);
+            self.errand.take_if(|it| *it == Errand::Probe);
             writer.end_detour(self.subject);
         } else if let Some(detour) = writer.detours.get_mut(&self.subject)
             && let Some(region) = detour.follow(trace, clients)
@@ -312,7 +312,7 @@ impl Track {
 
     /// Whether the gateway can refuse any of its operations, or give up the search for a parent.
     pub fn has_refusable(&mut self) -> bool {
-        self.sought().is_some() || !self.queue.iter().rev().all(Pending::may_have_happened)
+        self.seeks_another() || !self.queue.iter().rev().all(Pending::may_have_happened)
     }
 
     pub fn is_probing(&self) -> bool {
@@ -352,7 +352,7 @@ impl Track {
         writer: &Writer,
         clock: Stamp,
     ) -> usize {
-        if let Some(child) = self.sought_child() {
+        if let Some(child) = self.sought_child(writer) {
             requests.push(Request::new(writer.id, Operation::Read(child)));
             return 1;
         } else if let Some(id) = self.sought() {
@@ -392,27 +392,38 @@ impl Track {
         }
     }
 
-    /// The absent child that its first change waits for.
-    #[inline]
-    pub fn sought_child(&self) -> Option<ObjectId> {
-        self.inquiry.as_ref()?.sought()
+    pub fn is_inquiring(&self) -> bool {
+        self.errand == Some(Errand::Inquiry)
     }
 
-    /// Ends the search for that child, which has led to the `stopped` region, and goes back to its own object.
-    pub fn give_up_inquiry(&mut self, writer: &mut Writer, stopped: RegionId) {
-        let Some(inquiry) = &mut self.inquiry else { return };
-        let last = self.queue.iter().rfind(|it| matches!(it.operation, Operation::Change(_)));
-        inquiry.give_up(stopped, last.map_or(0, |it| it.number));
-        (self.region, self.is_told) = (inquiry.origin, true);
+    /// The absent child that its first change waits for. Meanwhile it carries only a read of that.
+    fn sought_child(&self, writer: &Writer) -> Option<ObjectId> {
+        self.is_inquiring().then(|| writer.inquiries[&self.subject].child())
+    }
+
+    /// Ends the search for that child, and goes back to its own object in the region `origin`.
+    pub fn end_inquiry(&mut self, writer: &mut Writer, origin: RegionId) {
+        (self.region, self.is_told, self.errand) = (origin, true, None);
         writer.end_detour(self.subject);
     }
 
-    /// The child or the parent that its first change waits for. Meanwhile it carries only a read of that.
+    /// Ends it in vain, since the region that it has led to has stopped.
+    pub fn give_up_inquiry(&mut self, writer: &mut Writer) {
+        let Some(inquiry) = writer.inquiries.get_mut(&self.subject) else { return };
+        let last = self.queue.iter().rfind(|it| matches!(it.operation, Operation::Change(_)));
+        inquiry.give_up(self.region, last.map_or(0, |it| it.number));
+        let origin = inquiry.origin;
+        self.end_inquiry(writer, origin);
+    }
+
+    /// Whether it looks for another object than its own.
+    fn seeks_another(&mut self) -> bool {
+        self.is_inquiring() || self.sought().is_some()
+    }
+
+    /// The parent that its first change waits for. Meanwhile it carries only a read of that.
     #[inline]
     pub fn sought(&mut self) -> Option<ObjectId> {
-        if let Some(child) = self.sought_child() {
-            return Some(child);
-        }
         let (parent, lead) = self.queue.first_mut()?.parent()?;
         matches!(lead, Lead::SoughtFor(_)).then_some(parent)
     }
@@ -464,7 +475,7 @@ impl Track {
 
     /// A copy of the first `count` operations may take effect without the gateway hearing of it.
     pub fn doubt(&mut self, count: usize) {
-        let count = if self.sought().is_some() || self.is_probing() { 0 } else { count };
+        let count = if self.seeks_another() || self.is_probing() { 0 } else { count };
         self.queue[..count].iter_mut().for_each(|pending| pending.is_in_doubt = true);
     }
 

@@ -19,10 +19,12 @@ use crate::{
 const HOPS: u8 = 16;
 
 /// One departure of one child from one parent, which has yet to hear how that has ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Absentee {
     pub(crate) parent: ObjectId,
     pub(crate) ticket: Ticket,
+    /// Where the parent was found to lack that word.
+    pub(crate) region: RegionId,
 }
 
 impl Absentee {
@@ -31,11 +33,11 @@ impl Absentee {
         self.ticket.child
     }
 
-    /// Tells the parent that the excursion is over. That is true once any region's log has served a read of the child
-    /// which was sent after the child had set out.
-    pub fn word(self) -> Command {
+    /// The command that tells the parent that the excursion is over, after the region to send it to. That is true
+    /// once any region's log has served a read of the child which was sent after the child had set out.
+    pub fn word(self) -> (RegionId, Command) {
         let news = FormerChildren::default();
-        Command::CheckAbsence(AbsenceCheck::answer(self.parent, self.ticket, news))
+        (self.region, Command::CheckAbsence(AbsenceCheck::answer(self.parent, self.ticket, news)))
     }
 }
 

@@ -106,7 +106,7 @@ impl Answer {
             Self::Read(Some(found)) => found.world.fits(land) && land.contains(found.bounds.place),
             Self::Touched(Err(_)) | Self::Unmet | Self::Read(None) | Self::Scanned(_) => true,
             Self::Unavailable | Self::Seek(_) | Self::ReadWithRevocations(_) => true,
-            Self::ChildOverdue(_) => true,
+            Self::ChildOverdue(absentee) => land.has(absentee.region),
         }
     }
 }

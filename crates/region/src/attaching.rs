@@ -69,6 +69,12 @@ fn set_out(commit: &mut Commit<impl Effects>, attempt: Attempt, target: RegionId
     if !awaited.is_empty() {
         return stranding::put_off(commit, id, awaited);
     }
+    let is_in_the_way = |it: &mut Box<(ObjectId, _)>| Some(it.0) == attempt.edit().parent();
+    if let Some(links) = &mut commit.forest[id].links
+        && let Some(obstacle) = links.obstacle.take_if(is_in_the_way)
+    {
+        return Answer::ChildOverdue(Box::new(obstacle.1));
+    }
     // Before format 5 an attached object took its whole group along.
     if commit.rules.are_since_5() && commit.forest[id].parent().is_some() {
         if hold::is_an_ancestors_turn(commit, id) {
@@ -121,8 +127,10 @@ pub(crate) fn try_visit(
     None
 }
 
-/// A visitor that must wait for a child of its own goes back, since it can't answer its gateway from here. One that
-/// waits for a child of its new group's is refused once that seems to be held by a stopped region.
+/// A visitor that must wait for an absent child goes back, since it can't answer its gateway from here. If that is an
+/// overdue child of its new group's, it takes the name along, and its gateway is told when it next tries.
+///
+/// Before format 7 such a visitor was refused, once the child seemed to be held by a stopped region.
 fn judge_visitor<'a>(
     commit: &mut Commit<impl Effects>,
     attempt: Attempt<'a>,
@@ -130,6 +138,11 @@ fn judge_visitor<'a>(
     let id = attempt.id();
     match judge(commit, attempt) {
         Err(absent) if stranding::absent_under(commit, id).is_empty() => {
+            if commit.rules.are_since_7() {
+                let obstacle = attempt.edit().parent().zip(stranding::overdue(commit, absent));
+                commit.forest[id].links_mut().obstacle = obstacle.map(Box::new);
+                return None;
+            }
             let is_early = stranding::is_too_early_to_refuse(commit, &absent);
             (!hold::wait_for(commit, absent) && !is_early).then_some(Err(Refusal::Unavailable))
         }

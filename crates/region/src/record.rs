@@ -9,11 +9,11 @@ use meridian_world::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Departure, Emitted, Transition, WriterId,
+    Absentee, Departure, Emitted, Transition, WriterId,
     absence::{Absence, Ticket},
     anchor::Anchor,
     expiry::{Silence, Uptime},
-    format::{Rules, since_4, since_5, since_6},
+    format::{Rules, since_4, since_5, since_6, since_7},
     format2,
     format3::Rounds,
     format4::RetiredNews,
@@ -100,7 +100,7 @@ pub(crate) struct Links {
     /// For a root: while this lasts it stays in its region, since a new child of its group keeps missing it.
     #[serde(with = "since_5")]
     pub stay: Option<Lease>,
-    /// Since when a change to it has been waiting for word of absent children that are long overdue.
+    /// In format 6: since when a change to it has been waiting for word of absent children that are long overdue.
     #[serde(with = "since_6")]
     pub inquiry: Option<Lease>,
     /// It has visited a new parent in vain, since [a child of its own is absent](crate::stranding).
@@ -109,6 +109,9 @@ pub(crate) struct Links {
     /// If this is its version, that has been seen on [only one layer](crate::sole_layer).
     #[serde(with = "since_6")]
     pub sole_layer_version: Version,
+    /// It has visited this parent in vain, for want of word of this child of the parent's group.
+    #[serde(with = "since_7")]
+    pub obstacle: Option<Box<(ObjectId, Absentee)>>,
 }
 
 impl Record {
@@ -272,6 +275,7 @@ impl Record {
             (self.body.is_some() || !self.has_load())
                 && links.handoffs < 1 << 62
                 && links.anchor.iter().all(|it| self.parent().is_some() && it.fits(land))
+                && links.obstacle.iter().all(|it| land.has(it.1.region))
                 && links.absences.values().all(|it| it.fits(land))
         };
         self.body.iter().all(|body| body.pose.fits_with(&body.data, land))

@@ -19,9 +19,9 @@ use crate::{
     record::Record,
 };
 
-/// After the usual hold, an absent child is asked after for so long. By then every gateway knows if its region has stopped.
+/// In format 6 a region asked after an absent child for so long beyond the usual hold, before it said that it was overdue.
 const LONG_INQUIRY: Duration = Duration::from_secs(4);
-/// A later change waits only for one answer, which mends a lost word. Its writer's next changes wait behind it.
+/// A later change waited only for so long.
 const SHORT_INQUIRY: Duration = Duration::from_millis(80);
 
 /// The absent children under `top`, each after its parent. Those whose stand-ins have come off count too, since
@@ -46,6 +46,14 @@ pub(crate) fn awaited(commit: &Commit<impl Effects>, id: ObjectId, permit: &Perm
     if is_grave { absent_under(commit, id) } else { Absent::new() }
 }
 
+/// Asks after the `absent` children, and returns one of them if none is still worth waiting for.
+pub(crate) fn overdue(commit: &mut Commit<impl Effects>, absent: Absent) -> Option<Absentee> {
+    let region = commit.here;
+    let first = absent.first().map(|&(parent, ticket)| Absentee { parent, ticket, region });
+    let waits = hold::wait_for(commit, absent);
+    first.filter(|_| !waits)
+}
+
 /// Asks after the `awaited` children, and answers the change. Only its gateway can find out whether a child is in a
 /// stopped region, so that decides when to give up.
 pub(crate) fn put_off(commit: &mut Commit<impl Effects>, id: ObjectId, awaited: Absent) -> Answer {
@@ -53,13 +61,10 @@ pub(crate) fn put_off(commit: &mut Commit<impl Effects>, id: ObjectId, awaited: 
     let ends =
         absences.map(|it| hold::after(it.began, timing::EXCURSION_HOLD + LONG_INQUIRY)).min();
     let inquiry = if ends < Some(commit.stamp) { SHORT_INQUIRY } else { LONG_INQUIRY };
-    let first = awaited.first().map(|&(parent, ticket)| Absentee { parent, ticket });
-    let waits = hold::wait_for(commit, awaited)
-        || hold::is_inquiring(commit, id, inquiry.as_millis() as u32);
-    match first {
-        Some(absentee) if !waits => Answer::ChildOverdue(Box::new(absentee)),
-        _ => Answer::Elsewhere(commit.here),
-    }
+    let absentee = overdue(commit, awaited).filter(|_| {
+        commit.rules.are_since_7() || !hold::is_inquiring(commit, id, inquiry.as_millis() as u32)
+    });
+    absentee.map_or(Answer::Elsewhere(commit.here), |it| Answer::ChildOverdue(Box::new(it)))
 }
 
 /// Whether any of the `absent` children has set out so lately that its region can't count as stopped yet.

@@ -169,12 +169,11 @@ fn no_ancestor_is_deleted_or_takes_the_crate_to_another_layer_until_its_fate_is_
 }
 
 #[test]
-fn later_in_the_outage_such_a_change_holds_up_its_writers_next_only_for_a_moment() {
+fn the_region_holds_such_a_change_up_no_longer_than_any_other() {
     let (mut stage, [bus, cargo, ship]) = harbour();
-    stranded(&mut stage, cargo, ship);
-    pass_time(&mut stage.regions, timing::REGION_STOPPED_AFTER);
+    without_port(&mut stage, cargo, attach(ship));
     assert_eq!(without_port(&mut stage, bus, Edit::Delete), Answer::Elsewhere(B));
-    elapse(&mut stage.regions[B.index()], 100);
+    pass_time(&mut stage.regions, timing::EXCURSION_HOLD);
     assert_eq!(overdue(without_port(&mut stage, bus, Edit::Delete)), Some(cargo));
 }
 
@@ -222,7 +221,7 @@ fn but_a_deletion_is_not_refused_merely_because_the_word_of_that_fate_was_lost()
     stage.sequence += 1;
     let (writer, deletion) = stage.request(bus, Edit::Delete, Lead::Unknown);
     let heard = commit(&mut stage.regions[B.index()], &batch(writer, [deletion]));
-    assert_eq!(heard.answers, [Answer::Elsewhere(B)]);
+    assert_eq!(Vec::from_iter(heard.answers.into_iter().map(overdue)), [Some(cargo)]);
     check_absences(&mut stage.regions, heard.passed_on);
     assert_eq!(outcome(without_port(&mut stage, bus, Edit::Delete)), Ok(()));
 }
@@ -271,45 +270,44 @@ fn a_change_that_fits_only_without_the_crate_is_made_once_that_is_known_to_have_
     assert!(!stage.regions[B.index()].wants_roll_call());
 }
 
+/// The port has made the crate's change, and its word of that is lost. No region can tell that from a port that has stopped.
 #[test]
-fn a_visitor_that_fits_only_without_the_crate_is_not_refused_before_a_region_can_have_stopped() {
-    let (mut stage, [bus, cargo, ship]) = harbour();
-    let [_, _, _, visitor, seats @ ..] = ids::<{ 2 + MAX_GROUP_OBJECTS }>();
-    seats.into_iter().for_each(|seat| stage.hang(seat, bus, 0).unwrap());
-    stage.edit(visitor, create_in(HOME)).unwrap();
-    stranded(&mut stage, cargo, ship);
-    stage.sequence += 1;
-    let (writer, boarding) = stage.request(visitor, attach(bus), Lead::In(B));
-    let boarding = batch(writer, [boarding]);
-    for outcome in [None, Some(Err(Refusal::Unavailable))] {
-        commit(&mut stage.regions[HOME.index()], &boarding);
-        hand_off_without_port(&mut stage);
-        let answers = commit(&mut stage.regions[HOME.index()].clone(), &boarding).answers;
-        assert_eq!(answers[0].outcome().map(|(it, _)| it), outcome);
-        pass_time(&mut stage.regions, timing::REGION_STOPPED_AFTER);
+fn a_visitor_that_fits_only_without_the_crate_is_refused_by_nobody_but_its_gateway() {
+    for is_found in [true, false] {
+        let (mut stage, [bus, cargo, ship]) = harbour();
+        let [_, _, _, visitor, seats @ ..] = ids::<{ 2 + MAX_GROUP_OBJECTS }>();
+        seats.into_iter().for_each(|seat| stage.hang(seat, bus, 0).unwrap());
+        stage.edit(visitor, create_in(HOME)).unwrap();
+        without_port(&mut stage, cargo, attach(ship));
+        let shipment = stage.regions[B.index()].ship(PORT, 0).unwrap();
+        commit(&mut stage.regions[PORT.index()], &Command::Admit(shipment));
+        stage.sequence += 1;
+        let (writer, mut boarding) = stage.request(visitor, attach(bus), Lead::In(B));
+        let send = |stage: &mut Stage, boarding: &Operation| {
+            let boarding = batch(writer, [boarding.clone()]);
+            let answer = commit(&mut stage.regions[HOME.index()], &boarding).answers.remove(0);
+            for (from, to) in [(HOME, B), (B, HOME)] {
+                let Some(shipment) = stage.regions[from.index()].ship(to, 0) else { continue };
+                commit(&mut stage.regions[to.index()], &Command::Admit(shipment));
+                confirm(&mut stage.regions, from, to);
+            }
+            answer
+        };
+        assert_eq!(send(&mut stage, &boarding), Answer::Forwarded(B));
+        pass_time(&mut stage.regions, timing::EXCURSION_HOLD + timing::REGION_STOPPED_AFTER);
+        assert_eq!(send(&mut stage, &boarding), Answer::Forwarded(B));
+        let answer = send(&mut stage, &boarding);
+        assert_eq!(overdue(answer.clone()), Some(cargo), "{answer:?}");
+        if let (true, Answer::ChildOverdue(absentee)) = (is_found, answer) {
+            let (region, word) = absentee.word();
+            commit(&mut stage.regions[region.index()], &word);
+            assert_eq!(send(&mut stage, &boarding), Answer::Forwarded(B));
+            assert_eq!(stage.at(visitor).unwrap().1, bus);
+        } else if let Operation::Change(submission) = &mut boarding {
+            submission.veto = Some(Refusal::Unavailable);
+            assert_eq!(outcome(send(&mut stage, &boarding)), Err(Refusal::Unavailable));
+        }
     }
-}
-
-/// The port runs, and has made the crate's change. Only its word of that is lost.
-#[test]
-#[should_panic(expected = "known issue W24")]
-fn nor_later_if_no_region_has_stopped() {
-    let (mut stage, [bus, cargo, ship]) = harbour();
-    let [_, _, _, visitor, seats @ ..] = ids::<{ 2 + MAX_GROUP_OBJECTS }>();
-    seats.into_iter().for_each(|seat| stage.hang(seat, bus, 0).unwrap());
-    stage.edit(visitor, create_in(HOME)).unwrap();
-    without_port(&mut stage, cargo, attach(ship));
-    let shipment = stage.regions[B.index()].ship(PORT, 0).unwrap();
-    commit(&mut stage.regions[PORT.index()], &Command::Admit(shipment));
-    pass_time(&mut stage.regions, timing::EXCURSION_HOLD + timing::REGION_STOPPED_AFTER);
-    stage.sequence += 1;
-    let (writer, boarding) = stage.request(visitor, attach(bus), Lead::In(B));
-    let boarding = batch(writer, [boarding]);
-    commit(&mut stage.regions[HOME.index()], &boarding);
-    settle(&mut stage.regions);
-    let answers = commit(&mut stage.regions[HOME.index()], &boarding).answers;
-    let outcome = answers[0].outcome().map(|(it, _)| it);
-    assert_ne!(outcome, Some(Err(Refusal::Unavailable)), "known issue W24");
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! A crate has gone from a bus to a ship in another region, and the word of that is lost. The bus can't be
 //! deleted without that word, but the deletion is refused only if the crate is in a region that has stopped.
 
+use meridian_world::MAX_GROUP_OBJECTS;
 use rayon::prelude::*;
 
 use super::*;
@@ -8,11 +9,11 @@ use super::*;
 const STOPS_MS: u64 = 2000;
 const FAILS_MS: u64 = STOPS_MS + 4000;
 /// The bus's region has stopped waiting for the crate by then.
-const DELETION_MS: u64 = FAILS_MS + 8000;
+const ERRAND_MS: u64 = FAILS_MS + 8000;
 const SERVERS: usize = 9;
 const STOPPED: RegionId = RegionId(3);
 
-/// Why the bus's region can't get the word by itself when the deletion comes.
+/// Why the bus's region can't get the word by itself when it is needed.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Obstacle {
     /// The answer to its question goes by way of the bus's home, which has stopped.
@@ -25,9 +26,18 @@ enum Obstacle {
     StoppedPort,
 }
 
-/// The owner of the ship's region is killed `early_ms` after the crate is sent. The bus is then deleted so many
-/// `times` at once. Returns how many of those were refused, and whether the word was missing before.
-fn delete_the_bus(obstacle: Obstacle, early_ms: u64, times: u64) -> (u64, bool) {
+/// What needs the word.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Errand {
+    /// The bus is deleted so many times at once.
+    Deletions(u64),
+    /// A passenger from another region boards the bus, which is full if the crate is still on it.
+    Boarding,
+}
+
+/// The owner of the ship's region is killed `early_ms` after the crate is sent. Returns how many changes of the
+/// `errand` were refused, and whether the word was missing before.
+fn play(obstacle: Obstacle, early_ms: u64, errand: Errand) -> (u64, bool) {
     let mut scenario = Scenario::strip(12, SERVERS, 0);
     // Regions ask after absent children at their roll calls, which are then far apart.
     scenario.world.avatar_grace_ms = 600_000;
@@ -63,14 +73,27 @@ fn delete_the_bus(obstacle: Obstacle, early_ms: u64, times: u64) -> (u64, bool) 
     if obstacle == Obstacle::HomeOfCrate {
         writer.move_to(after_opening(FAILS_MS + 1000), bus, spot(yard, 0));
     }
-    (0..times).for_each(|_| writer.submit(after_opening(DELETION_MS), bus, Edit::Delete));
+    if let Errand::Deletions(times) = errand {
+        (0..times).for_each(|_| writer.submit(after_opening(ERRAND_MS), bus, Edit::Delete));
+    } else {
+        let seated = Edit::Update(Patch::attach_at(bus, Default::default(), Default::default()));
+        for seat in scenario.ids_of(depot).skip(3).take(MAX_GROUP_OBJECTS - 2) {
+            writer.create(after_opening(0), seat, spot(depot, 0), 100);
+            writer.submit(after_opening(500), seat, seated.clone());
+        }
+        // The simulator knows nothing of full groups, but lets any change need its object's home.
+        let passenger = scenario.ids_of(port).nth(3).unwrap();
+        writer.create(after_opening(0), passenger, spot(yard, 0), 100);
+        writer.submit(after_opening(ERRAND_MS), passenger, seated);
+        writer.cues.sort_by_key(|(at, _)| *at);
+    }
     scenario.roles = vec![writer];
 
     let seconds = Duration::from_secs;
     scenario.strike(Blow::Kill, killed, after_opening(FAILS_MS), seconds(for_s));
     if obstacle == Obstacle::SlowPort {
         let fault = Fault::SlowDisk { servers: crew.clone(), most_fsync_ms: 400 };
-        let [from, until] = [DELETION_MS - 500, DELETION_MS + 2000].map(after_opening);
+        let [from, until] = [ERRAND_MS - 500, ERRAND_MS + 2000].map(after_opening);
         scenario.faults.push((from..until, fault));
     }
     if !is_stopped {
@@ -80,11 +103,11 @@ fn delete_the_bus(obstacle: Obstacle, early_ms: u64, times: u64) -> (u64, bool) 
 
     let mut simulation = Simulation::new(&scenario);
     simulation.open();
-    simulation.play_until(after_opening(DELETION_MS - 1));
-    let was_missing = simulation.commits.stock.excursions.unheard_since(after_opening(DELETION_MS));
+    simulation.play_until(after_opening(ERRAND_MS - 1));
+    let was_missing = simulation.commits.stock.excursions.unheard_since(after_opening(ERRAND_MS));
     let was_missing = was_missing.count() > 0;
     let patience_ms = if obstacle == Obstacle::SlowPort { 4000 } else { 1000 };
-    simulation.play_until(after_opening(DELETION_MS + patience_ms));
+    simulation.play_until(after_opening(ERRAND_MS + patience_ms));
     // If the ship's region has stopped, the crate's own change waits for it.
     let waiting = simulation.counters(entrance.unwrap()).gateway.waiting;
     assert!(waiting <= is_stopped.into(), "{obstacle:?}, {early_ms} ms: {waiting} changes wait");
@@ -98,9 +121,9 @@ fn delete_the_bus(obstacle: Obstacle, early_ms: u64, times: u64) -> (u64, bool) 
 }
 
 /// Tries each step at which the owner can die, of which some must lose the word.
-fn check(obstacle: Obstacle, times: u64, refused_if_lost: u64) {
+fn check(obstacle: Obstacle, errand: Errand, refused_if_lost: u64) {
     let outcomes = Vec::from_iter((0..48).step_by(2)).into_par_iter();
-    let outcomes: Vec<_> = outcomes.map(|ms| delete_the_bus(obstacle, ms, times)).collect();
+    let outcomes: Vec<_> = outcomes.map(|ms| play(obstacle, ms, errand)).collect();
     assert!(outcomes.iter().any(|(_, was_lost)| *was_lost), "the word was never lost");
     let is_right = |&(refused, was_lost)| refused == if was_lost { refused_if_lost } else { 0 };
     assert!(outcomes.iter().all(is_right), "refusals, and whether the word was lost: {outcomes:?}");
@@ -108,20 +131,30 @@ fn check(obstacle: Obstacle, times: u64, refused_if_lost: u64) {
 
 #[test]
 fn a_bus_is_deleted_although_a_region_has_stopped_that_its_crate_never_went_to() {
-    check(Obstacle::SlowPort, 1, 0);
+    check(Obstacle::SlowPort, Errand::Deletions(1), 0);
 }
 
 #[test]
 fn and_although_its_own_home_has_stopped() {
-    check(Obstacle::HomeOfBus, 1, 0);
+    check(Obstacle::HomeOfBus, Errand::Deletions(1), 0);
 }
 
 #[test]
 fn and_although_the_home_of_its_crate_has_stopped() {
-    check(Obstacle::HomeOfCrate, 1, 0);
+    check(Obstacle::HomeOfCrate, Errand::Deletions(1), 0);
 }
 
 #[test]
 fn but_twenty_deletions_are_refused_within_a_second_if_the_crate_is_in_a_stopped_region() {
-    check(Obstacle::StoppedPort, 20, 20);
+    check(Obstacle::StoppedPort, Errand::Deletions(20), 20);
+}
+
+#[test]
+fn a_passenger_takes_the_place_of_the_crate_although_the_home_of_the_bus_has_stopped() {
+    check(Obstacle::HomeOfBus, Errand::Boarding, 0);
+}
+
+#[test]
+fn but_it_is_refused_within_a_second_if_the_crate_is_in_a_stopped_region() {
+    check(Obstacle::StoppedPort, Errand::Boarding, 1);
 }
