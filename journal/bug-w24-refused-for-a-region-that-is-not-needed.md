@@ -1,6 +1,6 @@
 # W24. A change can be refused for a stopped region that it doesn't need
 
-State: partly fixed.
+State: fixed.
 
 ## A second election
 
@@ -32,7 +32,8 @@ It would not have been enough to name the region that the crate was sent to. The
 **Tests.** The simulator's `stories/lost_words.rs` kills the ship's owner at 24 moments, of which 10 lose the word. Before the fix, each of those 10 had its deletion refused if the port was slow, if the bus's home had stopped, or if the crate's had. None is refused now.
 A fourth story stops the ship's region, and demands that twenty deletions are all refused within a second.
 
-**Cost.** The links are in format 16. Nothing that is stored or replayed has changed. A refusal that is due takes a search and 80 ms more, and the writer's later changes to the bus wait for that.
+**Cost.** The links are in format 16. A refusal that is due takes a search, and the writer's later changes to the bus wait for that.
+But the region now names the child as soon as its usual 3 s are over. It used to ask by itself until 7 s after the child had set out, and for at least 80 ms. That is a rule of the regions' format 7.
 
 ### Two seeds were the simulator's mistake
 
@@ -45,10 +46,24 @@ A fourth story stops the ship's region, and demands that twenty deletions are al
 
 The simulator [now reads](test-changes.md#the-word-of-an-excursion) from the parent's committed record whether the word has come. Both seeds are kept, in `no_deletion_is_refused_for_a_child_whose_news_needs_no_stopped_region`.
 
-## What is open
+## A region refused a visitor by itself
 
-An attachment across regions is judged in its new parent's region, where no gateway waits for an answer. If it fits the limits only without an absent child of that group, the region refuses it by itself, once the child has been absent for 7 s.
-That is wrong if the child's region runs, and only the word was lost. It takes a group that is at one of its limits. It also takes a stopped home, a slow region, or a grace of about two minutes or more, since otherwise a roll call mends the loss first.
+**How it showed.** We found it by reading. A passenger from another region boards that bus, which is full if the crate is still on it. The boarding was refused as `UNAVAILABLE`, though the crate was in a running region.
 
-That refusal is a rule by which logs are replayed, so a fix needs a new format of the regions. The visitor would be sent back, and its gateway would look for the child as above. That has not been built.
-`nor_later_if_no_region_has_stopped`, in `region/tests/excursions.rs`, shows it, and is expected to fail.
+**Cause.** Such an attachment is judged in the bus's region, where no gateway waits for an answer. That region took a child that had been absent for 7 s to be in a stopped region.
+
+**Fix.** The region sends the passenger back with the crate's name (`Links::obstacle`). The passenger's own region passes that on to the gateway when it next tries the same parent, and the gateway looks for the crate as above. So no region refuses a change for an absent child by itself any more.
+
+**Tests.** The last two stories in `lost_words.rs`, and `a_visitor_that_fits_only_without_the_crate_is_refused_by_nobody_but_its_gateway` in `region/tests/excursions.rs`.
+
+**Cost.** The field and the rule are part of [the regions' format 7](stored-formats.md#format-7). A refusal that is due takes two visits and a search.
+
+## A later creation's refusal took an earlier change with it
+
+**How it showed.** In a hostile seed with busy docks, a writer attached a crate to a cart, and 3 s later tried to create the cart's id. The attachment waited behind other changes to the crate. The creation was refused for a stopped region, and so then was the attachment, which needed none.
+
+**Cause.** A gateway that has refused a creation also refuses the changes that name that id as a parent, until the writer has read the refusal. It didn't check that the creation had been sent first.
+
+**Fix.** It keeps each such refusal with its sequence number, and counts only the earlier ones (`Writers::creation`).
+
+**Test.** `but_not_a_child_that_was_sent_before_the_refused_creation`, in `gateway/src/tests.rs`.

@@ -32,7 +32,7 @@ Things that players hang count for at most 256 and 8 kB of those. At first the n
 Nobody then knows whether the crate came off, so there is no news to send, and its viewers kept the bus until the region was back.
 
 Such a change alters the crate too, so it now needs the crate's region (`region/src/stranding.rs`). No ancestor of an absent child is deleted, and none takes it to another layer.
-Such a change waits while the region asks after the child: until 7 s after that set out, and for at least 80 ms. It is then refused as `UNAVAILABLE` if its gateway [finds the child to be behind a stopped region](bug-w24-refused-for-a-region-that-is-not-needed.md#a-deletion-was-given-up-if-any-region-had-stopped). At first the region refused it by itself, which in 4 of 400 hostile seeds was before any region had stopped for 5 s. A change that fits the limits only without the child now waits in the same way.
+Such a change waits while the region asks after the child, until 3 s after that set out. It is then refused as `UNAVAILABLE` if its gateway [finds the child to be behind a stopped region](bug-w24-refused-for-a-region-that-is-not-needed.md#a-deletion-was-given-up-if-any-region-had-stopped). At first the region refused it by itself, which in 4 of 400 hostile seeds was before any region had stopped for 5 s. A change that fits the limits only without the child now waits in the same way.
 The bus can still move, cross borders, board something on its own layer, and take any other change. But once it has visited a parent on another layer in vain, it sets out for no other region's parent until the child is heard of.
 
 A revocation can't be refused. So the bus also says on which layer the crate set out, if the crate's version has been on no other (`region/src/sole_layer.rs`). A viewer that loses that layer drops both.

@@ -102,7 +102,7 @@ The rest are from between 260000000 and 264000000, and so have the crates and ve
 | 034eb50, 7f91694, 64a14e9 | 1,500 | 0 | 1 | A false alarm after a forced recovery |
 | 9f45fb4 | 2,000 | 1 | 1 | [W23](bug-w23-parent-and-child-change-places.md), fixed |
 | a484cb3, 854e4b2 | 3,000 | 1 | 1 | A flicker that the first fix of W20 had caused, fixed |
-| 5698d47, 198b387 | 3,500 | 7 | 1 | A refusal, listed under [W24](bug-w24-refused-for-a-region-that-is-not-needed.md), which is partly fixed |
+| 5698d47, 198b387 | 3,500 | 7 | 1 | A refusal, listed under [W24](bug-w24-refused-for-a-region-that-is-not-needed.md) |
 | a665a9d | 4,000 | 4 | 2 | Two more refusals, also under W24 |
 | **all** | **28,000** | **27** | **16** | 8 false alarms, 5 bugs that are fixed, and 3 refusals, of which one has since been fixed |
 

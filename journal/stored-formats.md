@@ -62,4 +62,6 @@ It is made in the same way again, with `since_6`. It adds [the checksums of hand
 
 ## Format 7
 
-It adds one field, with `since_7`: [the claims that a home has heard in a census](bug-l23-recovery-hides-different-moments.md). An older entry never fills it, and the one new rule does nothing while it is absent. The test on real processes opens a recovered world that b03d9c58 wrote.
+It adds a field with `since_7`: [the claims that a home has heard in a census](bug-l23-recovery-hides-different-moments.md). An older entry never fills it, and the one new rule does nothing while it is absent. The test on real processes opens a recovered world that b03d9c58 wrote.
+
+It also adds the absent child for which a visitor was sent back, and [leaves each refusal for such a child to a gateway](bug-w24-refused-for-a-region-that-is-not-needed.md#a-region-refused-a-visitor-by-itself). The test replays 13 entries of format 6, among which are some that the two new rules would treat otherwise.

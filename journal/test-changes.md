@@ -770,4 +770,5 @@ The simulator complains if a change is refused as `UNAVAILABLE` and needed no st
 | The 10 s remain as a limit, but count only while every server knows of an owner for every region | So a parent that never gets the word still excuses nothing for long | Not yet read |
 | Only the child's own regions and home count. Those that it had passed through and the old parent's home counted too | The gateway now looks for the child itself. This is stricter | Not yet read |
 | The region's tests check which child is overdue | They checked only that one was | Not yet read |
+| The region's test that a visitor is refused after 7 s demands that it never is, unless its gateway vetoes it. Two tests that expected a deletion to be put off after the first 3 s expect the child to be named | The gateway decides now. The stories of `lost_words.rs` demand the refusal within a second if it is due, and none otherwise. The old rules are tested on recorded entries | Not yet read |
 | The expected failures of those two seeds, and of [D15](bug-d15-claim-waits-for-a-moving-connection.md), are plain tests | They pass | Not yet read |

@@ -213,6 +213,24 @@ fn a_later_child_is_refused_too_until_the_client_has_read_that_refusal() {
     let [_] = stage.flush();
 }
 
+/// The attachment has waited behind another change to the child.
+#[test]
+fn but_not_a_child_that_was_sent_before_the_refused_creation() {
+    let mut stage = Stage::new(Some(LAND.home_of(PARENT)));
+    stage.outlast_the_stop();
+    stage.front.stopped = Some(LAND.home_of(PARENT));
+    stage.gateway.begin_submit(stage.connection, (1, None), std::iter::empty());
+    let child = (2..).map(ObjectId).find(|&it| LAND.home_of(it) != LAND.home_of(PARENT)).unwrap();
+    stage.submit(2, child, Edit::Update(Patch::default()));
+    let [change] = stage.flush();
+    stage.attach(3);
+    stage.submit(4, PARENT, Edit::Create(Pose::default(), Data::default()));
+    let [] = stage.flush();
+    stage.answer(&change, vec![Answer::Changed(Ok(Version(2)), LAND.home_of(child))]);
+    stage.gateway.flush((stage.now, Stamp(0)), &mut stage.front);
+    assert_eq!(stage.front.replies, [(1, false), (4, false), (2, true)]);
+}
+
 #[test]
 fn a_refused_creation_is_forgotten_once_a_later_one_is_made() {
     let mut stage = Stage::new(Some(LAND.home_of(PARENT)));

@@ -496,11 +496,11 @@ impl Track {
         let ordinal = clients.reply(writer.connection, pending, answer);
         if is_creation && is_final {
             // Its receipt keeps any earlier creation from being made, but not a later one.
-            if writer.refused_creations.get(&self.subject).is_some_and(|it| it.1 < number) {
-                writer.refused_creations.remove(&self.subject);
+            if let Some(refusals) = writer.refused_creations.get_mut(&self.subject) {
+                refusals.retain(|it| it.1 > number);
             }
         } else if is_creation {
-            writer.refused_creations.insert(self.subject, (ordinal, number));
+            writer.refused_creations.entry(self.subject).or_default().push((ordinal, number));
         }
         if let Some(sequence) = sequence {
             self.unread.truncate(self.unread.partition_point(|it| it.1 < sequence));

@@ -21,6 +21,12 @@ fn and_each_of_format_5() {
     replay(include_bytes!("recorded_in_format_5.bin"));
 }
 
+/// In these, a region kept a deletion waiting for an absent child, and refused a visitor for one by itself.
+#[test]
+fn and_each_of_format_6() {
+    replay(include_bytes!("recorded_in_format_6.bin"));
+}
+
 fn replay(recorded: &[u8]) {
     let recorded: Vec<[Vec<u8>; 3]> = postcard::from_bytes(recorded).unwrap();
     for (number, [before, entry, after]) in recorded.iter().enumerate() {
