@@ -142,6 +142,27 @@ One account that reconnects to a set of 100 MB and reads nothing costs a server 
 Two more readers attacked what was fixed at the very end. Seventeen true recoveries all stood beside [L22's inherited sightings](bug-l22-recovery-from-a-test-of-a-backup.md), and the hole that they found is in the table of lost data.
 The first fix of [W24](bug-w24-refused-for-a-region-that-is-not-needed.md) brought H24 back, and was narrowed. H24's case then passed in 72 runs.
 
+## The fourth attack: backups and recoveries
+
+One more reader attacked the rules for restored backups and forced recoveries at b03d9c58. Each hole came from reading, and was then reproduced on real processes, unless its row says otherwise.
+
+| bug | the hole | now |
+| --- | --- | --- |
+| [L23](bug-l23-recovery-hides-different-moments.md) | A recovery that came before the regions had compared their tallies left an object with two owners. | fixed |
+| [L24](bug-l24-tested-folder-without-its-ledger.md) | A tested folder that had lost its ledger passed over the live world. So did one that an earlier release had tested. The first repair failed if the live world had had a recovery too. | fixed |
+| [L25](bug-l25-wrong-clocks-hide-a-test.md) | Servers whose clocks had been ahead when they started had no evidence against a later test. Two siblings were shown in virtual time. | fixed |
+| [L26](bug-l26-test-gives-up-the-live-world.md) | A test gave up the live world's own recovery. The wrong side stood only in virtual time. | fixed |
+| [H28](bug-h28-tested-folder-stops-live-servers.md) | A tested folder made both live servers exit as replaced. | fixed |
+
+These held.
+
+- **On real processes.** A tested folder halted alone with the directory up, also when the test had replaced the other servers. If the test had taken a change, all halted in a dispute. The first cases of H26 and W19 passed.
+- **By reading only.** An express link that is open already is told of no new recovery, but it carries only votes and signs of life, which a recovered region never sends to a copy that it has passed over.
+  An export during a census waits, or finds its objects through their homes. An interrupted import, the mark on an only copy and the reading of salvaged copies showed no hole.
+- **The README's limits that concern data.** Each argument holds. Two had no test that showed them, and now have: [the true recovery that wrong clocks put in doubt](bug-l22-recovery-from-a-test-of-a-backup.md#what-cant-be-helped), and [the object that crossed between two backups' moments](bug-l20-regions-restored-to-different-moments.md).
+
+This attack ran no new case against full disks, damaged logs or failure domains.
+
 ## What was not tried
 
 Nobody else has read D16's fix, or W24's since it was narrowed. W17, W19 to W23, H26, D9 and D13 were only read, or had their own cases run again. So were the last repairs of H12 and of the status. A region of over 2 GiB was not run.

@@ -7,11 +7,15 @@ Both true copies of every region were set aside. All 100 objects that had been a
 
 **The cause.** Only that file lists the recovery, so the server took the live world's history, and contradicted nothing. But its log still had the recovery's lineage, and a replica gives way to any higher lineage.
 
-**The fix.** A folder saves a recovery in its history before its log goes through it. So a server now refuses to start if its log has been through a recovery that its history lacks (`check_recoveries`, in `server/src/server.rs`).
-It says why, and changes no copy. Folders of releases that listed no recoveries are let in as before, unless they have lost their ledger too.
+**The fix.** A server refuses to start if it has lost that file, and its log has been through any forced recovery (`check_log_without_ledger`, in `cli/src/serve.rs`). It says why, and changes nothing.
 
-**The test** is `nor_if_its_folder_has_lost_its_ledger`, in `cli/tests/operating/histories.rs`.
+It also refuses if its log has been through a recovery with a higher number than its history has (`check_recoveries`, in `server/src/server.rs`). A folder saves a recovery in its history first, so that takes an older `membership.json`, or a release that listed no recoveries.
+Such a release's recovery is taken on trust, unless the history has a note of changes that it would pass over. So a backup that was tested with d486b28 can't pass over a world that has been upgraded and has taken changes.
 
-**The cost.** If a true recovery is known only to one folder, and that loses its ledger, its copies can come back only through `meridian salvage --all` and an import.
+Our first fix had only the second rule. But the first recovery of the live world and that of a test usually get the same number, since both go on from one ledger. The logs' random lots then chose, and 7 of 9 regions' live copies were set aside.
 
-**What is left.** The history has only a recovery's number. So such a folder is let in if the live world has had a recovery of its own with that number or a higher one. A higher one passes the folder over, and only the very same number could do harm.
+**The tests** are `nor_if_its_folder_has_lost_its_ledger` and the next one in `cli/tests/operating/histories.rs`, and `a_recovery_that_such_a_release_forced_in_a_test_does_not_pass_over_the_upgraded_world` in `upgrade.rs`.
+
+**The cost.** In a world that has ever been recovered by force, a server whose `membership.json` is damaged waits for an operator to give it an empty folder. If it had the only copies, they can come back only through `meridian salvage --all` and an import.
+
+**What is left.** A release that listed no recoveries left nothing that tells a test from a true recovery. So its tested folder is let in if the upgraded world has taken no change, or has had a recovery with the same number. The copies that are then set aside are kept.

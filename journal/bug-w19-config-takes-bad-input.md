@@ -8,6 +8,6 @@ State: fixed.
 
 **Fix.** Both are errors that name their line. The float is used only if it holds every digit that was written (`world/src/config.rs`).
 
-**Tests.** `a_mistake_is_named_with_its_line` and `a_threshold_may_be_written_as_any_toml_number`, in that file.
+**Tests.** `a_mistake_is_named_with_its_line` and `a_threshold_may_be_written_as_any_toml_number`, in that file. Both first cases were also given to `meridian up`, which named the line and made no folder. `2e-2` still started a world.
 
 **Cost.** Such a config must be mended before it is used again. A world's data folder has the values that it was created with, and opens as before.

@@ -2,7 +2,7 @@
 
 use std::{
     net::{IpAddr, SocketAddr, TcpListener},
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -11,10 +11,11 @@ use anyhow::{Context, Result, ensure};
 use meridian_admin::{Admin, Door, Monitor, cluster_routes};
 use meridian_directory::{
     Error, Health, KeptCopy, Membership, ORDERS_LAPSE_AFTER, Permit, Profile, SavedHistory,
-    lock_folder,
+    lock_folder, world_of_folder,
 };
 use meridian_inspector::Inspector;
 use meridian_placement::{History, Map, Standing};
+use meridian_replication::Disk;
 use meridian_server::{Config, HistoryKeeper, Server, exit_on_failed_fsync};
 use meridian_world::{RegionId, ServerId};
 use rustix::process::{Signal, set_parent_process_death_signal};
@@ -96,6 +97,7 @@ pub fn run(args: Args) -> Result<()> {
     let secret =
         args.directory.secret()?.context("a server needs --secret-file; see `meridian keys`")?;
     let _lock = lock_folder(&args.data)?;
+    check_log_without_ledger(&args.data)?;
     let peers = args.listen("--peers", &args.peers)?;
     let clients = args.listen("--clients", &args.clients)?;
     let admin = args.listen("--admin", &args.admin)?;
@@ -133,6 +135,24 @@ pub fn run(args: Args) -> Result<()> {
     inspector.attach(id, map.world.clone(), server.probe().clone());
     door.open(&map.world.name);
     Running { id, map, server, membership, admin, inspector, monitor: Monitor::new(id) }.serve()
+}
+
+/// A log that has been through a forced recovery overrules other copies, and only the folder's own
+/// ledger says which recovery that was. So this must come before the folder is given another ledger.
+fn check_log_without_ledger(data: &Path) -> Result<()> {
+    if world_of_folder(data).is_some() || !data.join("log").is_dir() {
+        return Ok(());
+    }
+    // A log that can't be read is set aside or refused when it is opened.
+    let Ok((stored, _)) = Disk::read(data) else { return Ok(()) };
+    ensure!(
+        stored.last_recoveries().all(|(_, number)| number == 0),
+        "the membership.json in {} is missing or damaged, so its log may have been through a forced \
+         recovery that the world doesn't know of, and could undo acknowledged changes. Move this \
+         folder aside, and start with an empty one; `meridian salvage --all` reads it",
+        data.display()
+    );
+    Ok(())
 }
 
 fn exit_with_stdin() -> Result<()> {

@@ -239,6 +239,11 @@ impl History {
         (!is_used).then_some(later)
     }
 
+    /// Whether it has a note of a change to `region` that a recovery with this `number` would pass over.
+    pub fn has_changes_before(&self, region: RegionId, number: u32) -> bool {
+        self.notes().any(|(of, lineage, _)| of == region && lineage < number)
+    }
+
     /// How this history stands to `other`.
     pub fn compare(&self, other: &Self) -> Comparison {
         if !self.contradicts(other) {

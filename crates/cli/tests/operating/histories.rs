@@ -244,22 +244,57 @@ fn nor_if_it_comes_in_a_power_cut_and_the_directory_is_the_last_to_start() {
     assert_eq!(objects(&stage), [1, 2]);
 }
 
+/// Waits until a server has refused to start, since its log has been through an unknown recovery.
+/// The others have `kept` so many copies that were set aside before.
+pub fn await_refusal(stage: &mut Stage, kept: usize) {
+    let mut ending = Ok(());
+    eventually("it to be refused, or to do harm", || {
+        ending = stage.cluster.check();
+        ending.is_err() || stage.cluster.status().is_ok_and(|it| it.kept_copies().count() > kept)
+    });
+    let said = ending.expect_err("the live copies were set aside").to_string();
+    assert_says(&said, "a forced recovery that the world");
+}
+
 #[test]
 fn nor_if_its_folder_has_lost_its_ledger() {
     let mut stage = test_a_backup();
     fs::remove_file(stage.cluster.data_dir(0).join("membership.json")).unwrap();
-    // By the second start it has the live world's ledger.
+    // The first start must leave nothing that lets the second in.
     for _ in 0..2 {
         stage.cluster.restart(0).unwrap();
-        let mut ending = Ok(());
-        eventually("it to be refused, or to do harm", || {
-            ending = stage.cluster.check();
-            ending.is_err() || stage.cluster.status().is_ok_and(|it| it.kept_copies().count() > 0)
-        });
+        await_refusal(&mut stage, 0);
         assert_eq!(objects(&stage), [1, 2]);
-        assert_says(&ending.unwrap_err().to_string(), "a forced recovery that the world");
         stage.cluster.kill(0);
     }
+}
+
+/// Each side's first recovery since the backup gets the same number.
+#[test]
+fn nor_if_that_folder_meets_a_world_that_has_had_a_recovery_of_its_own() {
+    let mut stage = Stage::new(3);
+    create(&stage, 1);
+    back_up(&mut stage);
+    start(&mut stage, &[0]);
+    force_recovery(&mut stage);
+    (1..3).for_each(|server| stage.cluster.restart(server).unwrap());
+    stage.settle();
+    create(&stage, 2);
+
+    restore(&mut stage);
+    start(&mut stage, &[0]);
+    force_recovery(&mut stage);
+    restore(&mut stage);
+    start(&mut stage, &[0, 1, 2]);
+    stage.settle();
+    // Servers 1 and 2 have each set all their old copies aside.
+    let kept = 2 * stage.cluster.map().unwrap().world.land.region_count();
+    stage.cluster.kill(0);
+    swap(&stage, FIRST_SERVER);
+    fs::remove_file(stage.cluster.data_dir(0).join("membership.json")).unwrap();
+    stage.cluster.restart(0).unwrap();
+    await_refusal(&mut stage, kept);
+    assert_eq!(objects(&stage), [1, 2]);
 }
 
 /// Recovery is forced on server 0, which is then lost with the directory. It is forced on the others too.

@@ -12,7 +12,10 @@ use meridian_world::{ObjectId, Version, World};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
-use crate::stage::{MERIDIAN, Stage, Traffic, eventually, output_of};
+use crate::{
+    histories::await_refusal,
+    stage::{MERIDIAN, Stage, Traffic, eventually, output_of},
+};
 
 #[test]
 fn a_world_in_format_1_opens_with_nothing_lost_and_goes_on() {
@@ -48,6 +51,37 @@ fn a_world_in_format_3_that_was_recovered_by_force_opens_with_nothing_lost_and_g
         let expected = fixture.read(&format!("salvaged-{server}.jsonl"));
         assert_eq!(fixture.parse(&salvaged), fixture.parse(&expected));
     }
+
+    // A new folder is given copies that have been through that recovery, and can start with them.
+    stage.destroy(3);
+    for server in [2, 3] {
+        stage.cluster.restart(server).unwrap();
+    }
+    stage.settle();
+    stage.cluster.restart(3).unwrap();
+    stage.settle();
+}
+
+#[test]
+fn a_recovery_that_such_a_release_forced_in_a_test_does_not_pass_over_the_upgraded_world() {
+    let mut test = Fixture::new(3, "plain").open(4).stage;
+    let tested = test.cluster.data_dir(0).to_owned();
+    // With this ledger put back afterwards, the recovery is in no list, as that release left it.
+    let ledger = fs::read(tested.join("membership.json")).unwrap();
+    (1..4).for_each(|server| test.cluster.kill(server));
+    eventually("it to offer all its copies", || {
+        let health = test.cluster.status().ok().and_then(|mut it| it.servers.remove(0).health);
+        health.is_some_and(|it| it.copies > 0 && it.stopped.len() >= it.copies)
+    });
+    test.run("recover --accept-loss").unwrap();
+    test.cluster.kill(0);
+    fs::write(tested.join("membership.json"), ledger).unwrap();
+
+    let mut stage = Fixture::new(3, "plain").open(4).check().stage;
+    stage.destroy(0);
+    fs::rename(tested, stage.cluster.data_dir(0)).unwrap();
+    stage.cluster.restart(0).unwrap();
+    await_refusal(&mut stage, 0);
 }
 
 #[test]
