@@ -296,7 +296,9 @@ impl Track {
 
     /// Takes the newest `trace` that a survey has found of what it seeks.
     pub fn follow(&mut self, writer: &mut Writer, trace: Option<Trace>, clients: &impl Clients) {
-        if let Some(Trace::Held(region)) = trace {
+        if let Some(Trace::Held(region)) = trace
+            && clients.owner(region).is_some()
+        {
             (self.region, self.is_told, self.errand) = (region, true, None);
             writer.end_detour(self.subject);
         } else if let Some(detour) = writer.detours.get_mut(&self.subject)

@@ -134,6 +134,15 @@ fn a_region_that_holds_the_object_is_tried_although_another_has_not_answered() {
     assert_eq!(outage.keep_answering(1, &[(5, Trace::Held(RegionId(5)))]), [5]);
 }
 
+/// Its owner answers, but this server doesn't hear its feed, and so sends it nothing.
+#[test]
+fn a_search_ends_although_the_region_that_holds_the_object_counts_as_stopped() {
+    let mut outage = Outage::new(LAND);
+    outage.seek(STOPPED);
+    outage.keep_answering(5, &[(5, Trace::Held(STOPPED))]);
+    assert_eq!(outage.cluster.refused, 1);
+}
+
 #[test]
 fn nothing_is_refused_while_a_running_region_has_not_answered() {
     let mut outage = Outage::new(LAND);
