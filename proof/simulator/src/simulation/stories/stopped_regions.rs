@@ -135,6 +135,30 @@ fn and_it_is_found_in_time_although_the_world_has_forty_regions() {
     assert_eq!(waiting_too_long(outage, roles, LATER_MS), 0);
 }
 
+/// The home's owner outlives its majority, and takes requests for over a second that it will never answer.
+#[test]
+fn and_so_is_one_that_was_first_sought_in_its_home_as_that_stopped() {
+    journey::with_luck(vec![Blow::Kill, Blow::Pause, Blow::Cut], |_, blow| {
+        let outage = Outage::in_strip_of(14, blow, 1);
+        let (mut ids, mut maker) = (outage.scenario.ids_of(outage.stopped), Role::default());
+        let placement = outage.scenario.placement();
+        let is_spared = |it: &&RegionId| !outage.victims.contains(&placement[it.index()][0]);
+        let place = spot(*outage.running.iter().find(is_spared).unwrap(), 0);
+        let mut roles = Vec::from_iter(outage.survivors.iter().map(|&it| through(it)));
+        for role in &mut roles {
+            for ms in (STOPS_MS..STOPS_MS + 2000).step_by(100) {
+                let [read, changed] = [(); 2].map(|()| ids.next().unwrap());
+                maker.create(after_opening(0), read, place, 100);
+                maker.create(after_opening(0), changed, place, 100);
+                role.cues.push((after_opening(ms), Cue::Read(read)));
+                role.submit(after_opening(ms), changed, resize());
+            }
+        }
+        roles.push(maker);
+        assert_eq!(waiting_too_long(outage, roles, STOPS_MS + 3000), 0, "{blow:?}");
+    });
+}
+
 /// Regions answer a search at different moments, and such an object is often in none of them.
 #[test]
 fn nor_is_it_ever_refused_although_it_keeps_crossing_borders() {
