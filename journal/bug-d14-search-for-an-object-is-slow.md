@@ -21,7 +21,10 @@ A refusal does, in part. It needs all of these:
 
 No client is told what a survey finds. A player's refusals are [held back](bug-s7-unpadded-refusals.md) as before, and a search now ends well within that time.
 
-**Tests.** `and_it_is_found_in_time_although_the_world_has_forty_regions` and the next, in `proof/simulator/src/simulation/stories/stopped_regions.rs`, and `gateway/src/tests/searches.rs`.
+**A second cause** made a few requests late 5 s into a split. An owner that has lost its majority is heard for over a second more, and answers nothing. So a gateway's patience with that region grew to 3 s, and a request that had only guessed at the region began its search some 4.5 s after the fault.
+A gateway now gives a batch up once its region has had no owner for 1.5 s. Such requests are answered within 3 s of the fault. If the owner was only slow, the batch is sent once more than it was.
+
+**Tests.** `and_it_is_found_in_time_although_the_world_has_forty_regions` and the next two, in `proof/simulator/src/simulation/stories/stopped_regions.rs`, and `gateway/src/tests/searches.rs`.
 In every seed the simulator now also checks that a service's read is refused only for a region that it needs.
 
 **Cost.** The links' format is 16. While it has searches, a gateway sends each owner one survey a step, and fewer if there are over 80 owners: 13 a second with 256.
