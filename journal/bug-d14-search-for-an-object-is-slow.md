@@ -21,7 +21,9 @@ A refusal does, in part. It needs all of these:
 
 No client is told what a survey finds. A player's refusals are [held back](bug-s7-unpadded-refusals.md) as before, and a search now ends well within that time.
 
-**A second cause** made a few requests late 5 s into a split. An owner that has lost its majority is heard for over a second more, and answers nothing. So a gateway's patience with that region grew to 3 s, and a request that had only guessed at the region began its search some 4.5 s after the fault.
+With surveys the first case has no late change, and with 100 regions the slowest takes 0.12 s.
+
+**A second cause** had a share in the few misses that came 5 s into a split. An owner that has lost its majority is heard for over a second more, and answers nothing. So a gateway's patience with that region grew to 3 s, and a request that had only guessed at the region began its search some 4.5 s after the fault.
 A gateway now gives a batch up once its region has had no owner for 1.5 s. Such requests are answered within 3 s of the fault. If the owner was only slow, the batch is sent once more than it was.
 
 **Tests.** `and_it_is_found_in_time_although_the_world_has_forty_regions` and the next two, in `proof/simulator/src/simulation/stories/stopped_regions.rs`, and `gateway/src/tests/searches.rs`.
