@@ -299,7 +299,9 @@ impl Track {
 
     /// Takes the newest `trace` that a survey has found of what it seeks.
     pub fn follow(&mut self, writer: &mut Writer, trace: Option<Trace>, clients: &impl Clients) {
-        if let Some(Trace::Held(region)) = trace {
+        if let Some(Trace::Held(region)) = trace
+            && clients.owner(region).is_some()
+        {
             (self.region, self.is_told) = (region, true);
             self.errand.take_if(|it| *it == Errand::Probe);
             writer.end_detour(self.subject);
