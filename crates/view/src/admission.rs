@@ -157,6 +157,8 @@ pub(crate) struct Admission {
     has_waited_before: bool,
     is_reading_parents: bool,
     is_replayable: bool,
+    /// Of a replayable set's children that still wait, those that an earlier view has shown.
+    shown_children: HashSet<ObjectId>,
     is_holding_back: bool,
 }
 
@@ -230,6 +232,7 @@ impl Admission {
             is_reading_parents: false,
             groups: HeldGroups::new(&held.parents),
             is_replayable: held.is_replayable,
+            shown_children: held.shown_children.iter().copied().collect(),
             held: held.objects.clone(),
             brought: Vec::new(),
             began: now,
@@ -269,6 +272,11 @@ impl Admission {
 
     pub fn is_replayable(&self) -> bool {
         self.is_replayable && self.unnamed_count() > 0
+    }
+
+    /// The unnamed children that have been shown since the `Watch`.
+    pub fn shown_children(&self) -> impl Iterator<Item = ObjectId> {
+        self.shown_children.iter().copied()
     }
 
     pub fn is_complete(&self) -> bool {
@@ -420,7 +428,7 @@ impl Admission {
         self.drop_what_is_gone(&pinned, gate, moves);
         self.forget_named_children(moves, gate.now);
         if self.has_overdue_child(gate.now) {
-            self.seek_news_of_parents(&pinned, eye, gate, moves);
+            self.seek_news_of_parents(pinned, eye, gate, moves);
         }
         Ok(())
     }
@@ -436,6 +444,14 @@ impl Admission {
                 waiting.push(child.id);
             }
         }
+        if !self.shown_children.is_empty() {
+            let is_shown = |id: &ObjectId| self.shown_children.contains(id);
+            self.shown_children = waiting.iter().copied().filter(is_shown).collect();
+        }
+        self.pinned_by(waiting)
+    }
+
+    fn pinned_by(&self, waiting: Vec<ObjectId>) -> HashSet<ObjectId> {
         let is_rebound = |id| self.position_of(id).is_some_and(|at| self.brought[at].is_rebound);
         self.groups.as_ref().map(|it| it.pinned_by(waiting, is_rebound)).unwrap_or_default()
     }

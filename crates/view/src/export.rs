@@ -18,6 +18,7 @@ impl View {
         }
         let mut floor = floor.max(viewer.floor());
         let mut parents: Vec<_> = admission.unnamed_parents().collect();
+        let unnamed_children = parents.len();
         let (old_parents, oldest) = (self.groups.parents_at(*looked), viewer.ration.oldest());
         let mut are_owed = eye.seen().iter().map(|slot| owed.contains(slot));
         let named =
@@ -34,10 +35,15 @@ impl View {
         let corrected = viewer.corrected.iter().map(|it| (it.id, Known::AtLeast(it.version)));
         let all = admission.unnamed().chain(named).filter(|&(id, _)| is_as_known(id));
         let objects = all.chain(corrected).collect();
+        let is_replayable = admission.is_replayable();
+        let named_children = parents[unnamed_children..].iter().map(|&(id, _)| id);
+        let shown_children = match is_replayable {
+            true => named_children.chain(admission.shown_children()).collect(),
+            false => Vec::new(),
+        };
         parents.retain(|&(id, _)| is_as_known(id));
         parents.extend(viewer.corrected.iter().filter_map(|it| Some((it.id, it.parent?))));
-        let (heard, is_replayable) =
-            (Some(viewer.hearing.export(&self.events)), admission.is_replayable());
+        let heard = Some(viewer.hearing.export(&self.events));
         let (trail, versions) = (viewer.trail, viewer.sent_versions.export());
         let has_overdue_child =
             admission.has_overdue_child(self.now) || self.has_overdue_child_among(&keys);
@@ -49,6 +55,7 @@ impl View {
             trail,
             versions,
             is_replayable,
+            shown_children,
             has_overdue_child,
             bookmark: None,
         })

@@ -27,6 +27,8 @@ pub struct HeldSet {
     pub versions: Vec<(ObjectId, Version)>,
     /// Whether it came in a `Watch`, which a client may keep and send again to see what is dropped.
     pub is_replayable: bool,
+    /// If so, the children that a view has shown since. Unlike the others, they are known to have been in sight.
+    pub shown_children: Vec<ObjectId>,
     /// Whether one of its children has waited for news for so long that something must have failed.
     pub has_overdue_child: bool,
     /// The frame that left it so, if it is straight from a `Watch` whose floor says that.
@@ -67,6 +69,7 @@ impl HeldSet {
             trail: [None; 2],
             versions: Vec::new(),
             is_replayable: false,
+            shown_children: Vec::new(),
             has_overdue_child: false,
             bookmark: None,
         }

@@ -39,17 +39,18 @@ impl Admission {
     /// Finds the `pinned` parents that have changed, and asks for what the mirror lacks of them.
     pub(super) fn seek_news_of_parents(
         &mut self,
-        pinned: &HashSet<ObjectId>,
+        pinned: HashSet<ObjectId>,
         eye: &Eye,
         gate: &mut Gate,
         moves: &mut Moves,
     ) {
         // An old Watch names children that may be long gone. Sending it again must not follow their parents.
-        if self.is_replayable {
-            return;
-        }
+        let followed = match self.is_replayable {
+            true => self.pinned_by(self.shown_children().collect()),
+            false => pinned,
+        };
         let asked = gate.awaited.missing.len();
-        for &id in pinned {
+        for id in followed {
             let Some((at, held)) = self.position_of(id).zip(self.member(id)) else { continue };
             let brought = &self.brought[at];
             let Some(line) = self.newest_line(id, eye, gate) else { continue };

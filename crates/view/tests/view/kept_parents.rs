@@ -14,6 +14,7 @@ use crate::{
 };
 
 const FERRY: u64 = 6;
+const STONE: u64 = 7;
 
 /// A bystander holds a van on this layer, and the friend in it.
 fn scene(layer: Layer) -> (Stage, Client) {
@@ -28,13 +29,17 @@ fn scene(layer: Layer) -> (Stage, Client) {
 /// The same, but the friend has set out for a parent in a region that has stopped.
 fn in_doubt(layer: Layer) -> (Stage, Client) {
     let (mut stage, mut client) = scene(layer);
+    put_the_friend_in_doubt(&mut stage, &mut client);
+    (stage, client)
+}
+
+fn put_the_friend_in_doubt(stage: &mut Stage, client: &mut Client) {
     stage.tick_clock();
     let (key, friend) = &stage.live[&FRIEND];
     let away = Source { region: None, ..stage.source };
     stage.view.update(*key, friend.version, &friend.pose, None, away);
-    pass(&mut stage, &mut client, 1);
+    pass(stage, client, 1);
     stage.tick_clock();
-    (stage, client)
 }
 
 fn set_layers(stage: &mut Stage, layers: Vec<Layer>) {
@@ -45,14 +50,14 @@ fn put_on_layer(stage: &mut Stage, id: u64, layer: Layer) {
     stage.edit(id, |it| it.data.edit_extras(|extras| extras.layer = layer));
 }
 
-/// Takes so many steps. Every read is answered but the friend's.
+/// Takes so many steps. Every read is answered but the friend's and the stone's.
 fn pass(stage: &mut Stage, client: &mut Client, steps: usize) {
     for _ in 0..steps {
         size_after_a_step(stage, client);
         stage
             .missing()
             .into_iter()
-            .filter(|it| it.0 != FRIEND)
+            .filter(|it| ![FRIEND, STONE].contains(&it.0))
             .for_each(|id| stage.answer_read(id));
     }
 }
@@ -228,7 +233,60 @@ fn nor_does_it_if_no_read_of_the_rider_is_answered() {
     }
 }
 
-/// No server can pass both this and the last. The journal has the proof.
+/// The bystander has reconnected, with a stone in its set of which no news comes. A frame has since named the van and its rider.
+fn reconnected(put_the_stone: impl FnOnce(&mut Stage)) -> (Stage, Client) {
+    let (mut stage, mut client) = scene(Layer::PUBLIC);
+    put_the_stone(&mut stage);
+    size_after_a_step(&mut stage, &mut client);
+    let floor = stage.source.stamp;
+    stage.tick_clock();
+    let (key, stone) = &stage.live[&STONE];
+    stage.view.update(
+        *key,
+        stone.version,
+        &stone.pose,
+        None,
+        Source { region: None, stamp: floor },
+    );
+    reconnect(&mut stage, &mut client, floor);
+    pass(&mut stage, &mut client, 2);
+    (stage, client)
+}
+
+#[test]
+fn but_a_van_is_followed_for_a_rider_that_has_been_shown_since_the_watch() {
+    let (mut stage, mut client) = reconnected(|stage| stage.put(STONE, east(3)));
+    put_the_friend_in_doubt(&mut stage, &mut client);
+    stage.put(VAN, east(2));
+    pass(&mut stage, &mut client, 30);
+    for metres in [300, 301, 3, 302] {
+        stage.put(VAN, east(metres));
+        pass(&mut stage, &mut client, 1);
+        assert_current(&stage, &client, VAN);
+    }
+}
+
+#[test]
+fn though_not_once_that_rider_is_out_of_sight_and_stays_only_for_something_in_the_watch() {
+    let (mut stage, mut client) = reconnected(|stage| {
+        stage.edit(STONE, |it| {
+            it.pose.place = Offset::default().into();
+            it.data = it.data.clone().with_parent(Some(ObjectId(FRIEND)));
+        });
+    });
+    pass(&mut stage, &mut client, 30);
+    stage.put(VAN, east(300));
+    pass(&mut stage, &mut client, 30);
+    for metres in 400..403 {
+        drive_beyond_reach(&mut stage, metres);
+        let held = stage.export(&client);
+        stage.open(&mut client, &held);
+        pass(&mut stage, &mut client, 30);
+        assert!(client.set.get(ObjectId(VAN)).is_some_and(|it| it.pose.place.x < east(400).x));
+    }
+}
+
+/// No server can pass both this and `nor_does_it_if_no_read_of_the_rider_is_answered`. The journal has the proof.
 #[test]
 #[should_panic(expected = "known issue W3")]
 fn an_honest_viewer_that_has_reconnected_still_follows_the_van() {
