@@ -213,7 +213,7 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [D14](bug-d14-search-for-an-object-is-slow.md) | The first change to an object whose home had stopped was late. | fixed |
 | [D15](bug-d15-claim-waits-for-a-moving-connection.md) | A claim can be late if the avatar jumps just as the connection moves. | fixed |
 | [D16](bug-d16-stopping-server-keeps-its-regions.md) | A server that was told to stop kept regions that it had just been handed. | fixed |
-| [D17](bug-d17-ancestors-outlast-their-child-by-a-frame.md) | Ancestors from outside a subscriber's area stayed for one frame too long. | fixed |
+| [D17](bug-d17-ancestors-outlast-their-child-by-a-frame.md) | Ancestors from outside a subscriber's area stayed for one frame too long. | partly fixed |
 | [D18](bug-d18-kept-parent-stands-still-after-a-reconnect.md) | After a reconnect in a split, a parent that was shown only later stood still. | fixed |
 | **Holes in the tests** | | |
 | [T1](bug-t1-failing-seeds-were-swapped.md) | Failing seeds were swapped, and not fixed. | partly fixed |

@@ -1,6 +1,6 @@
 # D17. Ancestors from outside a subscriber's area stayed for one frame too long
 
-State: fixed.
+State: partly fixed. The rest can't be, without losing an event.
 
 **How it showed.** The seeds 618, 1360, 2155 and 2921 with `--tumble` had an object wrongly in a subscriber's set for a microsecond. Those four were the checker's mistake, but reading the code for them showed a real case.
 
@@ -15,3 +15,11 @@ It now counts them as a microsecond apart.
 **Tests.** `nor_are_its_ancestors_if_the_highest_has_just_been_shown_for_its_own_event`, in `view/tests/view/events.rs`, and `a_parent_that_is_out_of_sight_is_judged_after_each_of_several_frames_that_are_read_together`, in the checker's `groups.rs`.
 
 **Cost.** One more extra frame in that case.
+
+## What is left
+
+An object from outside the area can be hung on one of its own former descendants, the one that was inside, and emit just then. If it has another child, then both stay for one frame more, which is sent together with the next. Four of 8,000 seeds with `--tumble` do that, such as 5529 and 6409.
+
+Three promises conflict there. The subscriber gets the event, since the emitter's group was in reach. It gets the emitter's state first, in a frame before the one in which that leaves. And a state from outside the area is sent only while something in the set hangs from it.
+So the child must stay for that frame, though it is outside the area too. We keep the event, since a client can hardly notice the frame. If the emitter has no other child, the event is not sent.
+`nor_is_a_child_of_one_that_emits_just_after_it_has_been_hung_on_its_own_grandchild`, in `events.rs`, shows it, and is expected to fail.

@@ -618,6 +618,29 @@ fn nor_are_its_ancestors_if_the_highest_has_just_been_shown_for_its_own_event() 
     assert!([rope, BELL, tower].iter().all(|&id| at((id, None)) < at((clapper, Some(2)))));
 }
 
+/// The bell's event needs its state, and that needs something that hangs from it. The journal has the argument.
+#[test]
+#[should_panic(expected = "known issue D17")]
+fn nor_is_a_child_of_one_that_emits_just_after_it_has_been_hung_on_its_own_grandchild() {
+    let [clapper, rope] = [3, 4];
+    let (mut stage, mut client) = scene();
+    subscribe(&mut stage, [15, 200]);
+    hang(&mut stage, rope, BELL, 0);
+    hang(&mut stage, clapper, rope, 9000);
+    story_of_a_step(&mut stage, &mut client);
+    stage.edit(clapper, |it| {
+        (it.pose.place, it.data) = (east(9), it.data.clone().with_parent(None))
+    });
+    hang(&mut stage, BELL, clapper, 0);
+    let ringing = event(&stage, BELL, 9, 1);
+    let group = Bounds { radius_mm: 9000, ..ringing.pose.into() };
+    stage.view.hear(ObjectId(BELL), Emitted { group: Some(group), ..ringing }, false);
+    let story = story_of_a_step(&mut stage, &mut client);
+    let at = |what| story.iter().position(|it| *it == what).unwrap();
+    assert!(at((BELL, Some(2))) < at((BELL, Some(0))));
+    assert!(at((rope, None)) < at((clapper, Some(2))), "known issue D17");
+}
+
 #[test]
 fn but_a_parent_stays_if_it_has_yet_to_be_shown_inside_the_area() {
     const CLAPPER: u64 = 3;
