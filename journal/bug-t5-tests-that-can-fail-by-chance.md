@@ -21,5 +21,8 @@ Every property test passed with `PROPTEST_CASES=12800`, which is 50 times the us
 
 One later failure was the embedded directory's. A test restarted it while another test was starting a process, which for a moment shared its lock, so its folder was "in use". It now gives up its lock and its port outright, and has a test for the lock.
 
+Another was the bench's, on a machine with five times as much work as cores. `a_miss_is_traced_to_a_stall_that_nobody_told_the_bench_of` found no figure for the servers' memory.
+By the code, that happens if the meter gets fewer than two samples in the timed part. It now goes on sampling until it has a figure, and has a test for that. We didn't make the failure happen again.
+
 **What stays as it is.** A random seed or case that fails has found a bug, so they stay random. A property test saves such a case in a `proptest-regressions` file, which [is to be committed](../CONTRIBUTING.md#testing).
 The Rust SDK's tests of faults keep their grace of 4 s, since a failover that used it up would be a bug. `pauses_are_survived` failed once on an overloaded machine, and its output was lost. It has not failed since.

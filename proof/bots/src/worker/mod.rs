@@ -197,7 +197,10 @@ impl Work for Metering {
     }
 
     fn turn(&mut self, now: Moment) -> Result<Moment> {
-        if self.timed.contains(&now) && now >= self.next_sample {
+        // A busy machine may leave it no time for the two samples that any figure needs.
+        let is_behind =
+            !self.timed.is_empty() && now >= self.timed.end && self.meter.usage().is_none();
+        if (self.timed.contains(&now) || is_behind) && now >= self.next_sample {
             self.next_sample = now + SAMPLE_EVERY;
             let servers = Sample::of_all_servers();
             self.meter.record_threads(now, &servers);
@@ -228,4 +231,21 @@ impl Work for Metering {
 fn is_here(url: &str) -> bool {
     let host = url.split_once("://").and_then(|(_, address)| address.rsplit_once(':'));
     host.is_some_and(|(host, _)| UdpSocket::bind(format!("{host}:0")).is_ok())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_meter_that_was_held_up_for_all_of_the_timed_part_takes_its_samples_afterwards() {
+        let (meter, next_sample, urls) = (Meter::default(), Moment(0), Vec::new());
+        let mut metering =
+            Metering { timed_ms: 0..100, timed: Range::default(), meter, next_sample, urls };
+        metering.turn(Moment(1)).unwrap();
+        assert_eq!(metering.next_sample, Moment(0));
+        metering.obey(Order::Start(Moment(2)));
+        metering.turn(Moment(1_000_000)).unwrap();
+        assert_eq!(metering.next_sample, Moment(1_000_000) + SAMPLE_EVERY);
+    }
 }
