@@ -41,6 +41,8 @@ pub const FIRST_SEED_WITH_LARGE_FEEDS: u64 = 100_000_000_000_000;
 pub const FIRST_SEED_WITH_REVOCATION: u64 = 50_000_000;
 /// From this one on, children go from parent to parent across borders, just as faults begin and end.
 pub const FIRST_SEED_WITH_DOCKS: u64 = 200_000_000;
+/// From this one on, the world has little else, and some feed is late for much of the time.
+pub const FIRST_SEED_WITH_BUSY_DOCKS: u64 = 5_000_000_000;
 
 /// One run's world, clients and faults.
 #[derive(Debug)]

@@ -28,7 +28,15 @@ const LOADING: Duration = Duration::from_millis(400);
 /// Every other viewer may see it.
 const HOLD: Layer = Layer(15);
 
-pub(super) fn roles(dice: &mut Dice, scenario: &Scenario) -> Vec<Role> {
+/// How much goes on at the docks.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Traffic {
+    Light,
+    /// Objects change several times as often, and viewers walk about.
+    Heavy,
+}
+
+pub(super) fn roles(dice: &mut Dice, scenario: &Scenario, traffic: Traffic) -> Vec<Role> {
     let world = &scenario.world;
     let mut stage = Stage::draw(dice, world);
     if let Some(stop) = &scenario.long_stop {
@@ -41,6 +49,7 @@ pub(super) fn roles(dice: &mut Dice, scenario: &Scenario) -> Vec<Role> {
         turns: faults.filter(|at| (OPENING + LOADING..scenario.quiet).contains(at)).collect(),
         world,
         stage,
+        traffic,
         dice,
     };
     let mut roles = vec![
@@ -55,6 +64,7 @@ struct Docks<'a> {
     dice: &'a mut Dice,
     world: &'a World,
     stage: Stage,
+    traffic: Traffic,
     span: Range<Moment>,
     /// When faults begin and end.
     turns: Vec<Moment>,
@@ -75,7 +85,8 @@ impl Docks<'_> {
             }
             for turn in self.turns.clone() {
                 let at = Moment(turn.0 - self.dice.millis(0..50).as_micros() as u64);
-                role.cues.extend(self.dice.chance(70).then(|| (at, submit(id, aimed(self)))));
+                let percent = if self.traffic == Traffic::Heavy { 25 } else { 70 };
+                role.cues.extend(self.dice.chance(percent).then(|| (at, submit(id, aimed(self)))));
             }
         }
         role.cues.sort_by_key(|(at, _)| *at);
@@ -83,7 +94,11 @@ impl Docks<'_> {
     }
 
     fn moments(&mut self) -> Vec<Moment> {
-        let (most_gap_ms, end) = (self.dice.pick(&[1000, 3000, 8000]), self.span.end);
+        let gaps_ms = match self.traffic {
+            Traffic::Light => [1000, 3000, 8000],
+            Traffic::Heavy => [400, 1000, 3000],
+        };
+        let (most_gap_ms, end) = (self.dice.pick(&gaps_ms), self.span.end);
         let first = self.span.start + LOADING + self.dice.millis(0..most_gap_ms);
         let next = |&at: &Moment| Some(at + self.dice.millis(0..most_gap_ms));
         std::iter::successors(Some(first), next).take_while(|&at| at < end).collect()
@@ -152,6 +167,13 @@ impl Docks<'_> {
             let patch =
                 if self.dice.chance(30) { Patch::detach() } else { Patch::attach(self.parent()) };
             cues.push((at, submit(avatar, Edit::Update(patch))));
+        }
+        if self.traffic == Traffic::Heavy && self.dice.chance(50) {
+            for at in self.moments() {
+                let place = Some(self.stage.place(self.dice, self.world));
+                cues.push((at, submit(avatar, Edit::Update(Patch { place, ..Patch::default() }))));
+            }
+            cues.sort_by_key(|(at, _)| *at);
         }
         Role { avatar: Some((avatar, pose.place)), grant: Some(grant), cues, ..Role::default() }
     }

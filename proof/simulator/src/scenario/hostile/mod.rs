@@ -3,6 +3,7 @@
 //! A seed decides when each of them acts, and with what luck. What a player then does depends on the
 //! world, all of which it knows: hidden ids, others' objects, and who holds what in which term.
 
+mod busy_docks;
 mod docks;
 mod improviser;
 mod long_stop;
@@ -14,11 +15,12 @@ use std::{ops::Range, time::Duration};
 use meridian_access::{Caps, Grant, Role as TokenRole};
 use meridian_world::{Change, Data, Edit, Layer, MAX_SIZE_MM, Moment, ObjectId, Place, World};
 
+use self::docks::Traffic;
 pub(crate) use self::improviser::{Deed, Improviser};
 pub(crate) use self::long_stop::LongStop;
 use super::{
-    FIRST_SEED_WITH_DOCKS, FIRST_SEED_WITH_GROUPS, FIRST_SEED_WITH_LARGE_FEEDS,
-    FIRST_SEED_WITH_REVOCATION, OPENING, Scenario,
+    FIRST_SEED_WITH_BUSY_DOCKS, FIRST_SEED_WITH_DOCKS, FIRST_SEED_WITH_GROUPS,
+    FIRST_SEED_WITH_LARGE_FEEDS, FIRST_SEED_WITH_REVOCATION, OPENING, Scenario,
     workload::{Cue, Role},
 };
 use crate::dice::Dice;
@@ -36,6 +38,9 @@ impl Scenario {
     /// Draws the scenario of `seed` that has every feature, hostile players, and perhaps a region that
     /// stays stopped past the retry limit and the grace.
     pub fn hostile(seed: u64) -> Self {
+        if seed >= FIRST_SEED_WITH_BUSY_DOCKS {
+            return busy_docks::scenario(seed);
+        }
         let mut dice = Dice::new(seed.rotate_left(32) ^ u64::from_be_bytes(*b"ill will"));
         let features = FIRST_SEED_WITH_GROUPS + dice.pick(&[0, FIRST_SEED_WITH_LARGE_FEEDS]);
         let long_stop = dice.chance(LONG_STOP_PERCENT).then(|| LongStop::new(&mut dice));
@@ -54,7 +59,7 @@ impl Scenario {
             scenario.roles.extend(revocation::roles(&mut Dice::new(!seed), &scenario, region));
         }
         if seed >= FIRST_SEED_WITH_DOCKS {
-            scenario.roles.extend(docks::roles(&mut Dice::new(seed), &scenario));
+            scenario.roles.extend(docks::roles(&mut Dice::new(seed), &scenario, Traffic::Light));
         }
         scenario
     }
