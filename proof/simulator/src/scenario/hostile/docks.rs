@@ -7,8 +7,8 @@ use std::{ops::Range, time::Duration};
 
 use meridian_access::{Grant, Role as TokenRole};
 use meridian_world::{
-    Change, Data, Edit, Emission, ExtrasPatch, Layer, Moment, ObjectId, Offset, Patch, Pose,
-    Rotation, World,
+    Access, Change, Data, Edit, Emission, ExtrasPatch, Layer, Moment, ObjectId, Offset, Patch,
+    Place, Pose, Rotation, World,
 };
 
 use super::{Stage, revocation::border};
@@ -32,7 +32,7 @@ const HOLD: Layer = Layer(15);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Traffic {
     Light,
-    /// Objects change several times as often, and viewers walk about.
+    /// Objects change several times as often, and viewers walk about, and gain and lose a layer.
     Heavy,
 }
 
@@ -57,6 +57,9 @@ pub(super) fn roles(dice: &mut Dice, scenario: &Scenario, traffic: Traffic) -> V
         docks.writer(CRATES, [Docks::load, Docks::shift, Docks::rehang]),
     ];
     roles.extend(VIEWERS.map(|id| docks.viewer(ObjectId(id))));
+    if traffic == Traffic::Heavy {
+        roles.push(docks.writer(VIEWERS, [Docks::change_access; 3]));
+    }
     roles
 }
 
@@ -154,6 +157,11 @@ impl Docks<'_> {
         })
     }
 
+    fn change_access(&mut self) -> Edit {
+        let access = Some(self.dice.pick(&[Access::Grant, Access::Grant, Access::Revoke])(HOLD));
+        Edit::Update(ExtrasPatch { access, ..ExtrasPatch::default() }.into())
+    }
+
     /// It stays where it logs in, or else boards what it can.
     fn viewer(&mut self, avatar: ObjectId) -> Role {
         let (pose, rides) = (self.pose(), self.dice.chance(30));
@@ -170,7 +178,9 @@ impl Docks<'_> {
         }
         if self.traffic == Traffic::Heavy && self.dice.chance(50) {
             for at in self.moments() {
-                let place = Some(self.stage.place(self.dice, self.world));
+                let [x, y] = self.world.land.area().max.map(|max| self.dice.roll(0..=max));
+                let near = self.stage.place(self.dice, self.world);
+                let place = Some(if self.dice.chance(20) { Place::new(x, y, 0) } else { near });
                 cues.push((at, submit(avatar, Edit::Update(Patch { place, ..Patch::default() }))));
             }
             cues.sort_by_key(|(at, _)| *at);
