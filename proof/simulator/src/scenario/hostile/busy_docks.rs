@@ -26,14 +26,19 @@ pub(super) fn scenario(seed: u64) -> Scenario {
     if has_stops {
         replace_faults_by_stops(&mut dice, &mut scenario);
     }
-    scenario.faults.extend(hiccups(&mut dice, &scenario));
+    for _ in 0..dice.roll(1..=3) {
+        scenario.faults.extend(hiccups(&mut dice, &scenario));
+    }
     scenario.faults.sort_by_key(|(span, _)| span.start);
     (scenario.caps, scenario.time_of_a_view) = (caps(&mut dice), None);
-    scenario.roles = docks::roles(&mut dice, &scenario, Traffic::Heavy);
+    let traffic = Traffic::heavy(&mut dice);
+    scenario.roles = docks::roles(&mut dice, &scenario, traffic);
     let (world, span) = (&scenario.world, OPENING..scenario.quiet);
     subscriptions::add(&mut dice, &world.land, span.clone(), &mut scenario.roles);
-    chatter::add(&mut dice, world, &mut scenario.roles);
-    if dice.chance(30) {
+    if dice.chance(50) {
+        chatter::add(&mut dice, world, &mut scenario.roles);
+    }
+    if dice.chance(20) {
         let mut cast = Cast { stage: Stage::draw(&mut dice, world), dice, world, span };
         scenario.roles.push(cast.service());
         AVATARS.into_iter().for_each(|avatar| cast.player(avatar, &mut scenario.roles));
@@ -93,7 +98,12 @@ fn hiccups(dice: &mut Dice, scenario: &Scenario) -> Vec<(Range<Moment>, Fault)> 
         let end = scenario.healed.min(start + Duration::from_millis(dice.scale(50..=1600).into()));
         let server = dice.index(count);
         let fault = match dice.roll(0..=9) {
-            0 => Fault::Resets { percent: 50 },
+            0 | 3 => Fault::Resets { percent: 50 },
+            4 => Fault::Noise {
+                loss_percent: 30,
+                duplicate_percent: 0,
+                most_delay_ms: dice.scale(2..=200),
+            },
             1 => Fault::StalledFront { server },
             2 => Fault::SlowDisk { servers: dice.some_of(count), most_fsync_ms: 300 },
             _ => Fault::Cut {

@@ -20,20 +20,55 @@ use crate::{
     },
 };
 
-const VEHICLES: Range<u64> = 840_000..840_004;
-const CRATES: Range<u64> = 841_000..841_012;
-const VIEWERS: Range<u64> = 842_000..842_004;
+/// Those of the vehicles, the crates and the viewers.
+const FIRST_IDS: [u64; 3] = [840_000, 841_000, 842_000];
 /// By then all has been created, and all have logged in.
 const LOADING: Duration = Duration::from_millis(400);
 /// Every other viewer may see it.
 const HOLD: Layer = Layer(15);
 
 /// How much goes on at the docks.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Traffic {
-    Light,
-    /// Objects change several times as often, and viewers walk about, and gain and lose a layer.
-    Heavy,
+#[derive(Clone, Copy)]
+pub(super) struct Traffic {
+    /// How many vehicles, crates and viewers there are.
+    counts: [u64; 3],
+    /// Each object draws one of these, as the longest time between its changes.
+    gaps_ms: [u32; 3],
+    /// The chance that an object changes just before a fault begins or ends.
+    aimed_percent: u32,
+    vehicle_percent: u32,
+    tiny_percent: u32,
+    /// Changes come in bursts, many objects are at the edge of sight, and viewers walk about and
+    /// gain and lose a layer.
+    is_heavy: bool,
+}
+
+impl Traffic {
+    pub const LIGHT: Self = Self {
+        counts: [4, 12, 4],
+        gaps_ms: [1000, 3000, 8000],
+        aimed_percent: 70,
+        vehicle_percent: 75,
+        tiny_percent: 25,
+        is_heavy: false,
+    };
+
+    pub fn heavy(dice: &mut Dice) -> Self {
+        let gap_ms = dice.pick(&[200, 500, 1000]);
+        Self {
+            counts: [2..=4, 4..=12, 4..=10].map(|it| dice.roll(it).into()),
+            gaps_ms: [gap_ms, 3 * gap_ms, 10 * gap_ms],
+            aimed_percent: dice.pick(&[10, 30, 70]),
+            vehicle_percent: dice.pick(&[30, 50, 80]),
+            tiny_percent: dice.pick(&[10, 25, 50]),
+            is_heavy: true,
+        }
+    }
+
+    /// Those of the vehicles, the crates and the viewers.
+    fn ids(&self) -> [Range<u64>; 3] {
+        [0, 1, 2].map(|kind| FIRST_IDS[kind]..FIRST_IDS[kind] + self.counts[kind])
+    }
 }
 
 pub(super) fn roles(dice: &mut Dice, scenario: &Scenario, traffic: Traffic) -> Vec<Role> {
@@ -52,13 +87,16 @@ pub(super) fn roles(dice: &mut Dice, scenario: &Scenario, traffic: Traffic) -> V
         traffic,
         dice,
     };
+    let [vehicles, crates, viewers] = traffic.ids();
     let mut roles = vec![
-        docks.writer(VEHICLES, [Docks::launch, Docks::drive, Docks::drive]),
-        docks.writer(CRATES, [Docks::load, Docks::shift, Docks::rehang]),
+        docks.writer(vehicles, [Docks::launch, Docks::drive, Docks::drive]),
+        docks.writer(crates, [Docks::load, Docks::shift, Docks::rehang]),
     ];
-    roles.extend(VIEWERS.map(|id| docks.viewer(ObjectId(id))));
-    if traffic == Traffic::Heavy {
-        roles.push(docks.writer(VIEWERS, [Docks::change_access; 3]));
+    roles.extend(viewers.clone().map(|id| docks.viewer(ObjectId(id))));
+    if traffic.is_heavy {
+        docks.traffic = Traffic::LIGHT;
+        docks.turns.clear();
+        roles.push(docks.writer(viewers, [Docks::change_access; 3]));
     }
     roles
 }
@@ -84,24 +122,31 @@ impl Docks<'_> {
         for id in ids.map(ObjectId) {
             role.cues.push((self.span.start, submit(id, first(self))));
             for at in self.moments() {
-                role.cues.push((at, submit(id, later(self))));
+                role.cues.extend(self.burst(at, id, later));
             }
             for turn in self.turns.clone() {
                 let at = Moment(turn.0 - self.dice.millis(0..50).as_micros() as u64);
-                let percent = if self.traffic == Traffic::Heavy { 25 } else { 70 };
-                role.cues.extend(self.dice.chance(percent).then(|| (at, submit(id, aimed(self)))));
+                if self.dice.chance(self.traffic.aimed_percent) {
+                    role.cues.extend(self.burst(at, id, aimed));
+                }
             }
         }
         role.cues.sort_by_key(|(at, _)| *at);
         role
     }
 
+    fn burst(
+        &mut self,
+        at: Moment,
+        id: ObjectId,
+        draw: fn(&mut Self) -> Edit,
+    ) -> Vec<(Moment, Cue)> {
+        let count = if self.traffic.is_heavy { self.dice.pick(&[1, 1, 1, 2, 2, 3]) } else { 1 };
+        (0..count).map(|_| (at, submit(id, draw(self)))).collect()
+    }
+
     fn moments(&mut self) -> Vec<Moment> {
-        let gaps_ms = match self.traffic {
-            Traffic::Light => [1000, 3000, 8000],
-            Traffic::Heavy => [400, 1000, 3000],
-        };
-        let (most_gap_ms, end) = (self.dice.pick(&gaps_ms), self.span.end);
+        let (most_gap_ms, end) = (self.dice.pick(&self.traffic.gaps_ms), self.span.end);
         let first = self.span.start + LOADING + self.dice.millis(0..most_gap_ms);
         let next = |&at: &Moment| Some(at + self.dice.millis(0..most_gap_ms));
         std::iter::successors(Some(first), next).take_while(|&at| at < end).collect()
@@ -162,6 +207,13 @@ impl Docks<'_> {
         Edit::Update(ExtrasPatch { access, ..ExtrasPatch::default() }.into())
     }
 
+    fn walk(&mut self) -> Edit {
+        let [x, y] = self.world.land.area().max.map(|max| self.dice.roll(0..=max));
+        let near = self.stage.place(self.dice, self.world);
+        let place = Some(if self.dice.chance(20) { Place::new(x, y, 0) } else { near });
+        Edit::Update(Patch { place, ..Patch::default() })
+    }
+
     /// It stays where it logs in, or else boards what it can.
     fn viewer(&mut self, avatar: ObjectId) -> Role {
         let (pose, rides) = (self.pose(), self.dice.chance(30));
@@ -176,12 +228,9 @@ impl Docks<'_> {
                 if self.dice.chance(30) { Patch::detach() } else { Patch::attach(self.parent()) };
             cues.push((at, submit(avatar, Edit::Update(patch))));
         }
-        if self.traffic == Traffic::Heavy && self.dice.chance(50) {
+        if self.traffic.is_heavy && self.dice.chance(40) {
             for at in self.moments() {
-                let [x, y] = self.world.land.area().max.map(|max| self.dice.roll(0..=max));
-                let near = self.stage.place(self.dice, self.world);
-                let place = Some(if self.dice.chance(20) { Place::new(x, y, 0) } else { near });
-                cues.push((at, submit(avatar, Edit::Update(Patch { place, ..Patch::default() }))));
+                cues.push((at, submit(avatar, self.walk())));
             }
             cues.sort_by_key(|(at, _)| *at);
         }
@@ -189,14 +238,23 @@ impl Docks<'_> {
     }
 
     fn parent(&mut self) -> ObjectId {
-        let ids = if self.dice.chance(75) { VEHICLES } else { CRATES };
+        let [vehicles, crates, _] = self.traffic.ids();
+        let ids = if self.dice.chance(self.traffic.vehicle_percent) { vehicles } else { crates };
         ObjectId(self.dice.pick(&Vec::from_iter(ids)))
     }
 
     /// Some are so small that they are seen only for the sake of what hangs from them.
     fn pose(&mut self) -> Pose {
-        let size_mm =
-            if self.dice.chance(25) { 1 } else { self.stage.size_mm(self.dice, self.world) };
+        let size_mm = if self.dice.chance(self.traffic.tiny_percent) {
+            1
+        } else {
+            self.stage.size_mm(self.dice, self.world)
+        };
+        let size_mm = if self.traffic.is_heavy {
+            size_mm.div_ceil(self.dice.pick(&[1, 2, 4]))
+        } else {
+            size_mm
+        };
         let rotation = Rotation { yaw: self.dice.any() as u16, ..Rotation::default() };
         Pose { place: self.stage.place(self.dice, self.world), size_mm, rotation }
     }

@@ -59,7 +59,7 @@ impl Scenario {
             scenario.roles.extend(revocation::roles(&mut Dice::new(!seed), &scenario, region));
         }
         if seed >= FIRST_SEED_WITH_DOCKS {
-            scenario.roles.extend(docks::roles(&mut Dice::new(seed), &scenario, Traffic::Light));
+            scenario.roles.extend(docks::roles(&mut Dice::new(seed), &scenario, Traffic::LIGHT));
         }
         scenario
     }
