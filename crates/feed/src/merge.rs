@@ -129,12 +129,21 @@ pub(crate) struct Merge<K> {
     pub horizon: Stamp,
     /// Strangers from below the floor, each with the floor as it was when they came.
     pub withheld: Withheld,
-    /// Objects whose target has not been heard to admit them, and since when.
-    handoffs: BTreeMap<ObjectId, (Departure, Moment)>,
+    /// Objects whose target has not been heard to admit them.
+    handoffs: BTreeMap<ObjectId, Handoff>,
     /// The session that is logged in as each avatar, as of the data that the scene has.
     pub sessions: HashMap<ObjectId, WriterId>,
     /// Objects that have come, changed region or gone, since this was last taken.
     pub moves: Vec<Move>,
+}
+
+#[derive(Debug)]
+struct Handoff {
+    departure: Departure,
+    /// The object's, as it left.
+    version: Version,
+    /// When the mirror heard of it.
+    since: Moment,
 }
 
 /// With its id and a key of 32 bits, this takes half a cache line.
@@ -215,7 +224,7 @@ impl<K: Copy> Merge<K> {
     pub fn next_teller(&self, id: ObjectId) -> Option<RegionId> {
         let known = self.objects.get(id).filter(|it| !it.is_orphan)?;
         match self.handoffs.get(&id) {
-            Some((departure, _)) => Some(departure.target),
+            Some(handoff) => Some(handoff.departure.target),
             // Until its slice of a snapshot comes, it may be as old as the gap before that.
             None => {
                 Some(known.teller).filter(|it| self.regions[it.index()].snapshots == known.snapshot)
@@ -275,10 +284,15 @@ impl<K: Copy> Merge<K> {
 
     fn take_event(&mut self, now: Moment, page: &Page, e: &Event, scene: &mut impl Scene<Key = K>) {
         match *e {
-            Event::Present { id, data: Some(ref data), departure: Some(ref departure), .. }
-                if (data.parent()).is_some_and(|it| {
-                    self.has_overtaken_its_parent(id, it, page.region, departure)
-                }) => {}
+            Event::Present {
+                id,
+                version,
+                data: Some(ref data),
+                departure: Some(ref departure),
+                ..
+            } if (data.parent()).is_some_and(|it| {
+                self.has_overtaken_its_parent((id, version), it, page.region, departure)
+            }) => {}
             Event::Present { .. } => self.take_state(now, page, e, scene),
             Event::Gone(id, last, bounds) => {
                 self.take_gone(now, (id, last, bounds), page.stamp, scene)
@@ -358,7 +372,7 @@ impl<K: Copy> Merge<K> {
             self.regions[page.region.index()].told.insert(id);
         }
         if let Some(&departure) = departure {
-            self.handoffs.insert(id, (departure, now));
+            self.handoffs.insert(id, Handoff { departure, version, since: now });
         }
         match session {
             Some(session) => _ = self.sessions.insert(id, session),
@@ -367,26 +381,35 @@ impl<K: Copy> Merge<K> {
         }
     }
 
-    /// Each region that an excursion passes through tells of the child, but not of its parent. Until the
-    /// region that it came from has told of both, the mirror may lack that parent, or have it in a place
-    /// from before the child was hung on it. Such news is passed over, since that region will bring it too.
+    /// Each region that an excursion passes through tells of the child, but not of its parent, and so may a
+    /// snapshot of the region that it set out from. The mirror may lack that parent, or have it in a place
+    /// from before the child was hung on it. Such news is passed over, as if its feed were late. The region
+    /// that the child came from will bring it too, or else the one in which the excursion ends has later news.
     #[cold]
     fn has_overtaken_its_parent(
         &self,
-        child: ObjectId,
+        (child, version): (ObjectId, Version),
         parent: ObjectId,
         teller: RegionId,
         departure: &Departure,
     ) -> bool {
+        let snapshot = self.regions[teller.index()].snapshots;
+        let is_current = |it: &Mirrored<K>| it.follows(teller) && it.snapshot == snapshot;
+        let is_no_older = |it: &Mirrored<K>| is_current(it) || it.stamp >= departure.stamp;
+        let parent = self.objects.get(parent);
         let Some(known) = self.objects.get(child) else {
-            return self.objects.get(parent).is_some_and(|it| it.teller != teller);
+            return parent.is_some_and(|it| it.teller != teller || !is_no_older(it));
         };
-        let last = self.handoffs.get(&child).map(|(it, _)| it);
-        let is_expected =
-            known.follows(teller) || last.is_some_and(|it| it.target == teller || it == departure);
-        let is_with_parent = (self.objects.get(parent))
-            .is_some_and(|it| it.teller == teller && it.stamp == departure.stamp);
-        known.key.is_some() && known.stamp <= departure.stamp && !is_expected && !is_with_parent
+        let last = self.handoffs.get(&child);
+        let is_expected = known.follows(teller)
+            || last.is_some_and(|it| it.departure.target == teller || it.departure == *departure);
+        let is_placed = is_current(known)
+            || last.is_some_and(|it| it.version == version)
+            || parent.is_some_and(is_no_older);
+        let is_with_parent =
+            parent.is_some_and(|it| it.teller == teller && it.stamp == departure.stamp);
+        let is_taken = is_expected && is_placed || is_with_parent;
+        known.key.is_some() && known.stamp <= departure.stamp && !is_taken
     }
 
     fn take_gone(
@@ -482,7 +505,7 @@ impl<K: Copy> Merge<K> {
     /// has since been deleted, or has gone on.
     fn admitted_unseen(&self, page: &Page) -> Vec<ObjectId> {
         let settled = page.admitted.iter().flat_map(|&(source, admitted)| {
-            self.handoffs.iter().filter(move |(id, (departure, _))| {
+            self.handoffs.iter().filter(move |(id, Handoff { departure, .. })| {
                 departure.target == page.region
                     && departure.sequence < admitted
                     && self.objects[**id].teller == source
@@ -575,8 +598,8 @@ impl<K: Copy> Merge<K> {
     /// What regions must say before withheld objects and slow handoffs are settled.
     pub fn questions(&self, now: Moment) -> impl Iterator<Item = (RegionId, Ask)> {
         let floors = self.withheld.floors().map(|(it, past)| (it, Ask { past, ..Ask::default() }));
-        let slow = self.handoffs.iter().filter(move |(_, (_, at))| now - *at > HANDOFF_PATIENCE);
-        floors.chain(slow.map(|(id, (departure, _))| {
+        let slow = self.handoffs.iter().filter(move |(_, it)| now - it.since > HANDOFF_PATIENCE);
+        floors.chain(slow.map(|(id, Handoff { departure, .. })| {
             (departure.target, Ask { sources: vec![self.objects[*id].teller], ..Ask::default() })
         }))
     }

@@ -179,13 +179,17 @@ fn a_departed_object_stays_until_its_own_target_has_admitted_it() {
 
 /// Object 7 at this version, under object 8.
 fn child(version: u64, departure: Option<Departure>) -> Event<'static> {
+    child_of(8, version, departure)
+}
+
+fn child_of(parent: u64, version: u64, departure: Option<Departure>) -> Event<'static> {
     Event::Present {
         session: None,
         group_layer: Some(Layer::PUBLIC),
         id: ObjectId(7),
         version: Version(version),
         pose: POSE,
-        data: Some(Cow::Owned(Data::default().with_parent(Some(ObjectId(8))))),
+        data: Some(Cow::Owned(Data::default().with_parent(Some(ObjectId(parent))))),
         departure,
     }
 }
@@ -237,6 +241,36 @@ fn but_a_child_is_followed_from_one_region_to_the_next() {
     stage.tell(0, page(0, 5, Changes, &[child(2, departure_to(1))]));
     stage.tell(1, page(1, 9, Changes, &[child(2, onward)]));
     assert_eq!((stage.shown.list(), stage.mirror.orphans().count()), (vec![(7, 2), (8, 1)], 0));
+}
+
+/// The mirror has missed the pages in which object 8 moved, and object 7 was hung on it.
+#[test]
+fn a_snapshot_does_not_hang_a_child_that_has_set_out_on_a_parent_from_before_the_gap() {
+    let mut on_its_way = present(7, 1);
+    if let Event::Present { departure, .. } = &mut on_its_way {
+        *departure = departure_to(1);
+    }
+    for (region, before) in [(0, on_its_way), (1, present(7, 1))] {
+        let mut stage = Stage::new();
+        stage.tell(1, page(1, 2, Changes, &[present(8, 1)]));
+        stage.tell(region, page(region, 5, Changes, &[before]));
+        let later = departure_to(2).map(|it| Departure { stamp: Stamp(8), ..it });
+        stage.tell(1, page(1, 9, SNAPSHOT, &[child(2, later)]));
+        assert_eq!(stage.shown.list(), [(7, 1), (8, 1)]);
+        stage.tell(2, page(2, 12, Changes, &[present(8, 2), child(2, None)]));
+        assert_eq!(stage.shown.list(), [(7, 2), (8, 2)]);
+    }
+}
+
+/// Region 2 has moved object 8, and hung object 7 on it. Its feed lags, and so does region 0's.
+#[test]
+fn nor_does_a_region_that_the_child_was_expected_in_on_an_earlier_way() {
+    let mut stage = Stage::new();
+    stage.tell(2, page(2, 2, Changes, &[present(8, 1)]));
+    stage.tell(0, page(0, 5, Changes, &[present(9, 1), child_of(9, 1, departure_to(1))]));
+    let later = departure_to(0).map(|it| Departure { stamp: Stamp(8), ..it });
+    stage.tell(1, page(1, 9, Changes, &[child(2, later)]));
+    assert_eq!(stage.shown.list(), [(7, 1), (8, 1), (9, 1)]);
 }
 
 /// Object 7 was deleted at stamp 20. At this time, a lagging feed tells of it, and of object 8.
