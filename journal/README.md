@@ -127,6 +127,10 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [L20](bug-l20-regions-restored-to-different-moments.md) | Regions that were restored to different moments swallow later changes. | fixed |
 | [L21](bug-l21-export-to-a-pipe.md) | An export to a pipe reports success, and can't be imported. | fixed |
 | [L22](bug-l22-recovery-from-a-test-of-a-backup.md) | A recovery that was forced in a test of a backup passes over the live world. | fixed |
+| [L23](bug-l23-recovery-hides-different-moments.md) | A recovery hides that regions were restored to different moments, and two of them own one object. | fixed |
+| [L24](bug-l24-tested-folder-without-its-ledger.md) | A tested folder that has lost its ledger passes over the live world. | fixed |
+| [L25](bug-l25-wrong-clocks-hide-a-test.md) | Clocks that were once wrong hide a test of a backup. | fixed |
+| [L26](bug-l26-test-gives-up-the-live-world.md) | A test of a backup gives up the live world's own recovery. | fixed |
 | **Wrong answers** | | |
 | [W1](bug-w1-flipped-ledger-spreads.md) | One flipped bit in a ledger changes the world's threshold on every server. | fixed |
 | [W2](bug-w2-two-servers-one-id.md) | An old or stale directory gives two servers one id. | fixed |
@@ -152,6 +156,7 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [W22](bug-w22-refused-before-any-region-has-stopped.md) | A change was refused for an absent child before any region had stopped. | fixed |
 | [W23](bug-w23-parent-and-child-change-places.md) | An object out of sight was sent when it had changed places with its child. | fixed |
 | [W24](bug-w24-refused-for-a-region-that-is-not-needed.md) | A change can be refused for a stopped region that it doesn't need. | partly fixed |
+| [W25](bug-w25-parent-leaves-before-its-last-state.md) | A parent left a subscriber's set too early, and came back. | fixed |
 | **Security** | | |
 | [S1](bug-s1-forged-parents.md) | One player froze other players' views with false parents in a Watch. | fixed |
 | [S2](bug-s2-revoked-layer-in-a-split.md) | A revoked layer stayed open for as long as a split lasted. | fixed |
@@ -189,7 +194,8 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [H24](bug-h24-pausing-server-puts-refusals-off.md) | A server that kept pausing put a stopped region's refusals off. | fixed |
 | [H25](bug-h25-reads-of-a-stopped-region-starve-the-rest.md) | Reads that waited for a stopped region kept deleted objects in everybody's sets. | fixed |
 | [H26](bug-h26-salvage-needs-a-directory.md) | `salvage` needs a directory, just when there is none. | fixed |
-| [H27](bug-h27-reads-queue-behind-a-stopped-region.md) | A client's reads of running regions queue behind its reads of a stopped one. | open |
+| [H27](bug-h27-reads-queue-behind-a-stopped-region.md) | A client's reads of running regions queued behind its reads of a stopped one. | fixed |
+| [H28](bug-h28-tested-folder-stops-live-servers.md) | A tested folder makes the live servers exit. | fixed |
 | **Deadlines, and other promises** | | |
 | [D1](bug-d1-attachments-wait-a-step-at-each-hop.md) | Attachments missed the 250 ms on an idle cluster. | partly fixed |
 | [D2](bug-d2-mutual-attachments.md) | Roots that attach to each other passed on the way. | partly fixed |
@@ -204,9 +210,10 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [D11](bug-d11-writer-not-told-of-push-back.md) | A starved server leaves writers unread, and doesn't tell them. | fixed |
 | [D12](bug-d12-held-changes-count-as-overload.md) | Changes that waited for a stopped region made their server refuse logins. | fixed |
 | [D13](bug-d13-parent-outlasts-child-by-a-frame.md) | A subscriber held a parent from outside its area for one frame too long. | fixed |
-| [D14](bug-d14-search-for-an-object-is-slow.md) | The first change to an object whose home has stopped can be late. | open |
+| [D14](bug-d14-search-for-an-object-is-slow.md) | The first change to an object whose home had stopped was late. | fixed |
 | [D15](bug-d15-claim-waits-for-a-moving-connection.md) | A claim can be late if the avatar jumps just as the connection moves. | open |
 | [D16](bug-d16-stopping-server-keeps-its-regions.md) | A server that was told to stop kept regions that it had just been handed. | fixed |
+| [D17](bug-d17-ancestors-outlast-their-child-by-a-frame.md) | Ancestors from outside a subscriber's area stayed for one frame too long. | fixed |
 | **Holes in the tests** | | |
 | [T1](bug-t1-failing-seeds-were-swapped.md) | Failing seeds were swapped, and not fixed. | partly fixed |
 | [T2](bug-t2-checker-overlooks-a-lost-object.md) | The checker passed the loss of an object that it could not trace. | fixed |

@@ -4,7 +4,7 @@ use meridian_world::{Bounds, Land, Object, ObjectId, RegionId, Stamp, Version};
 use serde::Deserialize;
 
 use crate::{
-    AbsenceCheck, Affected, Command, Contents, Effects, Entry, HolderCheck, Shipment, Tally,
+    AbsenceCheck, Affected, Command, Contents, Effects, Entry, HolderCheck, Shipment, Tally, Trace,
     Transition, WriterId, append,
     arrival::{Arrivals, Duplicates},
     batch_reader::BatchReader,
@@ -315,6 +315,15 @@ impl Region {
         hint.map(|hint| (hint.region, hint.version))
     }
 
+    /// What it knows of where an id's record is.
+    pub(crate) fn trace(&self, id: ObjectId) -> Option<Trace> {
+        if self.forest.has(id) {
+            return Some(Trace::Held(self.id));
+        }
+        let (to, progress) = self.trail(id)?;
+        Some(Trace::Sent { progress, to, is_under_way: self.exchange.outbox().may_hold(to, id) })
+    }
+
     /// How many records it has, and pointers to records that are elsewhere.
     pub fn id_count(&self) -> usize {
         let count = || self.forest.iter().len() + self.exchange.whereabouts().len();
@@ -374,6 +383,12 @@ impl Region {
     /// Whether another region's `tally` shows that this one lacks some of its own past.
     pub fn is_at_odds_with(&self, tally: &Tally) -> bool {
         self.exchange.is_at_odds_with(tally)
+    }
+
+    /// A region that claims, in the present census, an id which another holds too, or which this home
+    /// has forgotten. Then some region has lost part of its past, and has not been recovered.
+    pub fn claims_at_odds_with(&self) -> Option<RegionId> {
+        self.exchange.census().at_odds_with()
     }
 
     /// Whether a [`Command::Report`] would do anything.

@@ -48,6 +48,11 @@ pub struct Write {
 }
 
 impl Write {
+    /// One that changes nothing, to see how long the disk takes. Saving it vouches for no other.
+    pub fn empty() -> Self {
+        Self { id: WriteId::default(), records: Vec::new(), size_bytes: 0 }
+    }
+
     /// About how much it adds to the disk.
     pub fn size_bytes(&self) -> usize {
         self.size_bytes
@@ -171,6 +176,13 @@ impl Stored {
     /// Whether it knows of no region.
     pub fn is_empty(&self) -> bool {
         self.regions.is_empty()
+    }
+
+    /// For each region that it takes part in, the number of the last forced recovery that it has
+    /// been through, or 0.
+    pub fn last_recoveries(&self) -> impl Iterator<Item = (RegionId, u32)> {
+        let in_use = self.regions.range(..RegionId(meridian_world::Land::MAX_REGIONS));
+        in_use.map(|(&region, (header, _))| (region, (header.lineage >> 32) as u32))
     }
 
     /// After a gap the region is forgotten, until a record that needs no earlier one.
