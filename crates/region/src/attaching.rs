@@ -49,7 +49,12 @@ pub(crate) fn serve(commit: &mut Commit<impl Effects>, attempt: Attempt) -> Answ
             };
             if attempt.player().is_none_or(|it| rights::may_send(it, id, commit.forest)) {
                 return set_out(commit, attempt, target);
-            } else if may_come_back_to_group(commit, parent, id) {
+            }
+            // The change is allowed after all if the parent comes back to the object's own group.
+            let absent = absences_from_group(commit.forest, parent, id);
+            if !absent.is_empty() && commit.rules.are_since_7() {
+                return stranding::put_off(commit, id, absent);
+            } else if hold::wait_for(commit, absent) {
                 return Answer::Elsewhere(commit.here);
             }
             Err(Refusal::Forbidden)
@@ -82,16 +87,11 @@ fn set_out(commit: &mut Commit<impl Effects>, attempt: Attempt, target: RegionId
     Answer::Forwarded(target)
 }
 
-/// Whether an object is away from the group of `member`, and is worth waiting for.
-fn may_come_back_to_group(
-    commit: &mut Commit<impl Effects>,
-    id: ObjectId,
-    member: ObjectId,
-) -> bool {
-    let forest = &*commit.forest;
+/// The absent children of the group of `member` that would bring the object `id` back with them.
+fn absences_from_group(forest: &Forest, id: ObjectId, member: ObjectId) -> Absent {
     let mut absent = absence::under(forest, &[forest.root_of(member).id]);
     absent.retain(|&(parent, it)| forest[parent].absence(it).is_some_and(|it| it.includes(id)));
-    hold::wait_for(commit, absent)
+    absent
 }
 
 /// Serves the request that a group has just come with.

@@ -303,6 +303,22 @@ fn a_passenger_may_step_onto_a_crate_that_turns_out_to_stay_on_its_bus() {
 }
 
 #[test]
+fn nor_is_that_forbidden_because_the_crate_is_overdue() {
+    let (mut stage, [bus, cargo, ship]) = harbour();
+    let [.., rider] = ids::<4>();
+    let player = Some(Player { avatar: Some(ObjectId(rider)), ..Player::default() });
+    stage.player.clone_from(&player);
+    stage.board(rider, bus).unwrap();
+    stage.player = None;
+    stranded(&mut stage, cargo, ship + 2000);
+    stage.player = player;
+    let answer = patiently(&mut stage, rider, attach(cargo));
+    assert_eq!(answer.outcome(), None);
+    settle(&mut stage.regions);
+    assert_eq!(outcome(without_port(&mut stage, rider, attach(cargo))), Ok(()));
+}
+
+#[test]
 fn a_bus_keeps_the_news_of_a_crate_that_has_stayed_on_the_ship() {
     let (mut stage, [bus, cargo, ship]) = harbour();
     // Only a real host sees to it that stamps rise from region to region.
