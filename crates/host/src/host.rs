@@ -463,6 +463,11 @@ impl Host {
         self.now < self.handing_over_until
     }
 
+    /// A slow server that its peers call back takes its regions again, however lately it was found slow.
+    fn is_giving_regions_away(&self) -> bool {
+        self.is_handing_over() && self.outlier.is_slow() && !self.owned.is_empty()
+    }
+
     fn hurry(&mut self) {
         let now = self.timeouts.real_now();
         (self.hurried_until, self.next_slot, self.next_write) = (now + timing::HURRY, now, None);
@@ -722,7 +727,7 @@ impl Host {
         match request {
             // The mirror asks again, and by then there may be no region left to send it.
             ToPublisher::Subscribe { .. } if self.replicas.is_relieved(server) => {}
-            ToPublisher::Subscribe { .. } if self.is_handing_over() && !self.owned.is_empty() => {}
+            ToPublisher::Subscribe { .. } if self.is_giving_regions_away() => {}
             ToPublisher::Subscribe { subscription, revision, interest } => {
                 let regions = open_regions(&self.owned, &self.regions);
                 self.publisher.subscribe(server, (subscription, revision, interest), regions);

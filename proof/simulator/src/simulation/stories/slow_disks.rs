@@ -110,3 +110,28 @@ fn no_disk_is_given_up_while_all_are_slow_even_if_some_are_idle() {
         }
     });
 }
+
+/// A server that is found slow takes no new subscriptions while it hands its regions over.
+#[test]
+fn a_server_that_was_slow_for_a_moment_feeds_every_mirror_once_it_has_its_regions_back() {
+    (0..8).into_par_iter().for_each(|luck| {
+        let mut scenario = town(SERVERS, luck);
+        let servers = scenario.placement().swap_remove(STAGE.index());
+        let (tower, mut builder) = (scenario.ids_of(STAGE).nth(2).unwrap(), Role::default());
+        builder.create(after_opening(0), tower, spot(STAGE, 0), 100_000);
+        for step in 1..200 {
+            builder.move_to(after_opening(100 * step), tower, spot(STAGE, step as u32));
+        }
+        scenario.roles.push(builder);
+        let hiccup = Fault::SlowDisk { servers: vec![servers[0]], most_fsync_ms: 300 };
+        scenario.faults.push((after_opening(6000)..after_opening(6500), hiccup));
+        // It is called back from its rest, since all the others have become slow too.
+        let others = Vec::from_iter((0..SERVERS).filter(|&it| it != servers[0]));
+        let hiccup = Fault::SlowDisk { servers: others, most_fsync_ms: 300 };
+        scenario.faults.push((after_opening(6500)..after_opening(7500), hiccup));
+        // The stage's owner gives up on a mirror that it can't reach, which must then subscribe again.
+        let other = (0..SERVERS).find(|it| !servers.contains(it)).unwrap();
+        scenario.strike(Blow::Cut, &[other], after_opening(9500), Duration::from_millis(600));
+        assert_on_time(&scenario);
+    });
+}
