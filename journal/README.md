@@ -155,7 +155,7 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [W21](bug-w21-dropped-for-an-old-place.md) | A child was dropped for where its new parent had once been. | fixed |
 | [W22](bug-w22-refused-before-any-region-has-stopped.md) | A change was refused for an absent child before any region had stopped. | fixed |
 | [W23](bug-w23-parent-and-child-change-places.md) | An object out of sight was sent when it had changed places with its child. | fixed |
-| [W24](bug-w24-refused-for-a-region-that-is-not-needed.md) | A change can be refused for a stopped region that it doesn't need. | partly fixed |
+| [W24](bug-w24-refused-for-a-region-that-is-not-needed.md) | A change can be refused for a stopped region that it doesn't need. | fixed |
 | [W25](bug-w25-parent-leaves-before-its-last-state.md) | A parent left a subscriber's set too early, and came back. | fixed |
 | **Security** | | |
 | [S1](bug-s1-forged-parents.md) | One player froze other players' views with false parents in a Watch. | fixed |
@@ -211,7 +211,7 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [D12](bug-d12-held-changes-count-as-overload.md) | Changes that waited for a stopped region made their server refuse logins. | fixed |
 | [D13](bug-d13-parent-outlasts-child-by-a-frame.md) | A subscriber held a parent from outside its area for one frame too long. | fixed |
 | [D14](bug-d14-search-for-an-object-is-slow.md) | The first change to an object whose home had stopped was late. | fixed |
-| [D15](bug-d15-claim-waits-for-a-moving-connection.md) | A claim can be late if the avatar jumps just as the connection moves. | open |
+| [D15](bug-d15-claim-waits-for-a-moving-connection.md) | A claim can be late if the avatar jumps just as the connection moves. | fixed |
 | [D16](bug-d16-stopping-server-keeps-its-regions.md) | A server that was told to stop kept regions that it had just been handed. | fixed |
 | [D17](bug-d17-ancestors-outlast-their-child-by-a-frame.md) | Ancestors from outside a subscriber's area stayed for one frame too long. | fixed |
 | **Holes in the tests** | | |

@@ -22,6 +22,9 @@ pub struct ViewId {
     pub number: u64,
 }
 
+/// A view of the connection that a session has moved to: that connection's server, and its number for the view.
+pub type Heir = (ServerId, u64);
+
 /// One message about one view.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Message {
@@ -60,9 +63,11 @@ pub enum ToView {
         /// How the client wants to be served now.
         terms: Terms,
     },
-    /// Whether an avatar sees an object. Answered by [`FromView::Seen`]. Once the view has ended or
-    /// been adopted, only a yes is given.
+    /// Whether an avatar sees an object. Answered by [`FromView::Seen`]. Once the view has ended,
+    /// only a yes is given.
     Sees {
+        /// From a connection whose view was adopted: the view that is to answer.
+        heir: Option<Heir>,
         /// The session's avatar.
         avatar: ObjectId,
         /// The object.
@@ -91,6 +96,8 @@ pub struct Opening {
     pub is_chasing: bool,
     /// What a player may be shown. A service may be shown anything.
     pub clearance: Option<Box<Clearance>>,
+    /// The session's earlier connection, if that may still be taking changes. It is sent [`FromView::Reopened`].
+    pub earlier: Option<(ServerId, ViewId)>,
     /// What the client holds.
     pub held: Arc<HeldSet>,
     /// As in [`ToView::Poll`].
@@ -130,6 +137,8 @@ pub enum FromView {
     Moved {
         /// How many.
         frames: u64,
+        /// Its name from here on.
+        heir: Heir,
     },
     /// The view is this connection's from here on.
     Adopted {
@@ -137,7 +146,12 @@ pub enum FromView {
         frames: u64,
         /// What it knows of the avatar.
         avatar: Option<Observation>,
+        /// The server of the connection that had it, and that one's name for it.
+        from: (ServerId, ViewId),
     },
+    /// To a connection whose view was adopted: this next view of the session has written its first frame, on the
+    /// server that says so.
+    Reopened(Heir),
     /// There is no such view here.
     Unknown,
 }

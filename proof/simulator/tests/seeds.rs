@@ -83,15 +83,11 @@ fn no_change_is_refused_for_a_region_that_its_object_has_left() {
     check_recipes(vec!["262006927 --hostile".parse().unwrap()]);
 }
 
+/// In each, a child reaches its new parent just as a split begins, and the word of that is lost.
 #[test]
-#[should_panic(expected = "known issue W24")]
 fn no_deletion_is_refused_for_a_child_whose_news_needs_no_stopped_region() {
     let recipes = ["262006027 --hostile", "263006745 --hostile --links internet"];
-    let failures = recipes.iter().filter_map(|it| Failure::of(it.parse().unwrap()));
-    let failures = Vec::from_iter(failures.map(|it| it.to_string()));
-    let is_refusal = |it: &String| it.contains("was refused as unavailable");
-    assert!(failures.iter().all(is_refusal), "{failures:#?}");
-    assert!(failures.is_empty(), "known issue W24: {failures:#?}");
+    check_recipes(recipes.map(|it| it.parse().unwrap()).into());
 }
 
 /// Each showed a fault in the servers or in the checker.
@@ -106,8 +102,8 @@ fn the_hostile_seeds_that_failed_once_keep_every_promise() {
     ];
     let distant = [
         7500603, 21000038, 21000189, 31000620, 46000041, 50001492, 50070319, 50080230, 52000610,
-        52001921, 52002696, 55000572, 261000262, 261000552, 261001045, 261001742, 263000623,
-        263001146, 263002300,
+        52001921, 52002696, 55000572, 55001413, 261000262, 261000552, 261001045, 261001742,
+        263000623, 263001146, 263002300, 263007097,
     ]
     .map(|seed| format!("{seed} --hostile --links internet"));
     let recipes = seeds.map(|seed| format!("{seed} --hostile")).into_iter().chain(distant);

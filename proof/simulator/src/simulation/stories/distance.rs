@@ -171,9 +171,8 @@ fn a_rider_that_changes_hidden_vans_across_a_border_loses_no_tick() {
 }
 
 /// One teleport makes its connection move, and the next ends its view while the old server is still
-/// taking its changes. That server can't follow the view, so it can judge no claim.
+/// taking its changes. That server must follow the view, or it can judge no claim.
 #[test]
-#[should_panic(expected = "known issue D15")]
 fn a_distant_players_claims_are_made_in_time_although_it_jumps_as_its_connection_moves() {
     journey::with_luck((2400..2800).step_by(20).collect(), |luck, jumps_ms| {
         let (mut scenario, mut service) = (far_and_calm(luck), Role::default());
@@ -195,6 +194,63 @@ fn a_distant_players_claims_are_made_in_time_although_it_jumps_as_its_connection
         (scenario.roles, scenario.quiet) = (vec![service, player], after_opening(3200));
         let verdict = scenario.run();
         assert!(verdict.harms().iter().all(|it| *it == crate::Harm::MissedDeadline), "{verdict}");
-        assert!(verdict.is_clean(), "known issue D15, with luck {luck}: {verdict}");
+        assert!(verdict.is_clean(), "with luck {luck}: {verdict}");
+    });
+}
+
+/// The old server has no part in the second jump. The pebble is too small to be seen from either place.
+#[test]
+fn and_if_a_service_makes_it_jump_but_it_claims_nothing_that_it_cannot_see() {
+    journey::with_luck((2400..3000).step_by(20).collect(), |luck, jumps_ms| {
+        let (mut scenario, mut service) = (far_and_calm(luck), Role::default());
+        let ([avatar, balloon, pebble], goal) = ([1, 2, 3].map(ObjectId), RegionId(2));
+        let mut player = Role::viewer(OPENING, avatar, spot(RegionId(0), 0));
+        let grant = Grant::new("ada", meridian_access::Role::Player);
+        player.grant = Some(Grant { avatar: Some(avatar), ..grant });
+        player.move_to(after_opening(1500), avatar, spot(RegionId(4), 0));
+        for (id, size_mm) in [(balloon, 100_000), (pebble, 10)] {
+            let control = Control::new(None, true, Version(0));
+            let data = Data::default().with_extras(Extras { control, ..Extras::NONE });
+            let place = spot(RegionId(3), 0);
+            service.submit(OPENING, id, Edit::Create(pose(place, size_mm), data));
+            let control = Some(ControlChange::Claim(Tenure { avatar, term: Version(0) }));
+            let claim = ExtrasPatch { control, ..ExtrasPatch::default() };
+            let lift = Patch { place: Some(Place { z: 1000, ..place }), ..claim.into() };
+            player.submit(after_opening(jumps_ms + 20), id, Edit::Update(lift));
+        }
+        service.move_to(after_opening(jumps_ms), avatar, spot(goal, 0));
+        (scenario.roles, scenario.quiet) = (vec![service, player], after_opening(3400));
+        let mut simulation = Simulation::new(&scenario);
+        simulation.open();
+        // The claims have taken 60 ms to come. Sending them again would take 120 ms more.
+        simulation.play_until(after_opening(jumps_ms + 20 + 60 + 40));
+        let version = |id| simulation.commits.stock.object(id).unwrap().version.0;
+        assert_eq!([balloon, pebble].map(version), [2, 1], "with luck {luck}");
+        let verdict = simulation.finish();
+        assert!(verdict.is_clean(), "with luck {luck}: {verdict}");
+    });
+}
+
+/// The step waits for the boarding, which only a view can refuse.
+#[test]
+fn nor_does_it_stand_still_if_it_tries_to_board_what_it_cannot_see_as_its_connection_moves() {
+    journey::with_luck((2400..3000).step_by(20).collect(), |luck, boards_ms| {
+        let (mut scenario, mut service) = (far_and_calm(luck), Role::default());
+        let ([avatar, pebble], plaza) = ([1, 2].map(ObjectId), RegionId(4));
+        let mut player = Role::viewer(OPENING, avatar, spot(RegionId(0), 0));
+        let grant = Grant::new("ada", meridian_access::Role::Player);
+        player.grant = Some(Grant { avatar: Some(avatar), ..grant });
+        service.create(OPENING, pebble, spot(plaza, 50_000), 10);
+        player.move_to(after_opening(1500), avatar, spot(plaza, 0));
+        player.submit(after_opening(boards_ms), avatar, Edit::Update(Patch::attach(pebble)));
+        player.move_to(after_opening(boards_ms), avatar, spot(plaza, 1000));
+        (scenario.roles, scenario.quiet) = (vec![service, player], after_opening(3400));
+        let mut simulation = Simulation::new(&scenario);
+        simulation.open();
+        simulation.play_until(after_opening(boards_ms + 60 + 40));
+        let place = simulation.commits.stock.object(avatar).unwrap().pose.place;
+        assert_eq!(place, spot(plaza, 1000), "with luck {luck}");
+        let verdict = simulation.finish();
+        assert!(verdict.is_clean(), "with luck {luck}: {verdict}");
     });
 }
