@@ -157,6 +157,8 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [W23](bug-w23-parent-and-child-change-places.md) | An object out of sight was sent when it had changed places with its child. | fixed |
 | [W24](bug-w24-refused-for-a-region-that-is-not-needed.md) | A change can be refused for a stopped region that it doesn't need. | fixed |
 | [W25](bug-w25-parent-leaves-before-its-last-state.md) | A parent left a subscriber's set too early, and came back. | fixed |
+| [W26](bug-w26-child-on-a-parent-from-before-a-gap.md) | A child was placed on its parent as that was before a gap in the feed. | fixed |
+| [W27](bug-w27-forbidden-for-a-parent-that-may-return.md) | A passenger was forbidden to board a crate on its own vehicle. | fixed |
 | **Security** | | |
 | [S1](bug-s1-forged-parents.md) | One player froze other players' views with false parents in a Watch. | fixed |
 | [S2](bug-s2-revoked-layer-in-a-split.md) | A revoked layer stayed open for as long as a split lasted. | fixed |
@@ -196,6 +198,7 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [H26](bug-h26-salvage-needs-a-directory.md) | `salvage` needs a directory, just when there is none. | fixed |
 | [H27](bug-h27-reads-queue-behind-a-stopped-region.md) | A client's reads of running regions queued behind its reads of a stopped one. | fixed |
 | [H28](bug-h28-tested-folder-stops-live-servers.md) | A tested folder makes the live servers exit. | fixed |
+| [H29](bug-h29-recalled-server-feeds-nobody.md) | A server that had been slow for a moment fed no new mirror for 10 s. | fixed |
 | **Deadlines, and other promises** | | |
 | [D1](bug-d1-attachments-wait-a-step-at-each-hop.md) | Attachments missed the 250 ms on an idle cluster. | partly fixed |
 | [D2](bug-d2-mutual-attachments.md) | Roots that attach to each other passed on the way. | partly fixed |

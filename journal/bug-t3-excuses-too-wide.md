@@ -29,8 +29,8 @@ The narrower check of `UNAVAILABLE` found [W16](bug-w16-short-silence-counts-as-
 - A player's change that waits for its view is refused as `UNAVAILABLE` after 2 s, with no region stopped. So a claim, or a change that names a parent or a private layer, may still get that answer in any fault.
 - A change that was under way during a forced recovery may have been made in the lost part of the log. If it is answered with a version that has leapt, it counts as unanswered.
 - If a recovery commits a version again with another content, or several unanswered changes make an id's first version, the id is not traced from there on. That befalls one or two objects in each such run. The smaller checker still holds its frames and its loss to the promises.
-- Where one entry changes the parents of many objects that hang from each other, the checker tries every order of their versions. That may take too long: it had not finished `261002232 --hostile --links internet` at d8cddcd2 after 14 minutes.
-  That befalls about one in 4,000 hostile seeds from 200,000,000 on, and such a seed has no verdict.
+- Where one entry changes the parents of many objects that hang from each other, the checker may have to try every order of their versions. It once took the longest ways first, and so gave no verdict on about one hostile seed in 4,000.
+  It now searches in rounds, the shortest ways first (`choices.rs`), and `400000914 --hostile --links internet` takes 5 s. A search that must rule out every way can still take very long.
 
 **False alarms of the narrower checks.** Large sweeps showed these, none more than about once in 500 hostile seeds. All but the last have tests that the nearest real violation is still reported.
 

@@ -37,6 +37,11 @@ Some turns hide an object in one run and delete it in the other, or publish a dr
 This doesn't compare *when* a player is told, and it has no faults, since those would make the answers differ. Under faults, the checker's `revealed` judges every state, event and reading by its layer.
 One refusal can't be hidden: an id that is in use can't be created again. A player may create only its own ids, so the test's hidden ids are in no player's token.
 
+### Busy docks
+
+An ordinary hostile seed spends most of its time on things that have long been right. From the seed 5,000,000,000 on, the world has little but the docks (`scenario/hostile/busy_docks.rs`). Each seed draws how many vehicles, crates and viewers there are, and how fast they change.
+Changes come in bursts, and many objects are at the edge of sight. Short faults overlap throughout, and most seeds also stop one region after another. These seeds have no test of secrecy.
+
 ## Evidence
 
 `simulate 0 --count 300 --hostile` on the servers of b2a2ed5, with the first version of these players and no test of secrecy:

@@ -772,3 +772,12 @@ The simulator complains if a change is refused as `UNAVAILABLE` and needed no st
 | The region's tests check which child is overdue | They checked only that one was | Not yet read |
 | The region's test that a visitor is refused after 7 s demands that it never is, unless its gateway vetoes it. Two tests that expected a deletion to be put off after the first 3 s expect the child to be named | The gateway decides now. The stories of `lost_words.rs` demand the refusal within a second if it is due, and none otherwise. The old rules are tested on recorded entries | Not yet read |
 | The expected failures of those two seeds, and of [D15](bug-d15-claim-waits-for-a-moving-connection.md), are plain tests | They pass | Not yet read |
+
+## The checker's searches
+
+Some seeds had no verdict, since the checker never finished. Neither change alters what it accepts.
+
+| change | why | verdict |
+| --- | --- | --- |
+| The search for an instant goes in rounds, each of which varies more of a run's choices | The last round leaves nothing out, so the answer is the same. A short way is found without trying billions of long ones | Not yet read |
+| The places of a rider's avatar are tried one by one, and no longer listed first | The same places are tried, until one answers the question | Not yet read |

@@ -2,9 +2,9 @@
 
 use meridian_checker::Promise;
 use meridian_simulator::{
-    Bug, FIRST_SEED_WITH_CROWDS, FIRST_SEED_WITH_DOCKS, FIRST_SEED_WITH_FEATURES,
-    FIRST_SEED_WITH_FORCED_RECOVERY, FIRST_SEED_WITH_GROUPS, FIRST_SEED_WITH_LARGE_FEEDS,
-    FIRST_SEED_WITH_REVOCATION, Recipe, Scenario, Weather, giveaway,
+    Bug, FIRST_SEED_WITH_BUSY_DOCKS, FIRST_SEED_WITH_CROWDS, FIRST_SEED_WITH_DOCKS,
+    FIRST_SEED_WITH_FEATURES, FIRST_SEED_WITH_FORCED_RECOVERY, FIRST_SEED_WITH_GROUPS,
+    FIRST_SEED_WITH_LARGE_FEEDS, FIRST_SEED_WITH_REVOCATION, Recipe, Scenario, Weather, giveaway,
     known_failures::{Failure, KnownFailure, entries},
 };
 use rayon::prelude::*;
@@ -76,6 +76,21 @@ fn the_first_seeds_with_a_revocation_in_a_split_keep_every_promise() {
 #[test]
 fn the_first_seeds_with_crates_between_vehicles_keep_every_promise() {
     check_first(12, &format!("{FIRST_SEED_WITH_DOCKS} --hostile"));
+}
+
+#[test]
+fn the_first_seeds_with_busy_docks_keep_every_promise() {
+    check_first(16, &format!("{FIRST_SEED_WITH_BUSY_DOCKS} --hostile"));
+}
+
+/// Those below 5400018000 failed with earlier versions of that scenario. 400000914 had no verdict.
+#[test]
+fn and_so_do_those_that_failed_once() {
+    let seeds: [u64; _] = [5400013236, 5400015105, 5400016204, 5400016740, 5400018894, 5400030036];
+    let distant = [400000914, 5400017201_u64, 5400020612];
+    let distant = distant.map(|seed| format!("{seed} --hostile --links internet"));
+    let recipes = seeds.map(|seed| format!("{seed} --hostile")).into_iter().chain(distant);
+    check_recipes(recipes.map(|it| it.parse().unwrap()).collect());
 }
 
 #[test]
