@@ -34,6 +34,7 @@ The wait that breaks rings applies only if the parent is found in the very regio
 
 **What is open.** One visit in vain and one more take about 100 ms. A writer with a round trip of 120 ms hasn't always that much to spare, so it can be up to 30 ms late if the parent leaves its region or is deleted just as the child sets out.
 `so_does_one_whose_writer_is_far_away` is expected to fail, and [several seeds](bug-t1-failing-seeds-were-swapped.md#why-seeds-were-late) have shown it.
+In `2000022004750 --links internet`, a player 120 ms away boards a parent that crosses a border twice in the 88 ms from the change's arrival to its commit. The player's next events are then up to 12 ms late.
 A parent that keeps changing regions by being attached to things is not held, and in an overload a player's 120 ms may be too short.
 
 **Failed attempts.** We built four ways of summoning the parent at the first try. In each of 200 runs, a writer 120 ms away hung cargo on a drone that changed regions every 20 ms.

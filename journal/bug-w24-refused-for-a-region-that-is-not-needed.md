@@ -29,6 +29,8 @@ It would not have been enough to name the region that the crate was sent to. The
 - If some region's log serves a read of the child, the excursion is over. That is just what a region concludes when its own question gets there. The gateway sends the bus's region the same word as the child's would have, and then the change.
 - If the search ends in vain at a stopped region, the gateway sends the change again. It vetoes the change only if that same child is still overdue. The changes that were waiting behind it need no search of their own.
 
+If several children are absent, the gateway looks for one at a time, while the region goes on asking after all of them. A deletion needs them all. A change that would fit without any one of them is refused if the first is in a stopped region, unless the region has had word of another by then.
+
 **Tests.** The simulator's `stories/lost_words.rs` kills the ship's owner at 24 moments, of which 10 lose the word. Before the fix, each of those 10 had its deletion refused if the port was slow, if the bus's home had stopped, or if the crate's had. None is refused now.
 A fourth story stops the ship's region, and demands that twenty deletions are all refused within a second.
 

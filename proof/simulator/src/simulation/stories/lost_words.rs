@@ -76,16 +76,7 @@ fn play(obstacle: Obstacle, early_ms: u64, errand: Errand) -> (u64, bool) {
     if let Errand::Deletions(times) = errand {
         (0..times).for_each(|_| writer.submit(after_opening(ERRAND_MS), bus, Edit::Delete));
     } else {
-        let seated = Edit::Update(Patch::attach_at(bus, Default::default(), Default::default()));
-        for seat in scenario.ids_of(depot).skip(3).take(MAX_GROUP_OBJECTS - 2) {
-            writer.create(after_opening(0), seat, spot(depot, 0), 100);
-            writer.submit(after_opening(500), seat, seated.clone());
-        }
-        // The simulator knows nothing of full groups, but lets any change need its object's home.
-        let passenger = scenario.ids_of(port).nth(3).unwrap();
-        writer.create(after_opening(0), passenger, spot(yard, 0), 100);
-        writer.submit(after_opening(ERRAND_MS), passenger, seated);
-        writer.cues.sort_by_key(|(at, _)| *at);
+        fill_and_board(&mut writer, &scenario, bus, [depot, port, yard]);
     }
     scenario.roles = vec![writer];
 
@@ -118,6 +109,25 @@ fn play(obstacle: Obstacle, early_ms: u64, errand: Errand) -> (u64, bool) {
         "{obstacle:?}, {early_ms} ms: {verdict}"
     );
     (refused.unwrap_or(0), was_missing)
+}
+
+/// Leaves room on the `bus` for one object, and has a passenger from the yard ask for it.
+fn fill_and_board(
+    writer: &mut Role,
+    scenario: &Scenario,
+    bus: ObjectId,
+    [depot, port, yard]: [RegionId; 3],
+) {
+    let seated = Edit::Update(Patch::attach_at(bus, Default::default(), Default::default()));
+    for seat in scenario.ids_of(depot).skip(3).take(MAX_GROUP_OBJECTS - 2) {
+        writer.create(after_opening(0), seat, spot(depot, 0), 100);
+        writer.submit(after_opening(500), seat, seated.clone());
+    }
+    // The simulator knows nothing of full groups, but lets any change need its object's home.
+    let passenger = scenario.ids_of(port).nth(3).unwrap();
+    writer.create(after_opening(0), passenger, spot(yard, 0), 100);
+    writer.submit(after_opening(ERRAND_MS), passenger, seated);
+    writer.cues.sort_by_key(|(at, _)| *at);
 }
 
 /// Tries each step at which the owner can die, of which some must lose the word.
