@@ -163,6 +163,30 @@ These held.
 
 This attack ran no new case against full disks, damaged logs or failure domains.
 
+## The fourth attack: everything else
+
+Another reader attacked the fixes that had only been read, and all that were made after b03d9c58. The main tool was a new scenario, `simulate --tumble`, in which a few objects change parents in bursts while feeds are late.
+We also ran three variations of it, which we didn't keep: with a long stop, with forced recoveries, and with crawling disks.
+
+| bug | the hole | now |
+| --- | --- | --- |
+| [W25](bug-w25-parent-leaves-before-its-last-state.md) | A parent left a subscriber's set too early, and came back in an earlier state. That came with the fix of D13, and needed no fault. It showed in simulation. | fixed |
+| [D17](bug-d17-ancestors-outlast-their-child-by-a-frame.md) | D13's fix missed a grandparent. After the repair, 4 of 8,000 seeds still kept an object for one frame too long. | partly fixed |
+| [L24](bug-l24-tested-folder-without-its-ledger.md) | The first fix went by a recovery's number, which the live world and a test usually share. On real processes the live copies of 7 of 9 regions were set aside. | fixed |
+
+These held, all in simulation.
+
+- **Late children (W20, W21, W23, W25).** About 19,000 tumbles had no wrong answer but W25, and the 8,000 that followed its fix had none.
+- **Refusals (D14, H27, W22, W24).** In 2,500 worlds a region stopped for 20 or 30 s, mostly with other faults, while objects crossed borders and new clients read and changed them. None of 155,000 refusals was false, and nothing hung.
+  Five reads took 17 s, and in the three runs that we looked at, other faults had lasted for 12 s of that.
+- **The check of claims (L23).** 4,844 forced recoveries amid excursions stopped no healthy world.
+- **Crawling disks (H22).** 600 worlds had one or two such disks, and then crashes, lying disks, power cuts, drains or forced recoveries. None broke a promise.
+
+D9, D15, D16, D18, H28, H29, L25, L26, W17, W26 and W27 were read with their neighbouring cases in mind, and showed no hole.
+
+**Tests that had never been seen to fail.** We took out the fixes of H21, H26, both halves of W19, D3's rule for hosts that wake late, H24's long absence, and the directory's lock (T5). Each one's test failed.
+H21's test began behind the socket, so `a_watch_may_trickle_in_for_longer_than_a_silent_client_is_given` now plays it on a real one. We also took out one or more rules of each of W24, W25, D15, D17, H22, H27, H28 and L23 to L26, and saw a test fail for each.
+
 ## What was not tried
 
-Nobody else has read D16's fix, or W24's since it was narrowed. W17, W19 to W23, H26, D9 and D13 were only read, or had their own cases run again. So were the last repairs of H12 and of the status. A region of over 2 GiB was not run.
+D9, D16 and W17 have been read twice, but no new case was aimed at them. The last repairs of H12 and of the status were only read, or had their own cases run again. Whether any test notices if a host leaves out of its heartbeats that it wakes late was not tried. A region of over 2 GiB was not run.

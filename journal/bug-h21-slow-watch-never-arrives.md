@@ -8,4 +8,4 @@ State: fixed.
 
 **Fix.** The 10 s begin again whenever more of an unfinished message comes. The limit on a message's size still holds, and only a client that has shown its token gets this far.
 
-**Test.** `a_watch_may_take_as_long_as_it_keeps_coming_and_no_longer`, in `node/src/front/hostile_tests.rs`.
+**Tests.** `a_watch_may_take_as_long_as_it_keeps_coming_and_no_longer`, in `node/src/front/hostile_tests.rs`. On a real socket, `a_watch_may_trickle_in_for_longer_than_a_silent_client_is_given`, in `server/tests/server/serving.rs`.

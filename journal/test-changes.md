@@ -745,20 +745,21 @@ Two people who wrote none of these changes read every hunk that removes a line f
 | The test of a recovery from a test of a backup waits for the live servers' sightings, and not their reports | It has the same assertions, and follows [the new fix](bug-l22-recovery-from-a-test-of-a-backup.md). Read as it was merged. |
 | The test of [W20](bug-w20-child-overtakes-its-parent.md) no longer demands that the child is made an orphan | That was the mechanism of the first fix, which caused a flicker of its own. All that it asserts of what is shown stays. Accepted. |
 
-
 ## Frames that are read together
 
 The checker now counts frames with the same time as a microsecond apart ([D17](bug-d17-ancestors-outlast-their-child-by-a-frame.md)). That removes a false alarm, and lets it see a parent that is left without its child between two such frames.
+A second reader found it stricter: it judges more sets, and no frame counts as earlier than it came.
+
 ## The search for an object
 
 [Surveys](bug-d14-search-for-an-object-is-slow.md) have replaced the tour of all regions.
 
 | change | why | verdict |
 | --- | --- | --- |
-| H27's expected failure is gone. It asked the SDK to send 300 reads to a server that answers none. Two stories play the same SDK against a whole cluster: 300 reads at once may hold a later one up for 400 ms, and 200 a second for 100 ms | A server closes a connection that has over 256 reads unanswered, so no correct client could pass | Not yet read |
-| The gateway's tests of a stopped region answer surveys, where they answered a read in each region | The question has changed. They allow no batch where they allowed probes. Another writer's search must begin in the first step, and a refusal must follow an election within three steps, where it had 3 s | Not yet read |
-| The test of which regions are near a place is gone | So is that function | Not yet read |
-| The simulator judges a service's refused reads as it does refused changes, and the stories of stopped regions count them | It judged none | Not yet read |
+| H27's expected failure is gone. It asked the SDK to send 300 reads to a server that answers none. Two stories play the same SDK against a whole cluster: 300 reads at once may hold a later one up for 400 ms, and 200 a second for 100 ms | A server closes a connection that has over 256 reads unanswered, so no correct client could pass | Accepted. The old test asked for what the protocol forbids. Both stories fail if reads wait out the region's 5 s |
+| The gateway's tests of a stopped region answer surveys, where they answered a read in each region | The question has changed. They allow no batch where they allowed probes. Another writer's search must begin in the first step, and a refusal must follow an election within three steps, where it had 3 s | As strict or stricter |
+| The test of which regions are near a place is gone | So is that function | Accepted |
+| The simulator judges a service's refused reads as it does refused changes, and the stories of stopped regions count them | It judged none | Stricter. A player's refused reads are still not judged |
 
 ## The word of an excursion
 
@@ -766,12 +767,12 @@ The simulator complains if a change is refused as `UNAVAILABLE` and needed no st
 
 | change | why | verdict |
 | --- | --- | --- |
-| A child counted as needed for 10 s after its last excursion had ended. It now counts only if its old parent's committed record lacked the word at some time after the change was sent | The word usually comes in milliseconds, so this is stricter. But a word that is lost as a region stops doesn't come for as long as that lasts | Not yet read |
-| The 10 s remain as a limit, but count only while every server knows of an owner for every region | So a parent that never gets the word still excuses nothing for long | Not yet read |
-| Only the child's own regions and home count. Those that it had passed through and the old parent's home counted too | The gateway now looks for the child itself. This is stricter | Not yet read |
-| The region's tests check which child is overdue | They checked only that one was | Not yet read |
-| The region's test that a visitor is refused after 7 s demands that it never is, unless its gateway vetoes it. Two tests that expected a deletion to be put off after the first 3 s expect the child to be named | The gateway decides now. The stories of `lost_words.rs` demand the refusal within a second if it is due, and none otherwise. The old rules are tested on recorded entries | Not yet read |
-| The expected failures of those two seeds, and of [D15](bug-d15-claim-waits-for-a-moving-connection.md), are plain tests | They pass | Not yet read |
+| A child counted as needed for 10 s after its last excursion had ended. It now counts only if its old parent's committed record lacked the word at some time after the change was sent | The word usually comes in milliseconds, so this is stricter. But a word that is lost as a region stops doesn't come for as long as that lasts | Stricter where the word has come. The rule now believes the region's own record of whether it has, which the next row bounds |
+| The 10 s remain as a limit, but count only while every server knows of an owner for every region | So a parent that never gets the word still excuses nothing for long | **Weaker in an outage**, where a word that the region could have fetched excuses a refusal for as long as the outage lasts. But it does so only if the child's own region or home has stopped. Accepted |
+| Only the child's own regions and home count. Those that it had passed through and the old parent's home counted too | The gateway now looks for the child itself. This is stricter | Stricter |
+| The region's tests check which child is overdue | They checked only that one was | Stricter |
+| The region's test that a visitor is refused after 7 s demands that it never is, unless its gateway vetoes it. Two tests that expected a deletion to be put off after the first 3 s expect the child to be named | The gateway decides now. The stories of `lost_words.rs` demand the refusal within a second if it is due, and none otherwise. The old rules are tested on recorded entries | Stricter against false refusals. That a due refusal comes is now held by the stories. Accepted |
+| The expected failures of those two seeds, and of [D15](bug-d15-claim-waits-for-a-moving-connection.md), are plain tests | They pass | Stricter |
 
 ## The checker's searches
 
@@ -779,5 +780,5 @@ Some seeds had no verdict, since the checker never finished. Neither change alte
 
 | change | why | verdict |
 | --- | --- | --- |
-| The search for an instant goes in rounds, each of which varies more of a run's choices | The last round leaves nothing out, so the answer is the same. A short way is found without trying billions of long ones | Not yet read |
-| The places of a rider's avatar are tried one by one, and no longer listed first | The same places are tried, until one answers the question | Not yet read |
+| The search for an instant goes in rounds, each of which varies more of a run's choices | The last round leaves nothing out, so the answer is the same. A short way is found without trying billions of long ones | As strict. Some ways are tried twice, which alters no answer |
+| The places of a rider's avatar are tried one by one, and no longer listed first | The same places are tried, until one answers the question | As strict. The case of a blind avatar has the same conditions |
