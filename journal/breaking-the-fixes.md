@@ -148,7 +148,7 @@ One more reader attacked the rules for restored backups and forced recoveries at
 
 | bug | the hole | now |
 | --- | --- | --- |
-| [L23](bug-l23-recovery-hides-different-moments.md) | A recovery that came before the regions had compared their tallies left an object with two owners. | fixed |
+| [L23](bug-l23-recovery-hides-different-moments.md) | A recovery that came before the regions had compared their tallies left an object with two owners. So did a recovery of only some regions, and then a restart. | fixed |
 | [L24](bug-l24-tested-folder-without-its-ledger.md) | A tested folder that had lost its ledger passed over the live world. So did one that an earlier release had tested. The first repair failed if the live world had had a recovery too. | fixed |
 | [L25](bug-l25-wrong-clocks-hide-a-test.md) | Servers whose clocks had been ahead when they started had no evidence against a later test. Two siblings were shown in virtual time. | fixed |
 | [L26](bug-l26-test-gives-up-the-live-world.md) | A test gave up the live world's own recovery. The wrong side stood only in virtual time. | fixed |

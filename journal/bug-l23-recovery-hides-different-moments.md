@@ -4,6 +4,7 @@ State: fixed.
 
 **How it showed.** A site of six servers was restored from copies of its disks that had been made at different moments. One server's copy was missing, so its regions needed `meridian recover`.
 Afterwards two other regions each owned the same object, at different versions, and the status showed no such problem.
+The same happened when the regions had stopped as they should, recovery was forced on only one of them, and all servers were then restarted. Both cases now end with one owner on real processes.
 
 **The cause.** [Tallies](bug-l20-regions-restored-to-different-moments.md) show only that two regions disagree about their own handoffs. The object had passed through a stopped region, so the two that owned it had no disagreement.
 The recovery then began a new epoch, in which every tally starts afresh. Its census took each region that wasn't recovered at its word.

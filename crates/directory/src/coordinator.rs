@@ -221,6 +221,9 @@ impl Coordinator {
         if survey.voters.iter().any(Option::is_some) {
             ledger.history.note_running();
         }
+        if self.all_regions_run {
+            ledger.history.note_all_lineages();
+        }
     }
 
     fn advance_phases(&self, now: Moment, ledger: &mut Ledger, survey: &Survey) {

@@ -136,6 +136,7 @@ impl Ledger {
             |founder: &Report| (ledger.admit(founder, Phase::Serving), founder.incarnation);
         let founders = founders.iter().map(listing).collect();
         ledger.history.note_running();
+        ledger.history.note_all_lineages();
         ledger.replan(&vec![1; ledger.world.land.region_count()]);
         Self { revision: 1, founders, ..ledger }
     }

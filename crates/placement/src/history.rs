@@ -56,6 +56,9 @@ pub struct History {
     recoveries: Vec<ForcedRecovery>,
     /// The numbers of recoveries that are known only from the regions' own logs. Earlier releases listed none.
     unlisted: BTreeMap<RegionId, u32>,
+    /// Whether every region has run and told of its lineage, so that no more of those can be true.
+    #[serde(default)]
+    has_all_lineages: bool,
     /// For each server id that was ever given out, how it was.
     admissions: Vec<Admission>,
     /// How often the directory has lost its ledger, or a data folder has been replaced. A recovery
@@ -132,6 +135,18 @@ impl History {
         if number > 0 && number > self.last_recovery_of(region) {
             self.unlisted.insert(region, number);
         }
+    }
+
+    /// Notes that every region's lineage has been added.
+    pub fn note_all_lineages(&mut self) {
+        self.has_all_lineages = true;
+    }
+
+    /// Whether an earlier release, which listed no recoveries, may have forced one of `region` with
+    /// this `number` that has yet to be added.
+    pub fn may_lack_lineage(&self, region: RegionId, number: u32) -> bool {
+        let has_gone_on_without = self.notes().any(|(of, it, _)| of == region && it < number);
+        !self.has_all_lineages && !has_gone_on_without
     }
 
     /// Gives out the next server id.
@@ -239,11 +254,6 @@ impl History {
         (!is_used).then_some(later)
     }
 
-    /// Whether it has a note of a change to `region` that a recovery with this `number` would pass over.
-    pub fn has_changes_before(&self, region: RegionId, number: u32) -> bool {
-        self.notes().any(|(of, lineage, _)| of == region && lineage < number)
-    }
-
     /// How this history stands to `other`.
     pub fn compare(&self, other: &Self) -> Comparison {
         if !self.contradicts(other) {
@@ -290,6 +300,7 @@ impl History {
         }
         both.note_ids.extend(&other.note_ids);
         both.given_up.extend(&other.given_up);
+        both.has_all_lineages |= other.has_all_lineages;
         both.setbacks = self.setbacks.max(other.setbacks);
         both.last_built_on = self.last_built_on.max(other.last_built_on);
         both

@@ -50,6 +50,15 @@ impl Replica {
         !will_be_set_aside && self.log().rules_out(message.committed, sure_to)
     }
 
+    /// Whether the sender of `message` has been through another recovery with this copy's number. No
+    /// ledger gives a number twice, so the two come from different pasts, and neither overrules.
+    pub(super) fn was_recovered_apart_from(&self, cx: &Context, message: &Message) -> bool {
+        // The first release counted no recoveries, so its lineages may all have the number 0.
+        let has_its_number =
+            self.lineage_number() > 0 && message.lineage >> 32 == self.header.lineage >> 32;
+        has_its_number && message.lineage != self.header.lineage && !self.is_passed_over(cx)
+    }
+
     /// A term beyond `term` that no other group will use, even one from the same backup.
     pub(super) fn leap_from(&self, term: u64) -> u64 {
         term.saturating_add(MIN_LEAP + u64::from(self.id().tag()))

@@ -129,6 +129,10 @@ impl Replica {
     }
 
     pub fn handle_message(&mut self, cx: &mut Context, message: Message) {
+        if self.was_recovered_apart_from(cx, &message) {
+            cx.fork.get_or_insert(Fork { region: self.region, server: message.from.server() });
+            return;
+        }
         if message.lineage < self.header.lineage {
             // Whatever it said, our answer's lineage tells it that it has been overruled.
             return self.send(cx, message.from, Body::Answer(self.report(cx)));

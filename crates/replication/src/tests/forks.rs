@@ -152,3 +152,22 @@ fn a_restored_site_takes_up_no_term_that_the_first_world_has_used() {
     assert!(cluster.is_settled());
     assert!(term_of(&cluster, 0) > first_worlds_term + 1_000);
 }
+
+#[test]
+fn of_two_recoveries_with_one_number_neither_overrules_the_other() {
+    let mut cluster = Cluster::found(1, 3, &[&[0, 1, 2]], USUAL);
+    (cluster.tree, cluster.checks_disks) = (Some(Tree::default()), false);
+    cluster.run(2_000);
+    for server in 0..2 {
+        (0..3).for_each(|it| cluster.kill(it));
+        cluster.run(1_000);
+        cluster.restart(server);
+        cluster.run(3_000);
+        cluster.replicas(server).force_recovery(RegionId(0), 1, Default::default()).unwrap();
+        cluster.run(2_000);
+    }
+    cluster.restart(0);
+    cluster.run(3_000);
+    assert_eq!(cluster.processes().flat_map(|it| it.replicas.kept_copies()).count(), 0);
+    assert!(is_fork_reported(&cluster));
+}
