@@ -44,13 +44,33 @@ On real processes, `bench churn --scale 0.15 --servers 5 --seconds 80 --faults t
 In [the check of promises](check-of-promises.md), `two-slow` leaves each of two servers about a tenth of the CPU that it was using, for 60 s. Its longest pause in each of four runs was 2.4, 5.5, 7.4 and **60 s**.
 Two of those runs also missed deadlines by up to 31 ms some 35 s after the end, which is when the slow servers take their work back. We didn't trace those misses.
 
-**What is left.** A region that doesn't get away in the first 10 s may never do so. In the run of 60 s, one region's handover failed, and its slow leader stepped down. The healthy server didn't win the election, probably because its log was the shortest.
-After 10 s the slow servers were sent every region's entries again, and fell so far behind that their links timed out. Sparing them for as long as they are behind might cure that. We didn't build it: many regions would have only two current copies for much longer.
+**A region that didn't get away in the first 10 s might never do so.** That was the run of 60 s. We listed what each of a slow host's turns was spent on, in the simulator, and found three causes.
+
+| the cause | the rule |
+| --- | --- |
+| When the 10 s ended, the slow servers were sent all that they had missed. At a thirtieth of their CPU that made one turn of 25 s, and the votes waited behind it. | The relief lasts for as long as any healthy server says in its heartbeats that it has a region which has yet to get away, up to a minute. |
+| The leaders learn that two servers are slow only after some of their turns. The entries that were sent meanwhile made turns of 4 to 5 s. | A starved server that has just found itself slow drops the entries of regions that are committing without it. It takes them again once it has heard of no commit for two heartbeats. |
+| When a slow leader gave up a handover, it proposed all that had gathered, and then had to save and apply that. | Such a leader begins its next attempt at once, and so proposes nothing in between. |
+
+A lone slow server follows the last two only until it has handed its regions over. At first it dropped entries for all of 10 s, and in the seed `7300201 --overload` catching up then prolonged its rest.
+
+The table has 40 cities of four to six servers, from the seed 50000 on, in which two servers are throttled for 25 s. The rules were chosen on other cities. Each cell has the count before these rules, and after.
+
+| share of its usual CPU | paused for over 5 s | for over 10 s | for over 22.5 s | the mean pause, in seconds |
+| --- | --- | --- | --- | --- |
+| 2% | 40, 40 | 32, 29 | 23, 5 | 18.9, 14.3 |
+| 3% | 35, 33 | 20, 11 | 9, 0 | 12.6, 8.5 |
+| 5% | 16, 5 | 3, 0 | 1, 0 | 5.6, 4.1 |
+
+These rules didn't help, and were left out: a longer wait for a candidate's votes, enrolling the new copy before the leader's first commit, choosing the successor that answered last, and more patience with a lone slow voter.
+Relief for as long as a server is behind did no better than relief while a region is held up. Taking a server that keeps falling silent for a slow one helped a little, but would move copies on weak evidence.
+
+**What is left.** A server finds itself slow only after three of its turns, which may be 6 s. Until the second has said so, its regions have no relief, and may change owner again and again.
 
 The handover and the move take about eight of a slow server's turns, and at a thirtieth of its CPU a turn takes seconds.
 With only three failure domains, and no healthy server in either slow one, a copy has nowhere to go. And where the two healthy servers of four are overloaded by all that they take on, the extra copies make that a little worse, as the last row shows.
 
-**The cost.** For those 10 s, a region with one slow voter has only two copies that are up to date. If the healthy leader of two slow followers dies, they wait six times as long before they elect one of themselves.
+**The cost.** For those 10 s, or up to a minute while another region is held up, a region with one slow voter has only two copies that are up to date. If the healthy leader of two slow followers dies, they wait six times as long before they elect one of themselves.
 
 ## The busiest server took a general squeeze for its own slowness: fixed
 
@@ -134,5 +154,5 @@ In one such run its host also fell silent for so long that its regions changed o
 
 **A server fails during a squeeze.** Timeouts are then stretched up to eight times, so the failure may be noticed only after 5.6 s. Its clients all go to the first server that greets them, and each view that is opened again costs as much as 27 frames.
 
-**Tests.** In `proof/simulator/src/simulation/stories/overload.rs`, three tests pass: two slow servers at a tenth and at a twentieth, and one at a hundredth. Three are expected to fail: two servers at 3%, all at an eighth, and a failure during a squeeze.
-The elections are tested in `replication/src/tests/slow_servers.rs`. `the_busiest_server_is_not_slow_while_its_idle_peers_are_kept_waiting_too` is in `mesh/src/outlier.rs`.
+**Tests.** In `proof/simulator/src/simulation/stories/overload.rs`, five tests pass: two slow servers at a tenth, at a twentieth and at a fiftieth, one at a hundredth, and the seed 7300201. Three are expected to fail: two servers at 3%, all at an eighth, and a failure during a squeeze.
+The elections, the relief and what a starved server leaves undone are tested in `replication/src/tests/slow_servers.rs`. `the_busiest_server_is_not_slow_while_its_idle_peers_are_kept_waiting_too` is in `mesh/src/outlier.rs`.

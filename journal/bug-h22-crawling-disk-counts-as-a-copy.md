@@ -27,7 +27,7 @@ steps = [
 ]
 ```
 
-**Fix.** The server isn't declared lost. Its copies move to healthy servers by the usual change of voters, while the region's other two servers can still commit without it (`host/src/stand_ins.rs`). They come back with the rest of its work.
+**Fix.** The server isn't declared lost. Its copies move to healthy servers by the usual change of voters, while the region's other two servers can still commit without it (`host/src/stand_ins.rs`).
 A server asks for that when all of these hold (`host/src/disk_watch.rs`):
 
 - It has found itself slow, which at most half of the servers ever do. It stays so for 30 s after it was last behind, and for twice as long after each relapse.
@@ -36,9 +36,11 @@ A server asks for that when all of these hold (`host/src/disk_watch.rs`):
 
 While any disk is slow, each disk that has been idle for a second is given an empty write. So an idle server can't pass for a quick one when all disks are slow, and a crawling disk can't pass for a cured one once its copies have gone.
 
+The copies come back 5 s before the rest of the server's work. At first both came together, and in the seed `7300262 --overload` the server was then found slow again, for want of CPU.
+
 The plan above now pauses for 0.8 s, and breaks no promise.
 
-**Tests.** The four stories in `proof/simulator/src/simulation/stories/slow_disks.rs` fail without the fix. They crash a server beside one slow disk and beside two, slow all the disks, and watch the copies come back. The rules have their own tests, beside them.
+**Tests.** The stories in `proof/simulator/src/simulation/stories/slow_disks.rs` fail without the fix. They crash a server beside one slow disk and beside two, slow all the disks, and watch the copies come back. The rules have their own tests, beside them.
 
 **Cost.** The links' format rises to 16. A disk that is slow for only a few seconds has all its copies moved away and back. While they are away, the other servers keep more copies, and the coordinator doesn't balance the load.
 A change may wait for an empty write, but only while some disk is slow.
@@ -48,6 +50,6 @@ A change may wait for an empty write, but only while some disk is slow.
 - **There may be no server to take a copy**, as in a cluster of three. If another server then fails, every change needs the slow disk, since it must be on two. No deadline can be kept then. The region also stands still for the vote, the new leader's first entry and the first change.
   Each of those may wait for the write that is under way and then for its own. That took 7 to 12 s in 24 simulated runs, and the election alone took 12 s in a run on real processes.
   Only the vote's write might be saved, and we left it: no leader may write in a term that a majority hasn't saved, or a recovery could use that term again.
-- **The copies need time to move.** That is about 4 s from when one disk turns slow. When two disks of one region turn slow at once, the move needs their help, and has taken over 10 s. A crash in that time is as bad as before.
+- **The copies need time to move.** That is about 4 s from when one disk turns slow. When two disks of one region turn slow at once, the move needs their help, and took 18 and 25 s in two runs on real processes. A crash in that time is as bad as before.
 
 Nothing is lost in either case. `a_region_goes_on_within_5_s_of_a_crash_that_leaves_two_disks_of_a_second_and_a_half`, in `replication/src/tests/stories.rs`, has no host to move the copies, and is still expected to fail.

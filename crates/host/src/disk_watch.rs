@@ -19,6 +19,8 @@ const FAR_QUICKER: u32 = 4;
 const TIME_TO_CONFIRM: Duration = Duration::from_secs(3);
 /// While any disk is slow, one that has been idle for this long is given an empty write.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// The copies come back so long before the rest of the work. All at once would overload the server.
+const HEAD_START: Duration = timing::RECOVERY;
 
 const _: () = assert!(2 * PROBE_INTERVAL.as_millis() < TIME_TO_CONFIRM.as_millis());
 
@@ -60,14 +62,15 @@ impl DiskWatch {
 
     /// Compares the disk with those of all the `peers` that are heard, once a heartbeat.
     ///
-    /// Only a server that `is_slow` gives up its copies, and they come back with the rest of its work.
+    /// Only a slow server, which has some `rest_left`, gives up its copies, and they come back as that ends.
     /// So at most half ever do, and a disk that is quick only while it is idle is tried ever more seldom.
-    pub fn review(&mut self, is_slow: bool, peers: impl Iterator<Item = Duration>) {
+    pub fn review(&mut self, rest_left: Duration, peers: impl Iterator<Item = Duration>) {
         let (own, peers) = (self.write_time(), Vec::from_iter(peers));
         let better = peers.iter().filter(|theirs| **theirs * FAR_QUICKER <= own).count();
         self.is_any_slow = peers.iter().chain([&own]).any(|it| *it >= SLOW_WRITE);
         self.stands_out = own >= SLOW_WRITE && 2 * better > peers.len();
-        self.is_crawling = is_slow && (self.is_crawling || self.stood_out_for >= TIME_TO_CONFIRM);
+        let is_confirmed = !rest_left.is_zero() && self.stood_out_for >= TIME_TO_CONFIRM;
+        self.is_crawling = is_confirmed || (self.is_crawling && rest_left > HEAD_START);
     }
 
     /// How long the last write took, or the one that is under way if that is longer.
@@ -99,7 +102,10 @@ mod tests {
             watch.note_write(Duration::ZERO);
             for _ in 0..write_ms / 20 {
                 watch.note_tick();
-                watch.review(true, peers_ms.iter().copied().map(Duration::from_millis));
+                watch.review(
+                    timing::FIRST_REST_WHEN_SLOW,
+                    peers_ms.iter().copied().map(Duration::from_millis),
+                );
             }
             watch.note_saved();
         }
@@ -132,7 +138,7 @@ mod tests {
         let mut watch = DiskWatch::default();
         (0..100).for_each(|_| watch.note_tick());
         for (peer_ms, wants_probe) in [(20, false), (1500, true)] {
-            watch.review(false, [Duration::from_millis(peer_ms)].into_iter());
+            watch.review(Duration::ZERO, [Duration::from_millis(peer_ms)].into_iter());
             assert_eq!(watch.wants_probe(), wants_probe);
         }
     }

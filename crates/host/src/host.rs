@@ -534,6 +534,7 @@ impl Host {
             self.handing_over_until = self.now + timing::HANDING_OVER_WHEN_SLOW;
         }
         self.replicas.defer_snapshots(self.is_handing_over());
+        self.replicas.give_way(is_slow && self.lateness.is_starved() && self.may_be_waited_for());
         let health = if is_slow { Health::Slow } else { self.presence.health };
         let host_busy = self.lateness.busy();
         self.mesh.beat(Presence {
@@ -546,6 +547,7 @@ impl Host {
             wakes_late: self.lateness.wakes_late(),
             write_ms: self.disk_watch.write_time().as_millis().try_into().unwrap_or(u16::MAX),
             is_disk_crawling: self.disk_watch.is_crawling(),
+            is_held_up: self.is_held_up(),
             wall_clock: self.wall_clocks.reading(self.timeouts.real_now()),
             ..self.presence.clone()
         });
@@ -586,7 +588,10 @@ impl Host {
     fn review_disk(&mut self) {
         let was_crawling = self.disk_watch.is_crawling();
         let peers = self.mesh.heard().map(|said| Duration::from_millis(said.write_ms.into()));
-        self.disk_watch.review(self.outlier.is_slow(), peers);
+        self.disk_watch.review(self.outlier.rest_left(self.now), peers);
+        if was_crawling && !self.disk_watch.is_crawling() {
+            self.outlier.begin_return();
+        }
         if self.disk_watch.is_crawling() && !was_crawling {
             tracing::warn!(
                 write_ms = self.disk_watch.write_time().as_millis(),

@@ -50,8 +50,9 @@ impl StandIns {
         let were_several = self.lately_slow.len() > 1;
         self.lately_slow.retain(|_| !self.slow.is_empty());
         self.lately_slow.extend(&self.slow);
-        self.crawling.extend(crawling);
-        self.crawling.retain(|server| self.slow.contains(server));
+        let has_just_spoken = |server: &ServerId| heard.contains(&(*server, Health::Slow));
+        self.crawling.retain(|server| self.slow.contains(server) && !has_just_spoken(server));
+        self.crawling.extend(crawling.iter().filter(|server| self.slow.contains(server)));
         let has_stand_ins = were_several || self.lately_slow.len() > 1 || !self.crawling.is_empty();
         before.2 != self.crawling
             || (has_stand_ins && (&before.0, &before.1) != (&self.slow, &self.healthy))
@@ -60,6 +61,11 @@ impl StandIns {
     /// The slow servers, if there are enough of them to be some region's majority.
     pub fn slow_together(&self) -> impl Iterator<Item = ServerId> {
         self.slow.iter().copied().filter(|_| self.slow.len() > 1)
+    }
+
+    /// Whether the slow servers wait only for their disks, which less work would make no quicker.
+    pub fn are_only_disks_slow(&self) -> bool {
+        self.slow == self.crawling
     }
 
     /// The map's placement, unless most of that is slow or a disk in it crawls. Then the slow servers

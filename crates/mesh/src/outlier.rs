@@ -99,6 +99,8 @@ pub struct Outlier {
     /// Until then the servers are still starting, or coming out of an overload at different speeds.
     /// To be the last of them is not to be slow.
     settles_at: Option<Moment>,
+    /// Whether its rest ends as planned, even if it is behind meanwhile.
+    is_returning: bool,
 }
 
 impl Default for Outlier {
@@ -109,6 +111,7 @@ impl Default for Outlier {
             returned_at: None,
             reviewed_at: None,
             settles_at: None,
+            is_returning: false,
         }
     }
 }
@@ -117,6 +120,16 @@ impl Outlier {
     /// Whether this server's work is to go to the others.
     pub fn is_slow(&self) -> bool {
         matches!(self.state, State::Resting { .. })
+    }
+
+    /// For how much longer it rests, unless it falls behind again.
+    pub fn rest_left(&self, now: Moment) -> Duration {
+        if let State::Resting { until } = self.state { until - now } else { Duration::ZERO }
+    }
+
+    /// It spends what is left of its rest on catching up, so being behind doesn't prolong that.
+    pub fn begin_return(&mut self) {
+        self.is_returning = self.is_slow();
     }
 
     /// Compares this machine's `own` load with those of its `peers`, once a heartbeat.
@@ -140,8 +153,9 @@ impl Outlier {
         let is_still_late = is_suspect && gap >= 2 * timing::HEARTBEAT;
         let is_starved = (own >= Load::OVERLOADED || is_still_late) && waiting.is_some();
         let stands_out = is_starved && now >= *settles_at && peers.are_better_off();
+        self.is_returning &= self.is_slow();
         self.state = match self.state {
-            State::Resting { .. } if own >= Load::BEHIND => {
+            State::Resting { .. } if own >= Load::BEHIND && !self.is_returning => {
                 State::Resting { until: now + self.rest }
             }
             // It was only the first to feel what has now struck them all, and they need it back.

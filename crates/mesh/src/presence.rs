@@ -62,6 +62,8 @@ pub struct Presence {
     pub write_ms: u16,
     /// Whether it is slow, and its disk has been far slower than most for seconds. Its copies are then to go too.
     pub is_disk_crawling: bool,
+    /// Whether it has a copy of a region that is trying to get away from two slow servers.
+    pub is_held_up: bool,
     /// Its own, however wrong.
     pub wall_clock: WallClock,
     /// Whether it is too overloaded for new players.

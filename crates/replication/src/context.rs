@@ -27,6 +27,8 @@ pub(crate) struct Context {
     pub slow_together: SlowTogether,
     /// Whether no snapshot is to be asked for just now.
     pub defers_snapshots: bool,
+    /// Whether this server is to keep what CPU it has for handing its regions over, and for its votes.
+    pub is_giving_way: bool,
     /// Leaders that are to be preferred to the first in their regions' placements.
     pub first_choices: Vec<(RegionId, ServerId)>,
     /// Servers that are heard, but that no answer reaches.
@@ -60,6 +62,7 @@ impl Context {
             slow: Vec::new(),
             slow_together: SlowTogether::default(),
             defers_snapshots: false,
+            is_giving_way: false,
             first_choices: Vec::new(),
             deaf: Vec::new(),
             congested: Vec::new(),

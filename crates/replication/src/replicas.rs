@@ -227,6 +227,23 @@ impl Replicas {
         self.context.slow_together.relieves(self.context.now, server)
     }
 
+    /// Whether a region of this server's is on its way from slow voters to a better placement.
+    pub fn is_held_up(&self) -> bool {
+        self.replicas.values().any(|replica| replica.is_held_up(&self.context))
+    }
+
+    /// Says that some region, here or elsewhere, still [is](Self::is_held_up). The slow servers' few
+    /// seconds last for as long as this is said with each heartbeat, up to a minute.
+    pub fn prolong_relief(&mut self) {
+        self.context.slow_together.prolong_relief(self.context.now);
+    }
+
+    /// Says whether this slow server is to keep what CPU it has for handing its regions over, and for its
+    /// votes. It then proposes nothing while it has a successor, and saves only what commits need.
+    pub fn give_way(&mut self, is_giving_way: bool) {
+        self.context.is_giving_way = is_giving_way;
+    }
+
     /// While this is set, no snapshot is asked for, and logs grow instead.
     pub fn defer_snapshots(&mut self, is_deferred: bool) {
         self.context.defers_snapshots = is_deferred;

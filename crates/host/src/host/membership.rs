@@ -80,12 +80,30 @@ impl Host {
                 self.stand_ins.slow_together().filter(|it| self.replicas.is_relieved(*it));
             relieved.for_each(|server| self.publisher.unsubscribe(server));
         }
+        let is_any_held_up = self.is_held_up() || peers.iter().any(|(.., said)| said.is_held_up);
+        if is_any_held_up && !self.stand_ins.are_only_disks_slow() {
+            self.replicas.prolong_relief();
+        }
         // This server is among them, since it relieves its own mirror too.
         let own_load = self.lateness.load(self.timeouts.real_now());
         let loads = peers.iter().map(|(id, _, said)| (*id, said.health, said.load));
         let keeping_up = (loads.chain([(me, own, own_load)]))
             .filter(|&(_, health, load)| health > Health::Stalled && load < Load::BEHIND);
         self.replicas.handle_keeping_up(keeping_up.map(|(id, ..)| id));
+    }
+
+    /// Whether a region here has yet to get away from slow servers. One of those may never hear that it has.
+    pub(super) fn is_held_up(&self) -> bool {
+        !self.outlier.is_slow() && self.replicas.is_held_up()
+    }
+
+    /// Whether a region may be waiting for this slow server: to be handed over, or for its vote, since
+    /// another server is in trouble too. If none is, its copies had better stay up to date.
+    pub(super) fn may_be_waited_for(&self) -> bool {
+        let is_well = |it: &&Presence| it.health > Health::Slow && !it.is_starved;
+        let are_all_well = self.mesh.heard().filter(is_well).count() + 1 >= self.map.members.len();
+        self.replicas.is_relieved(self.settings.me)
+            || (self.is_handing_over() && !(self.owned.is_empty() && are_all_well))
     }
 
     /// Whether this is a command for a slow server that is giving its regions away. It would only be

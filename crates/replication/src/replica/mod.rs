@@ -36,6 +36,7 @@ use self::{
     lone::Witnesses,
     progress::{Compaction, Unsaved},
     recovery::Search,
+    slow_voters::Progress,
 };
 pub(crate) use self::{progress::AfterSave, slow_voters::SlowTogether};
 use crate::{
@@ -70,6 +71,7 @@ pub(crate) struct Replica {
     early_votes: BTreeMap<ServerId, eraftpb::Message>,
     /// The last term for which a leader told it to stand.
     summoned_for: u64,
+    progress: Progress,
     /// Those of the last snapshot that it was sent, until the library has taken the snapshot.
     offered_leaps: Vec<Leap>,
     search: Search,
@@ -97,6 +99,7 @@ impl Replica {
             election_timer: ElectionTimer::new(cx),
             raft_heard_at: cx.now,
             summoned_for: 0,
+            progress: Progress::default(),
             early_votes: BTreeMap::new(),
             offered_leaps: Vec::new(),
             search: Search::default(),
@@ -146,7 +149,8 @@ impl Replica {
             cx.fork.get_or_insert(Fork { region: self.region, server: message.from.server() });
             return;
         }
-        if cx.is_disk_behind() && message.payload_bytes() > 0 {
+        self.note_progress(cx, &message);
+        if message.payload_bytes() > 0 && (cx.is_disk_behind() || self.sheds_entries(cx)) {
             cx.counters.appends_shed += 1;
             return;
         }

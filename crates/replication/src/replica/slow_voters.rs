@@ -1,8 +1,11 @@
-//! What a leader does while several servers are slow at once.
+//! What replicas do while servers are slow, and above all while several are at once.
 //!
 //! A region with two slow voters is given a new placement by its host. To get there it needs two
 //! commits, each with a slow voter's help. A server that gets more entries than it can save takes
-//! longer over every turn, so for a few seconds the slow servers are sent nothing else.
+//! longer over every turn, so for a few seconds the slow servers are sent nothing else. That
+//! *relief* goes on for as long as some region has yet to get away, since a backlog would bury its votes.
+//!
+//! The leaders hear of that only after some of a slow server's turns. So it also drops such entries itself.
 
 use std::time::Duration;
 
@@ -10,19 +13,34 @@ use meridian_world::{Moment, ServerId};
 
 use super::Replica;
 use crate::{
+    Message,
     context::Context,
     voters::{ReplicaId, is_majority},
 };
 
-/// For at most so long, a slow server's copies fall behind on purpose.
+/// For so long, a slow server's copies fall behind on purpose.
 const RELIEF: Duration = Duration::from_secs(10);
+/// If a region hasn't got away after so long, something else is in its way.
+const LONGEST_RELIEF: Duration = Duration::from_secs(60);
+/// Relief outlasts the last word of a region that is held up by so long.
+const RELIEF_AFTER_WORD: Duration = Duration::from_secs(1);
 /// A slow server may be silent for so many times as long as another.
 const EXTRA_PATIENCE: u32 = 6;
+/// A slow server that has heard of no commit for so many heartbeats takes entries again.
+const BEATS_WITHOUT_PROGRESS: u32 = 2;
+
+/// The furthest that any other replica has said that it has committed, and when.
+#[derive(Default)]
+pub(super) struct Progress {
+    committed: u64,
+    at: Moment,
+}
 
 /// The servers that are slow, if there are two or more.
 #[derive(Default)]
 pub(crate) struct SlowTogether {
     servers: Vec<ServerId>,
+    relief_since: Moment,
     relief_until: Moment,
     /// Those that have yet to say that they keep up again.
     behind: Vec<ServerId>,
@@ -31,10 +49,18 @@ pub(crate) struct SlowTogether {
 impl SlowTogether {
     pub fn set(&mut self, now: Moment, servers: Vec<ServerId>) {
         if servers.iter().any(|server| !self.has(*server)) {
-            self.relief_until = now + RELIEF;
+            (self.relief_since, self.relief_until) = (now, now + RELIEF);
             self.behind.clone_from(&servers);
         }
         self.servers = servers;
+    }
+
+    /// Some region is still held up. A relief that has ended doesn't begin again for that.
+    pub fn prolong_relief(&mut self, now: Moment) {
+        if self.servers.iter().any(|server| self.relieves(now, *server)) {
+            let until = (now + RELIEF_AFTER_WORD).min(self.relief_since + LONGEST_RELIEF);
+            self.relief_until = self.relief_until.max(until);
+        }
     }
 
     pub fn end_relief(&mut self, server: ServerId) {
@@ -68,10 +94,30 @@ impl Replica {
 
     /// Whether proposals wait, so as not to come before the changes that replace a slow voter.
     pub(super) fn is_replacing_slow_voter(&self, cx: &Context) -> bool {
+        cx.slow_together.is_relieved(cx.now) && self.is_held_up(cx)
+    }
+
+    /// Whether the region has a placement that would free it from slow voters, and has yet to get there.
+    pub fn is_held_up(&self, cx: &Context) -> bool {
         let is_slow = |server: &ServerId| cx.slow_together.has(*server);
-        cx.slow_together.is_relieved(cx.now)
-            && self.voters().iter().filter(|voter| is_slow(&voter.server())).count() > 1
+        self.voters().iter().filter(|voter| is_slow(&voter.server())).count() > 1
             && self.placement.iter().filter(|server| is_slow(server)).count() <= 1
+    }
+
+    /// Notes how far the sender of `message` has committed.
+    pub(super) fn note_progress(&mut self, cx: &Context, message: &Message) {
+        if message.committed.index > self.progress.committed {
+            self.progress = Progress { committed: message.committed.index, at: cx.now };
+        }
+    }
+
+    /// Whether this slow server drops the entries that it is sent, as if they were lost, since the
+    /// other voters commit without it. If their commits stop, it may be needed after all.
+    pub(super) fn sheds_entries(&self, cx: &Context) -> bool {
+        let fast = self.voters().iter().filter(|voter| !cx.is_slow(voter.server()));
+        cx.is_giving_way
+            && is_majority(fast.count(), self.voters().len())
+            && cx.now - self.progress.at < cx.config.heartbeat * BEATS_WITHOUT_PROGRESS
     }
 
     /// How long to wait for an election, if with quick voters it would be `usual`.

@@ -108,6 +108,10 @@ impl Replica {
             tracing::warn!(region = %self.region, to = %successor.server(), "the lead wasn't taken");
             cx.counters.transfers_abandoned += 1;
             self.raft.abort_leader_transfer();
+            // All that has gathered meanwhile would be proposed, and take this server many seconds.
+            if let Some(next) = self.successor(cx).filter(|_| cx.is_giving_way) {
+                return self.begin_transfer(cx, next);
+            }
             return Transfer::Resting { until: if is_slow { cx.now } else { cx.now + BACKOFF } };
         }
         if is_told {

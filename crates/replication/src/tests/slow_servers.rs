@@ -47,3 +47,59 @@ fn but_they_do_in_the_end_if_it_is_dead() {
     cluster.kill(HEALTHY);
     assert!(cluster.run_until(6_000, |it| it.totals()["leaderships"] == 2));
 }
+
+/// For how long the slow servers are relieved, if some region is held up for so long.
+fn relief_s(held_up_s: u64) -> u64 {
+    let mut cluster = slowed(&[HEALTHY, 3, 0], 0);
+    let is_over = |tenth: &u64| {
+        if *tenth < 10 * held_up_s {
+            cluster.replicas(HEALTHY).prolong_relief();
+        }
+        cluster.run(100);
+        !cluster.replicas(HEALTHY).is_relieved(ids(&SLOW)[0])
+    };
+    (1..).find(is_over).unwrap() / 10
+}
+
+#[test]
+fn relief_lasts_while_a_region_is_held_up_but_not_for_ever() {
+    assert_eq!([0, 5, 25, 100].map(relief_s), [10, 10, 25, 60]);
+}
+
+#[test]
+fn a_region_is_held_up_only_while_it_has_a_better_placement_to_get_to() {
+    let mut cluster = slowed(&[HEALTHY, 0, 1], 1_000);
+    assert!(!cluster.replicas(HEALTHY).is_held_up());
+    cluster.placement[0] = ids(&[HEALTHY, 3, 0]);
+    (0..4).for_each(|server| cluster.tell_placement(server));
+    assert!(cluster.replicas(HEALTHY).is_held_up());
+    cluster.run(5_000);
+    assert!(!cluster.replicas(HEALTHY).is_held_up());
+}
+
+#[test]
+fn a_starved_server_saves_no_entries_until_commits_need_it() {
+    let mut cluster = Cluster::on_domains("abc", 3, &[HEALTHY, 1, 0], USUAL);
+    cluster.replicas(0).set_slow(ids(&[0]));
+    cluster.replicas(0).give_way(true);
+    let last = cluster.status(0, 0).unwrap().last;
+    cluster.run(5_000);
+    assert!(cluster.status(0, 0).unwrap().last <= last + 1);
+    cluster.kill(1);
+    cluster.longest_pause_ms = 0;
+    cluster.run(5_000);
+    assert!((100..500).contains(&cluster.longest_pause_ms), "{}", cluster.longest_pause_ms);
+}
+
+#[test]
+fn a_starved_leader_proposes_nothing_between_two_attempts_to_hand_over() {
+    let mut cluster = Cluster::on_domains("abc", 3, &[0, 1, HEALTHY], USUAL);
+    // Its first choice is about to be found slow too, and reads nothing meanwhile.
+    cluster.servers[1].paused_until_ms = cluster.now_ms + 5_000;
+    cluster.replicas(0).give_way(true);
+    cluster.replicas(0).set_slow(ids(&[0]));
+    let last = cluster.status(0, 0).unwrap().last;
+    assert!(cluster.run_until(3_000, |it| it.role(0) != Role::Leader));
+    assert!(cluster.totals()["transfers_abandoned"] > 0);
+    assert_eq!(cluster.status(0, 0).unwrap().last, last);
+}

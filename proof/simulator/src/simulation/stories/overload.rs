@@ -10,11 +10,15 @@ const LENGTH: Duration = Duration::from_secs(20);
 
 /// Cities in which these servers have only so much of the CPU that they were using.
 fn throttled_cities(servers: &[usize], percent: u32) -> Vec<Scenario> {
-    let fits = |it: &Scenario| {
+    cities_of_size(SERVERS, servers, percent).take(3).collect()
+}
+
+fn cities_of_size(size: usize, servers: &[usize], percent: u32) -> impl Iterator<Item = Scenario> {
+    let fits = move |it: &Scenario| {
         let lasts = |span: &std::ops::Range<Moment>| span.end - span.start >= LENGTH;
-        it.machines.len() == SERVERS && it.faults.first().is_some_and(|(span, _)| lasts(span))
+        it.machines.len() == size && it.faults.first().is_some_and(|(span, _)| lasts(span))
     };
-    let throttle = |mut city: Scenario| {
+    let throttle = move |mut city: Scenario| {
         let from = city.faults[0].0.start;
         city.healed = from + LENGTH;
         city.faults =
@@ -23,18 +27,16 @@ fn throttled_cities(servers: &[usize], percent: u32) -> Vec<Scenario> {
         city.overload.as_mut().unwrap().excuses = vec![excuse];
         city
     };
-    (0..).map(Scenario::with_overload).filter(fits).map(throttle).take(3).collect()
+    (0..).map(Scenario::with_overload).filter(fits).map(throttle)
+}
+
+fn pause_ms(city: Scenario) -> f64 {
+    let verdict = city.run();
+    assert!(verdict.harms().iter().all(|it| *it == crate::Harm::MissedDeadline), "{city}{verdict}");
+    verdict.report.unwrap().overload.nearest_pause_ms
 }
 
 fn longest_pause_ms(cities: Vec<Scenario>) -> f64 {
-    let pause_ms = |city: Scenario| {
-        let verdict = city.run();
-        assert!(
-            verdict.harms().iter().all(|it| *it == crate::Harm::MissedDeadline),
-            "{city}{verdict}"
-        );
-        verdict.report.unwrap().overload.nearest_pause_ms
-    };
     cities.into_par_iter().map(pause_ms).reduce(|| 0.0, f64::max)
 }
 
@@ -48,6 +50,15 @@ fn a_region_moves_a_copy_away_while_two_of_its_servers_have_a_tenth_of_their_cpu
 fn and_none_stays_stopped_while_they_have_a_twentieth() {
     let pause_ms = longest_pause_ms(throttled_cities(&[0, 1], 5));
     assert!(pause_ms <= 5000.0, "near objects paused for {pause_ms} ms");
+}
+
+/// Some still don't, which the next test shows.
+#[test]
+fn at_a_fiftieth_most_cities_get_away_from_them_before_they_recover() {
+    let cities = cities_of_size(6, &[0, 1], 2).take(8);
+    let pauses_ms = Vec::from_par_iter(Vec::from_iter(cities).into_par_iter().map(pause_ms));
+    let stopped = pauses_ms.iter().filter(|ms| **ms > (LENGTH.as_millis() - 500) as f64).count();
+    assert!(stopped <= 4, "near objects paused for {pauses_ms:?} ms");
 }
 
 #[test]
@@ -74,6 +85,13 @@ fn near_objects_keep_moving_when_a_server_fails_while_all_have_a_fifth_of_their_
     }
     let pause_ms = longest_pause_ms(cities);
     assert!(pause_ms <= 5000.0, "known issue D3: near objects paused for {pause_ms} ms");
+}
+
+/// It once dropped entries for all of 10 s, and catching up on those then prolonged its rest.
+#[test]
+fn a_lone_slow_server_keeps_its_copies_up_to_date_once_it_has_handed_over() {
+    let verdict = Scenario::with_overload(7_300_201).run();
+    assert!(verdict.is_clean(), "{verdict}");
 }
 
 #[test]

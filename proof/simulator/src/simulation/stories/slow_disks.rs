@@ -86,7 +86,13 @@ fn the_copies_come_back_once_the_disk_is_well_and_not_before() {
     });
     let mut changes = Vec::from_iter(votes);
     changes.dedup_by_key(|(_, has_vote)| *has_vote);
-    assert!(matches!(changes[..], [(15, false), (110..115, true)]), "{changes:?}");
+    assert!(matches!(changes[..], [(15, false), (105..110, true)]), "{changes:?}");
+}
+
+/// Its copies and its views once came back together, and it was then found slow for want of CPU.
+#[test]
+fn a_busy_server_is_not_overloaded_by_the_return_of_its_copies() {
+    assert_on_time(&Scenario::with_overload(7_300_262));
 }
 
 /// Whether any server ever takes its own disk for a crawling one.
