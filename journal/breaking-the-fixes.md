@@ -157,6 +157,9 @@ One more reader attacked the rules for restored backups and forced recoveries at
 These held.
 
 - **On real processes.** A tested folder halted alone with the directory up, also when the test had replaced the other servers. If the test had taken a change, all halted in a dispute. The first cases of H26 and W19 passed.
+- **Copies that had left a crawling disk ([H22](bug-h22-crawling-disk-counts-as-a-copy.md)).** In four runs the power was cut while five of nine regions had such copies elsewhere. Then the slow server stayed dead, or another did, or the slow one came back on an old disk, or another had been drained first.
+  None of 16,000 changes was lost, and `--if-safe` was enough where a recovery was needed.
+- **Exports.** Thirty exports each had all 100 objects, while those were attached to each other across regions and a server was killed three times. Three were imported twice into new worlds, which then had all 100.
 - **By reading only.** An express link that is open already is told of no new recovery, but it carries only votes and signs of life, which a recovered region never sends to a copy that it has passed over.
   An export during a census waits, or finds its objects through their homes. An interrupted import, the mark on an only copy and the reading of salvaged copies showed no hole.
 - **The README's limits that concern data.** Each argument holds. Two had no test that showed them, and now have: [the true recovery that wrong clocks put in doubt](bug-l22-recovery-from-a-test-of-a-backup.md#what-cant-be-helped), and [the object that crossed between two backups' moments](bug-l20-regions-restored-to-different-moments.md).
