@@ -93,6 +93,7 @@ impl Commits {
                     region,
                     Entry::stamp_after(owner.stamp(), &entry),
                 );
+                stock.note_ancestors(now);
                 let outdated = stock.outdated_in(self.is_recovering.then_some(owner));
                 let revived_at = self.reviving.get(&region).copied();
                 let mut listener =
@@ -121,6 +122,12 @@ impl Stock {
             self.versions.insert((id, version), object);
             self.changed_at = now;
         }
+    }
+
+    fn note_ancestors(&mut self, now: Moment) {
+        let mut excursions = std::mem::take(&mut self.excursions);
+        excursions.note_ancestors(now, |id| self.object(id)?.data.parent());
+        self.excursions = excursions;
     }
 
     /// The versions of those records in a `region` that are known to have had later ones.

@@ -5,10 +5,10 @@
 //! then. That outcome then counts from when they went on. So do the entries that were stuck with it, and
 //! whatever the object catches up with if it comes back. Nothing else is ever backdated.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, iter::successors, time::Duration};
 
 use meridian_region::{Departure, Region, Transition};
-use meridian_world::{Moment, ObjectId, RegionId, Stamp, timing};
+use meridian_world::{MAX_GROUP_DEPTH, Moment, ObjectId, RegionId, Stamp, timing};
 
 /// If the word of an excursion's end is lost, the old parent has it once all regions have run for so long.
 const WORD_TIME: Duration = Duration::from_secs(10);
@@ -38,6 +38,8 @@ pub(super) struct Excursions {
 struct Word {
     ended_at: Option<Moment>,
     heard_at: Option<Moment>,
+    /// When the old parent last hung from each object, while it lacked the word.
+    ancestors: BTreeMap<ObjectId, Moment>,
 }
 
 #[derive(Clone, Copy)]
@@ -98,6 +100,29 @@ impl Excursions {
         let unheard =
             self.words.iter().filter(move |(_, it)| it.heard_at.is_none_or(|at| at >= then));
         unheard.map(|(pair, _)| *pair)
+    }
+
+    /// Call it before each entry, which may take a parent that lacks a word off its own ancestors.
+    pub fn note_ancestors(
+        &mut self,
+        now: Moment,
+        parent_of: impl Fn(ObjectId) -> Option<ObjectId>,
+    ) {
+        for (&(parent, _), word) in self.words.iter_mut().filter(|(_, it)| it.heard_at.is_none()) {
+            let above = successors(parent_of(parent), |&it| parent_of(it)).take(MAX_GROUP_DEPTH);
+            word.ancestors.extend(above.map(|it| (it, now)));
+        }
+    }
+
+    /// Each child whose word was lacked, at any time since `then`, by a parent that hung from `ancestor`.
+    pub fn unheard_below(
+        &self,
+        ancestor: ObjectId,
+        then: Moment,
+    ) -> impl Iterator<Item = ObjectId> {
+        let was_below =
+            move |word: &Word| word.ancestors.get(&ancestor).is_some_and(|&at| at >= then);
+        self.words.iter().filter(move |(_, word)| was_below(word)).map(|(&(_, child), _)| child)
     }
 
     /// The entry has been applied to this `region`.

@@ -183,6 +183,10 @@ impl Simulation<'_> {
                 ids.insert(child);
             }
         }
+        // What lacked the word may have come off its ancestors before the refusal was read.
+        if may_delete_or_hide(&refused.change) {
+            ids.extend(stock.excursions.unheard_below(refused.change.id, refused.at));
+        }
         let visited = |id: &ObjectId| self.commits.stock.visits.regions_since(*id, Moment(since));
         regions.extend(ids.iter().flat_map(visited).chain(ids.iter().map(|&it| land.home_of(it))));
         regions
