@@ -725,6 +725,13 @@ impl Scene for View {
     }
 
     fn orphan(&mut self, key: Key) {
+        // Once it has no region, nothing else would show the next step that its parent has gone on without it.
+        let has_arrived = |parent| self.arrived_parents.contains(&parent);
+        if self.is_left_behind(key)
+            && self.objects.entry(key).object.data.parent().is_some_and(has_arrived)
+        {
+            self.objects.set_outrun(key, true);
+        }
         self.objects.entry_mut(key).source.region = None;
     }
 

@@ -128,6 +128,20 @@ fn nor_is_one_that_has_set_out_for_another_parent() {
     }
 }
 
+/// A snapshot says that the van is leaving the region, and then ends without the friend, all in one step.
+#[test]
+fn nor_one_that_its_region_has_lost_just_after_its_parent_left() {
+    let (mut stage, _) = ride(Layer::PUBLIC);
+    stage.remove(AVATAR);
+    stage.put(BYSTANDER, east(1));
+    let mut client = watch(&mut stage, BYSTANDER);
+    stage.tick_clock();
+    stage.source = Source { region: None, ..stage.source };
+    stage.put(VAN, east(400));
+    stage.view.orphan(stage.live[&FRIEND].0);
+    (0..5).for_each(|_| assert_eq!(size_after_a_step(&mut stage, &mut client), 3));
+}
+
 #[test]
 fn a_deleted_parent_enters_no_set_for_the_sake_of_a_late_child() {
     let (mut stage, _) = ride(Layer::PUBLIC);
