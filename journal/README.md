@@ -159,6 +159,7 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [W25](bug-w25-parent-leaves-before-its-last-state.md) | A parent left a subscriber's set too early, and came back. | fixed |
 | [W26](bug-w26-child-on-a-parent-from-before-a-gap.md) | A child was placed on its parent as that was before a gap in the feed. | fixed |
 | [W27](bug-w27-forbidden-for-a-parent-that-may-return.md) | A passenger was forbidden to board a crate on its own vehicle. | fixed |
+| [W28](bug-w28-lost-child-goes-with-its-parent.md) | A child that a snapshot lacked was carried off with its former parent. | fixed |
 | **Security** | | |
 | [S1](bug-s1-forged-parents.md) | One player froze other players' views with false parents in a Watch. | fixed |
 | [S2](bug-s2-revoked-layer-in-a-split.md) | A revoked layer stayed open for as long as a split lasted. | fixed |

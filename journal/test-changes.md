@@ -782,3 +782,12 @@ Some seeds had no verdict, since the checker never finished. Neither change alte
 | --- | --- | --- |
 | The search for an instant goes in rounds, each of which varies more of a run's choices | The last round leaves nothing out, so the answer is the same. A short way is found without trying billions of long ones | As strict. Some ways are tried twice, which alters no answer |
 | The places of a rider's avatar are tried one by one, and no longer listed first | The same places are tried, until one answers the question | As strict. The case of a blind avatar has the same conditions |
+
+## The ancestors of an absent child
+
+In `5400034612`, `5400036223` and `5400037329`, each with `--hostile`, the simulator complained of a right refusal. An object's deletion or change of layer waited for a descendant that was in a stopped region.
+The object between the two came off just before the writer read the refusal.
+
+| change | why | verdict |
+| --- | --- | --- |
+| A change needs an absent child if the child's parent hung from the changed object, and lacked the word, at any time while the change waited. That was asked only as the answer was read | The region judges the change before that, and its next entry can alter the group | Not yet read |
