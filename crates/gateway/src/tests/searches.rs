@@ -211,6 +211,28 @@ fn a_refusal_waits_for_the_election_that_follows_if_an_owner_never_answers() {
     assert_eq!(outage.cluster.refused, 0);
 }
 
+/// The mirror last saw the id in the stopped region. The first creation has found that out, so the second needn't.
+#[test]
+fn a_creation_is_not_refused_while_its_home_may_only_be_electing() {
+    let mut outage = Outage::new(LAND);
+    let create = |outage: &mut Outage, home: RegionId| {
+        let id = outage.ids_of(home).next().unwrap();
+        let edit = Edit::Create(Pose::default(), Data::default());
+        let change = Submission::new(Change { id, edit, expected: None }, 1);
+        let of = (ConnectionId::new(1, 0), Subject::Object(id));
+        let pending = Pending::new(Operation::Change(change), 1, false);
+        outage.gateway.submit(outage.now, of, pending, |_| Some((STOPPED, Version(1))));
+    };
+    create(&mut outage, STOPPED);
+    outage.keep_answering(300, &[]);
+    outage.cluster.also_ownerless.push(RegionId(4));
+    create(&mut outage, RegionId(4));
+    for (steps, refused) in [(250, 1), (2, 2)] {
+        outage.keep_answering(steps, &[]);
+        assert_eq!(outage.cluster.refused, refused);
+    }
+}
+
 #[test]
 fn ten_thousand_requests_a_second_cost_each_of_256_servers_a_dozen_messages() {
     let mut outage = Outage::new(Land { columns: 16, rows: 16, ..LAND });
