@@ -26,6 +26,12 @@ With surveys the first case has no late change, and with 100 regions the slowest
 **A second cause** had a share in the few misses that came 5 s into a split. An owner that has lost its majority is heard for over a second more, and answers nothing. So a gateway's patience with that region grew to 3 s, and a request that had only guessed at the region began its search some 4.5 s after the fault.
 A gateway now gives a batch up once its region has had no owner for 1.5 s. Such requests are answered within 3 s of the fault. If the owner was only slow, the batch is sent once more than it was.
 
+**Two false refusals** then showed in hostile seeds, each of a change that old news had led to a stopped region.
+
+- A new creation was refused although its home might only be electing. It now waits for that election.
+- A change that named a parent was given up since the parent's creation seemed to have [waited 15 s for a stopped region](bug-w6-forgotten-too-early.md), though that creation was still searching (`262006927 --hostile`).
+  It is now given up only after that search has ended in vain, and while no region is electing.
+
 **Tests.** `and_it_is_found_in_time_although_the_world_has_forty_regions` and the next two, in `proof/simulator/src/simulation/stories/stopped_regions.rs`, and `gateway/src/tests/searches.rs`.
 In every seed the simulator now also checks that a service's read is refused only for a region that it needs.
 

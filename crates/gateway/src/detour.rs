@@ -155,6 +155,11 @@ impl Detour {
         Stop::Nowhere
     }
 
+    /// Whether its last round has ended in vain, and there have been no more `comebacks` since.
+    pub fn has_ended(&self, comebacks: u64) -> bool {
+        self.round.not_before.is_some() && self.round.comebacks == comebacks
+    }
+
     /// Whether to try a region now. Each that runs is tried once in a round.
     fn takes_turn(&mut self, region: RegionId, clients: &impl Clients) -> bool {
         clients.owner(region).is_some() && self.round.asked.insert(region)

@@ -42,6 +42,8 @@ struct Outage {
     /// What the last step sent. Each region that was tried has answered that the object is in the stopped one.
     surveys: Vec<(ServerId, Survey)>,
     tried: Vec<RegionId>,
+    /// How many changes were sent for their regions to refuse.
+    vetoed: usize,
 }
 
 impl Outage {
@@ -51,7 +53,7 @@ impl Outage {
         gateway.open(ConnectionId::new(1, 0), WriterId(2));
         gateway.flush((Moment(0), Stamp(0)), &mut cluster);
         let now = Moment(0) + timing::REGION_STOPPED_AFTER;
-        Self { gateway, cluster, land, now, surveys: Vec::new(), tried: Vec::new() }
+        Self { gateway, cluster, land, now, surveys: Vec::new(), tried: Vec::new(), vetoed: 0 }
     }
 
     fn ids_of(&self, home: RegionId) -> impl Iterator<Item = ObjectId> + use<> {
@@ -63,6 +65,20 @@ impl Outage {
         let of = (ConnectionId::new(1, 0), Subject::Object(id));
         let pending = Pending::new(Operation::Read(id), 0, false);
         self.gateway.submit(self.now, of, pending, |_| Some((STOPPED, Version(1))));
+    }
+
+    /// Submits change 1, the creation of an id of that `home` which the mirror last saw in the stopped region.
+    fn create(&mut self, home: RegionId, is_in_doubt: bool) -> ObjectId {
+        let id = self.ids_of(home).next().unwrap();
+        self.change(1, id, Edit::Create(Pose::default(), Data::default()), is_in_doubt, STOPPED);
+        id
+    }
+
+    fn change(&mut self, number: u64, id: ObjectId, edit: Edit, is_in_doubt: bool, seen: RegionId) {
+        let change = Submission::new(Change { id, edit, expected: None }, number);
+        let of = (ConnectionId::new(1, 0), Subject::Object(id));
+        let pending = Pending::new(Operation::Change(change), number, is_in_doubt);
+        self.gateway.submit(self.now, of, pending, |_| Some((seen, Version(1))));
     }
 
     /// Reads an object of that `home`, and takes a step.
@@ -81,6 +97,9 @@ impl Outage {
             let answers = vec![Answer::Elsewhere(STOPPED); batch.requests.len()];
             gateway.handle_answers(*now, region, batch.number, answers, cluster);
             self.tried.push(region);
+            let is_vetoed =
+                |it: &Operation| matches!(it, Operation::Change(it) if it.veto.is_some());
+            self.vetoed += batch.requests.iter().filter(|it| is_vetoed(&it.operation)).count();
         }
         self.surveys = gateway.poll_surveys(*now, cluster);
     }
@@ -211,25 +230,34 @@ fn a_refusal_waits_for_the_election_that_follows_if_an_owner_never_answers() {
     assert_eq!(outage.cluster.refused, 0);
 }
 
-/// The mirror last saw the id in the stopped region. The first creation has found that out, so the second needn't.
+/// The first creation has found out that the region has stopped, so the second needn't.
 #[test]
 fn a_creation_is_not_refused_while_its_home_may_only_be_electing() {
     let mut outage = Outage::new(LAND);
-    let create = |outage: &mut Outage, home: RegionId| {
-        let id = outage.ids_of(home).next().unwrap();
-        let edit = Edit::Create(Pose::default(), Data::default());
-        let change = Submission::new(Change { id, edit, expected: None }, 1);
-        let of = (ConnectionId::new(1, 0), Subject::Object(id));
-        let pending = Pending::new(Operation::Change(change), 1, false);
-        outage.gateway.submit(outage.now, of, pending, |_| Some((STOPPED, Version(1))));
-    };
-    create(&mut outage, STOPPED);
+    outage.create(STOPPED, false);
     outage.keep_answering(300, &[]);
     outage.cluster.also_ownerless.push(RegionId(4));
-    create(&mut outage, RegionId(4));
+    outage.create(RegionId(4), false);
     for (steps, refused) in [(250, 1), (2, 2)] {
         outage.keep_answering(steps, &[]);
         assert_eq!(outage.cluster.refused, refused);
+    }
+}
+
+#[test]
+fn a_child_is_given_up_only_once_the_search_for_its_parents_creation_has_ended() {
+    for (is_electing, steps) in [(false, 1), (true, 200)] {
+        let mut outage = Outage::new(LAND);
+        outage.create(STOPPED, false);
+        outage.keep_answering(1000, &[]);
+        outage.cluster.also_ownerless.extend(is_electing.then_some(RegionId(8)));
+        let parent = outage.create(RegionId(4), true);
+        let child = outage.ids_of(RegionId(5)).next().unwrap();
+        outage.change(2, child, Edit::Update(Patch::attach(parent)), false, RegionId(5));
+        outage.keep_answering(steps, &[]);
+        assert_eq!(outage.vetoed, 0);
+        outage.keep_answering(100, &[]);
+        assert!(outage.vetoed > 0);
     }
 }
 
