@@ -359,6 +359,25 @@ fn and_it_is_deleted_or_hidden_only_if_its_viewers_can_drop_it() {
     });
 }
 
+/// The ship's region loses its two followers, so its owner claims it for a second more.
+#[test]
+#[should_panic(expected = "known issue D20")]
+fn and_its_moves_behind_a_refused_deletion_are_made_once_the_fault_is_five_seconds_old() {
+    let mut outage = Outage::in_strip_of(7, Blow::Cut, 1);
+    let ((mut writer, bus), goal) = (crate_in_doubt(&outage, 0), spot(outage.running[0], 500));
+    writer.submit(after_opening(STOPS_MS + 700), bus, Edit::Delete);
+    writer.move_to(after_opening(STOPS_MS + 800), bus, goal);
+    outage.scenario.roles = vec![writer];
+    let mut simulation = Simulation::new(&outage.scenario);
+    simulation.open();
+    let [is_in_time, is_made] = [5250, 7000].map(|ms| {
+        simulation.play_until(after_opening(STOPS_MS + ms));
+        simulation.commits.stock.object(bus).is_some_and(|it| it.pose.place == goal)
+    });
+    assert!(is_made, "the deletion was not refused, or the move waits on");
+    assert!(is_in_time, "known issue D20");
+}
+
 #[derive(Clone, Copy, Debug)]
 enum Route {
     BesideBorder,
