@@ -2,6 +2,7 @@
 
 mod attachments;
 mod avatars;
+mod budgets;
 mod bystanders;
 mod crowds;
 mod distance;
