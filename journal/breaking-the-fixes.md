@@ -169,7 +169,7 @@ This attack ran no new case against full disks, damaged logs or failure domains.
 ## The fourth attack: everything else
 
 Another reader attacked the fixes that had only been read, and all that were made after b03d9c58. The main tool was a new scenario, `simulate --tumble`, in which a few objects change parents in bursts while feeds are late.
-We also ran three variations of it, which we didn't keep: with a long stop, with forced recoveries, and with crawling disks.
+We also ran variations of it, which we didn't keep: with a long stop, forced recoveries, crawling disks, or small slices of snapshots.
 
 | bug | the hole | now |
 | --- | --- | --- |
@@ -179,13 +179,15 @@ We also ran three variations of it, which we didn't keep: with a long stop, with
 
 These held, all in simulation.
 
-- **Late children (W20, W21, W23, W25).** About 19,000 tumbles had no wrong answer but W25, and the 8,000 that followed its fix had none.
+- **Late children (W20, W21, W23, W25).** About 19,000 tumbles had no wrong answer but W25, and the 8,000 that followed its fix had none. Nor had 6,000 more with distant players, or over 6,000 with gaps in feeds, small slices and subscribers that change their areas.
 - **Refusals (D14, H27, W22, W24).** In 2,500 worlds a region stopped for 20 or 30 s, mostly with other faults, while objects crossed borders and new clients read and changed them. None of 155,000 refusals was false, and nothing hung.
   Five reads took 17 s, and in the three runs that we looked at, other faults had lasted for 12 s of that.
 - **The check of claims (L23).** 4,844 forced recoveries amid excursions stopped no healthy world.
-- **Crawling disks (H22).** 600 worlds had one or two such disks, and then crashes, lying disks, power cuts, drains or forced recoveries. None broke a promise.
+- **Crawling disks (H22).** 1,000 worlds had one or two such disks, and then crashes, lying disks, power cuts, drains or forced recoveries. None broke a promise.
+- **Starved servers (D3).** In 68 cities one or two servers had 8 to 25% of their CPU, and a third then crashed, paused or got a slow disk. None gave a wrong answer. The newest rules made no difference there: near objects paused for 7.1 s on average, and 7.2 s without them.
+  In one city two servers were found slow again as they returned, so that it had not come to rest 35 s after the faults. Its regions were all in order.
 
-D9, D15, D16, D18, H28, H29, L25, L26, W17, W26 and W27 were read with their neighbouring cases in mind, and showed no hole.
+D9, D15, D16, D18, H28, H29, L25, L26, W17, W26, W27, W28 and the last repairs of L24 and D14 were read with their neighbouring cases in mind, and showed no hole.
 
 **Tests that had never been seen to fail.** We took out the fixes of H21, H26, both halves of W19, D3's rule for hosts that wake late, H24's long absence, and the directory's lock (T5). Each one's test failed.
 H21's test began behind the socket, so `a_watch_may_trickle_in_for_longer_than_a_silent_client_is_given` now plays it on a real one. We also took out one or more rules of each of W24, W25, D15, D17, H22, H27, H28 and L23 to L26, and saw a test fail for each.

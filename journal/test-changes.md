@@ -790,4 +790,4 @@ The object between the two came off just before the writer read the refusal.
 
 | change | why | verdict |
 | --- | --- | --- |
-| A change needs an absent child if the child's parent hung from the changed object, and lacked the word, at any time while the change waited. That was asked only as the answer was read | The region judges the change before that, and its next entry can alter the group | Not yet read |
+| A change needs an absent child if the child's parent hung from the changed object, and lacked the word, at any time while the change waited. That was asked only as the answer was read | The region judges the change before that, and its next entry can alter the group | Slightly weaker, and only for a change that waited while such a parent hung from its object. Accepted |
