@@ -95,9 +95,17 @@ impl Commits {
                 );
                 stock.note_ancestors(now);
                 let outdated = stock.outdated_in(self.is_recovering.then_some(owner));
+                let is_repeat = stock.excursions.is_repeat() && !self.is_recovering;
                 let revived_at = self.reviving.get(&region).copied();
-                let mut listener =
-                    Listener { now, region, stock, outdated, revived_at, has_ended_census: false };
+                let mut listener = Listener {
+                    now,
+                    region,
+                    stock,
+                    outdated,
+                    revived_at,
+                    is_repeat,
+                    has_ended_census: false,
+                };
                 owner.apply(&entry, &mut listener);
                 if listener.has_ended_census {
                     stock.note_census(now, owner);
@@ -171,6 +179,8 @@ struct Listener<'a> {
     outdated: HashMap<ObjectId, Version>,
     /// When the recovery was forced that has committed this entry, if it could lose others.
     revived_at: Option<Moment>,
+    /// A replica that lags may repeat an object's newest version from before the object left with it.
+    is_repeat: bool,
     has_ended_census: bool,
 }
 
@@ -179,7 +189,7 @@ impl Effects for Listener<'_> {
         let Transition { id, version, after, departure, .. } = step;
         let (stock, region) = (&mut *self.stock, departure.map_or(self.region, |it| it.target));
         let object = after.map(|(pose, data)| Object { id, version, pose, data: data.clone() });
-        if stock.newest.get(&id).is_none_or(|newest| version >= newest.0) {
+        if !self.is_repeat && stock.newest.get(&id).is_none_or(|newest| version >= newest.0) {
             stock.visits.note(self.now, self.region, &step);
         }
         if version == Version(0) {

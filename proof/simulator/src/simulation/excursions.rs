@@ -67,6 +67,11 @@ impl Excursions {
             .for_each(|it| _ = it.lapsed_at.get_or_insert(now));
     }
 
+    /// Whether another replica has committed this entry before.
+    pub fn is_repeat(&self) -> bool {
+        self.entry.is_none()
+    }
+
     /// The time from which this entry's version of `id` may count, if that is before its commit.
     pub fn stuck_since(&self, id: ObjectId) -> Option<Moment> {
         let stamp = self.entry?;
