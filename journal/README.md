@@ -219,6 +219,7 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [D16](bug-d16-stopping-server-keeps-its-regions.md) | A server that was told to stop kept regions that it had just been handed. | fixed |
 | [D17](bug-d17-ancestors-outlast-their-child-by-a-frame.md) | Ancestors from outside a subscriber's area stayed for one frame too long. | partly fixed |
 | [D18](bug-d18-kept-parent-stands-still-after-a-reconnect.md) | After a reconnect in a split, a parent that was shown only later stood still. | fixed |
+| [D19](bug-d19-low-budget-after-a-stalled-writer.md) | A low budget adds its wait to that of a stalled writer. | open |
 | [D20](bug-d20-moves-wait-behind-a-refused-deletion.md) | A vehicle's moves wait behind a deletion that is refused for its cargo. | open |
 | **Holes in the tests** | | |
 | [T1](bug-t1-failing-seeds-were-swapped.md) | Failing seeds were swapped, and not fixed. | partly fixed |

@@ -791,3 +791,11 @@ The object between the two came off just before the writer read the refusal.
 | change | why | verdict |
 | --- | --- | --- |
 | A change needs an absent child if the child's parent hung from the changed object, and lacked the word, at any time while the change waited. That was asked only as the answer was read | The region judges the change before that, and its next entry can alter the group | Not yet read |
+
+## Where an object rests
+
+In `400040975 --hostile --links internet`, the simulator complained of a right refusal. An object had been on its way to a stopped region for 40 s. A restarted replica then repeated the entry that had made its newest version, and the simulator took the object to be at rest again.
+
+| change | why | verdict |
+| --- | --- | --- |
+| Only the first commit of an entry says where an object is, unless a recovery has been forced | A repeat is old news. It could also have excused a refusal, by ending a rest that had not ended | Not yet read |

@@ -90,7 +90,7 @@ fn and_so_do_those_that_failed_once() {
         5400013236, 5400015105, 5400016204, 5400016740, 5400018894, 5400030036, 5400034612,
         5400035266, 5400036223, 5400037329, 5400039103,
     ];
-    let distant = [400000914, 5400017201_u64, 5400020612];
+    let distant = [400000914, 5400017201_u64, 5400020612, 400040975];
     let distant = distant.map(|seed| format!("{seed} --hostile --links internet"));
     let recipes = seeds.map(|seed| format!("{seed} --hostile")).into_iter().chain(distant);
     check_recipes(recipes.map(|it| it.parse().unwrap()).collect());
