@@ -791,7 +791,6 @@ The object between the two came off just before the writer read the refusal.
 | change | why | verdict |
 | --- | --- | --- |
 | A change needs an absent child if the child's parent hung from the changed object, and lacked the word, at any time while the change waited. That was asked only as the answer was read | The region judges the change before that, and its next entry can alter the group | Slightly weaker, and only for a change that waited while such a parent hung from its object. Accepted |
-| A change needs an absent child if the child's parent hung from the changed object, and lacked the word, at any time while the change waited. That was asked only as the answer was read | The region judges the change before that, and its next entry can alter the group | Not yet read |
 
 ## Where an object rests
 
@@ -799,4 +798,4 @@ In `400040975 --hostile --links internet`, the simulator complained of a right r
 
 | change | why | verdict |
 | --- | --- | --- |
-| Only the first commit of an entry says where an object is, unless a recovery has been forced | A repeat is old news. It could also have excused a refusal, by ending a rest that had not ended | Not yet read |
+| Only the first commit of an entry says where an object is, unless a recovery has been forced | A repeat is old news. It could also have excused a refusal, by ending a rest that had not ended | As strict. It corrects the simulator's facts, and leaves its rule alone |
