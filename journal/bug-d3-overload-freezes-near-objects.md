@@ -62,15 +62,30 @@ The table has 40 cities of four to six servers, from the seed 50000 on, in which
 | 3% | 35, 33 | 20, 11 | 9, 0 | 12.6, 8.5 |
 | 5% | 16, 5 | 3, 0 | 1, 0 | 5.6, 4.1 |
 
+**On real processes these rules showed neither gain nor harm.** We ran `meridian bench city --scale 0.1 --side 4 --servers 5 --seconds 45 --witnesses 30 --faults two-slow:SHARE:35` on four cores of a busy machine, once for each figure.
+No run stayed stopped, with the rules or without, so the case that they are for didn't come up. None broke any other promise.
+
+| share | seed | the longest pause before, in seconds | after |
+| --- | --- | --- | --- |
+| 0.05 | 1 | 4.5 | 3.0 |
+| 0.05 | 2 | 5.2 | 6.8 |
+| 0.025 | 3 | 5.4 | 7.9 |
+| 0.025 | 4 | 5.1 | 2.0 |
+
 These rules didn't help, and were left out: a longer wait for a candidate's votes, enrolling the new copy before the leader's first commit, choosing the successor that answered last, and more patience with a lone slow voter.
 Relief for as long as a server is behind did no better than relief while a region is held up. Taking a server that keeps falling silent for a slow one helped a little, but would move copies on weak evidence.
 
 **What is left.** A server finds itself slow only after three of its turns, which may be 6 s. Until the second has said so, its regions have no relief, and may change owner again and again.
+And slow servers are now and then found slow once more as they take their work back.
+
+**The others may have too little room while a slow server rests.** That is [an old cause](overload-rules.md), and `217 --overload` shows it again. One of four servers that are 60% busy is slow for 3.6 s, and then rests for 30 s.
+About 6 s after it is well, a server that had been helping hands three views back at once, to one that also has part of the resting server's work. That one is then overloaded for over a second, and states are up to 180 ms late.
+The seed passes when the views come back one at a time, which is a matter of luck.
 
 The handover and the move take about eight of a slow server's turns, and at a thirtieth of its CPU a turn takes seconds.
 With only three failure domains, and no healthy server in either slow one, a copy has nowhere to go. And where the two healthy servers of four are overloaded by all that they take on, the extra copies make that a little worse, as the last row shows.
 
-**The cost.** For those 10 s, or up to a minute while another region is held up, a region with one slow voter has only two copies that are up to date. If the healthy leader of two slow followers dies, they wait six times as long before they elect one of themselves.
+**The cost.** For those 10 s, or up to a minute while another region is held up, a region with one slow voter has only two copies that are up to date. A region that is held up takes no changes for that time, even if its new copy can't be made. If the healthy leader of two slow followers dies, they wait six times as long before they elect one of themselves.
 
 ## The busiest server took a general squeeze for its own slowness: fixed
 

@@ -799,3 +799,9 @@ In `400040975 --hostile --links internet`, the simulator complained of a right r
 | change | why | verdict |
 | --- | --- | --- |
 | Only the first commit of an entry says where an object is, unless a recovery has been forced | A repeat is old news. It could also have excused a refusal, by ending a rest that had not ended | As strict. It corrects the simulator's facts, and leaves its rule alone |
+
+## The return of a crawling disk's copies
+
+| change | why | verdict |
+| --- | --- | --- |
+| `the_copies_come_back_once_the_disk_is_well_and_not_before` expects the votes back 25 to 30 s after the disk is well, and not 30 to 35 s | [The copies now come back 5 s before the rest of the server's work](bug-h22-crawling-disk-counts-as-a-copy.md) | Not yet read |
