@@ -42,7 +42,15 @@ The tests are `and_so_does_a_rider_whose_van_jumps_to_another_region_at_every_st
 **Fix.** It now comes at the next step. The test is `a_rider_that_changes_hidden_vans_across_a_border_loses_no_tick`, in `distance.rs`.
 At first a view that waited for any feed tried again at every step too. That lengthened a pause in an overload to 5.1 s, so those still wait for their tick.
 
-## A region that changes owner in a drain: not reproduced
+## A region that changes owner in a drain: open
 
-In `9244227 --hostile` and `28000461 --hostile --links internet`, at d16b4db, a change came late that was committed just as its region changed owner. In the first, a mirror had to take snapshots, and a rider with a private layer got no frames for 140 ms.
-Both seeds now pass, but nothing was changed for them. `distant_players_keep_their_deadlines_while_regions_change_owner` drains five servers under distant players, and no state in it is older than 223 ms, so it doesn't show the miss.
+**How it shows.** In `9244227 --hostile`, a server is drained, and a player who sees private layers gets no frame for 340 ms. It is up to 110 ms late. That seed comes and goes as other changes alter its course.
+
+**Cause.** The drain gives the player's server more land to mirror, and the new objects come in slices. The avatar's region changes owner before the last slice, so the mirror must begin again with a snapshot.
+A player with private layers [is shown nothing](bug-s2-revoked-layer-in-a-split.md) until the snapshot has told of its avatar, since a revocation might have been missed. Its avatar was in the last slice, 260 ms after the first.
+That seed has slices of 446 bytes, so that its few objects take as many slices as a far larger region's would.
+
+**Why it is open.** No fix has been built. The avatars that have private layers could be told first, but a region may have thousands, and mirrors that join at different times share one order of slices. Or a new owner could carry on with its predecessor's slices, which it would have to be told of.
+
+**Test.** That seed has a line in [the known failures](../proof/simulator/tests/known-failures.txt), so it is expected to fail. No scripted story shows it: `distant_players_keep_their_deadlines_while_regions_change_owner` drains five servers, and is in time.
+`28000461 --hostile --links internet` was late in a drain at d16b4db too, and was not traced.

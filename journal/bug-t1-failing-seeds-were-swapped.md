@@ -33,3 +33,24 @@ These were traced at 851f27f, from their records and logs, and where need be fro
 | A near and a distant writer moved one object in and out of sight by turns. Each of the distant one's places was replaced before a frame could show it ([D5](bug-d5-edge-of-sight.md), open). | `112104693 --links internet` |
 
 One more is tied only by its look. In 55002518, a subscriber had an object from outside its area for the 1 ms between two frames that were sent together, as in [D13](bug-d13-parent-outlasts-child-by-a-frame.md). It passes since that was fixed.
+
+### Later seeds
+
+These were traced from their records and logs, at b03d9c58 or on the first servers that showed them. Again, a seed with no flags has `--hostile --links internet`.
+
+| cause | seeds |
+| --- | --- |
+| A distant player's changes gathered while its connection opened, and its attachments [were made in turn](bug-queue-of-attachments.md). | 263007030, 263007671, 400000895, 400042973, 5400010259 |
+| One distant writer sent several attachments or border crossings of one object within 150 ms, which were made in turn too. | 263007812, 400000635 |
+| The new parent was deleted or crossed a border just as its child came ([D2](bug-d2-mutual-attachments.md), open). | `2000260001847 --links 120`, 400000477 |
+| A player boarded something that it didn't see, just as its connection moved. The old server got no answer from the view, so the later changes waited until they were sent again ([D15](bug-d15-claim-waits-for-a-moving-connection.md), fixed). | 263007097 |
+| A near and a distant writer moved one object in and out of an area by turns ([D5](bug-d5-edge-of-sight.md), open). | 400042753 |
+| A viewer with a low budget waited its turn for the changes of a writer that had stalled ([D19](bug-d19-low-budget-after-a-stalled-writer.md), open). | `400000964 --hostile` |
+| A region changed owner while a mirror was being sent it in slices ([D10](bug-d10-misses-as-moves-coincide.md#a-region-that-changes-owner-in-a-drain-open), open). | `9244227 --hostile` |
+
+The rest are tied only by their look.
+
+- Five seeds were late until about 10 s after a server had been found slow and called back, as in [H29](bug-h29-recalled-server-feeds-nobody.md). They are 5400017546, and with `--hostile` alone 5400015447, 5400018379, 5400019509 and 5400031336. All pass now.
+- In 5400020546, 5400041498 and `5400030819 --hostile`, a region committed nothing for 5 to 6 s after several disks had been slow, though they were well again. They were late by 0.1 to 0.7 s. In the first two, two of the region's own servers
+  had been found slow, so this looks like [the relief of two slow servers](bug-d3-overload-freezes-near-objects.md) outlasting its cause. We didn't find the rule at fault, and no fix was tried.
+- In `400030470 --tumble` and `400030935 --tumble`, one attachment took about 150 ms while several objects were being hung on each other, as in [D2](bug-d2-mutual-attachments.md). They were 10 ms late at most.
