@@ -1,6 +1,6 @@
 # H22. A server whose disk crawled still counted as a copy
 
-State: fixed wherever another server can take the copies. Otherwise open.
+State: partly fixed. It is fixed wherever another server can take the copies in time. Otherwise open.
 
 ## A disk that takes 8 s over a write
 
