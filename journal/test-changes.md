@@ -804,4 +804,12 @@ In `400040975 --hostile --links internet`, the simulator complained of a right r
 
 | change | why | verdict |
 | --- | --- | --- |
-| `the_copies_come_back_once_the_disk_is_well_and_not_before` expects the votes back 25 to 30 s after the disk is well, and not 30 to 35 s | [The copies now come back 5 s before the rest of the server's work](bug-h22-crawling-disk-counts-as-a-copy.md) | Not yet read |
+| `the_copies_come_back_once_the_disk_is_well_and_not_before` expects the votes back 25 to 30 s after the disk is well, and not 30 to 35 s | [The copies now come back 5 s before the rest of the server's work](bug-h22-crawling-disk-counts-as-a-copy.md) | As strict. The window is as narrow, and follows the new rule. The copies must still stay away for as long as the disk is slow |
+
+## The known failures since b03d9c58
+
+| change | verdict |
+| --- | --- |
+| `9244227 --hostile`, `2000022004760 --links internet` and `217 --overload` passed at b03d9c58, and now have lines | **Weaker for those three.** Each only misses deadlines, had been late before, and is tied to an open bug. The reader didn't trace them again, so can't rule out that a fix made them likelier. |
+| Eleven seeds that are new to the lists have lines, and ten more must pass | Stricter, since none was run before. Three of the eleven are tied to their bugs [only by their look](bug-t1-failing-seeds-were-swapped.md#later-seeds). Two of those follow slow disks, and it isn't known whether the fix of H22 has a share in them. |
+| `30 --overload` has lost its line | Stricter, since it must now pass. |
