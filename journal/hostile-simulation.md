@@ -117,10 +117,26 @@ Bugs in the servers showed about once in 4,000 seeds to the end, so more probabl
 With every feature and `--links 120`, 2,000 seeds from 2000260000000 ran on the commits from 034eb50 on. One was late, 2000260001847 at a665a9d, and none was graver.
 
 **The late seeds.** All but one had `--links internet`, and that one was a false alarm. We have not traced the rest step by step. In those of the last four rows, the first miss was by about 0.1 s at most.
-At a665a9d they are 263007030, 263007097, 263007671 and 263007812.
+At a665a9d they are 263007030, 263007097, 263007671 and 263007812, which [have since been traced](bug-t1-failing-seeds-were-swapped.md#later-seeds).
 
 **Five batches are not counted**, with 1,500 seeds, since they didn't end within 8 minutes or more. In four we found the checker [trying every order of one large entry](bug-t3-excuses-too-wide.md), and the fifth was not examined.
 Two of them were run again seed by seed. 498 passed, and 262002792 and 263002022 at 9f45fb4 have no verdict.
+
+### Sweeps after b03d9c58
+
+These are 32,376 new seeds from 400000100 on, each run alone with a time limit of one to four minutes. The busy docks are from 5400010000 on, and a third of them had `--links internet`, as had half of the ordinary hostile seeds.
+The *others* are ordinary hostile seeds, `--tumble`, and a few with every feature and distant players. The middle rows ran on work in progress, and the busy docks took their present form only during the third row.
+
+| servers | busy docks | others | only late | no verdict | graver | what the graver ones were |
+| --- | --- | --- | --- | --- | --- | --- |
+| b03d9c58 | 0 | 3,136 | 4 | 1 | 0 | |
+| b03d9c58 | 4,867 | 540 | 1 | 0 | 2 | Refusals like those of [W24](bug-w24-refused-for-a-region-that-is-not-needed.md) |
+| With the first fixes of W24 and D14 | 5,033 | 560 | 5 | 8 | 5 | W24, [W26](bug-w26-child-on-a-parent-from-before-a-gap.md), [W27](bug-w27-forbidden-for-a-parent-that-may-return.md) twice, and [H29](bug-h29-recalled-server-feeds-nobody.md) |
+| Eight builds, as the other fixes came in | 7,640 | 5,977 | 7 | 0 | 9 | [W28](bug-w28-lost-child-goes-with-its-parent.md), two needless refusals, four [false alarms](test-changes.md#the-ancestors-of-an-absent-child), and two clusters that took over 35 s to bring their copies back to [disks that had crawled](bug-h22-crawling-disk-counts-as-a-copy.md) |
+| 48079355, which has all the fixes | 2,594 | 2,029 | 2 | 0 | 0 | |
+
+The seeds with no verdict have one since [the checker's searches](test-changes.md#the-checkers-searches) were changed. Nothing was lost, no right was exceeded and nothing hidden was told in any run.
+Only one of the 16 graver seeds was not one of the busy docks, and that was a false alarm. Flickers like W26 and W28 showed twice in 20,000 busy seeds, so **the last row is too short to show that none is left**.
 
 ## Wrong guesses
 

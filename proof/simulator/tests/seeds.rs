@@ -4,7 +4,8 @@ use meridian_checker::Promise;
 use meridian_simulator::{
     Bug, FIRST_SEED_WITH_BUSY_DOCKS, FIRST_SEED_WITH_CROWDS, FIRST_SEED_WITH_DOCKS,
     FIRST_SEED_WITH_FEATURES, FIRST_SEED_WITH_FORCED_RECOVERY, FIRST_SEED_WITH_GROUPS,
-    FIRST_SEED_WITH_LARGE_FEEDS, FIRST_SEED_WITH_REVOCATION, Recipe, Scenario, Weather, giveaway,
+    FIRST_SEED_WITH_LARGE_FEEDS, FIRST_SEED_WITH_REVOCATION, Harm, Recipe, Scenario, Weather,
+    giveaway,
     known_failures::{Failure, KnownFailure, entries},
 };
 use rayon::prelude::*;
@@ -90,10 +91,25 @@ fn and_so_do_those_that_failed_once() {
         5400013236, 5400015105, 5400016204, 5400016740, 5400018894, 5400030036, 5400034612,
         5400035266, 5400036223, 5400037329, 5400039103,
     ];
-    let distant = [400000914, 5400017201_u64, 5400020612, 400040975];
+    let distant = [400000914, 5400017201_u64, 5400020612, 400040975, 5400031094];
     let distant = distant.map(|seed| format!("{seed} --hostile --links internet"));
     let recipes = seeds.map(|seed| format!("{seed} --hostile")).into_iter().chain(distant);
     check_recipes(recipes.map(|it| it.parse().unwrap()).collect());
+}
+
+/// The list of known failures can't hold a seed that leaves a change unanswered for long, or that never rests.
+#[test]
+#[should_panic(expected = "known issue D3")]
+fn a_cluster_is_soon_itself_again_after_three_disks_have_been_slow_for_a_moment() {
+    let recipes = ["5400039726 --hostile", "5400052324 --hostile"];
+    let failures = Vec::from_iter(recipes.iter().filter_map(|it| Failure::of(it.parse().unwrap())));
+    let is_slow = |it: &Failure| {
+        it.harm == Harm::MissedDeadline
+            || it.harm == Harm::Complaint
+                && it.symptoms.starts_with("the cluster never came to rest")
+    };
+    assert!(failures.iter().all(is_slow), "{failures:#?}");
+    assert!(failures.is_empty(), "known issue D3: {failures:#?}");
 }
 
 #[test]
