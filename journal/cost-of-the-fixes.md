@@ -12,6 +12,13 @@ Each bug's entry has its own cost. This is their sum in one workload: d486b28 an
 Memory has grown by about 6%, and the median of the cores by 8%, which is about as much as the runs differ among themselves. Two earlier comparisons showed that nearly all of it came with the fixes up to b494d73.
 The city has no attachments, events or faults, so it doesn't show what those now cost.
 
+The fixes after b03d9c58 cost nothing that the same command shows. This was a virtual machine whose host was busy, so the cores vary more.
+
+| | server cores | memory, MB | sight lag at p99.9, ms | violations |
+| --- | --- | --- | --- | --- |
+| b03d9c58 | 9.9, 10.7, 10.2 | 2,746 to 2,825 | 135 to 139 | none |
+| 616e8446 | 9.6, 10.1, 11.1 | 2,755 to 2,841 | 134 to 136 | none |
+
 ## With hiccups
 
 The scoreboard's `hiccups` row once had 1,409 missed deadlines after the fixes, where it had been clean before them. So we ran that seed on both sides, five times each in turn.
