@@ -155,7 +155,7 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [W21](bug-w21-dropped-for-an-old-place.md) | A child was dropped for where its new parent had once been. | fixed |
 | [W22](bug-w22-refused-before-any-region-has-stopped.md) | A change was refused for an absent child before any region had stopped. | fixed |
 | [W23](bug-w23-parent-and-child-change-places.md) | An object out of sight was sent when it had changed places with its child. | fixed |
-| [W24](bug-w24-refused-for-a-region-that-is-not-needed.md) | A change can be refused for a stopped region that it doesn't need. | fixed |
+| [W24](bug-w24-refused-for-a-region-that-is-not-needed.md) | A change can be refused for a stopped region that it doesn't need. | partly fixed |
 | [W25](bug-w25-parent-leaves-before-its-last-state.md) | A parent left a subscriber's set too early, and came back. | fixed |
 | [W26](bug-w26-child-on-a-parent-from-before-a-gap.md) | A child was placed on its parent as that was before a gap in the feed. | fixed |
 | [W27](bug-w27-forbidden-for-a-parent-that-may-return.md) | A passenger was forbidden to board a crate on its own vehicle. | fixed |

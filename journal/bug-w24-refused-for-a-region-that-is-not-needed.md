@@ -1,6 +1,6 @@
 # W24. A change can be refused for a stopped region that it doesn't need
 
-State: fixed.
+State: partly fixed. Every case that a run has shown is fixed, and [one that we found by reading](#what-is-left) is not.
 
 ## A second election
 
@@ -29,7 +29,7 @@ It would not have been enough to name the region that the crate was sent to. The
 - If some region's log serves a read of the child, the excursion is over. That is just what a region concludes when its own question gets there. The gateway sends the bus's region the same word as the child's would have, and then the change.
 - If the search ends in vain at a stopped region, the gateway sends the change again. It vetoes the change only if that same child is still overdue. The changes that were waiting behind it need no search of their own.
 
-If several children are absent, the gateway looks for one at a time, while the region goes on asking after all of them. A deletion needs them all. A change that would fit without any one of them is refused if the first is in a stopped region, unless the region has had word of another by then.
+If several children are absent, the gateway looks for one at a time, while the region goes on asking after all of them. A deletion needs them all.
 
 **Tests.** The simulator's `stories/lost_words.rs` kills the ship's owner at 24 moments, of which 10 lose the word. Before the fix, each of those 10 had its deletion refused if the port was slow, if the bus's home had stopped, or if the crate's had. None is refused now.
 A fourth story stops the ship's region, and demands that twenty deletions are all refused within a second.
@@ -69,3 +69,11 @@ The simulator [now reads](test-changes.md#the-word-of-an-excursion) from the par
 **Fix.** It keeps each such refusal with its sequence number, and counts only the earlier ones (`Writers::creation`).
 
 **Test.** `but_not_a_child_that_was_sent_before_the_refused_creation`, in `gateway/src/tests.rs`.
+
+## What is left
+
+An attachment to a full group may fit without any one of several absent children. The region names only the first, and the change is refused if that one is in a stopped region.
+That refusal is needless if another of them has left for good, its word was lost, and the region's own questions about it lead through a stopped region too. The refusal has no effect, and the change can be sent again.
+
+No fix has been built. The region would have to name them all, and say whether the change needs all or any.
+`if_either_of_two_crates_would_make_room_the_one_that_has_gone_is_named_too`, in `region/tests/excursions.rs`, shows the cause, and is expected to fail.

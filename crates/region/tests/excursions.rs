@@ -271,6 +271,23 @@ fn a_change_that_fits_only_without_the_crate_is_made_once_that_is_known_to_have_
 }
 
 /// The port has made the crate's change, and its word of that is lost. No region can tell that from a port that has stopped.
+/// Its gateway looks only for the child that is named, and refuses the change if that is in a stopped region.
+#[test]
+#[should_panic(expected = "known issue W24")]
+fn if_either_of_two_crates_would_make_room_the_one_that_has_gone_is_named_too() {
+    let (mut stage, [bus, cargo, ship]) = harbour();
+    let [_, _, _, barrel, newcomer, seats @ ..] = ids::<{ 2 + MAX_GROUP_OBJECTS }>();
+    seats.into_iter().chain([barrel]).for_each(|it| stage.hang(it, bus, 0).unwrap());
+    stage.edit(newcomer, create_in(B)).unwrap();
+    // The barrel gets to the ship, and the word of that is lost. The crate never gets there.
+    without_port(&mut stage, barrel, attach(ship));
+    let shipment = stage.regions[B.index()].ship(PORT, 0).unwrap();
+    commit(&mut stage.regions[PORT.index()], &Command::Admit(shipment));
+    stranded(&mut stage, cargo, ship);
+    let named = [(); 3].map(|()| overdue(patiently(&mut stage, newcomer, attach(bus))).unwrap());
+    assert!(named.contains(&barrel), "known issue W24: only {named:?}");
+}
+
 #[test]
 fn a_visitor_that_fits_only_without_the_crate_is_refused_by_nobody_but_its_gateway() {
     for is_found in [true, false] {
