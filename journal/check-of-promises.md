@@ -1,8 +1,43 @@
 # A check of every promise
 
-[The list of promises](../docs/promises.md) was checked from outside, three times, by readers who wrote none of the code. The first two didn't read the servers' source.
+[The list of promises](../docs/promises.md) was checked from outside, four times, by readers who wrote none of the code. All but the third didn't read the servers' source.
 Every server and the directory ran as a process of its own. Outside clients, written from the documents, recorded what they sent and got.
-The first check went from d486b28 to d16b4db, whose servers are those of b494d73. The second went on from there to 851f27f, and the third to a665a9d. Every run is listed, also those that failed or were invalid.
+The first check went from d486b28 to d16b4db, whose servers are those of b494d73. The second went on from there to 851f27f, the third to a665a9d, and the fourth from b03d9c58 to 48079355. Every run is listed, also those that failed or were invalid.
+
+## What the fourth check found
+
+No run lost data, gave a wrong answer or sent a wrong state. The reports that said so were [the checker's errors](#errors-of-the-fourth-checker). These promises are still broken:
+
+- **A vehicle stands still behind a refusal** (P46, D20). It can't be deleted or change layer while its cargo is in doubt in a stopped region (W3). That refusal came up to 7.7 s after the fault, and the vehicle's later moves waited for it, once for 5.8 s. This was not a known issue before.
+- **A crash just after a disk has begun to crawl** stops the regions that the two servers share (P7, H22). They stood still for all 15 s that the second server was dead.
+- **Near objects pause for over 5 s in an overload** (P8, D3): for 18 s with a fifth of a core, and for 9.5 s when every disk took 600 ms over a write.
+- **A pair at the edge of sight stays wrong** if the viewer is 220 ms away (P38, D5), and **regions wait for a server that never returns from a power cut** (P7).
+
+These were broken during the check, and no longer are:
+
+- **Objects whose home was stopped were slow to find** (P46, D14, H27). In a world of 144 regions a first change took 2.1 s, and reads of running objects took 7 s or were refused. The probe now gets each answer in about 60 ms, with 400 regions too.
+- **A crash long after a disk had begun to crawl** stopped regions for 15 s (P7, H22). A disk that took only 300 ms made them 10 s late.
+- **A parent stood still for up to 13 s** for five viewers that held it for a child in a stopped region (P33, P46, D18). The check found this bug. Its seed showed it in only one of three runs before the fix, so only the fix's own test shows that it works.
+
+Two of the third check's findings now have explanations.
+
+- **The misses 5 s into a split** came again with the same seed. An object shrank just after the cut, and its home was stopping. Views that had just changed server looked for it only after about 4.5 s, and the search of D14 then took them past the 5 s. They now drop it 4.65 to 4.75 s after the cut, which leaves little to spare.
+- **The pause of 3.1 s in a one-way partition** (P45) was most likely the checker's error. The same seed gave 3.3 s, for a player who had logged in just before the fault. The checker had timed that set from 1.8 s before the session began, and the true pause was 1.5 s. The third check's record is gone, so we can't prove that its pause was the same.
+
+**The timing of most runs is doubtful.** The machine was a virtual one and very busy, and its host took up to half of our cores for most of a second, every few seconds. Both of our clusters then missed deadlines at the same moments. The verdicts on deadlines rest on the last runs, when the machine was quiet.
+
+**Not checked:** a whole concert, a world of full size, crowds with helpers, a full cluster, a real power cut, a real disk's delays, and real networks. The earlier checks' probes were lost, and we wrote only some of them again. [The list](../docs/promises.md) names the older commit wherever a verdict still rests on one.
+
+### Errors of the fourth checker
+
+The check began from the checker as it was before the second check, so some old errors came back. Each was shown from a saved record. Unless we say otherwise, the checker was then corrected, and the same record had no such report.
+
+- **A `lost` in `storm-dense`** was the second check's error again. That run's record wasn't saved, so we made another from its seed. The crate's parent is deleted at 59.1 s, and again at 69.9 s. With the attachment's answer delayed in that record, the old rule gives the same report for the same version.
+- **A version that either of two deletions could have made** was blamed on the wrong one, twice more. In `corrupt`, the crate had emitted from its earlier version after the first deletion. In `disks`, a viewer had been sent the version before the second deletion was submitted. That gave twelve reports, of three kinds.
+- **A `wrong_answer` in `storm-crawl`** was a true `UNKNOWN_PARENT`. The parent's creation had been refused.
+- **A `leaked` of 47 s in the same run** was of a vanished player's avatar. The checker guessed that it had expired, but reads show it alive and in sight. We left that rule as it was.
+- **Six `wrong_event`** were of riders who heard their own vehicle or a fellow rider, in a backlog. The checker went by when they had submitted their boarding or dismount, and not by the versions that the event could have met. A seventh was in range by 0.6 mm, which the checker rounds away, and we left that too.
+- **The fuzzer reported bad frames**, since it asks for long messages in parts and can't join them. Each bad frame that we printed was such a part, and four runs without that feature had none.
 
 ## What the third check found
 
@@ -106,10 +141,135 @@ The disks were in memory, so an fsync cost nothing. A seed repeats the moves, an
 | `one-way-120ms` | A server can't hear, or can't be heard, twice each. Then one is killed, and one paused. |
 | `wide` | The world has 1,024 regions. A server is killed, one is emptied, and then all are killed. |
 | `crowd-full-reconnects` | As `crowd-full`, while the judged fans hang up and connect again. |
+| `splits`, `two-down-wide` | There are three splits of 14 s, or two servers are dead and then paused in a world of 144 regions. A new service connects every second, and makes changes that name no place. A stopped home excuses only ids that are created. `slow_read` is a read of a running object that is refused, or takes over 2 s. |
+| `crawl`, `crawl-soon`, `storm-crawl` | One disk takes 1.5 s over each fsync. Another server is killed after 40 s or after 1 s, or there is a storm. |
+| `slow-disks` | One disk takes 300 ms, and another server is killed. Then all disks take 600 ms, and then one hangs. |
+| `upgrade` | The world is written by b03d9c58 and upgraded. Then one disk is put back, one is emptied, and a server is drained. |
+| `audit-all`, `audit-old`, `audit-recoveries`, `audit-disks`, `audit-crowd` | These are [the project's own audit](../docs/audit.md): each of its usual faults; growth, old folders and failure domains; forced recoveries; damaged logs; and a crowd of 1,500 objects. |
+| `attackers` | This is the project's own bench, with 34 hostile players. The fourth check's `giants` is the bench's too. |
 | `long-stop`, `long-split` | These are the project's own `bench churn --scale 0.15 --servers 5 --seconds 60`, with two servers dead or split off for 45 s. The bench can't tell where every object was, so it counts some thousands of changes as `refused`. We sorted all of those [as was done for H9](bug-h9-bus-frozen-by-stopped-region.md), by the same rules, which that fix's author wrote. |
 
 The findings are named as in [guarantees.md](../docs/guarantees.md). Besides those, `early_event` is an event that reached a subscriber without its state, `lingered` is an avatar or control that ended late,
 `paused` is a near object that stood still for over 5 s in an overload, `crashed` is a server that exited unasked, and `unrecovered` is a cluster that didn't become whole, or a command that failed.
+
+### The fourth check
+
+All builds were release builds, and two runs at a time had four cores each. A *miss* is a `late`, `leaked`, `stale`, `late_event` or `missed_event`. Misses with a † are of **doubtful timing**: the machine was busy, and nearly all came while our cores were full or taken by its host. We traced few of those.
+In `long-split` and `long-stop` the bench counts thousands of changes as `refused`, as it did before. This time we didn't sort them.
+
+| commit | run | seed | million changes | findings |
+| --- | --- | --- | --- | --- |
+| b03d9c58 | `storm` | 4008282227 | 2.0 | 15,637 misses† |
+| b03d9c58 | `storm-dense` | 453113286 | 1.3 | 1 `lost`, 8,670 misses†. The `lost` was the checker's error |
+| b03d9c58 | `storm-lose` | 3148722186 | 1.8 | 16,560 misses† |
+| b03d9c58 | `starved` | 3476695982 | 2.8 | 7 `paused`, 95,386 misses†. Near objects paused for up to 6.6 s (D3) |
+| b03d9c58 | `long-split` | 7102 | | no verdict, twice. **Invalid:** we asked for too short a run |
+| b03d9c58 | `splits` | 3172927757 | 1.4 | 32,267 misses†. Eight of those, of up to 383 ms, were D14 |
+| b03d9c58 | `storm-dense` | 453113286 | 1.3 | 12,377 misses† |
+| b03d9c58 | `two-down-wide` | 1820168582 | 1.7 | 6 `refused`, 43 `slow_read`, 12,936 misses†. First changes took up to 2.1 s, and reads of running objects up to 7 s or were refused (D14, H27) |
+| b03d9c58 | `crawl` | 4147202327 | 1.7 | Misses and late answers of every kind. Sets stood still for all 15 s that the second server was dead (H22) |
+| b03d9c58 | `one-way-120ms` | 17673 | 2.6 | 339,375 misses†. The longest pause was 2.4 s |
+| b03d9c58 | `slow-disks` | 2586841063 | 3.0 | Misses and late answers of every kind, with sets up to 10 s behind beside the slow disk (H22). Near objects paused for up to 6.2 s when all disks were slow (D3) |
+| b03d9c58 | `storm-crawl` | 3088059861 | 1.8 | 1 `wrong_answer`, 1,945 misses†. The `wrong_answer`, and one `leaked` of 47 s, were the checker's errors |
+| b03d9c58 | `planned` | 3318275848 | 1.4 | 21,242 misses† |
+| b03d9c58 | `two-down` | 25029762 | 1.7 | 2 `refused`, 23,091 misses†. A vehicle's deletion was refused (W3) |
+| b03d9c58 | `disks` | 3738387604 | 1.8 | 13,774 misses† |
+| b03d9c58 | `blackouts` | 1886329979 | 1.3 | 38,175 misses† |
+| b03d9c58 | `partitions` | 521329890 | 2.7 | 144,937 misses† |
+| b03d9c58 | `processes` | 1289950131 | 2.5 | 22,082 misses† |
+| b03d9c58 | `etcd` | 745104415 | 1.2 | 490 misses† |
+| b03d9c58 | `upgrade` | 1958976431 | 1.1 | 1 miss† |
+| b03d9c58 | `audit-old` | 3064256571 | 0.7 | none. Deadlines were not judged |
+| b03d9c58 | `audit-recoveries` | 4043326876 | 0.6 | none. Deadlines were not judged |
+| b03d9c58 | `audit-disks` | 3173232609 | 0.4 | none. Deadlines were not judged |
+| b03d9c58 | `long-split` | 7102 | 1.5 | 4,419 `refused`, 1,524 misses†. Some came 5 s into the split (D14) |
+| b03d9c58 | `corrupt` | 2195110703 | 0.5 | 12,048 misses†. One `stale` of 3.4 s was the checker's error. 38 of 38 corruptions were caught |
+| b03d9c58 | `squeezed` | 3488405343 | 1.7 | 799 `paused`, 137 misses†. Near objects paused for up to 18 s (D3) |
+| b03d9c58 | `split` | 1231224291 | 1.6 | 286 misses† |
+| b03d9c58 | `two-slow` | 1547145904 | 2.8 | 41 `paused`, 1,784 misses†. Near objects paused for up to 5.6 s (D3) |
+| b03d9c58 | `lost-old` | 1622149429 | 2.0 | 263 misses† |
+| b03d9c58 | `lost-empty` | 69869520 | 1.9 | 393 misses† |
+| b03d9c58 | `directory` | 118683911 | 1.5 | 4 misses† |
+| b03d9c58 | `power-cut` | 2790901880 | 1.6 | 1 `stopped`. This can't be fixed |
+| b03d9c58 | `calm` | 2332394109 | 1.2 | 9 misses† |
+| b03d9c58 | `calm-120ms` | 3736299405 | 1.1 | 609 misses† |
+| b03d9c58 | `reconnects` | 3179568114 | 1.0 | 195 misses† |
+| b03d9c58 | `planned-80ms` | 891191767 | 1.4 | 564 misses† |
+| b03d9c58 | `audit-crowd` | 1853775595 | 1.1 | none |
+| b03d9c58 | `attackers` | 2769826679 | 0.4 | 60 misses†. 59 were of one object, took up to 316 ms, and were not traced. No attack succeeded |
+| b03d9c58 | `giants` | 3029939446 | 0.2 | 10,397 misses† |
+| b03d9c58 | `two-down-long` | 3491306377 | 1.6 | 1,285 misses† |
+| b03d9c58 | `storm-dense` | 3595213879 | 1.3 | 57 misses† |
+| b03d9c58 | `attackers` | 2769826679 | 0.4 | 1 miss†. No attack succeeded |
+| b03d9c58 | `long-split` | 7102 | 1.5 | 4,052 `refused`, 58 misses†. Some came 5 s into the split (D14) |
+| b03d9c58 | `long-split` | 7102 | 1.5 | 4,418 `refused` |
+| 4a65266e | `long-split` | 7102 | | no verdict. **Invalid:** its folder was in use |
+| 4a65266e | `two-down-wide` | 2717727181 | 1.2 | none |
+| 4a65266e | `long-split` | 7102 | 1.5 | 4,441 `refused` |
+| 4a65266e | `splits` | 2899913373 | 1.4 | 6 `stale`, 5 `refused`. Two parents stood still for up to 13 s (D18), and two deletions were refused (W3) |
+| 4a65266e | `crawl` | 3924082596 | 1.8 | none |
+| 4a65266e | `long-split` | 7102 | 1.5 | 4,413 `refused` |
+| 4a65266e | `slow-disks` | 1183045111 | 2.5 | 8 `paused`. Near objects paused for up to 7.0 s when all disks were slow (D3) |
+| 4a65266e | `storm-dense` | 2509206784 | 1.3 | none |
+| 4a65266e | `long-split` | 7102 | 1.5 | 4,440 `refused` |
+| 4a65266e | `storm-crawl` | 3028911036 | 1.7 | none |
+| 4a65266e | `upgrade` | 2653537920 | 1.1 | none |
+| 4a65266e | `long-stop` | 26 | 1.5 | 5,489 `refused` |
+| 4a65266e | `audit-recoveries` | 719658877 | 0.6 | none |
+| 4a65266e | `audit-old` | 1393886476 | 0.7 | none |
+| 4a65266e | `planned` | 1863553321 | 1.5 | 1,746 misses† |
+| 4a65266e | `storm` | 1114542142 | 2.1 | 1 miss† |
+| 4a65266e | `crawl-soon` | 2573114157 | 1.1 | Misses and late answers of every kind. Sets stood still for all 15 s that the second server was dead (H22) |
+| 4a65266e | `splits` | 2899913373 | 1.4 | 5 `refused`. Two deletions were refused (W3) |
+| 4a65266e | `splits` | 1658374064 | 1.4 | 1 `late`, 2 `stale`, 6 `refused`. A vehicle stood still for 2.0 s (D20) |
+| 4a65266e | `one-way-120ms` | 17673 | 2.6 | 269 misses†. The longest pause was 2.3 s |
+| 4a65266e | `splits` | 1259829662 | 1.4 | 11 `late`, 7 `leaked`, 3 `stale`, 31 `refused`. A vehicle stood still for 4.7 s (D20) |
+| 4a65266e | `audit-all` | 3724752024 | 2.9 | none |
+| 4a65266e | `two-down` | 2198874463 | 1.8 | 2 `refused`. A vehicle's change was refused, as in W3. We didn't trace it |
+| 4a65266e | `squeezed` | 2268679528 | 1.7 | 1 `wrong_event`, 1,166 `paused`. The `wrong_event` was the checker's error. Near objects paused for up to 20 s (D3) |
+| 4a65266e | `splits` | 3314747725 | 1.4 | 25,896 misses† |
+| 4a65266e | `two-slow` | 1218718319 | 2.7 | 233 misses† |
+| 4a65266e | `disks` | 2223014730 | 1.7 | 3 `wrong_state`, 5 `wrong_answer`, 4 `hidden`, 42 `refused`, 56,905 misses†. The first three kinds were the checker's error. The rest came in the first 8 s, during the logins |
+| 4a65266e | `blackouts` | 2043482498 | 1.3 | 1 miss† |
+| 4a65266e | `partitions` | 250296685 | 2.6 | 14 misses† |
+| d9b6f1df | `splits` | 1259829662 | 1.4 | 480 misses† |
+| d9b6f1df | `splits` | 1658374064 | 1.4 | none |
+| d9b6f1df | `splits` | 2899913373 | 1.4 | 5 `refused`. Two deletions were refused (W3) |
+| d9b6f1df | `storm-dense` | 3904233550 | 1.3 | none |
+| d9b6f1df | `audit-recoveries` | 427915464 | 0.6 | none |
+| d9b70fdb | `long-split` | 7102 | 1.5 | 4,668 `refused` |
+| d9b70fdb | `splits` | 2899913373 | 1.4 | 30 `late`, 16 `leaked`, 17 `stale`, 54 `refused`. A vehicle stood still for 5.8 s (D20), and another was 0.4 s late as the split healed |
+| d9b70fdb | `disks` | 2223014730 | 1.7 | none |
+| d9b70fdb | `splits` | 3294747006 | 1.4 | none |
+| d9b70fdb | `long-split` | 7102 | 1.5 | 4,077 `refused` |
+| d9b70fdb | `splits` | 2899913373 | 1.4 | 6 `refused`. Vehicles' changes were refused, as in W3. We didn't trace them |
+| d9b70fdb | `storm-dense` | 1349058838 | 1.3 | none |
+| d9b70fdb | `storm` | 2726173743 | 2.1 | none |
+| d9b70fdb | `two-down` | 3608911246 | 1.8 | none |
+| d9b70fdb | `planned` | 3881375671 | 1.5 | 81,407 misses† |
+| d9b70fdb | `one-way-120ms` | 17673 | 2.6 | 169,865 misses† |
+| d9b70fdb | `calm-120ms` | 363838976 | 1.2 | 118 misses† |
+| be2993dd | `squeezed` | 756963783 | 1.7 | 834 `paused`. Near objects paused for up to 18 s (D3) |
+| d9b70fdb | `processes` | 2248527855 | 2.5 | none |
+| be2993dd | `two-slow` | 587702270 | 2.8 | none. The longest pause was 1.4 s |
+| be2993dd | `slow-disks` | 3150018062 | 3.1 | 19 `paused`. Near objects paused for up to 9.5 s when all disks were slow (D3) |
+| be2993dd | `starved` | 1619224075 | 2.8 | 1 `wrong_event`, 38 `paused`. The `wrong_event` was the checker's error. Near objects paused for up to 9.8 s (D3) |
+| 48079355 | `storm-dense` | 3629552642 | 1.2 | none |
+| 48079355 | `upgrade` | 2155085593 | 1.1 | none |
+| 48079355 | `audit-recoveries` | 2788295417 | 0.6 | none. Deadlines were not judged |
+| 48079355 | `audit-old` | 319407000 | 0.7 | none. Deadlines were not judged |
+| 48079355 | `blackouts` | 984075328 | 1.3 | none |
+| 48079355 | `storm` | 1241729341 | 2.1 | none |
+| 48079355 | `audit-disks` | 135793754 | 0.4 | none. Deadlines were not judged |
+| 48079355 | `lost-old` | 2541354589 | 2.0 | none |
+| 48079355 | `storm-lose` | 3921985247 | 1.9 | 1 `wrong_event`. That was the checker's error |
+| 48079355 | `etcd` | 2062490405 | 1.2 | none |
+| 48079355 | `squeezed` | 761978502 | 1.7 | 1 `wrong_event`, 702 `paused`. The `wrong_event` was the checker's error. Near objects paused for up to 18 s (D3) |
+| 48079355 | `storm-crawl` | 1512905102 | 1.6 | 2 `wrong_event`. That was the checker's error |
+| 48079355 | `giants` | 4177134654 | 0.2 | none |
+| 48079355 | `attackers` | 256524588 | 0.4 | none. No attack succeeded |
+| 48079355 | `power-cut` | 398474747 | 1.6 | 1 `stopped`, 1,184 misses†. The `stopped` can't be fixed |
+| 48079355 | `directory` | 3728773727 | 1.5 | 1 `wrong_event`, 48,717 misses†. The `wrong_event` was the checker's error |
 
 ### The third check
 
@@ -366,6 +526,20 @@ These are small scripted clusters, with TLS, tokens and the default caps, for th
 | choosing a side | A restored site meets a later server. The operator follows the four steps for each side in turn, and salvages the other. |
 | tested backup | A backup is started apart from the live world, in some cases by a forced recovery. One of its folders then replaces a dead disk of the live world. |
 | sightings | Each server's unsynced `sightings.json` is spoiled in a power cut. Then recovery is forced while two servers are dead, and while they are paused. Their return may halt nobody. |
+
+### The fourth check
+
+Up to sixteen probes shared eight cores with the runs under load. The *saved cases* are the 101 scripts that first showed the older bugs. The probe "doors" now has a part of "rights" too, and "sundries" has merged moves, pace, keys and HAProxy. These four are new:
+
+- *Stopped search* times first changes and reads of objects whose home is stopped, among many reads of stopped regions.
+- *Vehicles in a stop* deletes vehicles whose cargo has left for running regions.
+- *Held in a stop* and *kept parent* tried to repeat the misses 5 s into a split, and D18. Neither showed its bug, so they prove nothing.
+
+| commit | held | failed |
+| --- | --- | --- |
+| b03d9c58 | 100 saved cases, restored site, different moments, tested backup (plain, forced, and forced in a power cut), doors, operating, sundries, vehicles in a stop, held in a stop (two ways), edge of sight (120 ms), power cuts, garbled sockets, extreme requests (two runs) | The saved case of the power cut that a server never returns from. stopped search: a first change took 1.4 s, and a read 6.5 s (D14, H27). edge of sight (220 ms): D5. extreme requests, once: the fuzzer's error. Two saved cases were **invalid** at first, since the C library had the wrong build profile |
+| 4a65266e | stopped search (100 and 400 regions), vehicles in a stop, restored site, different moments, tested backup (three ways), kept parent (four runs) |  |
+| 48079355 | 100 saved cases, stopped search (100 and 400 regions), restored site, different moments, tested backup (three ways), doors, operating, sundries, vehicles in a stop, edge of sight (120 ms), power cuts, garbled sockets, extreme requests (seven runs) | The saved case of the power cut. edge of sight (220 ms): D5. extreme requests, four times: the fuzzer's error |
 
 ### The third check
 
