@@ -11,6 +11,7 @@ No run lost data, gave a wrong answer or sent a wrong state. The reports that sa
 - **A vehicle stands still behind a refusal** (P46, D20). It can't be deleted or change layer while its cargo is in doubt in a stopped region (W3). That refusal came up to 7.7 s after the fault, and the vehicle's later moves waited for it, once for 5.8 s. This was not a known issue before.
 - **A crash just after a disk has begun to crawl** stops the regions that the two servers share (P7, H22). They stood still for all 15 s that the second server was dead.
 - **Near objects pause for over 5 s in an overload** (P8, D3): for 18 s with a fifth of a core, and for 9.5 s when every disk took 600 ms over a write.
+- **Distant players were up to 33 ms late, about 7 s after a one-way partition had healed** (P44). One seed of `one-way-120ms` did that at the same moment in two runs, of which the second was on a quiet machine. The four cores that servers and clients shared were full just then. We didn't find the cause, and can't say whether separate machines would have these misses.
 - **A pair at the edge of sight stays wrong** if the viewer is 220 ms away (P38, D5), and **regions wait for a server that never returns from a power cut** (P7).
 
 These were broken during the check, and no longer are:
@@ -36,7 +37,7 @@ The check began from the checker as it was before the second check, so some old 
 - **A version that either of two deletions could have made** was blamed on the wrong one, twice more. In `corrupt`, the crate had emitted from its earlier version after the first deletion. In `disks`, a viewer had been sent the version before the second deletion was submitted. That gave twelve reports, of three kinds.
 - **A `wrong_answer` in `storm-crawl`** was a true `UNKNOWN_PARENT`. The parent's creation had been refused.
 - **A `leaked` of 47 s in the same run** was of a vanished player's avatar. The checker guessed that it had expired, but reads show it alive and in sight. We left that rule as it was.
-- **Six `wrong_event`** were of riders who heard their own vehicle or a fellow rider, in a backlog. The checker went by when they had submitted their boarding or dismount, and not by the versions that the event could have met. A seventh was in range by 0.6 mm, which the checker rounds away, and we left that too.
+- **Six `wrong_event`** were of riders who heard their own vehicle or a fellow rider, in a backlog. The checker went by when they had submitted their boarding or dismount, and not by the versions that the event could have met. The corrected rule still reports one, of a rider on a vehicle's deck, which we traced by hand. A seventh was in range by 0.6 mm, which the checker rounds away, and we left that too.
 - **The fuzzer reported bad frames**, since it asks for long messages in parts and can't join them. Each bad frame that we printed was such a part, and four runs without that feature had none.
 
 ## What the third check found
@@ -222,7 +223,7 @@ In `long-split` and `long-stop` the bench counts thousands of changes as `refuse
 | 4a65266e | `crawl-soon` | 2573114157 | 1.1 | Misses and late answers of every kind. Sets stood still for all 15 s that the second server was dead (H22) |
 | 4a65266e | `splits` | 2899913373 | 1.4 | 5 `refused`. Two deletions were refused (W3) |
 | 4a65266e | `splits` | 1658374064 | 1.4 | 1 `late`, 2 `stale`, 6 `refused`. A vehicle stood still for 2.0 s (D20) |
-| 4a65266e | `one-way-120ms` | 17673 | 2.6 | 269 misses†. The longest pause was 2.3 s |
+| 4a65266e | `one-way-120ms` | 17673 | 2.6 | 269 misses†. Most came at the same moment as in the last run of this seed. The longest pause was 2.3 s |
 | 4a65266e | `splits` | 1259829662 | 1.4 | 11 `late`, 7 `leaked`, 3 `stale`, 31 `refused`. A vehicle stood still for 4.7 s (D20) |
 | 4a65266e | `audit-all` | 3724752024 | 2.9 | none |
 | 4a65266e | `two-down` | 2198874463 | 1.8 | 2 `refused`. A vehicle's change was refused, as in W3. We didn't trace it |
@@ -270,6 +271,26 @@ In `long-split` and `long-stop` the bench counts thousands of changes as `refuse
 | 48079355 | `attackers` | 256524588 | 0.4 | none. No attack succeeded |
 | 48079355 | `power-cut` | 398474747 | 1.6 | 1 `stopped`, 1,184 misses†. The `stopped` can't be fixed |
 | 48079355 | `directory` | 3728773727 | 1.5 | 1 `wrong_event`, 48,717 misses†. The `wrong_event` was the checker's error |
+| 48079355 | `corrupt` | 76867559 | 0.5 | none. 38 of 38 corruptions were caught, with the corrected rules |
+| 48079355 | `two-slow` | 2051846794 | 2.7 | 597 misses†. The longest pause was 3.0 s |
+| 48079355 | `lost-empty` | 107758307 | 1.9 | none |
+| 48079355 | `crawl` | 2731031857 | 1.8 | none |
+| 48079355 | `disks` | 2793516390 | 1.7 | none |
+| 48079355 | `long-split` | 7102 | 1.5 | 4,686 `refused` |
+| 48079355 | `partitions` | 776965177 | 2.7 | none |
+| 48079355 | `processes` | 1194097033 | 2.5 | none |
+| 48079355 | `calm` | 3896494535 | 1.2 | none |
+| 48079355 | `calm-120ms` | 3477128165 | 1.2 | none |
+| 48079355 | `planned` | 2099225856 | 1.4 | none |
+| 48079355 | `two-down-wide` | 561417367 | 1.2 | none |
+| 48079355 | `splits` | 2540997005 | 1.4 | 39 `stale`, 43 `refused`. Deletions were refused, and a vehicle stood still for 4.9 s (W3, D20) |
+| 48079355 | `reconnects` | 4077642813 | 1.0 | none |
+| 48079355 | `one-way-120ms` | 17673 | 2.6 | 51 misses. All came in one second in which the cores were full, and took up to 283 ms. The longest pause was 2.3 s |
+| 48079355 | `audit-crowd` | 3498274126 | 1.1 | none |
+| 48079355 | `directory` | 1456262997 | 1.5 | none |
+| 48079355 | `slow-one` | 2523923045 | 1.7 | none |
+| 48079355 | `two-down-long` | 881955985 | 1.6 | none |
+| 48079355 | `planned-80ms` | 3850239468 | 1.4 | none |
 
 ### The third check
 
