@@ -41,3 +41,10 @@ Slow disks count as load, so every timeout was stretched eight times, and with i
 So a stall of the audit would explain them, and no fault of one server would. They were seen with 900 fans or more, and we had too few cores to run that again.
 
 None of these three can be repeated, so none has a test.
+
+## Misses 7 s after a one-way partition has healed: probably a want of cores
+
+In [the fourth check](check-of-promises.md#what-the-fourth-check-found), players who were 120 ms away saw changes up to 33 ms late, at the same moment in two runs of one seed. Five servers and 240 clients shared four cores, which were full just then.
+To see whether that was the cause, we ran that seed once more on 48079355 with twelve cores. They were never full, and no deadline was missed.
+
+That is one run, and we haven't found what work fills the cores at that moment. So the promise still counts as broken. No test shows it, since it has been seen only on real processes that were short of cores.
