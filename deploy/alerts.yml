@@ -1,4 +1,4 @@
-# Example alerts. docs/operations.md says what to do about each, under its name.
+# Example alerts. docs/operating/operations.md says what to do about each, under its name.
 # They expect the servers' admin ports to be scraped as the job `meridian`, one cluster to a job.
 groups:
   - name: promises

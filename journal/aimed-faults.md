@@ -2,7 +2,7 @@
 
 ## Problem
 
-Writing down [what no test does](../docs/guarantees.md#the-tests) showed four holes. Every fault excused every
+Writing down [what no test does](../docs/concepts/guarantees.md#the-tests) showed four holes. Every fault excused every
 viewer for 5 s, so a failure that froze the whole world for a second would have passed. The same went for the
 world around a stopped region. Nothing showed that a fault had ever fallen on a given step of a handoff. And no
 automatic test made a real write fail.

@@ -1,7 +1,7 @@
 # Attachments
 
 A ship of 200 parts was 200 changes for each step, and its riders saw it from wherever their own last move had arrived. So an object may now hang from
-another. [The guide](../docs/attachments.md) has the rules. This page says why they are kept as they are.
+another. [The guide](../docs/building/attachments.md) has the rules. This page says why they are kept as they are.
 
 The hard part is that the promises are made for each id: one record, one owner, one chain of versions, and receipts that go where the record goes. An attachment is
 a fact about two ids, which may be in two regions, and either may be moving, deleted or attached to the other meanwhile.
@@ -18,7 +18,7 @@ a fact about two ids, which may be in two regions, and either may be moving, del
 The group goes through the ordinary outbox, with the request beside it. The entry that admits it has both groups, so it makes or refuses the change as if the two had always been neighbours, keeps
 the receipt in the child's record, and sends each group on to where it belongs. Cycles, sizes and permissions are all judged in that one entry. Nothing is locked and nothing is undone, so failover needed no new rule.
 The price was that a rider who stepped from one ship to another, over a border, sent the first ship there and back. That is why it counts as 20 messages for a player.
-It also stranded the first ship if the other region stopped, so an object that already has a parent [now takes the third way](bug-h9-bus-frozen-by-stopped-region.md).
+It also stranded the first ship if the other region stopped, so an object that already has a parent [now takes the third way](bugs/h9-bus-frozen-by-stopped-region.md).
 
 The first two rivals were not built. The choice is model-checked in `region/tests/group_model.rs`: two writers, lost and repeated messages, and a parent that moves, is deleted, or is being attached to its own child.
 

@@ -18,7 +18,7 @@ The split was not quite what it seemed. A region with two copies on the small si
 
 ## Choice
 
-Records [have since come to add up time](bug-w10-avatars-expire-at-the-wrong-time.md), instead of counting roll calls. The rest of this entry describes the first design.
+Records [have since come to add up time](bugs/w10-avatars-expire-at-the-wrong-time.md), instead of counting roll calls. The rest of this entry describes the first design.
 
 Four times in each grace period, a region's owner takes a roll call (`crates/host/src/expiry.rs`). Touches and changes still show that a session is there, so in normal operation only vanished clients are asked about.
 Each server answers how long ago it last had the session. The answer comes from a table, and doesn't wait behind the session's changes.
@@ -91,7 +91,7 @@ Its writer's server had neither changed it nor seen it, so it tried region 7, wh
 If the home has no owner, a gateway that has never found the object now tries the three other regions round the corner nearest to the move's end, once each. That finds it after any move of under half a region's side.
 With this change, one run of `long-stop` broke no promise. The scripted test is `an_object_whose_home_has_stopped_is_found_when_a_writers_first_move_takes_it_over_a_border`.
 
-A longer move, or a change that names no place, still needs the home if the server doesn't know where the object is, as [the guarantees](../docs/guarantees.md) say. The checker is unchanged, and would not excuse such a refusal.
+A longer move, or a change that names no place, still needs the home if the server doesn't know where the object is, as [the guarantees](../docs/concepts/guarantees.md) say. The checker is unchanged, and would not excuse such a refusal.
 Asking every region would mend that, but each of the thousands of objects that really are in the stopped region would then cost a commit in every other region.
 
 ## Was this the flicker of the overloaded runs?

@@ -26,7 +26,7 @@ The bug's own entry has the repair. **Random faults found none of those that los
 | H9 | One player's thousand searches starved all the others. | fixed |
 | H20 | Garbage after a TLS goodbye panicked a debug build. | fixed |
 
-The rules for contradicting histories needed three rounds of repairs, and two of those rounds brought a new hole. They have since been replaced by [one rule that makes no guess](bug-l15-the-wrong-history-stands.md).
+The rules for contradicting histories needed three rounds of repairs, and two of those rounds brought a new hole. They have since been replaced by [one rule that makes no guess](bugs/l15-the-wrong-history-stands.md).
 We then took out, one at a time, each rule that closes one of the first nine holes, and saw a test fail each time.
 
 ## What held
@@ -46,20 +46,20 @@ Two more people then attacked the fixes that the first had not reached, and all 
 
 | bug | the hole | now |
 | --- | --- | --- |
-| [L16](bug-l16-full-disk-ruins-log.md) | A full disk ruined the log one restart later. That came with the fix for L3. | fixed |
-| [L17](bug-l17-restart-undoes-failed-fsync.md) | A restart after a failed fsync left a hole in the log. | fixed |
-| [L15](bug-l15-the-wrong-history-stands.md) | The new rule for histories had five holes. Two could lose data, and three halted a healthy world. | fixed |
-| [L19](bug-l19-restored-site-meets-later-server.md) | A restored site takes a later server's copy for its own. | fixed |
+| [L16](bugs/l16-full-disk-ruins-log.md) | A full disk ruined the log one restart later. That came with the fix for L3. | fixed |
+| [L17](bugs/l17-restart-undoes-failed-fsync.md) | A restart after a failed fsync left a hole in the log. | fixed |
+| [L15](bugs/l15-the-wrong-history-stands.md) | The new rule for histories had five holes. Two could lose data, and three halted a healthy world. | fixed |
+| [L19](bugs/l19-restored-site-meets-later-server.md) | A restored site takes a later server's copy for its own. | fixed |
 | H9 | A safe recovery restored a crate before its bus, and so undid an attachment or a deletion. | fixed |
 | H9 | Overlapping excursions kept a change to their root waiting for 20 s. | fixed |
 | W3 | News of former children wasn't counted in a handoff's bytes, which brought H1 back. | fixed |
 | W9 | A player's events took their states to every mirror, which multiplied them 1,800 times. | fixed |
 | W5 | A hundred accounts' refusals made a bus take 1.9 s at each border. Claims with no view got round the first repair. | fixed |
-| [W14](bug-w14-busy-scans-refused.md) | Busy scans were refused with no fault. That came with the fix for H3. | fixed |
+| [W14](bugs/w14-busy-scans-refused.md) | Busy scans were refused with no fault. That came with the fix for H3. | fixed |
 | H17 | A large set with one object in a stopped region lost its session. | fixed |
-| [H21](bug-h21-slow-watch-never-arrives.md) | A long Watch on a slow line never arrived. | fixed |
-| [H22](bug-h22-crawling-disk-counts-as-a-copy.md) | A disk that crawled still counted as a copy. Two repairs of that had holes too. | fixed |
-| [D12](bug-d12-held-changes-count-as-overload.md) | Changes that waited for a stopped region made their server refuse logins. | fixed |
+| [H21](bugs/h21-slow-watch-never-arrives.md) | A long Watch on a slow line never arrived. | fixed |
+| [H22](bugs/h22-crawling-disk-counts-as-a-copy.md) | A disk that crawled still counted as a copy. Two repairs of that had holes too. | fixed |
+| [D12](bugs/d12-held-changes-count-as-overload.md) | Changes that waited for a stopped region made their server refuse logins. | fixed |
 | D3 | A pause of half a second passed for an overload. | undone |
 | L13 | TypeScript sent a threshold just over a million, which ended the session. | fixed |
 
@@ -78,16 +78,16 @@ A third round attacked the fixes for restores from backups, and ran four fixes t
 
 | bug | the hole | now |
 | --- | --- | --- |
-| [L19](bug-l19-restored-site-meets-later-server.md) | One folder from a test of a backup overwrote both true copies, in a world that had never restarted. | fixed |
-| [L20](bug-l20-regions-restored-to-different-moments.md) | Regions that were put back to different moments swallowed changes that were acknowledged after the restore. | fixed |
-| [L21](bug-l21-export-to-a-pipe.md) | An export to a pipe reported success, and couldn't be imported. | fixed |
-| [L22](bug-l22-recovery-from-a-test-of-a-backup.md) | A recovery that was forced in a test of a backup passed over the live world. The first repair failed if the folder came in a power cut, or while the directory was down. | fixed |
-| [L15](bug-l15-the-wrong-history-stands.md) | Once the history had notes from a past with more restarts, the present made none. A recovery that was forced elsewhere then set 100 of 100 acknowledged objects aside, with a clean status. | fixed |
-| [L20](bug-l20-regions-restored-to-different-moments.md) | A world on which d486b28 had once forced a recovery stopped only in part. Nothing was lost in that run. | fixed |
-| [L20](bug-l20-regions-restored-to-different-moments.md) | Changes that are acknowledged after the restore, but before the world stops, can be undone by the recovery. That was 8 of 149 in one run, 11 of 67 in another, and none in two more. | left; `recover` and the guide now say so |
-| [L22](bug-l22-recovery-from-a-test-of-a-backup.md) | A suspended machine could doubt a true recovery when it woke, and halt the world. This was found by reading. | fixed |
-| [L22](bug-l22-recovery-from-a-test-of-a-backup.md) | If every live server's disk has been replaced since the test, and no change has been made since, the test's recovery stands. All 100 objects were set aside. | fixed |
-| [L22](bug-l22-recovery-from-a-test-of-a-backup.md) | That repair let a sighting from a time when all clocks were ahead spread to other servers, so that a tested recovery stood. | fixed; a true recovery can still be doubted then, which loses nothing |
+| [L19](bugs/l19-restored-site-meets-later-server.md) | One folder from a test of a backup overwrote both true copies, in a world that had never restarted. | fixed |
+| [L20](bugs/l20-regions-restored-to-different-moments.md) | Regions that were put back to different moments swallowed changes that were acknowledged after the restore. | fixed |
+| [L21](bugs/l21-export-to-a-pipe.md) | An export to a pipe reported success, and couldn't be imported. | fixed |
+| [L22](bugs/l22-recovery-from-a-test-of-a-backup.md) | A recovery that was forced in a test of a backup passed over the live world. The first repair failed if the folder came in a power cut, or while the directory was down. | fixed |
+| [L15](bugs/l15-the-wrong-history-stands.md) | Once the history had notes from a past with more restarts, the present made none. A recovery that was forced elsewhere then set 100 of 100 acknowledged objects aside, with a clean status. | fixed |
+| [L20](bugs/l20-regions-restored-to-different-moments.md) | A world on which d486b28 had once forced a recovery stopped only in part. Nothing was lost in that run. | fixed |
+| [L20](bugs/l20-regions-restored-to-different-moments.md) | Changes that are acknowledged after the restore, but before the world stops, can be undone by the recovery. That was 8 of 149 in one run, 11 of 67 in another, and none in two more. | left; `recover` and the guide now say so |
+| [L22](bugs/l22-recovery-from-a-test-of-a-backup.md) | A suspended machine could doubt a true recovery when it woke, and halt the world. This was found by reading. | fixed |
+| [L22](bugs/l22-recovery-from-a-test-of-a-backup.md) | If every live server's disk has been replaced since the test, and no change has been made since, the test's recovery stands. All 100 objects were set aside. | fixed |
+| [L22](bugs/l22-recovery-from-a-test-of-a-backup.md) | That repair let a sighting from a time when all clocks were ahead spread to other servers, so that a tested recovery stood. | fixed; a true recovery can still be doubted then, which loses nothing |
 
 These held.
 
@@ -110,16 +110,16 @@ Two more people attacked the rest of what was left unread, and the fixes that we
 
 | bug | the hole | now |
 | --- | --- | --- |
-| [W3](bug-w3-deleted-parent-stays.md) | A parent that was kept for a late child was kept up to date wherever it went. So a player who replayed an old Watch during any failover was sent another player's place and data, from a kilometre away. That came with the fix, and was never released. | fixed |
-| [W3](bug-w3-deleted-parent-stays.md) | Each deletion or hiding of a vehicle whose cargo was in doubt waited 2 s for its refusal, and its writer's moves waited behind it. With one retry a second, 126 of 200 moves were late. That came with the fix too. | fixed: none late |
-| [H25](bug-h25-reads-of-a-stopped-region-starve-the-rest.md) | Reads that waited for a stopped region used up a server's room for reads. Deleted objects of running regions stayed in bystanders' sets for as long as it was stopped. | fixed: 0.25 s |
-| [H23](bug-h23-stopped-region-holds-the-handoff-window.md) | Handoffs that waited for a stopped region kept their server's whole window, so 2,000 objects took 15 s to cross between running regions. That came with the fix for H1. | fixed: 0.2 s |
-| [H24](bug-h24-pausing-server-puts-refusals-off.md) | A server that kept pausing put refusals off for 26 s, and left some changes unanswered. | fixed: all 12 answered, the slowest in 10.4 s |
-| [H9](bug-h9-bus-frozen-by-stopped-region.md) | An attachment within a running region waited 2 s if its parent's home had just stopped. | fixed: 30 ms |
-| [W19](bug-w19-config-takes-bad-input.md) | A config's third region count, and a threshold's surplus digits, were dropped in silence. | fixed; read, not run again |
+| [W3](bugs/w3-deleted-parent-stays.md) | A parent that was kept for a late child was kept up to date wherever it went. So a player who replayed an old Watch during any failover was sent another player's place and data, from a kilometre away. That came with the fix, and was never released. | fixed |
+| [W3](bugs/w3-deleted-parent-stays.md) | Each deletion or hiding of a vehicle whose cargo was in doubt waited 2 s for its refusal, and its writer's moves waited behind it. With one retry a second, 126 of 200 moves were late. That came with the fix too. | fixed: none late |
+| [H25](bugs/h25-reads-of-a-stopped-region-starve-the-rest.md) | Reads that waited for a stopped region used up a server's room for reads. Deleted objects of running regions stayed in bystanders' sets for as long as it was stopped. | fixed: 0.25 s |
+| [H23](bugs/h23-stopped-region-holds-the-handoff-window.md) | Handoffs that waited for a stopped region kept their server's whole window, so 2,000 objects took 15 s to cross between running regions. That came with the fix for H1. | fixed: 0.2 s |
+| [H24](bugs/h24-pausing-server-puts-refusals-off.md) | A server that kept pausing put refusals off for 26 s, and left some changes unanswered. | fixed: all 12 answered, the slowest in 10.4 s |
+| [H9](bugs/h9-bus-frozen-by-stopped-region.md) | An attachment within a running region waited 2 s if its parent's home had just stopped. | fixed: 30 ms |
+| [W19](bugs/w19-config-takes-bad-input.md) | A config's third region count, and a threshold's surplus digits, were dropped in silence. | fixed; read, not run again |
 | the status | It called regions stopped when their owner was only silent to the directory. | fixed |
-| [H12](bug-h12-failing-disk-counts-as-copy.md) | A disk's thread that stuck between two writes was never reported. Only a debugger could cause that. | fixed |
-| [H27](bug-h27-reads-queue-behind-a-stopped-region.md) | An SDK's reads of running regions queue behind its reads of a stopped one: 9 s and rising, at 50 reads a second. No deadline is promised for reads. | fixed later: 0.12 s |
+| [H12](bugs/h12-failing-disk-counts-as-copy.md) | A disk's thread that stuck between two writes was never reported. Only a debugger could cause that. | fixed |
+| [H27](bugs/h27-reads-queue-behind-a-stopped-region.md) | An SDK's reads of running regions queue behind its reads of a stopped one: 9 s and rising, at 50 reads a second. No deadline is promised for reads. | fixed later: 0.12 s |
 
 These held.
 
@@ -139,8 +139,8 @@ One account that reconnects to a set of 100 MB and reads nothing costs a server 
 
 ## The last fixes
 
-Two more readers attacked what was fixed at the very end. Seventeen true recoveries all stood beside [L22's inherited sightings](bug-l22-recovery-from-a-test-of-a-backup.md), and the hole that they found is in the table of lost data.
-The first fix of [W24](bug-w24-refused-for-a-region-that-is-not-needed.md) brought H24 back, and was narrowed. H24's case then passed in 72 runs.
+Two more readers attacked what was fixed at the very end. Seventeen true recoveries all stood beside [L22's inherited sightings](bugs/l22-recovery-from-a-test-of-a-backup.md), and the hole that they found is in the table of lost data.
+The first fix of [W24](bugs/w24-refused-for-a-region-that-is-not-needed.md) brought H24 back, and was narrowed. H24's case then passed in 72 runs.
 
 ## The fourth attack: backups and recoveries
 
@@ -148,21 +148,21 @@ One more reader attacked the rules for restored backups and forced recoveries at
 
 | bug | the hole | now |
 | --- | --- | --- |
-| [L23](bug-l23-recovery-hides-different-moments.md) | A recovery that came before the regions had compared their tallies left an object with two owners. So did a recovery of only some regions, and then a restart. | fixed |
-| [L24](bug-l24-tested-folder-without-its-ledger.md) | A tested folder that had lost its ledger passed over the live world. So did one that an earlier release had tested. The first repair failed if the live world had had a recovery too. | fixed |
-| [L25](bug-l25-wrong-clocks-hide-a-test.md) | Servers whose clocks had been ahead when they started had no evidence against a later test. Two siblings were shown in virtual time. | fixed |
-| [L26](bug-l26-test-gives-up-the-live-world.md) | A test gave up the live world's own recovery. The wrong side stood only in virtual time. | fixed |
-| [H28](bug-h28-tested-folder-stops-live-servers.md) | A tested folder made both live servers exit as replaced. | fixed |
+| [L23](bugs/l23-recovery-hides-different-moments.md) | A recovery that came before the regions had compared their tallies left an object with two owners. So did a recovery of only some regions, and then a restart. | fixed |
+| [L24](bugs/l24-tested-folder-without-its-ledger.md) | A tested folder that had lost its ledger passed over the live world. So did one that an earlier release had tested. The first repair failed if the live world had had a recovery too. | fixed |
+| [L25](bugs/l25-wrong-clocks-hide-a-test.md) | Servers whose clocks had been ahead when they started had no evidence against a later test. Two siblings were shown in virtual time. | fixed |
+| [L26](bugs/l26-test-gives-up-the-live-world.md) | A test gave up the live world's own recovery. The wrong side stood only in virtual time. | fixed |
+| [H28](bugs/h28-tested-folder-stops-live-servers.md) | A tested folder made both live servers exit as replaced. | fixed |
 
 These held.
 
 - **On real processes.** A tested folder halted alone with the directory up, also when the test had replaced the other servers. If the test had taken a change, all halted in a dispute. The first cases of H26 and W19 passed.
-- **Copies that had left a crawling disk ([H22](bug-h22-crawling-disk-counts-as-a-copy.md)).** In four runs the power was cut while five of nine regions had such copies elsewhere. Then the slow server stayed dead, or another did, or the slow one came back on an old disk, or another had been drained first.
+- **Copies that had left a crawling disk ([H22](bugs/h22-crawling-disk-counts-as-a-copy.md)).** In four runs the power was cut while five of nine regions had such copies elsewhere. Then the slow server stayed dead, or another did, or the slow one came back on an old disk, or another had been drained first.
   None of 16,000 changes was lost, and `--if-safe` was enough where a recovery was needed.
 - **Exports.** Thirty exports each had all 100 objects, while those were attached to each other across regions and a server was killed three times. Three were imported twice into new worlds, which then had all 100.
 - **By reading only.** An express link that is open already is told of no new recovery, but it carries only votes and signs of life, which a recovered region never sends to a copy that it has passed over.
   An export during a census waits, or finds its objects through their homes. An interrupted import, the mark on an only copy and the reading of salvaged copies showed no hole.
-- **The README's limits that concern data.** Each argument holds. Two had no test that showed them, and now have: [the true recovery that wrong clocks put in doubt](bug-l22-recovery-from-a-test-of-a-backup.md#what-cant-be-helped), and [the object that crossed between two backups' moments](bug-l20-regions-restored-to-different-moments.md).
+- **The README's limits that concern data.** Each argument holds. Two had no test that showed them, and now have: [the true recovery that wrong clocks put in doubt](bugs/l22-recovery-from-a-test-of-a-backup.md#what-cant-be-helped), and [the object that crossed between two backups' moments](bugs/l20-regions-restored-to-different-moments.md).
 
 This attack ran no new case against full disks, damaged logs or failure domains.
 
@@ -173,9 +173,9 @@ We also ran variations of it, which we didn't keep: with a long stop, forced rec
 
 | bug | the hole | now |
 | --- | --- | --- |
-| [W25](bug-w25-parent-leaves-before-its-last-state.md) | A parent left a subscriber's set too early, and came back in an earlier state. That came with the fix of D13, and needed no fault. It showed in simulation. | fixed |
-| [D17](bug-d17-ancestors-outlast-their-child-by-a-frame.md) | D13's fix missed a grandparent. After the repair, 4 of 8,000 seeds still kept an object for one frame too long. | partly fixed |
-| [L24](bug-l24-tested-folder-without-its-ledger.md) | The first fix went by a recovery's number, which the live world and a test usually share. On real processes the live copies of 7 of 9 regions were set aside. | fixed |
+| [W25](bugs/w25-parent-leaves-before-its-last-state.md) | A parent left a subscriber's set too early, and came back in an earlier state. That came with the fix of D13, and needed no fault. It showed in simulation. | fixed |
+| [D17](bugs/d17-ancestors-outlast-their-child-by-a-frame.md) | D13's fix missed a grandparent. After the repair, 4 of 8,000 seeds still kept an object for one frame too long. | partly fixed |
+| [L24](bugs/l24-tested-folder-without-its-ledger.md) | The first fix went by a recovery's number, which the live world and a test usually share. On real processes the live copies of 7 of 9 regions were set aside. | fixed |
 
 These held, all in simulation.
 

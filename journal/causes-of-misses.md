@@ -19,7 +19,7 @@ Only the last was built.
 | Record when each server took its steps and committed its entries, and infer each change's way from that | **Chosen.** It costs the same however many changes there are, and names no object and no client. |
 
 The last works because changes travel in batches. A change is read at the first step after it arrives, and goes into the next entry of its region's log. A mirror has it at the first step that brings that
-region's feed up to the entry's stamp. The bench knows when the change was sent and when it was seen, and to which servers its writer and its viewer were connected. [The guide](../docs/benchmarking.md#why-a-deadline-was-missed) lists what this can't see.
+region's feed up to the entry's stamp. The bench knows when the change was sent and when it was seen, and to which servers its writer and its viewer were connected. [The guide](../docs/testing/benchmarking.md#why-a-deadline-was-missed) lists what this can't see.
 The weakest part is the last stage, which is a remainder. In a collapsed concert it held 68 of a miss's 69 s, which says that the view was behind, but not why.
 
 **We guessed wrong** that a `late` or `leaked` always waits for the change that made the object visible or invisible. A set can be right for seconds and then go wrong, and one such miss was reported as having taken 6 s.

@@ -1,6 +1,6 @@
 # A check of every promise
 
-[The list of promises](../docs/promises.md) was checked from outside, four times, by readers who wrote none of the code. All but the third didn't read the servers' source.
+[The list of promises](../docs/testing/promises.md) was checked from outside, four times, by readers who wrote none of the code. All but the third didn't read the servers' source.
 Every server and the directory ran as a process of its own. Outside clients, written from the documents, recorded what they sent and got.
 The first check went from d486b28 to d16b4db, whose servers are those of b494d73. The second went on from there to 851f27f, the third to a665a9d, and the fourth from b03d9c58 to 48079355. Every run is listed, also those that failed or were invalid.
 
@@ -27,7 +27,7 @@ Two of the third check's findings now have explanations.
 
 **The timing of most runs is doubtful.** The machine was a virtual one and very busy, and its host took up to half of our cores for most of a second, every few seconds. Both of our clusters then missed deadlines at the same moments. The verdicts on deadlines rest on the last runs, when the machine was quiet.
 
-**Not checked:** a whole concert, a world of full size, crowds with helpers, a full cluster, a real power cut, a real disk's delays, and real networks. The earlier checks' probes were lost, and we wrote only some of them again. [The list](../docs/promises.md) names the older commit wherever a verdict still rests on one.
+**Not checked:** a whole concert, a world of full size, crowds with helpers, a full cluster, a real power cut, a real disk's delays, and real networks. The earlier checks' probes were lost, and we wrote only some of them again. [The list](../docs/testing/promises.md) names the older commit wherever a verdict still rests on one.
 
 ### Errors of the fourth checker
 
@@ -42,13 +42,13 @@ The check began from the checker as it was before the second check, so some old 
 
 ## What the third check found
 
-No run under load lost data, gave a wrong answer or sent a wrong state. The servers changed a little from build to build while the last runs went on, so [the list](../docs/promises.md) says which build each verdict rests on. These promises were still broken:
+No run under load lost data, gave a wrong answer or sent a wrong state. The servers changed a little from build to build while the last runs went on, so [the list](../docs/testing/promises.md) says which build each verdict rests on. These promises were still broken:
 
 - **Near objects pause for over 5 s in an overload** (P8, D3). They paused for up to 15 s when five servers had a fifth of a core between them. With two thirds of a core, and with two slow servers, they now kept the promise, in one run each.
 - **A stopped region holds up some of the healthy world** (P46). A change to an object whose home is stopped took up to 0.9 s to show (D14), and at 851f27f once 2.4 s. A vehicle or an avatar can't be deleted or change layer while its cargo is in doubt there, which is the price of the fix for W3. Three of the five runs of `split` had such refusals, and one of those was on the last commit.
 - **A pair at the edge of sight stays wrong** for over 3 s, if the viewer is 220 ms away or more (P38, D5).
 - **A one-way partition paused a distant player's set for 3.1 s** (P45), in two runs at 851f27f. The goal is 3 s. The same seed later gave 2.1 s, but no fix was aimed at it.
-- **After a power cut, regions wait for a server that never returns** (P7), which [can't be fixed](bug-power-cut-waits-for-all.md).
+- **After a power cut, regions wait for a server that never returns** (P7), which [can't be fixed](bugs/power-cut-waits-for-all.md).
 
 Three runs had misses of up to 283 ms just as two servers returned, and filled the four cores that all shared. We can't say whether separate machines would have them. One run had misses of up to 392 ms, 5 s into a split, that we didn't explain.
 
@@ -120,7 +120,7 @@ The disks were in memory, so an fsync cost nothing. A seed repeats the moves, an
 | --- | --- |
 | `calm`, `reconnects` | There are none. In the second, clients hang up every 15 s or so. A name that ends in `80ms` or `120ms` gives the players that round trip. |
 | `processes`, `partitions`, `sever` | Servers are killed and paused, or cut off fully, one way, partly and by turns. |
-| `disks`, `lost-empty`, `lost-old`, `blackouts`, `power-cut` | A server returns with an empty or old disk: at once, after it was declared lost, or after all were killed. In the last it stays away, so [the wait for it](../docs/guarantees.md#what-is-not-promised) always counts as `stopped`. |
+| `disks`, `lost-empty`, `lost-old`, `blackouts`, `power-cut` | A server returns with an empty or old disk: at once, after it was declared lost, or after all were killed. In the last it stays away, so [the wait for it](../docs/concepts/guarantees.md#what-is-not-promised) always counts as `stopped`. |
 | `two-down`, `split` | Two servers are dead, paused or split off, so that some regions stop. |
 | `directory`, `planned` | The directory is dead or emptied. Servers are drained and restarted, and the world is exported. |
 | `squeezed`, `starved`, `two-slow` | All servers, one or two are short of CPU. |
@@ -146,11 +146,11 @@ The disks were in memory, so an fsync cost nothing. A seed repeats the moves, an
 | `crawl`, `crawl-soon`, `storm-crawl` | One disk takes 1.5 s over each fsync. Another server is killed after 40 s or after 1 s, or there is a storm. |
 | `slow-disks` | One disk takes 300 ms, and another server is killed. Then all disks take 600 ms, and then one hangs. |
 | `upgrade` | The world is written by b03d9c58 and upgraded. Then one disk is put back, one is emptied, and a server is drained. |
-| `audit-all`, `audit-old`, `audit-recoveries`, `audit-disks`, `audit-crowd` | These are [the project's own audit](../docs/audit.md): each of its usual faults; growth, old folders and failure domains; forced recoveries; damaged logs; and a crowd of 1,500 objects. |
+| `audit-all`, `audit-old`, `audit-recoveries`, `audit-disks`, `audit-crowd` | These are [the project's own audit](../docs/testing/audit.md): each of its usual faults; growth, old folders and failure domains; forced recoveries; damaged logs; and a crowd of 1,500 objects. |
 | `attackers` | This is the project's own bench, with 34 hostile players. The fourth check's `giants` is the bench's too. |
-| `long-stop`, `long-split` | These are the project's own `bench churn --scale 0.15 --servers 5 --seconds 60`, with two servers dead or split off for 45 s. The bench can't tell where every object was, so it counts some thousands of changes as `refused`. We sorted all of those [as was done for H9](bug-h9-bus-frozen-by-stopped-region.md), by the same rules, which that fix's author wrote. |
+| `long-stop`, `long-split` | These are the project's own `bench churn --scale 0.15 --servers 5 --seconds 60`, with two servers dead or split off for 45 s. The bench can't tell where every object was, so it counts some thousands of changes as `refused`. We sorted all of those [as was done for H9](bugs/h9-bus-frozen-by-stopped-region.md), by the same rules, which that fix's author wrote. |
 
-The findings are named as in [guarantees.md](../docs/guarantees.md). Besides those, `early_event` is an event that reached a subscriber without its state, `lingered` is an avatar or control that ended late,
+The findings are named as in [guarantees.md](../docs/concepts/guarantees.md). Besides those, `early_event` is an event that reached a subscriber without its state, `lingered` is an avatar or control that ended late,
 `paused` is a near object that stood still for over 5 s in an overload, `crashed` is a server that exited unasked, and `unrecovered` is a cluster that didn't become whole, or a command that failed.
 
 ### The fourth check
@@ -342,7 +342,7 @@ In `long-split` and `long-stop` the bench counts thousands of changes as `refuse
 | 854e4b2 | `planned` | 28523 | 1.4 | none. This was before the fix of D16, so the seed shows that only by chance |
 | 198b387 | `directory` | 3452 | 1.5 | none |
 | 198b387 | `one-way-120ms` | 17673 | 1.8 | none. The longest pause was 2.3 s |
-| 198b387 | `power-cut` | 32277 | 1.5 | 1 `stopped`. This [can't be fixed](bug-power-cut-waits-for-all.md) |
+| 198b387 | `power-cut` | 32277 | 1.5 | 1 `stopped`. This [can't be fixed](bugs/power-cut-waits-for-all.md) |
 | 198b387 | `two-slow-20s` | 12997 | 1.7 | none. The longest pause was 3.4 s |
 | 198b387 | `partitions` | 3482 | 2.6 | none |
 | 198b387 | `squeezed` | 8100 | 1.7 | 502 `paused`. Near objects paused for up to 15 s (D3), all in the harder squeeze |

@@ -24,7 +24,7 @@ Only the chosen design was built. The rivals' figures are estimates.
 
 ## Choice
 
-One text format (docs/history.md), checked pair by pair, one witness to a core.
+One text format (docs/testing/history.md), checked pair by pair, one witness to a core.
 
 Measured with a throwaway generator of a concert-sized history (46,000 objects at 10 Hz for 70 s, and 200
 witnesses with sets of 20,000), on a shared 32-core machine with builds running, and the history in memory:

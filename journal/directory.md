@@ -38,7 +38,7 @@ That is a write and a read from each server each second, so it grows with the se
   for a new world. They are struck from the map once the placement changes, since two founders with
   different placements would start two different groups.
 - **Forced recovery is an order in the ledger**, tied to the survivor's process and its last entry.
-  It needs no more rights than a drain. We believed that it couldn't fire twice, [but it could](bug-l5-orders-never-lapse.md).
+  It needs no more rights than a drain. We believed that it couldn't fire twice, [but it could](bugs/l5-orders-never-lapse.md).
 
 ## Wrong guesses
 

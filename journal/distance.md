@@ -3,12 +3,12 @@
 ## Problem
 
 Until this entry, every figure was for clients on loopback. Real players are 20 to 200 ms from the datacentre, and
-[the promise](../docs/guarantees.md) of 250 ms includes the network for round trips of up to 120 ms. Runs on separate
+[the promise](../docs/concepts/guarantees.md) of 250 ms includes the network for round trips of up to 120 ms. Runs on separate
 machines had shown a teleport taking 330 ms at a round trip of 40 ms, and visible objects leaving a set with no fault at all. No
 test on one machine could see either, so we first made the tests able to.
 
 - **`--links PROFILE`** delays every avatar's connection in the simulator, the bench and the audit, and charges three round trips for
-  opening one. [The guide](../docs/benchmarking.md#players-who-are-far-away) has the profiles.
+  opening one. [The guide](../docs/testing/benchmarking.md#players-who-are-far-away) has the profiles.
 - **`flicker`** counts each leave that has no cause: the object was not deleted, and no version of it was out of sight. No fault excuses it.
 - **`order`** now also counts an update to the version that the viewer already holds.
 

@@ -53,7 +53,7 @@ The limits that follow:
 
 - An event is in the log until that is trimmed, and in a snapshot that is taken within a second or so. No read, scan or export has it.
 - A handoff repeats at most 32 events, and 8 kB. An object that emits more during one handoff may have some overtaken and left out.
-- A handoff repeats up to 8 kB of the states that those events came from for each group. [A subscriber needs them](bug-w9-lost-events.md).
+- A handoff repeats up to 8 kB of the states that those events came from for each group. [A subscriber needs them](bugs/w9-lost-events.md).
 - A view that dies leaves no list. The next goes by the floor, so the client may miss events, and is never sent one twice.
 
 ## Chat in the concert

@@ -26,7 +26,7 @@ A new helper was also sent the region's 70,000 objects in one page, which stoppe
 
 ## Measurements
 
-The owner's host thread, in cores. Each is one run in [slowed time](../docs/benchmarking.md#slowed-time) on a machine of 8 cores, and those machines differ by up to two times in speed.
+The owner's host thread, in cores. Each is one run in [slowed time](../docs/testing/benchmarking.md#slowed-time) on a machine of 8 cores, and those machines differ by up to two times in speed.
 So the last column divides by the host of a follower of the same region in the same run, which applies the same log and publishes none of it.
 
 | run | helpers | design | seed | owner | follower | ratio |

@@ -36,7 +36,7 @@ spend four bytes on flags, handle and version. A layout made for them might save
 ## Choice
 
 Shared low bits. They are within a byte of exact deltas, at a sixth of the CPU, and keep no state
-for any pair. Sending an update is one 16-byte copy. [The layout](../docs/frames.md) has the rest.
+for any pair. Sending an update is one 16-byte copy. [The layout](../docs/reference/frames.md) has the rest.
 
 The price is paid when a change comes in: three records, and a note of how far the object has
 drifted. All of taking in a change, index included, is a quarter of the view's cost in `city`.

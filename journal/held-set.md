@@ -10,7 +10,7 @@ game tells it to expect a burst. A home link's congestion window starts near 14 
 
 1. **Send the whole set again.** The new view states every visible object in full.
 2. **Pass the held set on.** The old view gives the session each held id with its newest version, and the session gives that to the new view.
-   The first frame gives each kept object a new handle, with a state only if it has changed. [The layout](../docs/frames.md) calls that a rebind.
+   The first frame gives each kept object a new handle, with a state only if it has changed. [The layout](../docs/reference/frames.md) calls that a rebind.
 
 Each cell has `city --side 4` and then `border`, which ran side by side on a 32-core EPYC. A move counts as a walk if more objects stayed
 than entered and left together. Bytes are those of the new view's first turn, as a mean over the moves.

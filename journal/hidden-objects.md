@@ -36,9 +36,9 @@ In `crates/node/src/front/hostile_tests.rs` that was step 1 against step 4.
 
 The wait first began when the view opened, so a client could use it up by logging in late. And a reading was forgotten before the wait was over, so a quick read was made twice. The second reader found both.
 
-The wait is now skipped for a Watch that [the mirror of its last frame still remembers](bug-d4-reconnection-keeps-deleted-objects.md), since that mirror knows of every object in it alike.
+The wait is now skipped for a Watch that [the mirror of its last frame still remembers](bugs/d4-reconnection-keeps-deleted-objects.md), since that mirror knows of every object in it alike.
 
-A Watch's list of parents was not signed, so a client could reach the same quick path by claiming that the object had a parent. That was closed too, and the list [is now signed](bug-s1-forged-parents.md).
+A Watch's list of parents was not signed, so a client could reach the same quick path by claiming that the object had a parent. That was closed too, and the list [is now signed](bugs/s1-forged-parents.md).
 
 ## What else we looked at
 
@@ -46,4 +46,4 @@ We timed a read, a boarding and a claim, for an unused id and for a hidden objec
 in another region, since a change that names a term must go to the id's region in case an earlier copy was made there. The guide had listed that as a limit. Such refusals are now held back until 250 ms have passed
 (`crates/session/src/padding.rs`). Holding the reply back in the gateway would have been simpler, but the player's later changes to that object would have waited too.
 
-Handles still show roughly how many objects a server mirrors. [The guide](../docs/layers.md#what-a-player-can-learn-of-a-hidden-object) lists that, and what a fault can show.
+Handles still show roughly how many objects a server mirrors. [The guide](../docs/building/layers.md#what-a-player-can-learn-of-a-hidden-object) lists that, and what a fault can show.

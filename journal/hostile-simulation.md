@@ -48,7 +48,7 @@ Changes come in bursts, and many objects are at the edge of sight. Short faults 
 
 | seeds | what went wrong |
 | --- | --- |
-| 170 | A player exceeded a right, as [the rules](../docs/attachments.md#what-a-player-may-do) now stand |
+| 170 | A player exceeded a right, as [the rules](../docs/building/attachments.md#what-a-player-may-do) now stand |
 | 13 | An avatar expired before its grace had run |
 | 1 | An id that was created again during a long stop had two contents at one version |
 | 1 | A viewer was sent a child that had never been public |
@@ -99,15 +99,15 @@ The rest are from between 260000000 and 264000000, and so have the crates and ve
 
 | commits | seeds | only late | graver | what the graver ones were |
 | --- | --- | --- | --- | --- |
-| 851f27f | 4,000 | 4 | 2 | [False alarms](bug-t3-excuses-too-wide.md) |
+| 851f27f | 4,000 | 4 | 2 | [False alarms](bugs/t3-excuses-too-wide.md) |
 | 6c7c34f | 2,000 | 3 | 0 | |
 | 76757aa, f2089f9 | 2,000 | 3 | 4 | False alarms after forced recoveries |
-| 60ae45b | 2,500 | 4 | 3 | [W20](bug-w20-child-overtakes-its-parent.md), [W21](bug-w21-dropped-for-an-old-place.md) and [W22](bug-w22-refused-before-any-region-has-stopped.md), all fixed |
+| 60ae45b | 2,500 | 4 | 3 | [W20](bugs/w20-child-overtakes-its-parent.md), [W21](bugs/w21-dropped-for-an-old-place.md) and [W22](bugs/w22-refused-before-any-region-has-stopped.md), all fixed |
 | c2393e3, cad19b6, 23d5f83 | 3,500 | 0 | 1 | A false alarm after a forced recovery |
 | 034eb50, 7f91694, 64a14e9 | 1,500 | 0 | 1 | A false alarm after a forced recovery |
-| 9f45fb4 | 2,000 | 1 | 1 | [W23](bug-w23-parent-and-child-change-places.md), fixed |
+| 9f45fb4 | 2,000 | 1 | 1 | [W23](bugs/w23-parent-and-child-change-places.md), fixed |
 | a484cb3, 854e4b2 | 3,000 | 1 | 1 | A flicker that the first fix of W20 had caused, fixed |
-| 5698d47, 198b387 | 3,500 | 7 | 1 | A refusal, listed under [W24](bug-w24-refused-for-a-region-that-is-not-needed.md) |
+| 5698d47, 198b387 | 3,500 | 7 | 1 | A refusal, listed under [W24](bugs/w24-refused-for-a-region-that-is-not-needed.md) |
 | a665a9d | 4,000 | 4 | 2 | Two more refusals, also under W24 |
 | **all** | **28,000** | **27** | **16** | 8 false alarms, 5 bugs that are fixed, and 3 refusals, of which one has since been fixed |
 
@@ -117,9 +117,9 @@ Bugs in the servers showed about once in 4,000 seeds to the end, so more probabl
 With every feature and `--links 120`, 2,000 seeds from 2000260000000 ran on the commits from 034eb50 on. One was late, 2000260001847 at a665a9d, and none was graver.
 
 **The late seeds.** All but one had `--links internet`, and that one was a false alarm. We have not traced the rest step by step. In those of the last four rows, the first miss was by about 0.1 s at most.
-At a665a9d they are 263007030, 263007097, 263007671 and 263007812, which [have since been traced](bug-t1-failing-seeds-were-swapped.md#later-seeds).
+At a665a9d they are 263007030, 263007097, 263007671 and 263007812, which [have since been traced](bugs/t1-failing-seeds-were-swapped.md#later-seeds).
 
-**Five batches are not counted**, with 1,500 seeds, since they didn't end within 8 minutes or more. In four we found the checker [trying every order of one large entry](bug-t3-excuses-too-wide.md), and the fifth was not examined.
+**Five batches are not counted**, with 1,500 seeds, since they didn't end within 8 minutes or more. In four we found the checker [trying every order of one large entry](bugs/t3-excuses-too-wide.md), and the fifth was not examined.
 Two of them were run again seed by seed. 498 passed, and 262002792 and 263002022 at 9f45fb4 have no verdict.
 
 ### Sweeps after b03d9c58
@@ -130,9 +130,9 @@ The *others* are ordinary hostile seeds, `--tumble`, and a few with every featur
 | servers | busy docks | others | only late | no verdict | graver | what the graver ones were |
 | --- | --- | --- | --- | --- | --- | --- |
 | b03d9c58 | 0 | 3,136 | 4 | 1 | 0 | |
-| b03d9c58 | 4,867 | 540 | 1 | 0 | 2 | Refusals like those of [W24](bug-w24-refused-for-a-region-that-is-not-needed.md) |
-| With the first fixes of W24 and D14 | 5,033 | 560 | 5 | 8 | 5 | W24, [W26](bug-w26-child-on-a-parent-from-before-a-gap.md), [W27](bug-w27-forbidden-for-a-parent-that-may-return.md) twice, and [H29](bug-h29-recalled-server-feeds-nobody.md) |
-| Eight builds, as the other fixes came in | 7,640 | 5,977 | 7 | 0 | 9 | [W28](bug-w28-lost-child-goes-with-its-parent.md), two needless refusals, four [false alarms](test-changes.md#the-ancestors-of-an-absent-child), and two clusters that took over 35 s to bring their copies back to [disks that had crawled](bug-h22-crawling-disk-counts-as-a-copy.md) |
+| b03d9c58 | 4,867 | 540 | 1 | 0 | 2 | Refusals like those of [W24](bugs/w24-refused-for-a-region-that-is-not-needed.md) |
+| With the first fixes of W24 and D14 | 5,033 | 560 | 5 | 8 | 5 | W24, [W26](bugs/w26-child-on-a-parent-from-before-a-gap.md), [W27](bugs/w27-forbidden-for-a-parent-that-may-return.md) twice, and [H29](bugs/h29-recalled-server-feeds-nobody.md) |
+| Eight builds, as the other fixes came in | 7,640 | 5,977 | 7 | 0 | 9 | [W28](bugs/w28-lost-child-goes-with-its-parent.md), two needless refusals, four [false alarms](test-changes.md#the-ancestors-of-an-absent-child), and two clusters that took over 35 s to bring their copies back to [disks that had crawled](bugs/h22-crawling-disk-counts-as-a-copy.md) |
 | 48079355, which has all the fixes | 2,594 | 2,029 | 2 | 0 | 0 | |
 
 The seeds with no verdict have one since [the checker's searches](test-changes.md#the-checkers-searches) were changed. Nothing was lost, no right was exceeded and nothing hidden was told in any run.

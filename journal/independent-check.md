@@ -4,7 +4,7 @@
 
 The bench's checker and the simulator were written beside the server, so they could share its
 misunderstandings. `proof/audit` was written from the promises, the README and `docs/` alone.
-[docs/audit.md](../docs/audit.md) says what it checks. This entry says what its first runs found.
+[docs/testing/audit.md](../docs/testing/audit.md) says what it checks. This entry says what its first runs found.
 
 ## Options
 
@@ -60,7 +60,7 @@ We first blamed all 91 drops of the second run on a far feed that was held up. T
 
 ## The third round
 
-[The audit](../docs/audit.md) ran three times on f37a077, with TLS and tokens on six servers. **Nothing was lost, and no answer was wrong.** It passed on one
+[The audit](../docs/testing/audit.md) ran three times on f37a077, with TLS and tokens on six servers. **Nothing was lost, and no answer was wrong.** It passed on one
 machine. Both runs on separate machines failed: five objects were dropped from a set for no cause, and 115 deadlines were missed.
 
 - **On separate machines**, each server had a virtual machine of 4 cores, joined by tunnels. Three also ran etcd, over TLS. The clients had
@@ -135,7 +135,7 @@ These are the runs before it. "Safety" means `--safety-only`.
 
 ### The last two runs of that round
 
-[The audit](../docs/audit.md) ran twice on f853646, in a release build, with TLS and tokens on six servers and every feature in use. **Nothing was lost, nothing hidden leaked, and no answer was wrong.**
+[The audit](../docs/testing/audit.md) ran twice on f853646, in a release build, with TLS and tokens on six servers and every feature in use. **Nothing was lost, nothing hidden leaked, and no answer was wrong.**
 Both runs failed all the same, since deadlines were missed outside any fault's excuse, and two events never came.
 
 - **On separate machines**, each server had a virtual machine of 4 cores, joined by tunnels, and three also ran etcd. The clients had one of 8 cores, at a real round trip of 40 ms, with packets of up to 60,000 bytes.
@@ -218,4 +218,4 @@ but two cases in some 200 million events are too few for one run to confirm the 
 A smaller run later showed that a draining server waited for its next offer of a transfer before it told a viewer to leave, which [has been fixed](bugs-found.md).
 
 **Not covered:** separate machines, power loss, crowds of over 2,000 fans, and valid timing on aca1920. Logins were refused, but no server was seen to raise its overload level, so the order of degrading and the deadlines of those who are in a full cluster were not checked.
-The audit sees that mirrors carry on without a snapshot only by the effects. [The audit's page](../docs/audit.md#promised-and-not-checked-here) lists what it never checks.
+The audit sees that mirrors carry on without a snapshot only by the effects. [The audit's page](../docs/testing/audit.md#promised-and-not-checked-here) lists what it never checks.

@@ -1,6 +1,6 @@
 # Seeds that are known to fail, and bugs that are planted
 
-The choice below was a mistake, and [has been undone](bug-t1-failing-seeds-were-swapped.md): no seed is replaced any more. What it says of planted bugs still holds.
+The choice below was a mistake, and [has been undone](bugs/t1-failing-seeds-were-swapped.md): no seed is replaced any more. What it says of planted bugs still holds.
 
 ## Problem
 

@@ -1,7 +1,7 @@
 # Past runs
 
-These are all the measurements that docs/benchmarks.md held before [the scoreboard](scoreboard.md) began to write that page, after b2a2ed5. Words such as "newest" and "now" refer to that time.
-Runs in slowed time here had only their clocks slowed, and not their threads. The scoreboard has [the current figures](../docs/benchmarks.md).
+These are all the measurements that docs/testing/benchmarks.md held before [the scoreboard](scoreboard.md) began to write that page, after b2a2ed5. Words such as "newest" and "now" refer to that time.
+Runs in slowed time here had only their clocks slowed, and not their threads. The scoreboard has [the current figures](../docs/testing/benchmarks.md).
 
 ## The newest runs
 
@@ -107,7 +107,7 @@ with its host, so its scaled goals are rough.
 
 "Nothing wrong" means no `lost`, `two_owners`, `replayed`, `order`, `stream`, `wrong_state` or
 `diverged`. That held in every run on this page that settled. Where a starved cluster never catches up, the bench
-[can report those falsely](../docs/benchmarking.md), and says so. The two such runs are marked.
+[can report those falsely](../docs/testing/benchmarking.md), and says so. The two such runs are marked.
 
 **Conditions**, unless a section says otherwise. Each run is `meridian bench` with the arguments shown, with the server of f37a077, on an otherwise idle
 machine, with the bots beside the servers. Runs are valid unless marked. Both machines have other tenants, so **compare figures only within a batch**.
@@ -195,7 +195,7 @@ By the same arithmetic 16,000 fans peak at 2.9 GB/s, and they held. So the bytes
 
 ### The concert in slowed time
 
-These are rehearsals in [slowed time](../docs/benchmarking.md#slowed-time) on machines of 8 cores, one run each, of 6 to 60 s. The machines differ by up to two times in speed, so cores can't be compared from row to row.
+These are rehearsals in [slowed time](../docs/testing/benchmarking.md#slowed-time) on machines of 8 cores, one run each, of 6 to 60 s. The machines differ by up to two times in speed, so cores can't be compared from row to row.
 In slowed time a front seldom lends its frames to other threads, so its busiest thread is higher than at full speed, where it was 0.70.
 
 | run | slowed | seed | violations | sight lag at p99.9, ms | cores | the busiest thread |
@@ -463,7 +463,7 @@ These are 3 s runs of commit 07b184e on the same machine, with a few builds besi
 
 ## On real networks
 
-What a player gets in `city --side 4` with TLS, on four servers (1df0416). Times are in milliseconds, and the deadline is 250. *Tuned* servers have [two TCP settings](../docs/operations.md#tcp-for-distant-players).
+What a player gets in `city --side 4` with TLS, on four servers (1df0416). Times are in milliseconds, and the deadline is 250. *Tuned* servers have [two TCP settings](../docs/operating/operations.md#tcp-for-distant-players).
 No run gave a wrong answer. A teleport's time is until its last object has come, and the nearest 200 come first.
 
 | round trip | link | MTU | servers | state age: p99, p99.9 | teleport: median, slowest | deadlines |
@@ -493,7 +493,7 @@ a three-member etcd. Each server had a machine of 4 cores, unless it says otherw
 as *stolen*. Many of the misses came with that. Each figure is one run. We also made runs while [hunting bugs](collapse.md), which the journal has.
 
 No run that settled had a `lost`, `two_owners`, `replayed`, `order`, `stream`, `wrong_state` or `diverged`. One that never did, `concert --side 16` with a power loss and
-no limit on a team, reported 31,500 `lost` and 8,587 `diverged`, with 5 million changes still under way. We take that for [the bench's false alarm](../docs/benchmarking.md), which we have
+no limit on a team, reported 31,500 `lost` and 8,587 `diverged`, with 5 million changes still under way. We take that for [the bench's false alarm](../docs/testing/benchmarking.md), which we have
 since produced on purpose, and which went once it waited longer (e22daa5). We can't prove it of that run.
 
 ### Size

@@ -126,7 +126,7 @@ helped nobody. Now the first frame has all that leaves and the nearest 200, whic
 the same step, so a fast link waits no longer. With the default settings that took `leaked` from 7,092 to none, and halved `late`. We rejected holding the far objects back until the next
 step, which is less code, since it would add 20 ms to every teleport. We didn't build it.
 
-**The operator sets the window, and turns off slow start after idle.** [The guide](../docs/operations.md#tcp-for-distant-players) says how. A program can set neither for its own sockets.
+**The operator sets the window, and turns off slow start after idle.** [The guide](../docs/operating/operations.md#tcp-for-distant-players) says how. A program can set neither for its own sockets.
 
 **The server sets no new socket option.** `TCP_THIN_LINEAR_TIMEOUTS`, `TCP_RTO_MIN_US` and `TCP_NOTSENT_LOWAT` gained too little. We measured each through the sysctl that is its default.
 BBR is better with loss and no better without, so it is left to the operator.

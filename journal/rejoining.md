@@ -122,10 +122,10 @@ number of voters too.
 
 ## Limits
 
-Later entries add rules for [a lone voter](bug-l1-old-disk-rolls-world-back.md), for [failure domains](bug-l2-two-votes-in-one-domain.md), and for
-[a restart while another server is dead](bug-h13-restart-while-one-is-dead.md).
+Later entries add rules for [a lone voter](bugs/l1-old-disk-rolls-world-back.md), for [failure domains](bugs/l2-two-votes-in-one-domain.md), and for
+[a restart while another server is dead](bugs/h13-restart-while-one-is-dead.md).
 
-- One lying disk at a time. Two old disks can lose data silently, unless [they meet a copy that has forked from theirs](bug-l19-restored-site-meets-later-server.md); two empty ones stop the region.
+- One lying disk at a time. Two old disks can lose data silently, unless [they meet a copy that has forked from theirs](bugs/l19-restored-site-meets-later-server.md); two empty ones stop the region.
 - If a majority restarts and one of them is empty, any silent server in the cluster keeps the region waiting.
 - If a majority restarts while a member is gone for good, the region waits for an operator.
 - If all of a region's founders die before their first write, the world must be created again.

@@ -3,7 +3,7 @@
 ## The problem
 
 b2a2ed5 served the concert far worse than 50ae1f8 on separate machines, and used a fifth more CPU for the city. We found out late, because no routine compared one version with the last.
-docs/benchmarks.md had grown to 670 lines of runs from many commits and machines, and a reader couldn't tell which figures still held. The bench had two faults of its own: most runs with
+docs/testing/benchmarks.md had grown to 670 lines of runs from many commits and machines, and a reader couldn't tell which figures still held. The bench had two faults of its own: most runs with
 a fault plan were invalid, and slowed time hid a full thread, which was the concert's real trouble.
 
 ## The scoreboard

@@ -58,10 +58,10 @@ It is made in the same way, with `since_5`, and the test replays entries that we
 
 ## Format 6
 
-It is made in the same way again, with `since_6`. It adds [the checksums of handoffs](bug-l20-regions-restored-to-different-moments.md). 78aefb7 recorded 15,792 distinct entries of format 5 in the tests of `region`, and today's code gave the same state for every one. The test keeps 150 of them.
+It is made in the same way again, with `since_6`. It adds [the checksums of handoffs](bugs/l20-regions-restored-to-different-moments.md). 78aefb7 recorded 15,792 distinct entries of format 5 in the tests of `region`, and today's code gave the same state for every one. The test keeps 150 of them.
 
 ## Format 7
 
-It adds a field with `since_7`: [the claims that a home has heard in a census](bug-l23-recovery-hides-different-moments.md). An older entry never fills it, and the one new rule does nothing while it is absent. The test on real processes opens a recovered world that b03d9c58 wrote.
+It adds a field with `since_7`: [the claims that a home has heard in a census](bugs/l23-recovery-hides-different-moments.md). An older entry never fills it, and the one new rule does nothing while it is absent. The test on real processes opens a recovered world that b03d9c58 wrote.
 
-It also adds the absent child for which a visitor was sent back, and [leaves each refusal for such a child to a gateway](bug-w24-refused-for-a-region-that-is-not-needed.md#a-region-refused-a-visitor-by-itself). The test replays 13 entries of format 6, among which are some that the two new rules would treat otherwise.
+It also adds the absent child for which a visitor was sent back, and [leaves each refusal for such a child to a gateway](bugs/w24-refused-for-a-region-that-is-not-needed.md#a-region-refused-a-visitor-by-itself). The test replays 13 entries of format 6, among which are some that the two new rules would treat otherwise.

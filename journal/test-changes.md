@@ -9,7 +9,7 @@ audit, and the tests of the command line, replication and handoff, up to a96b8d7
 
 ## Options
 
-A change **stands** if the test still asks all that is [promised](../docs/guarantees.md). Otherwise it was **too wide**, and was narrowed.
+A change **stands** if the test still asks all that is [promised](../docs/concepts/guarantees.md). Otherwise it was **too wide**, and was narrowed.
 
 ## Choice
 
@@ -30,7 +30,7 @@ A change **stands** if the test still asks all that is [promised](../docs/guaran
 | ff29691 | The waking story's bound is a third of what it was | It passed without its fix | Stricter |
 | 806ac8d | The audit doesn't resend what it saw refused as `UNAVAILABLE` | The resend was accepted | Stands. No client that lost an answer has read it, and the check itself is unchanged |
 | 806ac8d | In a fault, the audit's leave shows only an acknowledged deletion | As in f9bea1c | Stands. Normal time is as strict as before |
-| 48a42df | The audit's client gave its first server 50 ms for the whole greeting | A login through a hung server was late | **Too wide.** The SDKs give 50 ms to open the socket and 300 ms to greet, as `docs/protocol.md` has said since f3528b6. The audit now does the same |
+| 48a42df | The audit's client gave its first server 50 ms for the whole greeting | A login through a hung server was late | **Too wide.** The SDKs give 50 ms to open the socket and 300 ms to greet, as `docs/reference/protocol.md` has said since f3528b6. The audit now does the same |
 | 265fcae | The `lifetime` plan is 30 s shorter | Idle stretches | Stands. The steps are the same and closer together, and the two wipes are still 60 s apart |
 | 753aa71 | Four failing seeds were commented out of the simulator's list | Their fix was taken back | **Against the rule**, though openly. a96b8d7 fixed the system and put them back |
 | 7249096 | A bench stops if a fault falls due before the plan's operations are done | Wipes hit a cluster in mid-restart | Stands. The run fails |
@@ -60,7 +60,7 @@ A change **stands** if the test still asks all that is [promised](../docs/guaran
 | "The audit again fails the drop of an object that has just come into sight" | cbf2eb6 is undone | It had weakened a check that was failing for a real bug | Stands. The story that cbf2eb6 made pass must now fail, in a fault too |
 | "The audit fails any leave without a cause, whatever fails" | The audit's `Flicker` is never excused, nor spared for a session whose avatar was taken over (fab3091). `Dropped` is gone. An update to the version held breaks `Order` | Every drop that `Dropped` failed is a `Flicker`, and so are those that it spared | Stands, and is stricter. All of `Dropped`'s stories in a fault are kept, and each must now fail |
 | "The audit speaks version 2, and checks connections, transfers and false Watches" | The client follows version 2, and a quarter of the viewers ignore transfers. `Protocol`, `FalseWatch` and `Disconnected` are new results. One more viewer sends false Watches, and `BAD_TICKET` is deserved by it alone. Silence is counted straight through a transfer | Version 1 is gone | Stands. No limit, fault or seed changed, and every story is kept. A drain no longer excuses lateness, which is stricter |
-| "The audit lets a rebind repeat the version held" | A rebind whose state has the version held no longer breaks `Order`. Its state must still be exact and visible. An update to the version held, and a rebind to an older one, still fail | [frames.md](../docs/frames.md#layout) says that such a rebind is no event, and the promise `stream` lets a restated set repeat held versions. Version 2 sends them when a view's server has died (seed 2834894191) | Stands. A rebind comes only after `renumber`, which is the mark that `stream` asks for. An altered or older state still fails |
+| "The audit lets a rebind repeat the version held" | A rebind whose state has the version held no longer breaks `Order`. Its state must still be exact and visible. An update to the version held, and a rebind to an older one, still fail | [frames.md](../docs/reference/frames.md#layout) says that such a rebind is no event, and the promise `stream` lets a restated set repeat held versions. Version 2 sends them when a view's server has died (seed 2834894191) | Stands. A rebind comes only after `renumber`, which is the mark that `stream` asks for. An altered or older state still fails |
 | "The audit can have its viewers keep their connections" | With `--keep-connections`, viewers don't reconnect every 20 s or so. It is off by default | With `--links internet`, 1,413 of 1,482 missed deadlines came within 600 ms of the witness's own reconnection or login (seed 1706040658). A reconnection costs a round trip whatever the server does, and those misses hide the others | Stands, since it is off by default. A run that uses it says nothing about reconnections, and must say that it was used |
 | "The TypeScript SDK's tests follow version 2" | The stories with played servers follow the new handshake. That of a redirect to a server that has just failed is now about any dialling of it, and the two of a busy server are one. In the failover on a real cluster, the lines that run the checker became a function, and the yaw wraps at a whole turn | A server now greets first, and never answers a Hello with a Redirect. A longer test shares the walkers and the checker | Stands. The failover's walkers, steps, timing and assertions are the same |
 | "Port the logic crates' tests to sessions and views" | See [the list below](#the-tests-that-changed-with-protocol-version-2) | The mechanisms that they tested were replaced | Stands. See [below](#the-tests-that-changed-with-protocol-version-2) |
@@ -225,7 +225,7 @@ With layers, the checker's rules gained cases that apply only to histories that 
 - After a forced recovery, an object that was ever on a private layer may leave at any time, one that was ever under control may end at a later version than its last change made,
   and a leave is judged by the coarsest threshold that the viewer ever asked for.
 
-**Second reader: the attacks and the first two cases stand, and the third was too wide.** The first two follow from [layers.md](../docs/layers.md), and an end of control is still tied to its holder's absence.
+**Second reader: the attacks and the first two cases stand, and the third was too wide.** The first two follow from [layers.md](../docs/building/layers.md), and an end of control is still tied to its holder's absence.
 In the third, a layer that had long been set back excused every later leave, and so did a threshold that had yet to be asked for. An object that had ever been under control could end in any later state, at any place.
 Now a layer or a threshold counts only until an acknowledged change after the last recovery has replaced it, and the end of control may add one version and move nothing. Two new stories fail the old rules.
 `simulate 1000000500000 --count 1000` and `1000000600000 --count 1000` pass with that.
@@ -241,7 +241,7 @@ named a parent, or for an avatar that did. Such an object may also end deleted o
 | test | what changed | second reader's verdict |
 | --- | --- | --- |
 | `overload_degrades_in_order_and_recovers_within_two_seconds` | Steps of 300 ms lead to push-back, where steps of 150 ms did in the end | Stands. It asks for the same seven levels in the same order, and recovers in the same 2 s from a worse load. A new test has a backlog go through them too |
-| `logins_are_refused_only_while_rationing_is_not_enough` | Four steps of 150 ms refuse no login, where ten did not | Stands, as it follows [the documented levels](../docs/operations.md#crowds-and-overload). It does ask less: logins are refused after fewer slow steps than before. Such steps miss the deadlines anyway |
+| `logins_are_refused_only_while_rationing_is_not_enough` | Four steps of 150 ms refuse no login, where ten did not | Stands, as it follows [the documented levels](../docs/operating/sizing.md#crowds-and-overload). It does ask less: logins are refused after fewer slow steps than before. Such steps miss the deadlines anyway |
 | `very_slow_steps_count_in_full` | It asked for `RefusingLogins`, and then for that *or worse* | **Too wide.** It now names the exact levels again. They show that steps of 700 ms go straight to push-back, so that all three remedies begin at once. None comes before a milder one |
 
 ## The audit uses every feature
@@ -393,7 +393,7 @@ A fingerprint leaves out a viewer's settings. So when unanswered changes left se
 | --- | --- | --- |
 | 3618, 11209 | After a forced recovery, any accepted update left an object behind | A grant may be made to an id that has none |
 | 4468, 103033 | A grant that was an id's first answered change had made its first version | An unanswered login may have come before it in the same entry. The object is then counted as untraced |
-| 3083, 3965 | A login that names no layer is never refused for what the avatar carries | A camera can't stay a camera, so it is refused. `docs/attachments.md` now says so |
+| 3083, 3965 | A login that names no layer is never refused for what the avatar carries | A camera can't stay a camera, so it is refused. `docs/building/attachments.md` now says so |
 | 111590, 103158 | A player sees the layers of its avatar, though its own login was refused | A session that has no accepted login before a change may see nothing |
 | 123928, 114502 | A change that follows a login never meets the absence before that login | It may, if an earlier session's avatar was there just before. The view then answers from that one |
 | 11773 | A session that had lost its avatar was closed before the run's end | A region forgets a session during a long stop, and the server then gives it 10 s to log in. The simulator waits for that, as after a forced recovery |
@@ -683,21 +683,21 @@ Two people who wrote none of these changes read every change to an existing test
 
 | change | verdict |
 | --- | --- |
-| [The test of known failures](bug-t1-failing-seeds-were-swapped.md) | Stricter. It runs every seed, and fails when a listed one passes or fails in another way. At the reader's request it gained 641 seeds of an earlier list, and no line may excuse `refused`. A line can still excuse an event that never came, since the checker counts that as `late`. One does. |
-| `12 --overload` has a line in that list | **Weaker.** A later reader accepted it only as an expected failure while D3 is open. The seed passed at d486b28. [The entry](bug-t1-failing-seeds-were-swapped.md) has the figures. Other seeds of the list now miss in other ways than they did. |
-| [Objects that can't be traced](bug-t2-checker-overlooks-a-lost-object.md), and [the narrower excuses](bug-t3-excuses-too-wide.md) | Stricter. The new check of `UNAVAILABLE` was later given 1 s of slack for every arrival, which is more than its reason needs. |
+| [The test of known failures](bugs/t1-failing-seeds-were-swapped.md) | Stricter. It runs every seed, and fails when a listed one passes or fails in another way. At the reader's request it gained 641 seeds of an earlier list, and no line may excuse `refused`. A line can still excuse an event that never came, since the checker counts that as `late`. One does. |
+| `12 --overload` has a line in that list | **Weaker.** A later reader accepted it only as an expected failure while D3 is open. The seed passed at d486b28. [The entry](bugs/t1-failing-seeds-were-swapped.md) has the figures. Other seeds of the list now miss in other ways than they did. |
+| [Objects that can't be traced](bugs/t2-checker-overlooks-a-lost-object.md), and [the narrower excuses](bugs/t3-excuses-too-wide.md) | Stricter. The new check of `UNAVAILABLE` was later given 1 s of slack for every arrival, which is more than its reason needs. |
 | `cli/tests/bench.rs` | Stricter, by the exit status, two more promises, and false refusals. |
-| A refused stranger leaves nothing behind (`control_model.rs`) | Weaker, as [W5's fix](bug-w5-refused-term-is-made-later.md) requires: a receipt may stay until the retry limit. It had guarded against a real attack, which now has tests of its own. |
-| Two tests of rights | They expect a guest to be [left behind](bug-s6-stowaway.md) and not a refusal, and still assert that nothing is hidden or revealed. |
+| A refused stranger leaves nothing behind (`control_model.rs`) | Weaker, as [W5's fix](bugs/w5-refused-term-is-made-later.md) requires: a receipt may stay until the retry limit. It had guarded against a real attack, which now has tests of its own. |
+| Two tests of rights | They expect a guest to be [left behind](bugs/s6-stowaway.md) and not a refusal, and still assert that nothing is hidden or revealed. |
 | The checker accepts a rider that is left behind | New, and wider than the rule. It doesn't ask whether another player made the change. |
 | The checker's hearing, and its dating of orphans | Right by the protocol, and stricter for a subscriber's own camera. One event is newly not owed, that of a layer which the viewer has lost. |
 | The simulator believes `SUPERSEDED` after any unanswered login of an earlier session, and not only its first | Right, since any can take the avatar over. `7043088 --hostile` showed it. |
-| The new story of a deleted parent, in `drafts.rs`, was scripted again after it failed | The first script was wrong: its cart never left the stopped region, and so was never deleted. The reader ran both, and the new one fails without [W3's fix](bug-w3-deleted-parent-stays.md). |
+| The new story of a deleted parent, in `drafts.rs`, was scripted again after it failed | The first script was wrong: its cart never left the stopped region, and so was never deleted. The reader ran both, and the new one fails without [W3's fix](bugs/w3-deleted-parent-stays.md). |
 | `feed/tests/handover.rs` | As strict. Its region now really has the lineage that its owner claims. |
 | The gateway's tests of a stopped region | As strict. They allow a doubtful parent's search, and still allow nothing of the child. |
 | The tests of a client's patience, a forged transfer and a replayed Watch | They follow the new behaviour, and assert as much or more. |
 | Replication's cluster, ledger and faults | As strict, with the same seeds, waits and limits. The two model checks have no domains and no lone voter's restart, so they don't cover the new rules. |
-| Replication's new stories and wider faults | Two waits before a restart rose to 4 s, since a silent voter is now dropped after 3 s. The wider faults may end with one more order to recover, which is [H19](bug-h19-power-cut-during-forced-recovery.md). |
+| Replication's new stories and wider faults | Two waits before a restart rose to 4 s, since a silent voter is now dropped after 3 s. The wider faults may end with one more order to recover, which is [H19](bugs/h19-power-cut-during-forced-recovery.md). |
 | The new test of a hung fsync | It was loosened once. After the disk wakes it waits for `/health`, and no longer for a settled cluster. It still checks that nothing is lost. |
 | The tests of upgrades, recovery, the directory, the regions and the audit's short run | As strict or stricter. |
 
@@ -707,16 +707,16 @@ One person who wrote none of these changes read every hunk that removes a line f
 
 | change | verdict |
 | --- | --- |
-| [The narrower excuses](bug-t3-excuses-too-wide.md): lost events, `UNAVAILABLE`, `SUPERSEDED`, riders that are left behind, revocations, and runs with a forced recovery | Stricter, or new. This ends three of the weaknesses in the table above. |
-| The simulated operator no longer forces a recovery over running servers that are cut off | **It plays less.** It follows [the real command's new rule](bug-w13-flicker-in-a-forced-recovery.md), which has tests of its own. Accepted. |
-| A version that was stuck in a stopped region may count from an earlier time ([H9](bug-h9-bus-frozen-by-stopped-region.md)) | **Weaker in a narrow case.** Two readers accepted it. It covers more versions than its reason needs, but neither could make it hide a wrong answer. |
-| The expected failures of [L15](bug-l15-the-wrong-history-stands.md) demanded that the right side win. They now demand that all halt | They follow a new rule, since no server can know which side is right. Less availability is asked, and no less safety. |
-| The expected failure of [D4](bug-d4-reconnection-keeps-deleted-objects.md) now resumes with a bookmark | **It asks something else.** Every client has one, but without it the wait remains, as the entry says. |
-| [Tests that a slow machine could fail](bug-t5-tests-that-can-fail-by-chance.md) | Two were weaker in one point each, and were mended at the reader's request. Now as strict. |
+| [The narrower excuses](bugs/t3-excuses-too-wide.md): lost events, `UNAVAILABLE`, `SUPERSEDED`, riders that are left behind, revocations, and runs with a forced recovery | Stricter, or new. This ends three of the weaknesses in the table above. |
+| The simulated operator no longer forces a recovery over running servers that are cut off | **It plays less.** It follows [the real command's new rule](bugs/w13-flicker-in-a-forced-recovery.md), which has tests of its own. Accepted. |
+| A version that was stuck in a stopped region may count from an earlier time ([H9](bugs/h9-bus-frozen-by-stopped-region.md)) | **Weaker in a narrow case.** Two readers accepted it. It covers more versions than its reason needs, but neither could make it hide a wrong answer. |
+| The expected failures of [L15](bugs/l15-the-wrong-history-stands.md) demanded that the right side win. They now demand that all halt | They follow a new rule, since no server can know which side is right. Less availability is asked, and no less safety. |
+| The expected failure of [D4](bugs/d4-reconnection-keeps-deleted-objects.md) now resumes with a bookmark | **It asks something else.** Every client has one, but without it the wait remains, as the entry says. |
+| [Tests that a slow machine could fail](bugs/t5-tests-that-can-fail-by-chance.md) | Two were weaker in one point each, and were mended at the reader's request. Now as strict. |
 | The audit's new recoveries | As strict. `WRONG_VERSION` is excused only where a recovery may have made versions leap, which no earlier run had. |
 | The tests of views, attachments, D9, D11 and H19 | As strict or stricter. |
 | A cheat's round in the bench is given up if a change is `UNAVAILABLE` | **Weaker in one point.** A leak that showed only as an occasional `UNAVAILABLE` would be missed. A constant one still fails the bench. |
-| Six seeds that passed at b494d73 have lines in the list of known failures, and ten lines have gone | **Weaker for those six.** The reader confirmed that each had passed, but didn't check the bugs that they are tied to. `30 --overload` is one of the first seeds, which all had to pass. Two are [D13](bug-d13-parent-outlasts-child-by-a-frame.md), which came with the fix of W9. [The entry](bug-t1-failing-seeds-were-swapped.md) has the other three. |
+| Six seeds that passed at b494d73 have lines in the list of known failures, and ten lines have gone | **Weaker for those six.** The reader confirmed that each had passed, but didn't check the bugs that they are tied to. `30 --overload` is one of the first seeds, which all had to pass. Two are [D13](bugs/d13-parent-outlasts-child-by-a-frame.md), which came with the fix of W9. [The entry](bugs/t1-failing-seeds-were-swapped.md) has the other three. |
 
 ## The corrections after 78aefb7
 
@@ -742,17 +742,17 @@ Two people who wrote none of these changes read every hunk that removes a line f
 | The regions' models confirm handoffs with tallies | As strict, and they now fail if regions are falsely at odds. The recovery model counts two tallies of one number as the same. |
 | The lists of hostile seeds | They only gained. |
 | The list of known failures lost seven lines, and gained none | Stricter, since those seeds must now pass. |
-| The test of a recovery from a test of a backup waits for the live servers' sightings, and not their reports | It has the same assertions, and follows [the new fix](bug-l22-recovery-from-a-test-of-a-backup.md). Read as it was merged. |
-| The test of [W20](bug-w20-child-overtakes-its-parent.md) no longer demands that the child is made an orphan | That was the mechanism of the first fix, which caused a flicker of its own. All that it asserts of what is shown stays. Accepted. |
+| The test of a recovery from a test of a backup waits for the live servers' sightings, and not their reports | It has the same assertions, and follows [the new fix](bugs/l22-recovery-from-a-test-of-a-backup.md). Read as it was merged. |
+| The test of [W20](bugs/w20-child-overtakes-its-parent.md) no longer demands that the child is made an orphan | That was the mechanism of the first fix, which caused a flicker of its own. All that it asserts of what is shown stays. Accepted. |
 
 ## Frames that are read together
 
-The checker now counts frames with the same time as a microsecond apart ([D17](bug-d17-ancestors-outlast-their-child-by-a-frame.md)). That removes a false alarm, and lets it see a parent that is left without its child between two such frames.
+The checker now counts frames with the same time as a microsecond apart ([D17](bugs/d17-ancestors-outlast-their-child-by-a-frame.md)). That removes a false alarm, and lets it see a parent that is left without its child between two such frames.
 A second reader found it stricter: it judges more sets, and no frame counts as earlier than it came.
 
 ## The search for an object
 
-[Surveys](bug-d14-search-for-an-object-is-slow.md) have replaced the tour of all regions.
+[Surveys](bugs/d14-search-for-an-object-is-slow.md) have replaced the tour of all regions.
 
 | change | why | verdict |
 | --- | --- | --- |
@@ -763,7 +763,7 @@ A second reader found it stricter: it judges more sets, and no frame counts as e
 
 ## The word of an excursion
 
-The simulator complains if a change is refused as `UNAVAILABLE` and needed no stopped region. A vehicle's deletion also needs its absent children. Two seeds of [W24](bug-w24-refused-for-a-region-that-is-not-needed.md#two-seeds-were-the-simulators-mistake) showed that rule to be wrong.
+The simulator complains if a change is refused as `UNAVAILABLE` and needed no stopped region. A vehicle's deletion also needs its absent children. Two seeds of [W24](bugs/w24-refused-for-a-region-that-is-not-needed.md#two-seeds-were-the-simulators-mistake) showed that rule to be wrong.
 
 | change | why | verdict |
 | --- | --- | --- |
@@ -772,7 +772,7 @@ The simulator complains if a change is refused as `UNAVAILABLE` and needed no st
 | Only the child's own regions and home count. Those that it had passed through and the old parent's home counted too | The gateway now looks for the child itself. This is stricter | Stricter |
 | The region's tests check which child is overdue | They checked only that one was | Stricter |
 | The region's test that a visitor is refused after 7 s demands that it never is, unless its gateway vetoes it. Two tests that expected a deletion to be put off after the first 3 s expect the child to be named | The gateway decides now. The stories of `lost_words.rs` demand the refusal within a second if it is due, and none otherwise. The old rules are tested on recorded entries | Stricter against false refusals. That a due refusal comes is now held by the stories. Accepted |
-| The expected failures of those two seeds, and of [D15](bug-d15-claim-waits-for-a-moving-connection.md), are plain tests | They pass | Stricter |
+| The expected failures of those two seeds, and of [D15](bugs/d15-claim-waits-for-a-moving-connection.md), are plain tests | They pass | Stricter |
 
 ## The checker's searches
 
@@ -804,12 +804,12 @@ In `400040975 --hostile --links internet`, the simulator complained of a right r
 
 | change | why | verdict |
 | --- | --- | --- |
-| `the_copies_come_back_once_the_disk_is_well_and_not_before` expects the votes back 25 to 30 s after the disk is well, and not 30 to 35 s | [The copies now come back 5 s before the rest of the server's work](bug-h22-crawling-disk-counts-as-a-copy.md) | As strict. The window is as narrow, and follows the new rule. The copies must still stay away for as long as the disk is slow |
+| `the_copies_come_back_once_the_disk_is_well_and_not_before` expects the votes back 25 to 30 s after the disk is well, and not 30 to 35 s | [The copies now come back 5 s before the rest of the server's work](bugs/h22-crawling-disk-counts-as-a-copy.md) | As strict. The window is as narrow, and follows the new rule. The copies must still stay away for as long as the disk is slow |
 
 ## The known failures since b03d9c58
 
 | change | verdict |
 | --- | --- |
 | `9244227 --hostile`, `2000022004760 --links internet` and `217 --overload` passed at b03d9c58, and now have lines | **Weaker for those three.** Each only misses deadlines, had been late before, and is tied to an open bug. The reader didn't trace them again, so can't rule out that a fix made them likelier. |
-| Eleven seeds that are new to the lists have lines, and ten more must pass | Stricter, since none was run before. Three of the eleven are tied to their bugs [only by their look](bug-t1-failing-seeds-were-swapped.md#later-seeds). Two of those follow slow disks, and it isn't known whether the fix of H22 has a share in them. |
+| Eleven seeds that are new to the lists have lines, and ten more must pass | Stricter, since none was run before. Three of the eleven are tied to their bugs [only by their look](bugs/t1-failing-seeds-were-swapped.md#later-seeds). Two of those follow slow disks, and it isn't known whether the fix of H22 has a share in them. |
 | `30 --overload` has lost its line | Stricter, since it must now pass. |

@@ -45,7 +45,7 @@ in memory, on twelve cores that builds were using too.
 
 In the run with 3.6 s, all was well from 2.3 s on, but for one check of one viewer. It had teleported, and ignored its
 Redirect. We infer that this was because that server had been slow to open a socket 1.8 s earlier: the audit's client
-counts that as a failure, and the SDKs don't. [The advice](../docs/protocol.md#finding-a-server) now says which is meant.
+counts that as a failure, and the SDKs don't. [The advice](../docs/reference/protocol.md#finding-a-server) now says which is meant.
 
 **What the haste costs a large crowd is not known.** We tried `bench concert --fans 3000 --servers 6 --faults pause
 --seconds 24 --seed 771` without it (0a3d24a) and with it (6fdfaf7), but builds took most of the cores. Both runs were

@@ -1,4 +1,4 @@
-// The run's record, in the format of docs/history.md, so that `meridian check` can judge it.
+// The run's record, in the format of docs/testing/history.md, so that `meridian check` can judge it.
 
 import { closeSync, openSync, writeFileSync, writeSync } from "node:fs";
 import { crc32 } from "node:zlib";

@@ -1,4 +1,4 @@
-// A bot script (docs/scripts.md), and the changes that it asks for.
+// A bot script (docs/testing/scripts.md), and the changes that it asks for.
 
 import { readFileSync } from "node:fs";
 

@@ -1,4 +1,4 @@
-//! Who a client is, and what it may do. `docs/security.md` says the same for operators.
+//! Who a client is, and what it may do. `docs/operating/security.md` says the same for operators.
 //!
 //! A player's token names its avatar and a range of ids that are its own. So ownership needs no
 //! lookup: any server can judge a change from the token alone, all judge it alike, and a refusal

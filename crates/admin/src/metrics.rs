@@ -1,4 +1,4 @@
-//! One examination, in Prometheus's words. docs/monitoring.md says what to make of each.
+//! One examination, in Prometheus's words. docs/operating/monitoring.md says what to make of each.
 
 use std::fmt;
 

@@ -1,4 +1,4 @@
-//! Backs up and restores a live world, as an ordinary client. `docs/operations.md` has the format.
+//! Backs up and restores a live world, as an ordinary client. `docs/operating/operations.md` has the format.
 
 mod export;
 mod file;

@@ -1,4 +1,4 @@
-//! A client of a Meridian cluster. `docs/sdk.md` is the guide.
+//! A client of a Meridian cluster. `docs/building/sdk.md` is the guide.
 //!
 //! [`Session`] is all of a client's logic, with no sockets, clock or threads: it changes server,
 //! reconnects, and retries so that each change takes effect once. Most programs want [`Client`],

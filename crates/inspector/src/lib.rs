@@ -1,4 +1,4 @@
-//! The live inspector: its page, and what one server tells it. `docs/inspector.md` is the guide.
+//! The live inspector: its page, and what one server tells it. `docs/building/inspector.md` is the guide.
 //!
 //! A server speaks only of itself. The page asks every server and puts the answers together, so it
 //! goes on when the one that it came from dies, and no server does anything while nobody looks.

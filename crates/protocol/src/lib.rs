@@ -1,4 +1,4 @@
-//! What crosses the wire between a client and a server. `docs/protocol.md` is the specification.
+//! What crosses the wire between a client and a server. `docs/reference/protocol.md` is the specification.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 

@@ -1,5 +1,5 @@
 //! A server's short record of where its time went: its slow steps, and when its last steps and
-//! commits happened. docs/monitoring.md describes it as the admin port gives it.
+//! commits happened. docs/operating/monitoring.md describes it as the admin port gives it.
 //!
 //! The record names no object and no client, so it costs the same however many there are, and is the
 //! same for all of them. Whoever knows when a change was sent can follow it through the records of

@@ -1,7 +1,7 @@
 //! Where an attached object is in the world.
 //!
 //! This is all integer arithmetic, so that servers, SDKs and checkers agree to the millimetre.
-//! `docs/attachments.md` specifies it. No intermediate value exceeds 2^53, so JavaScript can follow.
+//! `docs/building/attachments.md` specifies it. No intermediate value exceeds 2^53, so JavaScript can follow.
 
 use std::{array, f64::consts::TAU, sync::LazyLock};
 

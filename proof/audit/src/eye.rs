@@ -1,4 +1,4 @@
-//! What a viewer may see: the rule, with the settings of `docs/layers.md`.
+//! What a viewer may see: the rule, with the settings of `docs/building/layers.md`.
 
 use std::collections::BTreeSet;
 

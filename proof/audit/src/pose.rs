@@ -1,4 +1,4 @@
-//! The arithmetic of `docs/attachments.md`.
+//! The arithmetic of `docs/building/attachments.md`.
 
 use std::array::from_fn;
 use std::f64::consts::TAU;

@@ -1,4 +1,4 @@
-//! A viewer's set, as the frames of `docs/frames.md` make it.
+//! A viewer's set, as the frames of `docs/reference/frames.md` make it.
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::{Buf, Bytes};

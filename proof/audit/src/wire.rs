@@ -1,4 +1,4 @@
-//! The messages of `docs/protocol.md`.
+//! The messages of `docs/reference/protocol.md`.
 
 use bytes::Bytes;
 use prost::{DecodeError, Message};

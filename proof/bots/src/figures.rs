@@ -41,7 +41,7 @@ pub(crate) struct Observed {
     pub fault_costs: Option<FaultCosts>,
 }
 
-/// A run's figures. docs/benchmarking.md defines each; rates are means over the timed part.
+/// A run's figures. docs/testing/benchmarking.md defines each; rates are means over the timed part.
 #[derive(Clone, Debug, Serialize)]
 #[allow(missing_docs, reason = "the names are the keys of the JSON, which has its own document")]
 pub struct Figures {

@@ -1,4 +1,4 @@
-//! Bots that play a script against a cluster over real sockets. docs/benchmarking.md is the guide.
+//! Bots that play a script against a cluster over real sockets. docs/testing/benchmarking.md is the guide.
 //!
 //! A [`Bench`] is one run. Its conductor deals the script out to worker processes, on this machine
 //! or on others, and injects the faults. Each worker plays its share and records a part of the

@@ -1,4 +1,4 @@
-//! The checker's own copy of the arithmetic in docs/attachments.md. It calls none of the servers'.
+//! The checker's own copy of the arithmetic in docs/building/attachments.md. It calls none of the servers'.
 
 use std::{f64::consts::PI, sync::LazyLock};
 

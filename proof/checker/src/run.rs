@@ -45,7 +45,7 @@ pub struct Run {
     pub splits: Vec<(Moment, Moment)>,
 }
 
-/// The operator's caps on players, as docs/security.md describes them. By default there are none.
+/// The operator's caps on players, as docs/operating/security.md describes them. By default there are none.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 #[allow(missing_docs, reason = "they are named as the servers' flags are")]

@@ -1,4 +1,4 @@
-//! What a track does besides moving. docs/scripts.md describes each action.
+//! What a track does besides moving. docs/testing/scripts.md describes each action.
 
 use std::fmt;
 

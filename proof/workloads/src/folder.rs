@@ -1,4 +1,4 @@
-//! A script as a folder of two or three files. docs/scripts.md gives the format.
+//! A script as a folder of two or three files. docs/testing/scripts.md gives the format.
 
 mod actions;
 #[cfg(test)]

@@ -1,7 +1,7 @@
 //! Scripts: what every avatar and object does during a run.
 //!
-//! A [`Script`] is read from a folder (docs/scripts.md) or generated from a [`Recipe`]
-//! (docs/workloads.md), and a [`Schedule`] turns it into changes in order of time. Nothing here
+//! A [`Script`] is read from a folder (docs/testing/scripts.md) or generated from a [`Recipe`]
+//! (docs/testing/workloads.md), and a [`Schedule`] turns it into changes in order of time. Nothing here
 //! knows how a change reaches a server.
 
 mod actions;

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::folder::number;
 
-/// One such action. docs/scripts.md describes each.
+/// One such action. docs/testing/scripts.md describes each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Right {
     /// Puts the object on a layer. An avatar that spawns on [`Layer::CAMERA`] is a camera.

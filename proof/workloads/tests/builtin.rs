@@ -1,4 +1,4 @@
-//! The built-in workloads are legal, repeatable, and as heavy as docs/workloads.md says.
+//! The built-in workloads are legal, repeatable, and as heavy as docs/testing/workloads.md says.
 
 use clap::ValueEnum;
 use meridian_workloads::{Kind, Recipe, Schedule, Script, Statistics, Step, Workload};

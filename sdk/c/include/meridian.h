@@ -1,4 +1,4 @@
-// The Meridian client for game engines (Apache-2.0). docs/c.md is the guide.
+// The Meridian client for game engines (Apache-2.0). docs/building/c.md is the guide.
 // Generated from sdk/c/src by `UPDATE_BINDINGS=1 cargo test -p meridian-c`. Don't edit it.
 //
 // - No function waits for the network or calls you back. Call meridian_poll from the game's loop.
@@ -25,7 +25,7 @@
 // The layer of a camera, which is a viewer that nobody sees.
 #define MERIDIAN_CAMERA_LAYER 4294967295
 
-// How a call, a request or a session ended. Codes under 100 are the refusals of docs/protocol.md,
+// How a call, a request or a session ended. Codes under 100 are the refusals of docs/reference/protocol.md,
 // and those from 100 to 199 are 100 more than its reasons for closing.
 enum MeridianStatus
 #if defined(__cplusplus) || __STDC_VERSION__ >= 202311L
@@ -315,7 +315,7 @@ typedef struct MeridianArea {
   uint32_t max_y;
 } MeridianArea;
 
-// One request to alter one object. docs/protocol.md says which members go with which verb.
+// One request to alter one object. docs/reference/protocol.md says which members go with which verb.
 typedef struct MeridianChange {
   // A `MeridianVerb`.
   uint32_t verb;

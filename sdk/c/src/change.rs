@@ -86,7 +86,7 @@ pub struct Property {
     pub value: Bytes,
 }
 
-/// One request to alter one object. docs/protocol.md says which members go with which verb.
+/// One request to alter one object. docs/reference/protocol.md says which members go with which verb.
 #[repr(C)]
 pub struct Change {
     /// A `MeridianVerb`.

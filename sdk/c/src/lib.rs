@@ -1,4 +1,4 @@
-//! The C library for game engines. `docs/c.md` is the guide, and `include/meridian.h` is generated
+//! The C library for game engines. `docs/building/c.md` is the guide, and `include/meridian.h` is generated
 //! from this crate, as are the C# package's declarations.
 //!
 //! Each client has a thread that runs the Rust SDK, so a session outlives a loading screen. The

@@ -4,7 +4,7 @@ use std::ffi::CStr;
 
 use meridian_client::{CloseReason, Error, Refusal};
 
-/// How a call, a request or a session ended. Codes under 100 are the refusals of docs/protocol.md,
+/// How a call, a request or a session ended. Codes under 100 are the refusals of docs/reference/protocol.md,
 /// and those from 100 to 199 are 100 more than its reasons for closing.
 #[repr(u32)]
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

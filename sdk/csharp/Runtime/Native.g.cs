@@ -176,7 +176,7 @@ namespace Meridian
     }
 
     /// <summary>
-    ///  One request to alter one object. docs/protocol.md says which members go with which verb.
+    ///  One request to alter one object. docs/reference/protocol.md says which members go with which verb.
     /// </summary>
     [StructLayout(LayoutKind.Sequential)]
     internal unsafe partial struct NativeChange
@@ -657,7 +657,7 @@ namespace Meridian
     }
 
     /// <summary>
-    ///  How a call, a request or a session ended. Codes under 100 are the refusals of docs/protocol.md,
+    ///  How a call, a request or a session ended. Codes under 100 are the refusals of docs/reference/protocol.md,
     ///  and those from 100 to 199 are 100 more than its reasons for closing.
     /// </summary>
     public enum Status : uint

@@ -1,4 +1,4 @@
-// Area subscriptions. docs/protocol.md has their rules.
+// Area subscriptions. docs/reference/protocol.md has their rules.
 
 import type { Reader } from "./reader.js";
 import type { Place, World } from "./world.js";

@@ -1,4 +1,4 @@
-// Applies frames to the objects that a client holds. docs/frames.md is the layout.
+// Applies frames to the objects that a client holds. docs/reference/frames.md is the layout.
 
 import { MalformedError } from "./errors.js";
 import { applied, type Data, readData, readProperties } from "./extras.js";

@@ -1,4 +1,4 @@
-// Where an attached object is in the world. docs/attachments.md specifies this arithmetic, which
+// Where an attached object is in the world. docs/building/attachments.md specifies this arithmetic, which
 // never exceeds 2^53, so that it agrees with the servers' to the millimetre.
 
 import { MAX_HEIGHT_MM, type Place, type Pose, type Rotation, type World } from "./world.js";

@@ -1,4 +1,4 @@
-// Runs the examples of docs/sdk.md, against what would be published.
+// Runs the examples of docs/building/sdk.md, against what would be published.
 
 import assert from "node:assert/strict";
 import { execFile, execSync } from "node:child_process";
@@ -19,7 +19,7 @@ const shell = (command: string) => execSync(command, { cwd: SDK, encoding: "utf8
 
 test("the guide shows the examples that are run here", () => {
   for (const example of ["examples/stroll.mjs", "examples/walk.html"]) {
-    assert.ok(readText("docs/sdk.md").includes(read(example)), `copy ${example} into docs/sdk.md`);
+    assert.ok(readText("docs/building/sdk.md").includes(read(example)), `copy ${example} into docs/building/sdk.md`);
   }
   assert.ok(read("examples/walk.html").split("\n").length < 40);
 });

@@ -24,8 +24,8 @@ fn the_examples_in_the_guides_run() {
         let server = stage.server();
         assert_eq!(stage.pass(program.arg(server)), STROLL);
     }
-    assert_shown("c/examples/stroll.c", "../docs/c.md");
-    assert_shown("csharp/Samples~/Stroll/Stroll.cs", "../docs/csharp.md");
+    assert_shown("c/examples/stroll.c", "../docs/building/c.md");
+    assert_shown("csharp/Samples~/Stroll/Stroll.cs", "../docs/building/csharp.md");
 }
 
 #[test]

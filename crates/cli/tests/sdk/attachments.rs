@@ -21,7 +21,10 @@ fn at(offset: Offset, size_mm: u32) -> Pose {
 #[tokio::test]
 async fn the_ride_in_the_guide_runs() {
     let example = include_str!("../../../client/examples/ride.rs");
-    assert!(include_str!("../../../../docs/attachments.md").contains(example), "copy it there");
+    assert!(
+        include_str!("../../../../docs/building/attachments.md").contains(example),
+        "copy it there"
+    );
     let town = Town::start(3);
     soon(ride::ride(&town.cluster.urls()[0])).await.unwrap();
 }

@@ -16,7 +16,10 @@ mod town;
 #[tokio::test]
 async fn the_example_in_the_guide_runs() {
     let example = include_str!("../../../client/examples/stroll.rs");
-    assert!(include_str!("../../../../docs/sdk.md").contains(example), "copy it into docs/sdk.md");
+    assert!(
+        include_str!("../../../../docs/building/sdk.md").contains(example),
+        "copy it into docs/building/sdk.md"
+    );
     let town = town::Town::start(1);
     town::soon(stroll::stroll(&town.cluster.urls()[0])).await.unwrap();
 }

@@ -1,4 +1,4 @@
-//! The packed frame that tells a viewer how its set has changed. `docs/frames.md` is the layout.
+//! The packed frame that tells a viewer how its set has changed. `docs/reference/frames.md` is the layout.
 //!
 //! A server builds frames with a [`Writer`] and shared [`Record`]s. A client applies them to a
 //! [`Set`], or to a [`Skimmer`] if it only needs to know which objects it holds.

@@ -51,7 +51,7 @@ fn the_documented_example_is_what_is_written() {
     {
         let hex: Vec<_> = frame.bytes().iter().map(|byte| format!("{byte:02x}")).collect();
         let hex = hex.join(" ");
-        assert!(include_str!("../../../../docs/frames.md").contains(&hex), "{hex}");
+        assert!(include_str!("../../../../docs/reference/frames.md").contains(&hex), "{hex}");
     }
 }
 

@@ -1,4 +1,4 @@
-//! Each thing that `docs/security.md` forbids a client, tried and refused.
+//! Each thing that `docs/operating/security.md` forbids a client, tried and refused.
 
 use std::{
     hash::BuildHasher,

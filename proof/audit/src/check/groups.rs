@@ -1,4 +1,4 @@
-//! What a service's changes did to its groups, by `docs/attachments.md`.
+//! What a service's changes did to its groups, by `docs/building/attachments.md`.
 //!
 //! Changes to different objects have no order. But the workload's builders share no object, and wait
 //! for their answers around each change that depends on another object. So each can be replayed alone.

@@ -10,7 +10,7 @@ use crate::record::{Fault, MS, Record, SECOND};
 const EXCUSED_US: u64 = 5 * SECOND;
 const EXAMPLES: usize = 6;
 
-/// The promises, as `docs/audit.md` explains them.
+/// The promises, as `docs/testing/audit.md` explains them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Promise {
     Lost,

@@ -17,7 +17,7 @@ const READ_BYTES: usize = 16 << 10;
 /// With this many reads on their way, the next waits, as it would for TCP's window.
 const READS_IN_FLIGHT: usize = 1024;
 
-/// The round trips of the viewers, as `docs/benchmarking.md` defines them.
+/// The round trips of the viewers, as `docs/testing/benchmarking.md` defines them.
 #[derive(Clone, Copy, Debug)]
 pub enum Links {
     /// The same for everyone, in milliseconds. `local` is 0.

@@ -73,7 +73,7 @@ impl Access {
         Ok(Self { token_key: Some(hmac::Key::new(hmac::HMAC_SHA256, secret.trim_ascii())), ..self })
     }
 
-    /// Takes a player's token, as `docs/security.md` describes it. Without a key it stays a service.
+    /// Takes a player's token, as `docs/operating/security.md` describes it. Without a key it stays a service.
     pub(crate) fn become_player(&mut self, world: &str, avatar: u64, layers: &[u32]) {
         let Some(key) = &self.token_key else { return };
         let expiry_s = now_us() / SECOND + 86_400;

@@ -1,4 +1,4 @@
-//! A client that follows `docs/protocol.md`, and records all that it sends and receives.
+//! A client that follows `docs/reference/protocol.md`, and records all that it sends and receives.
 
 mod changes;
 mod distance;

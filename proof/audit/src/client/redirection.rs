@@ -1,4 +1,4 @@
-//! Following one Redirect, as "Moving the connection" in `docs/protocol.md` describes it.
+//! Following one Redirect, as "Moving the connection" in `docs/reference/protocol.md` describes it.
 
 use bytes::Bytes;
 use tokio::task::JoinSet;

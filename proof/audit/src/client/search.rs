@@ -1,4 +1,4 @@
-//! Dialling, as "Finding a server" in `docs/protocol.md` describes it.
+//! Dialling, as "Finding a server" in `docs/reference/protocol.md` describes it.
 
 use foldhash::HashMap;
 use rand::seq::IndexedRandom;

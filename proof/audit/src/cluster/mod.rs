@@ -1,4 +1,4 @@
-//! A cluster on this machine, started by the commands of `docs/operations.md`.
+//! A cluster on this machine, started by the commands of `docs/operating/operations.md`.
 
 mod disk;
 mod faults;

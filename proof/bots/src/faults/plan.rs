@@ -1,4 +1,4 @@
-//! Fault plans, as files. docs/benchmarking.md gives the format.
+//! Fault plans, as files. docs/testing/benchmarking.md gives the format.
 
 use std::{
     fs,

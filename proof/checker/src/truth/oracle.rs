@@ -3,7 +3,7 @@
 //! Each rule is a question about the world at one instant, and is used both ways. A refusal is
 //! believed only if its rule was against the change at some instant while that was under way. A
 //! change may be accepted only if no rule was against it at its commit. The rules are the checker's
-//! own reading of docs/attachments.md and docs/layers.md, and call none of the servers' code.
+//! own reading of docs/building/attachments.md and docs/building/layers.md, and call none of the servers' code.
 
 use std::cell::Cell;
 

@@ -1,6 +1,6 @@
 //! What a player's token and the operator's caps allow, whatever the world's state.
 //!
-//! This is the checker's own reading of docs/security.md, and calls none of the servers' code.
+//! This is the checker's own reading of docs/operating/security.md, and calls none of the servers' code.
 
 use std::{collections::BTreeSet, ops::RangeInclusive};
 

@@ -1,4 +1,4 @@
-//! The built-in workloads. docs/workloads.md describes each.
+//! The built-in workloads. docs/testing/workloads.md describes each.
 //!
 //! Inside this module lengths are metres, as floats. They become millimetres as keys are made.
 

@@ -1,0 +1,66 @@
+# D2. Roots that attach to each other passed on the way
+
+State: partly fixed.
+
+**How it showed.** When roots in different regions were attached to each other in a ring, the answers often took over 250 ms on an idle cluster.
+
+**Cause.** Each group is sent to its parent's region, so they all pass each other and go back. Only the toss of a coin broke the tie.
+
+**Fix.** An order breaks it now. In any ring, some group is sent to a region with a higher number, and some to one with a lower. After a visit in vain the first kind waits, and longer each time (`Track::gives_way`).
+For that, a region's answer now says which region gave it. The gateway had taken it for the region that it asked, which is wrong for a request that was passed on.
+
+**Failed attempt.** At first the child with the lower id waited, and it stopped waiting if its parent seemed to be in its own region. With the wrong region, two groups then passed each other for ever. Ids are also the wrong order, since a parent need not be a root.
+
+**Test.** `roots_that_are_attached_to_each_other_in_a_ring_are_answered_in_time`, in `proof/simulator/src/simulation/stories/attachments.rs`.
+
+## A parent that keeps moving
+
+**How it showed.** An attached object could chase a new parent for as long as that changed regions every few dozen milliseconds. With a parent that did so every 20 ms for a second, it took 0.5 to 1.1 s, and a root took 120 to 420 ms.
+In an overload a parent that crossed a border every 100 ms was never caught, and its child stood still for 13 to 18 s.
+
+**Cause.** A child takes two commits to get to the region in which its parent was found. Nothing kept the parent there meanwhile. An attached object couldn't even follow it from there, since it took its whole group along.
+
+**Fix.** An attached object now [travels without its group](h9-bus-frozen-by-stopped-region.md), and follows a parent as a root does if its gateway knows of no stopped region.
+After a visit in vain, the gateway's next search also *summons* the parent (`region/src/hold.rs`). Moves that would take the parent's group out of its region then wait until the child has come.
+They wait no longer than the gateway has asked: six of its round trips to a region, at least 100 ms, more after each further miss, and at most 3 s. A player can ask for only 120 ms, since the group may be somebody else's.
+
+A summons ends if the parent is deleted. At first it didn't, and held up the next creation of that id (`nor_does_it_hold_up_a_new_life_of_its_id`, in `region/tests/excursions.rs`).
+
+The wait that breaks rings applies only if the parent is found in the very region where it was just missed.
+
+**Test.** `an_attached_object_catches_a_new_parent_that_keeps_changing_regions_in_time`, beside the test of rings. In its 40 runs the slowest answer of any takes 100 to 182 ms.
+
+**Cost.** A parent that has been missed may cross its next border two or three commits late.
+
+**What is open.** One visit in vain and one more take about 100 ms. A writer with a round trip of 120 ms hasn't always that much to spare, so it can be up to 30 ms late if the parent leaves its region or is deleted just as the child sets out.
+`so_does_one_whose_writer_is_far_away` is expected to fail, and [several seeds](t1-failing-seeds-were-swapped.md#why-seeds-were-late) have shown it.
+In `2000022004750 --links internet`, a player 120 ms away boards a parent that crosses a border twice in the 88 ms from the change's arrival to its commit. The player's next events are then up to 12 ms late.
+A parent that keeps changing regions by being attached to things is not held, and in an overload a player's 120 ms may be too short.
+
+**Failed attempts.** We built four ways of summoning the parent at the first try. In each of 200 runs, a writer 120 ms away hung cargo on a drone that changed regions every 20 ms.
+
+| when the parent is summoned | runs that missed a deadline |
+| --- | --- |
+| after a visit in vain, as now | 53 |
+| whenever it is found, without waiting for that commit | 43 |
+| if the search catches it between two regions | 33 |
+| if the search has followed any pointer to it | 3 |
+| always | 3 |
+
+None ends the bug, and none helps if the parent is deleted just then, which was late in up to 2 of 200 runs. The last adds a commit to every attachment across regions. And with the last two, a stranger could keep a vehicle from ever crossing a border,
+by asking again and again for an attachment that is refused before it sets out. So we took them all out. A parent that crossed a border just once, at about that moment, made none of 200 runs late in any version.
+
+## The changes that seemed to take seconds
+
+**How it showed.** In `meridian bench churn --scale 0.3 --servers 4 --seconds 12 --seed 52`, with no fault, a change to object 21703 was said to be committed after 3.0 s. Runs with seeds 34 and 29 had like cases.
+
+**Cause.** It was the checker's mistake. The record of a run shows that every change to that object was answered within 110 ms. The object was attached to 21700 just as that was deleted and created again, and it came off at the parent's *next* deletion.
+No writer asks for the version that an orphan takes, so the checker dates it by its parent's deletion. Where two deletions were possible by their times, it took the earlier, and so held the servers to a deadline that had not begun.
+
+**Fix.** Of several such deletions, the checker takes the first that would have left the orphan with the pose that it really had (`may_have_orphaned`, in `proof/checker/src/truth/groups/steps.rs`). The deadline from that deletion is as strict as before.
+
+**Test.** `an_orphan_is_due_when_the_life_of_its_parent_ends_that_it_hung_from`, in `proof/checker/tests/promises/groups.rs`. It also shows that an orphan which really is late is still reported.
+
+**On real processes.** We recorded one run of each command, and judged it with both checkers. With seed 52 only the old one named object 21703. In `churn --scale 0.15 --servers 8 --faults kill-domain --links 40 --seed 34`, only the old one
+reported 46 stale states of an orphan, and in `--servers 6 --faults blackout --links 80 --seed 29`, five misses. Both runs also had misses by the new checker. The machine was very busy, and the worst were put down to stalls and a slow disk, or were under 20 ms.
+Objects 10841 and 10826, which were late in the first reports of seed 34, were not among the worst, and we haven't traced those two reports themselves.

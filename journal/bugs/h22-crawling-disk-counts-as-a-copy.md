@@ -1,0 +1,55 @@
+# H22. A server whose disk crawled still counted as a copy
+
+State: partly fixed. It is fixed wherever another server can take the copies in time. Otherwise open.
+
+## A disk that takes 8 s over a write
+
+**How it showed.** Each fsync of one server took 8 s. The server called itself slow, but kept all its votes. When another server crashed 80 s later, 6 of 16 regions stopped, and 3 were still stopped after 85 s.
+
+**Cause.** [A disk counted as hung](h12-failing-disk-counts-as-copy.md) only once a single write had taken 10 s.
+
+**Fix.** The time of writes that take 2 s or more now adds up, to at most 15 s, and all other time is taken off again. A write counts from when the host hands it over, so a thread that sticks between two writes is noticed too. A large write has a second more for each 20 MB (`server/src/disk_delay.rs`). At 10 s the server stops giving its health, and is declared lost as one with a hung disk is.
+Our first fix forgave a disk that had been idle for a while. But a lost server's disk is always idle, so it came back and was given copies again. Now the disk's thread makes a small write each second until nothing is left. Our second fix started afresh at any quick write, and so missed a disk on which only every other fsync took 8 s.
+
+A candidate also used to stand again while the others were still saving their votes, which made those votes void. It now waits for as long as every voter that answers is saving its term (`replication/src/replica/election.rs`).
+
+**Tests.** `slow_writes_add_up_even_with_quick_ones_between_and_wear_off_with_time`, beside the fix, and `an_election_waits_for_a_vote_that_is_being_saved_and_does_not_begin_again`, in `replication/src/tests/stories.rs`.
+
+## A disk that takes 1.5 s
+
+**How it showed.** Such a disk is too quick to be declared lost, and a lower threshold would also condemn sound disks on machines that are short of CPU. So it kept its votes.
+When another server then failed, their common regions missed every deadline until that one was back. This plan, with `meridian bench city --scale 0.1 --side 4 --servers 5 --seconds 50 --seed 1`, had a pause of 28.9 s:
+
+```toml
+steps = [
+    { at_s = 2, do = "slow-disk", to = [1], operations_per_s = 2, for_s = 40 },
+    { at_s = 14, do = "kill", to = [2], for_s = 20 },
+]
+```
+
+**Fix.** The server isn't declared lost. Its copies move to healthy servers by the usual change of voters, while the region's other two servers can still commit without it (`host/src/stand_ins.rs`).
+A server asks for that when all of these hold (`host/src/disk_watch.rs`):
+
+- It has found itself slow, which at most half of the servers ever do. It stays so for 30 s after it was last behind, and for twice as long after each relapse.
+- Its writes have taken 100 ms or more for 3 s. They are timed in the host's own ticks, so a machine that is paused or short of CPU doesn't blame its disk.
+- Most of the other servers' writes take a quarter as long or less. Heartbeats carry that time.
+
+While any disk is slow, each disk that has been idle for a second is given an empty write. So an idle server can't pass for a quick one when all disks are slow, and a crawling disk can't pass for a cured one once its copies have gone.
+
+The copies come back 5 s before the rest of the server's work. At first both came together, and in the seed `7300262 --overload` the server was then found slow again, for want of CPU.
+
+The plan above now pauses for 0.8 s, and breaks no promise.
+
+**Tests.** The stories in `proof/simulator/src/simulation/stories/slow_disks.rs` fail without the fix. They crash a server beside one slow disk and beside two, slow all the disks, and watch the copies come back. The rules have their own tests, beside them.
+
+**Cost.** The links' format rises to 16. A disk that is slow for only a few seconds has all its copies moved away and back. While they are away, the other servers keep more copies, and the coordinator doesn't balance the load.
+A change may wait for an empty write, but only while some disk is slow.
+
+## What stays
+
+- **There may be no server to take a copy**, as in a cluster of three. If another server then fails, every change needs the slow disk, since it must be on two. No deadline can be kept then. The region also stands still for the vote, the new leader's first entry and the first change.
+  Each of those may wait for the write that is under way and then for its own. That took 7 to 12 s in 24 simulated runs, and the election alone took 12 s in a run on real processes.
+  Only the vote's write might be saved, and we left it: no leader may write in a term that a majority hasn't saved, or a recovery could use that term again.
+- **The copies need time to move.** That is about 4 s from when one disk turns slow. When two disks of one region turn slow at once, the move needs their help, and took 18 and 25 s in two runs on real processes. A crash in that time is as bad as before.
+
+Nothing is lost in either case. `a_region_goes_on_within_5_s_of_a_crash_that_leaves_two_disks_of_a_second_and_a_half`, in `replication/src/tests/stories.rs`, has no host to move the copies, and is still expected to fail.
