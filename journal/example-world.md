@@ -23,7 +23,12 @@ These were weighed, and only the last of each list was built.
 - *On the admin port, behind a flag.* Every real server would then have code to kill itself, one wrong flag away.
 - *In the demo's own process*, which is the servers' parent and needs only a signal. It adds the buttons to the page as it serves it, so the example has no trace of them.
 
-**three.js** is committed, cut down by esbuild to the 15 classes that are used: 552 kB. Loading it from another site would fail offline.
+**What draws it.**
+
+- *three.js from another site* would fail offline.
+- *three.js, committed.* This came first, cut down by esbuild to the 15 classes that were used. It put 552 kB of another project in the repository, and in every server's binary.
+- *three.js as a dependency in npm.* The binary embeds the page, so `cargo run -- demo` and `cargo install` would need Node.
+- *WebGL 2 directly*, which is the choice. The town is only boxes on a plane, so one pair of shaders draws it, in 7 kB. Shadows now fall on the ground alone, and not on other boxes.
 
 ## What the screenshots changed
 

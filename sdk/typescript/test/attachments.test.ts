@@ -93,7 +93,9 @@ test("an object that is picked up or put down doesn't glide between an offset an
 
 test("the guide's ride runs", { timeout: 120_000 }, async (t) => {
   const example = "examples/ride.mjs";
-  assert.ok(readText("docs/building/attachments.md").includes(readText(`sdk/typescript/${example}`)));
+  assert.ok(
+    readText("docs/building/attachments.md").includes(readText(`sdk/typescript/${example}`)),
+  );
   const { servers } = await startCluster(t, 3);
   assert.equal(
     execFileSync("node", [example, servers[0]!], { cwd: SDK, encoding: "utf8", timeout: 60_000 }),

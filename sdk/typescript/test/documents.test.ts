@@ -19,7 +19,10 @@ const shell = (command: string) => execSync(command, { cwd: SDK, encoding: "utf8
 
 test("the guide shows the examples that are run here", () => {
   for (const example of ["examples/stroll.mjs", "examples/walk.html"]) {
-    assert.ok(readText("docs/building/sdk.md").includes(read(example)), `copy ${example} into docs/building/sdk.md`);
+    assert.ok(
+      readText("docs/building/sdk.md").includes(read(example)),
+      `copy ${example} into docs/building/sdk.md`,
+    );
   }
   assert.ok(read("examples/walk.html").split("\n").length < 40);
 });

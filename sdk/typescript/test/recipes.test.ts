@@ -22,7 +22,9 @@ test("each recipe is in the guide, and runs", { timeout: 120_000 }, async (t) =>
   const { servers } = await startCluster(t, 3);
   for (const [name, expected] of Object.entries(RECIPES)) {
     const file = `examples/${name}.mjs`;
-    const isShown = readText("docs/building/recipes.md").includes(readText(`sdk/typescript/${file}`));
+    const isShown = readText("docs/building/recipes.md").includes(
+      readText(`sdk/typescript/${file}`),
+    );
     assert.ok(isShown, `copy ${file} into docs/building/recipes.md`);
     const options = { cwd: SDK, signal: t.signal };
     const { stdout } = await promisify(execFile)("node", [file, servers[0]!], options);

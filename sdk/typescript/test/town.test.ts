@@ -2,7 +2,7 @@
 // and the mouse. A subscriber to the land around the start sees what the servers made of that.
 
 import assert from "node:assert/strict";
-import { execSync, spawn } from "node:child_process";
+import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { get } from "node:http";
 import { createInterface } from "node:readline";
@@ -14,7 +14,6 @@ import type { Page } from "playwright-core";
 import { Client } from "../src/node.js";
 import { openPage } from "./browser.js";
 import { MERIDIAN } from "./cluster.js";
-import { readText, SDK } from "./files.js";
 
 const PATIENCE = { timeout: 300_000 };
 const [NAME, IS_OPEN, GARDEN_LAYER, DOOR] = [0, 1, 7, 8_000_001];
@@ -52,11 +51,6 @@ function isRunning(pid: number): boolean {
     return false;
   }
 }
-
-test("the committed three.js is current", () => {
-  const made = execSync("npm run --silent three:print", { cwd: SDK, encoding: "utf8" });
-  assert.ok(made === readText("examples/town/three/three.js"), "run `npm run bundle`");
-});
 
 test("a visitor does all that the town offers", PATIENCE, async (t) => {
   const { servers, site } = await startDemo(t);

@@ -27,8 +27,7 @@ const FILES: &[(&str, &str)] = files! {
     "examples/town/captions.js", "examples/town/looks.js", "examples/town/main.js",
     "examples/town/map.js", "examples/town/player.js", "examples/town/scene.js",
     "examples/town/service.js", "examples/town/style.css", "examples/town/town.js",
-    "examples/town/worker.js", "examples/town/three/three.js", "examples/town/three/LICENSE",
-    "sdk/typescript/bundle/meridian.js"
+    "examples/town/worker.js", "examples/town/painter.js", "sdk/typescript/bundle/meridian.js"
 };
 const PAGE: &str =
     concat!(include_str!("../../../../examples/town/index.html"), include_str!("panel.html"));
