@@ -2,7 +2,7 @@
 
 ## Problem
 
-Writing down [what no test does](../docs/concepts/guarantees.md#the-tests) showed four holes. Every fault excused every
+Writing down [what no test does](../docs/testing/faults.md) showed four holes. Every fault excused every
 viewer for 5 s, so a failure that froze the whole world for a second would have passed. The same went for the
 world around a stopped region. Nothing showed that a fault had ever fallen on a given step of a handoff. And no
 automatic test made a real write fail.
@@ -55,7 +55,7 @@ The aimed faults found nothing wrong. The drain and the late Hello were found by
 
 ### Can they fail?
 
-Each of these bugs was planted by hand, one at a time, and the stories were run.
+Each of these bugs was planted, one at a time, and the stories were run.
 
 | planted bug | caught by |
 | --- | --- |

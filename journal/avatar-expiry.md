@@ -31,7 +31,7 @@ client's avatar stays until the other is back or removed.
 
 **What we got wrong.** A region with no avatars takes no roll calls. It first took any answer since its *last* roll call for presence, so a vanished rider that kept crossing borders never expired.
 
-A second reader found two more mistakes:
+A second reading found two more mistakes:
 
 - A failure domain counted as in reach if any one of its servers was. So both sides of a split could be a majority, if the split went through the domains. Each server now has a share of its domain's weight.
   The same count decides whether a server is cut off.

@@ -1,6 +1,6 @@
 # Attempts to break the fixes
 
-Two people who wrote none of [the fixes](README.md#the-bugs-of-the-last-review) read them, and then tried new cases on real processes. Each hole below was reproduced, unless its row says otherwise.
+[The fixes](bugs/README.md) were read apart from the work that made them, and new cases were then tried on real processes. Each hole below was reproduced, unless its row says otherwise.
 The bug's own entry has the repair. **Random faults found none of those that lost data. All came from reading.**
 
 ## What they found
@@ -42,7 +42,7 @@ We then took out, one at a time, each rule that closes one of the first nine hol
 
 ## The second attack
 
-Two more people then attacked the fixes that the first had not reached, and all that were made after b494d73. Each hole was reproduced on real processes, and its case passed after the repair. Again nearly all came from reading.
+A second round attacked the fixes that the first had not reached, and all that were made after b494d73. Each hole was reproduced on real processes, and its case passed after the repair. Again nearly all came from reading.
 
 | bug | the hole | now |
 | --- | --- | --- |
@@ -106,7 +106,7 @@ H22's patience in elections and the handoff window's share for a stopped region 
 
 ## The third attack: everything else
 
-Two more people attacked the rest of what was left unread, and the fixes that were made after 78aefb7. Each hole was reproduced on real processes. Again all came from reading.
+A third round attacked the rest of what was left unread, and the fixes that were made after 78aefb7. Each hole was reproduced on real processes. Again all came from reading.
 
 | bug | the hole | now |
 | --- | --- | --- |
@@ -139,12 +139,12 @@ One account that reconnects to a set of 100 MB and reads nothing costs a server 
 
 ## The last fixes
 
-Two more readers attacked what was fixed at the very end. Seventeen true recoveries all stood beside [L22's inherited sightings](bugs/l22-recovery-from-a-test-of-a-backup.md), and the hole that they found is in the table of lost data.
+A further round attacked what was fixed at the very end. Seventeen true recoveries all stood beside [L22's inherited sightings](bugs/l22-recovery-from-a-test-of-a-backup.md), and the hole that they found is in the table of lost data.
 The first fix of [W24](bugs/w24-refused-for-a-region-that-is-not-needed.md) brought H24 back, and was narrowed. H24's case then passed in 72 runs.
 
 ## The fourth attack: backups and recoveries
 
-One more reader attacked the rules for restored backups and forced recoveries at b03d9c58. Each hole came from reading, and was then reproduced on real processes, unless its row says otherwise.
+This round attacked the rules for restored backups and forced recoveries at b03d9c58. Each hole came from reading, and was then reproduced on real processes, unless its row says otherwise.
 
 | bug | the hole | now |
 | --- | --- | --- |
@@ -168,7 +168,7 @@ This attack ran no new case against full disks, damaged logs or failure domains.
 
 ## The fourth attack: everything else
 
-Another reader attacked the fixes that had only been read, and all that were made after b03d9c58. The main tool was a new scenario, `simulate --tumble`, in which a few objects change parents in bursts while feeds are late.
+This round attacked the fixes that had only been read, and all that were made after b03d9c58. The main tool was a new scenario, `simulate --tumble`, in which a few objects change parents in bursts while feeds are late.
 We also ran variations of it, which we didn't keep: with a long stop, forced recoveries, crawling disks, or small slices of snapshots.
 
 | bug | the hole | now |

@@ -1,5 +1,7 @@
 # Saying why a deadline was missed
 
+**Later correction:** the separate machines of this entry were probably [short of packets](separate-machines.md#a-later-correction-the-machines-were-short-of-packets), so the causes given for their misses are our guesses of the time.
+
 ## The problem
 
 Many runs in this journal end with "we didn't trace these". The checker knew that a state came late, but nothing knew where it had spent its time. So the concert's lateness on separate machines was put down to

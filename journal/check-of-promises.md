@@ -1,6 +1,6 @@
 # A check of every promise
 
-[The list of promises](../docs/testing/promises.md) was checked from outside, four times, by readers who wrote none of the code. All but the third didn't read the servers' source.
+[The list of promises](verdicts.md) was checked from outside, four times, apart from the work on the code. Only the third check read any of the servers' source.
 Every server and the directory ran as a process of its own. Outside clients, written from the documents, recorded what they sent and got.
 The first check went from d486b28 to d16b4db, whose servers are those of b494d73. The second went on from there to 851f27f, the third to a665a9d, and the fourth from b03d9c58 to 48079355. Every run is listed, also those that failed or were invalid.
 
@@ -27,7 +27,7 @@ Two of the third check's findings now have explanations.
 
 **The timing of most runs is doubtful.** The machine was a virtual one and very busy, and its host took up to half of our cores for most of a second, every few seconds. Both of our clusters then missed deadlines at the same moments. The verdicts on deadlines rest on the last runs, when the machine was quiet.
 
-**Not checked:** a whole concert, a world of full size, crowds with helpers, a full cluster, a real power cut, a real disk's delays, and real networks. The earlier checks' probes were lost, and we wrote only some of them again. [The list](../docs/testing/promises.md) names the older commit wherever a verdict still rests on one.
+**Not checked:** a whole concert, a world of full size, crowds with helpers, a full cluster, a real power cut, a real disk's delays, and real networks. The earlier checks' probes were lost, and we wrote only some of them again. [The list](verdicts.md) names the older commit wherever a verdict still rests on one.
 
 ### Errors of the fourth checker
 
@@ -37,12 +37,12 @@ The check began from the checker as it was before the second check, so some old 
 - **A version that either of two deletions could have made** was blamed on the wrong one, twice more. In `corrupt`, the crate had emitted from its earlier version after the first deletion. In `disks`, a viewer had been sent the version before the second deletion was submitted. That gave twelve reports, of three kinds.
 - **A `wrong_answer` in `storm-crawl`** was a true `UNKNOWN_PARENT`. The parent's creation had been refused.
 - **A `leaked` of 47 s in the same run** was of a vanished player's avatar. The checker guessed that it had expired, but reads show it alive and in sight. We left that rule as it was.
-- **Six `wrong_event`** were of riders who heard their own vehicle or a fellow rider, in a backlog. The checker went by when they had submitted their boarding or dismount, and not by the versions that the event could have met. The corrected rule still reports one, of a rider on a vehicle's deck, which we traced by hand. A seventh was in range by 0.6 mm, which the checker rounds away, and we left that too.
+- **Six `wrong_event`** were of riders who heard their own vehicle or a fellow rider, in a backlog. The checker went by when they had submitted their boarding or dismount, and not by the versions that the event could have met. The corrected rule still reports one, of a rider on a vehicle's deck, which we traced. A seventh was in range by 0.6 mm, which the checker rounds away, and we left that too.
 - **The fuzzer reported bad frames**, since it asks for long messages in parts and can't join them. Each bad frame that we printed was such a part, and four runs without that feature had none.
 
 ## What the third check found
 
-No run under load lost data, gave a wrong answer or sent a wrong state. The servers changed a little from build to build while the last runs went on, so [the list](../docs/testing/promises.md) says which build each verdict rests on. These promises were still broken:
+No run under load lost data, gave a wrong answer or sent a wrong state. The servers changed a little from build to build while the last runs went on, so [the list](verdicts.md) says which build each verdict rests on. These promises were still broken:
 
 - **Near objects pause for over 5 s in an overload** (P8, D3). They paused for up to 15 s when five servers had a fifth of a core between them. With two thirds of a core, and with two slow servers, they now kept the promise, in one run each.
 - **A stopped region holds up some of the healthy world** (P46). A change to an object whose home is stopped took up to 0.9 s to show (D14), and at 851f27f once 2.4 s. A vehicle or an avatar can't be deleted or change layer while its cargo is in doubt there, which is the price of the fix for W3. Three of the five runs of `split` had such refusals, and one of those was on the last commit.
@@ -61,9 +61,9 @@ These were broken during the check, and no longer are:
 - **A server kept four regions through all of its orderly stop** (P98, D16), in one run of `planned`. The second check had met this in `planned-80ms` at cdd2722, and put it down to busy cores. The seed has also passed without the fix, so only the fix's own test shows that it works.
 
 The checker has one error that we left in it. It dates every change from its submission. So if a crate is hung on a vehicle in the instant before the vehicle's deletion commits, it takes the vehicle's one frame in a set for `leaked`.
-Two runs had such reports. We traced one of each by hand in the saved record, and the vehicle was gone within 140 ms of the deletion's submission.
+Two runs had such reports. We traced one of each in the saved record, and the vehicle was gone within 140 ms of the deletion's submission.
 
-The third reader wrote none of the servers' code, but did read a little of it, to find the cause of D16 and the wording of the status.
+The third check read a little of the servers' code, to find the cause of D16 and the wording of the status.
 The probes "overload" and "shedding", one slow server, and a crowd with helpers were not repeated after the last fixes, though some of those changed how slow servers are handled. Nothing here checks a whole concert, a world of full size in motion, a real power cut, a real disk's delays or real networks.
 
 ## What the first two checks found
@@ -120,7 +120,7 @@ The disks were in memory, so an fsync cost nothing. A seed repeats the moves, an
 | --- | --- |
 | `calm`, `reconnects` | There are none. In the second, clients hang up every 15 s or so. A name that ends in `80ms` or `120ms` gives the players that round trip. |
 | `processes`, `partitions`, `sever` | Servers are killed and paused, or cut off fully, one way, partly and by turns. |
-| `disks`, `lost-empty`, `lost-old`, `blackouts`, `power-cut` | A server returns with an empty or old disk: at once, after it was declared lost, or after all were killed. In the last it stays away, so [the wait for it](../docs/concepts/guarantees.md#what-is-not-promised) always counts as `stopped`. |
+| `disks`, `lost-empty`, `lost-old`, `blackouts`, `power-cut` | A server returns with an empty or old disk: at once, after it was declared lost, or after all were killed. In the last it stays away, so [the wait for it](../docs/concepts/limits.md) always counts as `stopped`. |
 | `two-down`, `split` | Two servers are dead, paused or split off, so that some regions stop. |
 | `directory`, `planned` | The directory is dead or emptied. Servers are drained and restarted, and the world is exported. |
 | `squeezed`, `starved`, `two-slow` | All servers, one or two are short of CPU. |
@@ -148,7 +148,7 @@ The disks were in memory, so an fsync cost nothing. A seed repeats the moves, an
 | `upgrade` | The world is written by b03d9c58 and upgraded. Then one disk is put back, one is emptied, and a server is drained. |
 | `audit-all`, `audit-old`, `audit-recoveries`, `audit-disks`, `audit-crowd` | These are [the project's own audit](../docs/testing/audit.md): each of its usual faults; growth, old folders and failure domains; forced recoveries; damaged logs; and a crowd of 1,500 objects. |
 | `attackers` | This is the project's own bench, with 34 hostile players. The fourth check's `giants` is the bench's too. |
-| `long-stop`, `long-split` | These are the project's own `bench churn --scale 0.15 --servers 5 --seconds 60`, with two servers dead or split off for 45 s. The bench can't tell where every object was, so it counts some thousands of changes as `refused`. We sorted all of those [as was done for H9](bugs/h9-bus-frozen-by-stopped-region.md), by the same rules, which that fix's author wrote. |
+| `long-stop`, `long-split` | These are the project's own `bench churn --scale 0.15 --servers 5 --seconds 60`, with two servers dead or split off for 45 s. The bench can't tell where every object was, so it counts some thousands of changes as `refused`. We sorted all of those [as was done for H9](bugs/h9-bus-frozen-by-stopped-region.md), by the same rules, which were written with that fix. |
 
 The findings are named as in [guarantees.md](../docs/concepts/guarantees.md). Besides those, `early_event` is an event that reached a subscriber without its state, `lingered` is an avatar or control that ended late,
 `paused` is a near object that stood still for over 5 s in an overload, `crashed` is a server that exited unasked, and `unrecovered` is a cluster that didn't become whole, or a command that failed.
@@ -447,7 +447,7 @@ In `long-split` and `long-stop` the bench counts thousands of changes as `refuse
 | d486b28 | `directory` | 301 | 1.5 | 24 `early_event`, 2 `late`, 5 `leaked`, 8 `stale` |
 | d486b28 | `planned` | 301 | 1.4 | 3 `lingered`, 3 `early_event`, 17 `late`, 2 `leaked`, 10 `stale` |
 | d486b28 | `calm` | 301 | 1.2 | 5 `early_event`, 21 `late`, 4 `stale` |
-| d486b28 | `growth` |  |  | no verdict. Seed 301. The cluster was not whole 90 s after the first server came back on its oldest folder with the directory down. The clients then waited for ever for their logins, and were stopped by hand |
+| d486b28 | `growth` |  |  | no verdict. Seed 301. The cluster was not whole 90 s after the first server came back on its oldest folder with the directory down. The clients then waited for ever for their logins, and were stopped |
 | d486b28 | `racks` | 301 | 1.9 | 2 `lingered`, 23 `early_event`, 306 `late`, 149 `leaked`, 188 `stale`, 16,658 `refused`, 17 `missed_event`, 2 `late_event`, 9 `unrecovered` |
 | d486b28 | `woken` | 301 | 2.1 | 12 `early_event`, 333 `late`, 373 `leaked`, 4,071 `stale`, 1 `missed_event`, 454 `late_event`, 1 `unrecovered`, 1 `crashed` |
 | d486b28 | `recoveries` | 301 | 2.4 | 27 `early_event`, 3 `late`, 6 `leaked`, 9 `stale` |

@@ -43,7 +43,7 @@ bytes a version. The largest run that we aim at would need 13 GB for that (an es
 
 The simulator showed eight places where the checker, or the simulator's use of it, asked for
 more than is promised. Each was changed, and each change makes a test easier to pass, so here they all are.
-A second reader later narrowed 1, 4 and 5: see [test-changes.md](test-changes.md).
+A second reading later narrowed 1, 4 and 5: see [test-changes.md](test-changes.md).
 
 1. **A leave was taken to show a deletion** as soon as the deletion was *scheduled*. During a fault an
    object can flicker while its deletion is still queued, and come back at a version in between. That is

@@ -1,5 +1,7 @@
 # How a few slow machines brought down a cluster
 
+**Later correction:** the separate machines of this entry were probably [short of packets](separate-machines.md#a-later-correction-the-machines-were-short-of-packets), so the causes given for their misses are our guesses of the time.
+
 ## Problem
 
 `city --side 16` ran on 32 machines with two servers each. Two of them had most of their cores taken by other tenants. Within 20 s the *whole*

@@ -11,7 +11,7 @@ We then switched 21 of the loops off, one at a time, to find those that are no l
 A control loop is a mechanism in a server that reacts to a timer or to a measured condition by doing, moving, deferring or shedding work. Plain bounds are left out, and so are timeouts that only close a connection.
 This page lists those whose condition is load. At b2a2ed5 another 77 reacted to time or to failure, and those have not been counted again.
 
-The list is made by hand. Two mechanisms get two rows if they act on different things, even if one measure drives both. A condition that only holds another loop back, such as "believe no round trip while late", gets no row,
+The list comes from reading the code. Two mechanisms get two rows if they act on different things, even if one measure drives both. A condition that only holds another loop back, such as "believe no round trip while late", gets no row,
 unless it has a measure of its own. Paths are under `crates/`.
 
 | mechanism | at b2a2ed5 | now |

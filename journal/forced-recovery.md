@@ -77,7 +77,7 @@ counter. But a recovered region's counter has gone back too, so it could join an
   `simulate 100040000 --count 12000` passed. It forced 18,011 recoveries in 3,438 runs, which accepted 3.5 million changes afterwards. Before the census
   was paced, the 32,000 seeds from 100000000 passed too. With the census switched off, 8 of the 100 seeds that the tests run fail.
   The usual checker traces one chain of versions for each object, which a loss breaks. So these runs had only a smaller one,
-  `checker/src/truth/recovered.rs`, which judges no deadlines. [A second reader widened it](test-changes.md#the-second-reading), and [the usual one now follows it](bugs/t3-excuses-too-wide.md).
+  `checker/src/truth/recovered.rs`, which judges no deadlines. [A second reading widened it](test-changes.md#the-second-reading), and [the usual one now follows it](bugs/t3-excuses-too-wide.md).
 
 - **At full size**, on real processes. Eight servers held 100,000 objects, all were killed, and seven were started again. The table gives the time that
   `recover --if-safe` then took, in a debug build on a busy machine. Whenever it finished, `export` found every object.

@@ -15,10 +15,10 @@ to another region, and published it. A mirror that heard the second region first
 
 A child is shown only to viewers who may see both its own state's layer and its parent's. 
 
-We first had the mirror pass a root's new layer on to its children, if one unbroken feed told of both. A second reader found that a child which the mirror was withholding then kept its old layer for good.
+We first had the mirror pass a root's new layer on to its children, if one unbroken feed told of both. A second reading found that a child which the mirror was withholding then kept its old layer for good.
 Now the region tells of the whole group, and the mirror infers nothing.
 
-That reader also found the same leak by way of the viewer's own avatar. A rider is sent its vehicle on any layer, so a former rider whose news was late was sent a hidden version that it had never ridden.
+That reading also found the same leak by way of the viewer's own avatar. A rider is sent its vehicle on any layer, so a former rider whose news was late was sent a hidden version that it had never ridden.
 A viewer that may not see its group's layer now gets frames only while one feed vouches for its avatar and for all that the avatar rides.
 
 One case errs on the safe side. If an old child and its new root are on two different private layers, the child is shown to nobody until its own feed catches up, even to a viewer who may see both layers.
@@ -34,7 +34,7 @@ In `crates/node/src/front/hostile_tests.rs` that was step 1 against step 4.
 | Treat a hidden object as one that the mirror lacks | Needed, but not enough: a read takes one hop for an unused id, and two or three for an object in another region |
 | **That, and drop all such objects 160 ms after their reads began** | Chosen. It applies only to sets that came in a Watch, so a view that moves between servers is as quick as before |
 
-The wait first began when the view opened, so a client could use it up by logging in late. And a reading was forgotten before the wait was over, so a quick read was made twice. The second reader found both.
+The wait first began when the view opened, so a client could use it up by logging in late. And a reading was forgotten before the wait was over, so a quick read was made twice. The second reading found both.
 
 The wait is now skipped for a Watch that [the mirror of its last frame still remembers](bugs/d4-reconnection-keeps-deleted-objects.md), since that mirror knows of every object in it alike.
 

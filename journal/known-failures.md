@@ -24,7 +24,7 @@ An outside review also planted twelve bugs, and three got past the tests.
 We looked for the seeds that the journal had named. Eleven runs still failed at once, and are listed. Others had come to pass with no cure that we know of, among them `2000000001075`, `1006292 --overload` and `110018339`. Other seeds in the list miss deadlines in the same ways, but we didn't trace their causes. The 44 of 2,500 seeds with distant players had never been named, so that sweep was run again, and all 60 that fail in it now are listed.
 The checker has become stricter since, and the servers have changed, so the two counts can't be compared.
 
-Two lines were changed by hand, since none of the next 2,000 seeds failed in the same way. `473 --overload` no longer has its `near_pause`. `113013094 --links internet` passes with no known cure, and the same seed with `--links 120` stays listed.
+Two lines were edited, since none of the next 2,000 seeds failed in the same way. `473 --overload` no longer has its `near_pause`. `113013094 --links internet` passes with no known cure, and the same seed with `--links 120` stays listed.
 
 At 645b8b7, 35 lines no longer failed as they said. Searching onward from each would have taken hours, so each was replaced by a seed with the same flags and symptoms from a large sweep. `473 --overload` has its `near_pause` again.
 None of the 9,600 seeds from `1000000003283` failed at all, so a seed with groups that is `late` stands in for that one.

@@ -6,7 +6,7 @@ An outside review planted thirteen bugs, and five got past the tests. So a passi
 
 ## The five bugs
 
-Where a type could carry the proof, we made the bug impossible to write. Otherwise we wrote a test. A second reader then planted each again, at 1876b7e.
+Where a type could carry the proof, we made the bug impossible to write. Otherwise we wrote a test. A second reading then planted each again, at 1876b7e.
 
 | bug | what happens now |
 | --- | --- |

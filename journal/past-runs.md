@@ -486,6 +486,8 @@ and **the tunnels that joined them and added the delay used their CPU**. [The jo
 
 ## On separate machines
 
+**Later correction:** these machines were probably [short of packets](separate-machines.md#a-later-correction-the-machines-were-short-of-packets), so the causes given here are our guesses of the time.
+
 These ran on virtual machines (AMD EPYC) joined by user-space tunnels, with round trips of about 2 ms and
 a three-member etcd. Each server had a machine of 4 cores, unless it says otherwise, and the bots had others.
 **The tunnels use the same cores**: about half a core of each server's machine, which isn't counted as the server's.

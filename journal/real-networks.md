@@ -1,5 +1,7 @@
 # On a real network, the nearest objects get a frame of their own, and TCP needs a larger window
 
+**Later correction:** the separate machines of this entry were probably [short of packets](separate-machines.md#a-later-correction-the-machines-were-short-of-packets), so the causes given for their misses are our guesses of the time.
+
 ## Problem
 
 `--links` delays bytes inside the bots, so TCP itself never waits. A real network adds slow start, loss and narrow links.

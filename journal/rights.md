@@ -66,9 +66,9 @@ In the test, the handoff shrinks from 329,623 bytes to under 41,000. A limit for
 - **That control ends only by a service's change.** A player could release an object and attach it in the same change, and so keep it for ever.
 - **That a turn is a change of the rotation field.** Hanging a long pole on something that faces away swings the pole's far end, with the field unchanged.
 
-## What a second reader found
+## What a second reading found
 
-Someone who had not written the code read it against every other feature, and found nine faults. Each of the first seven now has a test that failed before its fix.
+A second reading held the code against every other feature, and found nine faults. Each of the first seven now has a test that failed before its fix.
 
 | fault | fix |
 | --- | --- |
@@ -82,9 +82,9 @@ Someone who had not written the code read it against every other feature, and fo
 | An upgrade took every attachment for a service's. | It now recognises riders, and things in a holder's hand. The guide says that the rest can't be told apart. |
 | A login can't move a riding avatar straight to a parent in another region. | The guide says so. |
 
-## What a third reader found
+## What a third reading found
 
-The review was repeated on the mended code, by another reader. Each fault but the last has a test that failed before its fix.
+The review was repeated on the mended code. Each fault but the last has a test that failed before its fix.
 
 | fault | fix |
 | --- | --- |
@@ -96,10 +96,10 @@ The review was repeated on the mended code, by another reader. Each fault but th
 | A change that had been held up set the avatar's allowance back to its own time, which refunded the walking since. | Only a change to the object itself does that, or one whose time is over 5 s before the allowance's own. |
 | The recipe for throwing someone out of a layer didn't work for a rider. | The guide has it detach the avatar too. |
 
-A fourth reader found no way to exceed a right or to learn a secret, and one fault in the first of these fixes. An export took apart a group that it had seen whole on two private layers.
+A fourth reading found no way to exceed a right or to learn a secret, and one fault in the first of these fixes. An export took apart a group that it had seen whole on two private layers.
 Of two sightings of one version, it now keeps the one that came with the newest root.
 
-## What a fifth reader found
+## What a fifth reading found
 
 Three of these four faults came from the fixes before them. Each has a test that failed before its fix.
 
@@ -110,7 +110,7 @@ Three of these four faults came from the fixes before them. Each has a test that
 | An attachment to a new parent was refused as `UNAVAILABLE`, because an earlier one of the same object had needed a stopped region. | For a change that was never sent, the region is only a guess. |
 | A grandchild whose news was late blinked when its former root changed layer. | A change of layer is noted for all descendants. |
 
-## What a sixth reader found
+## What a sixth reading found
 
 All three let a player beat the cap on speed, and each has a test that failed before its fix.
 
@@ -120,21 +120,21 @@ All three let a player beat the cap on speed, and each has a test that failed be
 | A held-up change to the avatar itself still set its allowance back, which refunded its driving. | An allowance is set back only when it is over 5 s ahead. So after a clock has run ahead by less, a player's steps may be refused for that long. |
 | The fix for the seat below the ground covered deletions, and not an expiry or the end of control. | The rule moved into detaching itself, and the special case for deletions went. |
 
-## What a seventh reader found
+## What a seventh reading found
 
 | fault | fix |
 | --- | --- |
 | Changes that had waited over 5 s for a stopped region looked like a clock that had gone back, and each refunded the player's allowance. | A change says how long it waited in the gateway, so the region can tell the two apart. Giving it a newer time would have had honest backlogs refused. |
 | A child was refused as `UNAVAILABLE` because an earlier creation of its parent had been, though a later one was made. | A creation that a region answers clears that memory. |
 
-## What an eighth reader found
+## What an eighth reading found
 
 | fault | fix |
 | --- | --- |
 | A player could ride another, and so be sent a hidden avatar, by hanging its own seat on an object of its own that a service had given the other to wear. The checker had the same gap. | Nothing that has a rider may be hung under another player's avatar. |
-| The seventh reader's second fix let the answer to an *earlier* creation clear the memory of a refused one. | Only a later creation clears it. |
+| The seventh reading's second fix let the answer to an *earlier* creation clear the memory of a refused one. | Only a later creation clears it. |
 
-## What a ninth reader found
+## What a ninth reading found
 
 Both were gaps in [the fix for a child whose region's feed is late](attachments.md), and both made that child blink.
 
@@ -143,7 +143,7 @@ Both were gaps in [the fix for a child whose region's feed is late](attachments.
 | A parent that was in mid-handoff had no region, so it still carried the child away. | Only the child need have a region. |
 | Such a child was marked with the cameras' layer, which meant nothing once its former wearer had become a camera. | The child has a flag of its own. |
 
-## What a tenth reader found
+## What a tenth reading found
 
 Both came from the same fix for late children, and both were wrong answers to the question whether a player sees an object.
 
@@ -152,7 +152,7 @@ Both came from the same fix for late children, and both were wrong answers to th
 | A claim of a part that stayed in the player's set was refused while the mirror couldn't place the part. | The view denies no sight of a held object that it can't place. |
 | Between a feed's delivery and the next step, a former rider saw from where its vehicle had gone. | The question works out for itself whether either object was left behind. |
 
-## What an eleventh reader found
+## What an eleventh reading found
 
 Both revealed a hidden object, and the checker had the same gaps.
 
@@ -161,9 +161,9 @@ Both revealed a hidden object, and the checker had the same gaps.
 | A player published a service's part of her draft, by wearing the draft and then going public. | An avatar takes a service's object to another layer only if a service also put it on that avatar. |
 | The parts of a draft that hung from a camera became public when the draft was deleted, and in an export. | They take the layer of whatever hangs directly from the camera. |
 
-## What a twelfth reader found
+## What a twelfth reading found
 
-The first three came from the eleventh reader's second fix. Detaching went by the layer of whatever hangs directly from a camera, while rights still went by the camera's own layer. Both now ask `Forest::group_layer`.
+The first three came from the eleventh reading's second fix. Detaching went by the layer of whatever hangs directly from a camera, while rights still went by the camera's own layer. Both now ask `Forest::group_layer`.
 
 | fault | fix |
 | --- | --- |
@@ -172,15 +172,15 @@ The first three came from the eleventh reader's second fix. Detaching went by th
 | That rider's ordinary login was refused. | The same. |
 | A player took another avatar public, if a service had seated it on the draft that she wore. | An avatar is no longer taken to be worn by itself. |
 
-## A thirteenth reader found nothing
+## A thirteenth reading found nothing
 
-That reader also ran 36,710 random stories of two players and a service on the region's logic, with 944,373 accepted changes, and none broke a rule. The same stories caught three kinds of fault when the twelfth reader's fix was taken out.
-The reader didn't cover the gateway, import, the SDKs or most of the view, and had two doubts, which are the last two points below.
+That reading also ran 36,710 random stories of two players and a service on the region's logic, with 944,373 accepted changes, and none broke a rule. The same stories caught three kinds of fault when the twelfth reading's fix was taken out.
+The reading didn't cover the gateway, import, the SDKs or most of the view, and had two doubts, which are the last two points below.
 
 ## A login that is refused
 
 A login replaces an avatar's layers with its token's. So when the token had none, the session stopped asking the view about them, even if that login was then refused. A player who had been granted a layer
-was told `FORBIDDEN` when she hung something on her own object there (hostile seed 6089555, at 15e985f). The first fix asked again once the refusal had come, and a reader saw that this missed a change that was sent before then.
+was told `FORBIDDEN` when she hung something on her own object there (hostile seed 6089555, at 15e985f). The first fix asked again once the refusal had come, and a second reading showed that this missed a change that was sent before then.
 Now only a login that is the session's first change is taken to mean that there are no layers.
 
 ## What is left

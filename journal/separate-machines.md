@@ -56,3 +56,18 @@ All four. These are single runs, on machines whose speed varies.
   haven't shown that it is needed.
 - **That bursts of arrivals lost packets.** Retransmissions did rise with them. The kernel's counters
   showed that nearly all were probes for a tail that hadn't been lost.
+
+## A later correction: the machines were short of packets
+
+We put the misses on separate machines down to stalls, uneven speeds and a want of cores. That was mostly a guess, since no run had counted packets.
+
+Each of those machines carries about 30,000 packets a second, in and out together, whatever its number of cores. A viewer makes about 30. Round trips are 3 to 9 ms at half of the limit, and 25 ms at the limit. An idle machine does not stall, though machines differ in speed by 2.7 times.
+
+Two loads on e1bf98cf separate the causes. Both were `city --side 16 --links 40 --wobble 20` with TLS, on 64 servers, with 1.6 million changes a second.
+
+| viewers | server cores | missed deadlines | sight lag at p99.9 |
+| --- | --- | --- | --- |
+| 75,000, twice | 65, with a third of the machines' CPU idle | 11.6 and 6.3 million | 14 and 12 s |
+| 7,500, with the other avatars played as objects | 33 | 76 | 172 ms |
+
+Our earlier runs had 1,000 viewers or more on a machine, so they may have measured the same limit, and the bench called them valid. The bugs that they found were real. Their counts of misses say little about the servers, and the causes that we gave for those are unproven.

@@ -1,5 +1,7 @@
 # Machines of unequal speed
 
+**Later correction:** the separate machines of this entry were probably [short of packets](separate-machines.md#a-later-correction-the-machines-were-short-of-packets), so the causes given for their misses are our guesses of the time.
+
 ## Problem
 
 Work was reckoned in bytes, at the speed of the machine that we wrote it on. On 16 small machines the concert had steps of up to 62 ms while their other cores,

@@ -24,7 +24,7 @@ its first marked entry. That is the same point in the log for every replica, whe
 
 `cargo test -p meridian-cli --test operating upgrade` opens a world that 50ae1f8 wrote, on real processes.
 
-A second reader built 50ae1f8 afresh to check that. It opens the test's world and exports the same 19 objects, and a world made again by `make-fixture` passes the test too.
+A second reading built 50ae1f8 afresh to check that. It opens the test's world and exports the same 19 objects, and a world made again by `make-fixture` passes the test too.
 It then played `border --side 3 --scale 0.05` on three servers of 50ae1f8, and killed them all in mid-run. Both releases opened a copy of those folders, and their exports
 of 2,259 objects were the same, line for line.
 

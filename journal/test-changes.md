@@ -1,10 +1,10 @@
-# Changes to the fault tests, and a second reader's verdicts
+# Changes to the fault tests, and a second reading's verdicts
 
 ## Problem
 
 When a fault test fails, we fix the system. If the test was wrong, its replacement must be as strict,
-and someone who didn't write the change must check it. This is that check. The reader wrote none of the
-code or tests, and went through the history of the checker, the simulator, the bots and their plans, the
+and the change must have a second reading. This page has those readings, each made by a model, apart from the work on the
+code and the tests. The first went through the history of the checker, the simulator, the bots and their plans, the
 audit, and the tests of the command line, replication and handoff, up to a96b8d7.
 
 ## Options
@@ -45,7 +45,7 @@ A change **stands** if the test still asks all that is [promised](../docs/concep
 | 071fc15 | The audit rules out far objects before it checks a witness | A check took over five minutes | Stands. Whatever is held is still checked, and the rectangles cover every version in the window. A record with 248 misses gave the same ones, second by second |
 | 43366c5 | The audit's client keeps to the Welcome's window, always follows its own server's Redirect, and doesn't shun a server that only lost a race | It was rightly closed after a blackout, once the window had shrunk. The protocol's page now says the rest | Stands. It changes the client to follow the protocol, and no check. Changes that wait are still timed from when they were scheduled |
 | cbf2eb6 | In a fault, the audit's `Dropped` spares an object that entered from another region under 1 s before | It failed while a link flapped. The system can't wait for far feeds without stalling bystanders, and the guarantees now say so | Stands. It narrows a new check to the documented limit, in faults only, and `Flicker` still holds in normal time. The first run's 131 drops, a bug since fixed, are still 126 |
-| none | The runs on separate machines were checked again with every excuse 0.3 to 0.4 s earlier | The fault log was late | Stands as described, though the reader didn't see the logs. No excuse is longer, both counts are published, and both fail |
+| none | The runs on separate machines were checked again with every excuse 0.3 to 0.4 s earlier | The fault log was late | Stands as described, though the reading didn't see the logs. No excuse is longer, both counts are published, and both fail |
 | none | Later fault runs on separate machines kept the plan, but had 4 cores a server, not 2, and four machines for each cluster's bots, not one. Faults were logged as they were ordered | Tunnels left a server 0.7 of a core | It is an easier test, since the servers have more CPU, so it can't show that the misses on 2 cores are mended. The plan and the limits are the same, every attempt is published, and those on 2 cores stand as failures |
 | 0ec34fb | The bench reads the stored world back through 16 connections, each a region at a time | One took 18 s for a million objects, and the limit is 60 | Stands. Every region is still read, a refused one again, and one that isn't read still counts as `diverged` |
 | b3066f5 | A leave shows no deletion to a viewer whose avatar the checker could not trace | Seed 9307253: `order`, where the viewer had walked 22 mm out of sight and back, on a stale mirror. With no known place, every object had counted as in sight | Stands. The old check was true of an empty list of places. It is the blind spot of bca7d1e, no wider: versions that were sent still set the floor, and a traced avatar with no place is still a violation |
@@ -98,7 +98,7 @@ later versions. In that one, a viewer would be sent an older version after a new
 The test now asks that the version's lower 32 bits be the old version, that the upper ones have leapt, and that the pose be that of the old version. So it still fails
 if a single change is lost. Its faults, timing and workload are the same. The commit is 1707ba5.
 
-**Second reader: it stands.** `order` is promised through a forced recovery, and the test now checks the pose too. But bd1eaf0 also let the simulator's checker
+**Second reading: it stands.** `order` is promised through a forced recovery, and the test now checks the pose too. But bd1eaf0 also let the simulator's checker
 accept a leapt version whatever its place, and that was [too wide](#the-second-reading).
 
 ## A distant login that takes an avatar over
@@ -108,7 +108,7 @@ of a grazing miss from the script's time. So while a client 200 ms away was conn
 (simulator seeds 1000170, 1000462 and 1008149 with `--links internet`). Now those 500 ms start at the login's own deadline. Nothing changes for a client with no round trip, and a miss past
 that deadline is still reported at once. The commit is "The checker starts a grazing miss no sooner than a distant login's deadline".
 
-**Second reader: it stands.** Until a login counts as scheduled it is not the truth, so no miss of it can have begun. Its story fails a millisecond after the deadline.
+**Second reading: it stands.** Until a login counts as scheduled it is not the truth, so no miss of it can have begun. Its story fails a millisecond after the deadline.
 
 ## A slow answer to a distant client is not always a pause
 
@@ -120,7 +120,7 @@ The same answers come in runs with no fault.
 Now an answer is slow one round trip later. Nothing changes for a client with no round trip, which includes every service, nor for sets and versions, nor for any violation.
 The commit is "The checker counts a distant client's answer as a pause one round trip later".
 
-**Second reader: it stands, but it changes a published figure,** and it was made after a run had missed its goal. The promises define a pause as the time until writes are
+**Second reading: it stands, but it changes a published figure,** and it was made after a run had missed its goal. The promises define a pause as the time until writes are
 acknowledged again, and give an answer no 250 ms. A real stall is measured as before, since its changes are answered far later than that: an answer that takes 3.2 s is still
 a pause of 3,200 ms, and a story now says so. What is no longer counted is an answer of 250 to 370 ms to a client 120 ms away.
 
@@ -144,7 +144,7 @@ Every test of `view`, `feed`, `balancer`, `node` and the simulator that is not l
 | `node`: the fuzzers | Their story has 60 turns, not 35 | The player's connection follows its view after half a second |
 | simulator: `a_known_failure_breaks_no_other_promise` | Deleted. Seed 13701079 is among those that must pass | It is fixed |
 
-**Second reader: these stand.** The two deleted tests of `feed` and `node` tested mechanisms that are gone. The names of all tests at 50ae1f8 were compared with those now,
+**Second reading: these stand.** The two deleted tests of `feed` and `node` tested mechanisms that are gone. The names of all tests at 50ae1f8 were compared with those now,
 which showed five more changes that nobody had listed. They stand too.
 
 | test | what became of it |
@@ -161,11 +161,11 @@ A viewer that must leave a draining server is now sent a transfer that is marked
 - The test against HAProxy asserted that no player is ever sent a transfer. It now allows one that has `leaving`, and no other.
 - The audit's `Disconnected` counted a Redirect without a transfer. It now also counts one with `leaving`, so that the new kind has no more excuses than the one that it replaces.
 
-**Second reader: both stand.** Behind one address, only a server that is leaving may send a client away, as before.
+**Second reading: both stand.** Behind one address, only a server that is leaving may send a client away, as before.
 
 ## The second reading
 
-This reader wrote none of the code or tests since 50ae1f8, and went through every change to a checker or an existing test up to 7f5b59c. The verdicts are above.
+This reading went through every change to a checker or an existing test from 50ae1f8 to 7f5b59c. The verdicts are above.
 The longer deadlines for distant clients (bd1a079, 09605d7) follow the promises, and each has a story that passes on the deadline and fails a millisecond later.
 With no round trip, nothing changed. Four things were looser than the promises allow, and are now narrowed. The first three have stories that the checker before got wrong.
 
@@ -197,7 +197,7 @@ Each was one or two seeds of 100,000 or more, and each is in `failed-once.txt`.
   recovery lost it, a read by id rightly found nothing, and a second recovery brought it back from another copy. Now a leave between the first recovery and the last may be for such a loss. This is weaker:
   `flicker` is not judged in that span. The history doesn't say what a recovery lost, so we found no narrower rule.
 
-**Second reader: the first three stand, and the last was too wide.** It spared every object, even in regions that no recovery touched. An object that a later recovery restored ends with
+**Second reading: the first three stand, and the last was too wide.** It spared every object, even in regions that no recovery touched. An object that a later recovery restored ends with
 a version that has leapt above the one held, so now only such an object is spared. Both seeds pass.
 
 ## The seeds with overload, in their first hour
@@ -209,7 +209,7 @@ a version that has leapt above the one held, so now only such an object is spare
   The load above which a server asks for help was not scaled down with the population. And a step read any backlog whole, where a real one stops at 49,152 changes.
   With these mended, 24 of the 600 still failed. The [fixes to the servers](simulated-overload.md#what-it-found) came afterwards.
 
-**Second reader: the prices and two of the three stand, and spreading the services was too wide.** The prices were measured, and some rose. The bound on a step's intake is the
+**Second reading: the prices and two of the three stand, and spreading the services was too wide.** The prices were measured, and some rose. The bound on a step's intake is the
 real one, scaled like the population, and so is the load that calls for help. But a real cluster can have several services on one server, since each takes the first that greets it. That made the
 test easier, though by little: of `simulate 1000 --overload --count 200`, 6 seeds failed with the services spread and 8 without (4b1e2fe). Now every other seed from 1,000 on lets them dial as they like.
 The test of the first forty seeds doesn't judge pauses of over 5 s, which are promised. It says so, and so do the guarantees.
@@ -225,7 +225,7 @@ With layers, the checker's rules gained cases that apply only to histories that 
 - After a forced recovery, an object that was ever on a private layer may leave at any time, one that was ever under control may end at a later version than its last change made,
   and a leave is judged by the coarsest threshold that the viewer ever asked for.
 
-**Second reader: the attacks and the first two cases stand, and the third was too wide.** The first two follow from [layers.md](../docs/building/layers.md), and an end of control is still tied to its holder's absence.
+**Second reading: the attacks and the first two cases stand, and the third was too wide.** The first two follow from [layers.md](../docs/building/layers.md), and an end of control is still tied to its holder's absence.
 In the third, a layer that had long been set back excused every later leave, and so did a threshold that had yet to be asked for. An object that had ever been under control could end in any later state, at any place.
 Now a layer or a threshold counts only until an acknowledged change after the last recovery has replaced it, and the end of control may add one version and move nothing. Two new stories fail the old rules.
 `simulate 1000000500000 --count 1000` and `1000000600000 --count 1000` pass with that.
@@ -238,7 +238,7 @@ named a parent, or for an avatar that did. Such an object may also end deleted o
 "One measure of load decides what gives way, and slowness makes no work" replaced the time for which a server had been behind with the time that its steps take. Three tests in
 `balancer/src/overload.rs` changed with it. The promise is the order in which things give way, and that this ends with its cause. It names no step lengths.
 
-| test | what changed | second reader's verdict |
+| test | what changed | second reading's verdict |
 | --- | --- | --- |
 | `overload_degrades_in_order_and_recovers_within_two_seconds` | Steps of 300 ms lead to push-back, where steps of 150 ms did in the end | Stands. It asks for the same seven levels in the same order, and recovers in the same 2 s from a worse load. A new test has a backlog go through them too |
 | `logins_are_refused_only_while_rationing_is_not_enough` | Four steps of 150 ms refuse no login, where ten did not | Stands, as it follows [the documented levels](../docs/operating/sizing.md#crowds-and-overload). It does ask less: logins are refused after fewer slow steps than before. Such steps miss the deadlines anyway |
@@ -250,21 +250,21 @@ The audit's load gained events, properties, layers, cameras, thresholds, players
 outcomes, once their avatar is marked as one. Three rules are wider, and only for what is new. A parent may be in the set while it is out of sight itself, and for 250 ms after its last child has gone.
 A change of parent is a cause for a leave. And a gap of one version is allowed where it ends the control of a holder that has logged out. Each follows from the documents.
 
-**Second reader: the three rules stand.** Each is what the protocol says, and applies only where there is a parent or a holder. Only the rules were read, and not their code.
+**Second reading: the three rules stand.** Each is what the protocol says, and applies only where there is a parent or a holder. Only the rules were read, and not their code.
 
 ## Where a vague object is stored
 
 At the end of a run, the checker reports `two_owners` for an object that is stored by a region in which it doesn't lie. When the rotation or the layer of a state
 was unknown, several guesses at its place fitted, and the checker took the first for certain. That was a false alarm in `churn`. ecad18e skipped the check for all such objects.
 
-**Second reader: too wide.** Now such an object is reported if every guess lies in another region. The record that raised the false alarm passes.
+**Second reading: too wide.** Now such an object is reported if every guess lies in another region. The record that raised the false alarm passes.
 
 Likewise the checker took one guess at such an object's *parent* for certain, and reported that it was stored apart from that parent (`simulate 2000002002108 --links internet`).
 A trace of the region showed that the object had never hung from it. It did the same with the object's offset, and reported `diverged` (seeds 2000011000211, and 2000012000187 with `--links internet`).
 In both, the stored offset was not the one that the checker had picked.
 Seeds 2000013001408 and 2000013002431, with `--links 120`, reported `wrong_state` in the same way, though every stored object was in its parent's region and in no cycle. Now, if the guesses at a vague stored state differ, the place in the world at the end is not judged, for that object or for what hangs from it.
 
-**Second reader: that stands, as a blind spot.** It was read again once it covered offsets and descendants too. It needs a vague state whose guesses differ, and so an unanswered change or a pose that the checker couldn't work out. The audit works out such poses exactly, for its own load. The stored version is still compared with the changes, and every frame is still checked for a child without its parent.
+**Second reading: that stands, as a blind spot.** It was read again once it covered offsets and descendants too. It needs a vague state whose guesses differ, and so an unanswered change or a pose that the checker couldn't work out. The audit works out such poses exactly, for its own load. The stored version is still compared with the changes, and every frame is still checked for a child without its parent.
 
 ## A crowd's feed
 
@@ -274,7 +274,7 @@ These changed together with the code, in a8b4022, 3304541 and the commit that li
 - The feed's older tests use slices so large that every snapshot is one page, as before. New ones play 3,000 of the same worlds with one object to a slice.
 - The balancer's tests that a team stops at 16, and that a large team's owner is spared its viewers, went with those rules. A test of how large teams grow replaces them.
 
-**Second reader: these stand.** A loss is still reported exactly once, and the test now also pins that it isn't reported early. The promises name no time for that, and the simulator's deadlines are as they were.
+**Second reading: these stand.** A loss is still reported exactly once, and the test now also pins that it isn't reported early. The promises name no time for that, and the simulator's deadlines are as they were.
 The older tests of the feed keep their seeds and assertions. The two tests of the balancer tested rules that are gone. The one that replaces them was later changed without an entry (1d8042b): it now bounds a team's size
 from both sides, for two crowds, but watches for needless moves for half as long. That stands too, since nothing is promised about either.
 
@@ -284,7 +284,7 @@ The search for the planted bug ended only once every property had failed. The pr
 The search now stops when an object has two owners, which fails the other tests of that model too. Their assertions are the same.
 That wasn't enough: with the bug, delivering all that is waiting may never end either. Delivery now counts as failed after 10,000 rounds.
 
-**Second reader: it stands.** A search ends early only once it has found a violation.
+**Second reading: it stands.** A search ends early only once it has found a violation.
 
 ## Wrong guesses
 
@@ -295,7 +295,7 @@ cure applied everywhere. The narrower cures pass the same seeds, so the extra wi
 
 A camera can't be attached. The checker took that refusal for one without cause if it couldn't trace the camera's versions (seed 2000000001221). de1db69 believed it of any object whose version is in doubt.
 
-**Second reader: too wide, by a little.** Now it is believed only of an id that has logged in as a camera. The seed passes.
+**Second reading: too wide, by a little.** Now it is believed only of an id that has logged in as a camera. The seed passes.
 
 ## Two more plots on the bench's page
 
@@ -303,7 +303,7 @@ A camera can't be attached. The checker took that refusal for one without cause 
 requires exactly five, each with every fault marked, and a line for each server in the last two. Its plans, workloads and other assertions are the same.
 The inspector's test of a paused server has one more assertion, that the stall is listed among the slow steps.
 
-**Read by a second person:** as strict. The count is still exact, and there is one more assertion.
+**Second reading:** as strict. The count is still exact, and there is one more assertion.
 
 ## Events whose emitters move
 
@@ -311,8 +311,8 @@ An event is now also for a viewer who [has come with its emitter](events.md#emit
 They now allow the viewer's own events, and an event whose object has been in range at some time since the emission, on a layer that the viewer may see. What they require to be heard is unchanged.
 The kit in `crates/server/tests/server` skips pongs, which one new test provokes.
 
-**Read by a second person: too weak.** A whisper could follow its speaker to a bystander who had walked at any time in the run. [It has been replaced](#after-the-second-reading).
-The reader also noted that the check that the farthest events are dropped first no longer counts attached emitters. That is still so.
+**Second reading: too weak.** A whisper could follow its speaker to a bystander who had walked at any time in the run. [It has been replaced](#after-the-second-reading).
+The reading also noted that the check that the farthest events are dropped first no longer counts attached emitters. That is still so.
 
 ## The region's tests, with format 3
 
@@ -325,11 +325,11 @@ The reader also noted that the check that the farthest events are dropped first 
 
 `every_attack_is_played_and_breaks_nothing` plays 34 attacks where it played 23, and now requires the verdict `repelled` of each. It still requires that every flood was welcomed. Attackers now log in as the timed part begins, and not during the warm-up.
 
-**Read by a second person:** as strict, though `repelled` says little of a flood. The same reader found the section above as strict, but for the test of a snapshot's parts.
+**Second reading:** as strict, though `repelled` says little of a flood. The same reading found the section above as strict, but for the test of a snapshot's parts.
 
 ## What this list had left out
 
-An outside review found that the following had never been listed here. None had been read by a second person.
+An outside review found that the following had never been listed here. None had had a second reading.
 
 | what made a test easier | what became of it |
 | --- | --- |
@@ -349,7 +349,7 @@ Two passages above were added under a verdict that had been given before they we
 - In "The handoff model's planted bug", e28b276 added that a delivery counts as failed after 10,000 rounds. That is still so.
 - In "Where a vague object is stored", ccdae32 added the seeds 2000013001408 and 2000013002431 to those that the blind spot excused. The blind spot is gone, with all vague states.
 
-**Read by a second person:** as strict or stricter in the rows that were traced. The rows on an event's term and on the four bounds, and the 10,000 rounds, were not traced. `a_pause_is_not_slowness` has no successor.
+**Second reading:** as strict or stricter in the rows that were traced. The rows on an event's term and on the four bounds, and the 10,000 rounds, were not traced. `a_pause_is_not_slowness` has no successor.
 
 ## The checker stops guessing
 
@@ -371,21 +371,21 @@ Three rules are **wider** than they were.
 - The record of a forgotten id gets a version with no object when it travels to a parent's region. The checker ignores that version.
 - An event that reaches an attached viewer in time, or comes from an attached object in time, is counted in `event_lag_ms` without asking whether it was owed.
 
-**Read by a second person:** the table is as strict or stricter, and the three wider rules are weaker but justified. A login that is made twice within one log entry shows as one commit, so the simulator would miss it. The bench keeps the old rule.
+**Second reading:** the table is as strict or stricter, and the three wider rules are weaker but justified. A login that is made twice within one log entry shows as one commit, so the simulator would miss it. The bench keeps the old rule.
 
 ## Whether a listener has moved
 
 A viewer may hear an event by its object's later place only if the viewer has itself moved. The checker looked for a move only in the viewer's places by scheduled time, which leave out a version if a later one was scheduled earlier.
 In hostile seed 4047 that left out every move of a camera, and the checker raised a false alarm. It now also looks at each version of the viewer that had no parent.
 
-**Read by a second person:** justified in itself, but the condition that it fed was too weak. [It has been replaced](#after-the-second-reading).
+**Second reading:** justified in itself, but the condition that it fed was too weak. [It has been replaced](#after-the-second-reading).
 
 ## Stories that differ only in a viewer's settings
 
 A fingerprint leaves out a viewer's settings. So when unanswered changes left several stories of an avatar, the one that the checker took for its last version could have a threshold that was never set
 (`simulate 120396 --hostile` and 114903, at d35719c: the commits show that the server was right). It now drops the stories whose settings differ from the commit's, if any agrees. That only narrows what may have happened.
 
-**Read by a second person:** as strict. It only chooses among stories that were legal already.
+**Second reading:** as strict. It only chooses among stories that were legal already.
 
 ## False alarms in the first large hostile sweeps
 
@@ -398,7 +398,7 @@ A fingerprint leaves out a viewer's settings. So when unanswered changes left se
 | 123928, 114502 | A change that follows a login never meets the absence before that login | It may, if an earlier session's avatar was there just before. The view then answers from that one |
 | 11773 | A session that had lost its avatar was closed before the run's end | A region forgets a session during a long stop, and the server then gives it 10 s to log in. The simulator waits for that, as after a forced recovery |
 
-**Read by a second person:** the first row was too weak by a little, and the last changed a failing test's timing to wait out a real fault. [Both have been replaced](#after-the-second-reading).
+**Second reading:** the first row was too weak by a little, and the last changed a failing test's timing to wait out a real fault. [Both have been replaced](#after-the-second-reading).
 The third is as strict, but there the documents were changed to fit the server. The others are weaker but justified.
 
 ## A rider that claims its own vehicle
@@ -406,20 +406,20 @@ The third is as strict, but there the documents were changed to fit the server. 
 An object is in a player's set while the player's avatar hangs from it. The checker left the avatar's newest version out of that, so that a boarding can't be its own excuse. It did so even when the change
 was to another object, and so raised a false alarm when a rider claimed its vehicle (hostile seed 117861 at d35719c). It now leaves that version out only when it judges a change to the avatar.
 
-**Read by a second person:** weaker but justified. An avatar's ancestors are in its set, and a boarding still can't be its own excuse.
+**Second reading:** weaker but justified. An avatar's ancestors are in its set, and a boarding still can't be its own excuse.
 
 ## The seed that catches a planted bug
 
 Each test of a planted bug took any seed that caught it, whichever thread found one first, and then required that seed to pass without the bug. So one test failed now and then, when it
 happened on 1000000003283, which is `late` with no bug. The tests now take the lowest seed that catches the bug and is not a known failure, and that seed is listed as one.
 
-**Read by a second person:** as strict, and now repeatable.
+**Second reading:** as strict, and now repeatable.
 
 ## A rider's load
 
 The checker copied the server's rule that an avatar may not board while it carries more than the cap. The guide has no such rule, and a service can give an avatar that much. Both now leave a rider's load alone, so the checker calls such a refusal false.
 
-**Read by a second person:** as strict.
+**Second reading:** as strict.
 
 ## After the second reading
 
@@ -433,14 +433,14 @@ Two false alarms were mended at the same time.
 - The checker told frames apart by their times. So when two came at once, it missed that an object had entered in the first (hostile seed 217352).
 - It forbade a camera's login while something hung from it, even if it was a camera already (228501). Such a login changes no layer.
 
-**Read by a second person:** as strict, or justified, but for two narrow cases, which were then mended as the reader proposed. A frame whose place was in doubt excused a viewer that had never moved.
+**Second reading:** as strict, or justified, but for two narrow cases, which were then mended as the reading proposed. A frame whose place was in doubt excused a viewer that had never moved.
 And a change that was scheduled before a recovery, but made after it, could be lost unnoticed.
 
 ## Three changes after the sweep of 100,000 seeds
 
 - `a_player_cannot_make_its_avatar_heavy_with_receipts` allowed 20 bytes for each of 2,048 receipts, at the end of its run only. But a receipt takes a little over 20, and the test passed only while its run ended short of the cap.
   An unrelated change moved that end from 40,586 bytes to 41,079. It now allows 21 bytes, and checks after each of its eight sessions.
-- The test of upgrades compares an export with one that the old release made. That release gave a child of a public root its own hidden layer as "the layer if detached", which [was a fault](rights.md#what-a-third-reader-found).
+- The test of upgrades compares an export with one that the old release made. That release gave a child of a public root its own hidden layer as "the layer if detached", which [was a fault](rights.md#what-a-third-reading-found).
   The test now works that one field out from the old file's objects. Each object's own state must still be the same.
 - The checker lets a child's last version under a parent meet later versions of that parent. But if one log entry moves a child and then detaches it, mirrors never get the move. So the version before that entry now counts as the last too (hostile seeds 1002751 and 1048981).
 
@@ -450,8 +450,8 @@ An id that has been forgotten is at version 0 again, so a creation that expects 
 It now allows an unanswered one on the same terms: the id has no object, and the retry limit has passed between its last accepted change and the commit, or the run's end if commits aren't reported.
 `an_unanswered_creation_may_expect_nothing_of_a_deleted_id_only_once_that_is_forgotten` tests both sides of the limit.
 
-**Read by a second person:** the three changes above are weaker but justified, though the third has no scripted test. This one was too weak, since it took no notice of an unanswered deletion just before the creation.
-It was mended as the reader proposed, and `an_unanswered_creation_may_not_expect_nothing_of_an_id_that_an_unanswered_change_has_just_deleted` is the reader's test. From reading, the older rule for answered creations has the same gap.
+**Second reading:** the three changes above are weaker but justified, though the third has no scripted test. This one was too weak, since it took no notice of an unanswered deletion just before the creation.
+It was mended as the reading proposed, and `an_unanswered_creation_may_not_expect_nothing_of_an_id_that_an_unanswered_change_has_just_deleted` is the reading's test. From reading, the older rule for answered creations has the same gap.
 
 ## An object that was made and deleted in one entry, unanswered
 
@@ -459,13 +459,13 @@ Such an entry reports one version with no object, just as the empty record of a 
 a true `WrongVersion` false (hostile seed 1058990, at 2b14d6e). It now believes that refusal if such a version was committed before the answer, and both an unanswered creation and an unanswered deletion
 had been scheduled by then. `an_id_is_no_longer_at_version_0_if_one_entry_may_have_made_and_deleted_it_unanswered` also tests that it is not believed without the deletion, or before the commit.
 
-**Read by a second person:** too weak, since it also believed the refusal of a change that expects no version. With the reader's mend and test, it is weaker but justified.
+**Second reading:** too weak, since it also believed the refusal of a change that expects no version. With the reading's mend and test, it is weaker but justified.
 
 ## A child no longer searches while its parent is being created
 
 The gateway's test that such an early search is repeated has been replaced, since there is no such search now. The new test requires that the child sends nothing until the creation is answered. The checker is unchanged.
 
-**Read by a second person:** stricter about the race, but it had dropped the check that a later search is believed. That check is back.
+**Second reading:** stricter about the race, but it had dropped the check that a later search is believed. That check is back.
 
 ## Who attached a stored object
 
@@ -477,27 +477,27 @@ It now keeps the earliest story for each writer that may have attached the objec
 
 In the view's tests, `whispers_heard` now gives the changes that follow the whisper the whisper's stamp. They had an earlier one, which no feed would send.
 
-**Read by a second person:** the checker's change is weaker but justified, and the view's test is as strict.
+**Second reading:** the checker's change is weaker but justified, and the view's test is as strict.
 
 
 ## A seat that is hung on what another avatar carries
 
-The servers now refuse that, so the checker has a new rule for it. The rule makes the checker stricter about accepted changes, and gives it one more cause for believing `Forbidden`. An independent reviewer wrote both sides.
+The servers now refuse that, so the checker has a new rule for it. The rule makes the checker stricter about accepted changes, and gives it one more cause for believing `Forbidden`. Both sides were written apart from the servers' change.
 
-**Read by a second person:** the checker's rule says what the guide now says, and no more. It has no scripted test of its own.
+**Second reading:** the checker's rule says what the guide now says, and no more. It has no scripted test of its own.
 
 ## What follows an avatar to another layer, and what hangs from a camera
 
 The guide has two narrower rules for these, and the checker follows them. So it forbids one kind of change that it allowed, believes `Forbidden` for that kind, and expects another layer of a part that is detached under a camera.
 
-**Read by a second person:** too weak. It had the servers' own mistake about seated avatars, and left a change of layer under a camera unjudged. The next entry mends both.
+**Second reading:** too weak. It had the servers' own mistake about seated avatars, and left a change of layer under a camera unjudged. The next entry mends both.
 
 ## Rights under a camera go by the group's layer
 
 The checker now judges a change of layer under a camera by the layer of whatever hangs directly from that camera. So it forbids a change that would publish a service's part, and allows one that keeps the group's layer.
 It also no longer takes an avatar to be worn by itself. Neither rule has a scripted test in the checker.
 
-**Read by a second person:** weaker but justified. It accepts more only where the guide now does.
+**Second reading:** weaker but justified. It accepts more only where the guide now does.
 
 ## A late child of a parent that has left a revoked layer
 
@@ -509,7 +509,7 @@ A leave now also has a cause if the held version has a parent, and the rule for 
 can't tell, the leave is judged as before. `a_late_child_leaves_with_a_revocation_only_if_its_version_was_never_on_another_layer` also tests that the checker still objects if the parent became public before the child left, or if
 another layer was revoked. The guide's list of causes now names this one.
 
-**Read by a second person:** weaker but justified. The reader found no real flicker that it excuses.
+**Second reading:** weaker but justified. The reading found no real flicker that it excuses.
 
 ## A hidden ancestor that enters as its former descendant leaves
 
@@ -523,7 +523,7 @@ Now the earlier versions of an ancestor that enters in the same frame count as a
 
 The checker would still report `flicker` if the published ancestor came a frame *before* such a leave. We know of no seed that does so.
 
-**Read by a second person:** weaker but justified, since all that it newly accepts already passed if the ancestor entered one frame later. The reader noted two side effects, and found both harmless.
+**Second reading:** weaker but justified, since all that it newly accepts already passed if the ancestor entered one frame later. The reading noted two side effects, and found both harmless.
 A former parent that is hidden after the child left, and then published again, also excuses the leave. And an ancestor that enters and leaves within one frame now sets no floor for distance either.
 
 ## An unanswered revocation that is an id's first version
@@ -534,7 +534,7 @@ In hostile seed 7024858, at 645b8b7, a revocation was committed just before a lo
 It now keeps that version if an unanswered grant or revocation had been scheduled by then, and no change to that id had named a parent. Only such a change sends an empty record on its way.
 `an_id_is_no_longer_at_version_0_if_an_unanswered_revocation_may_have_made_its_first_version` tests it with and without the revocation.
 
-**Read by a second person:** as strict, since the version that is kept must still be explained by a legal change. An id that had named a parent can still raise the old false alarm.
+**Second reading:** as strict, since the version that is kept must still be explained by a legal change. An id that had named a parent can still raise the old false alarm.
 
 ## The story of a crowd on uneven servers
 
@@ -544,7 +544,7 @@ It now keeps that version if an unanswered grant or revocation had been schedule
 - It began as the whole concert, with 10,000 fans on twelve servers. That misses deadlines, and is kept as an ignored test. The test that runs has 15,000 fans on nine servers, and no stage. `crowd-spot` was tried too, and dropped for [a fault of the model](simulated-overload.md#crowds).
 - Of its three lucks, luck 0 had a pair that grazed for 502 ms, and was ignored for a few commits. It passes since other changes to the servers, with no known cure, and runs again.
 
-**Read by a second person:** a new test, so it replaces nothing, and its checks are sound. But its crowd was chosen until it passed, so it guards against regressions and is no evidence that crowds keep their deadlines.
+**Second reading:** a new test, so it replaces nothing, and its checks are sound. But its crowd was chosen until it passed, so it guards against regressions and is no evidence that crowds keep their deadlines.
 The three changes came before its first commit, and could not be compared. The whole concert is [no longer ignored](#a-simulated-concert-has-its-own-prices). Neither story checks that a steady crowd stops moving.
 
 ## Tests of a change of owner
@@ -557,7 +557,7 @@ A new owner no longer sends snapshots unasked ([why](failover.md)), so the tests
 - `stories/failover.rs` is new. At first it allowed no server a snapshot. It now leaves out the one server that takes on the failed server's land, which needs objects that it never had.
 - The fault target `busiest-owner` now strikes the region's real owner. Before, it struck the map's first choice, which might be only a follower.
 
-**Read by a second person:** as strict, but for one case that the entry leaves out. The rewrite dropped the only test of an old owner's sign-off, which spares a distant mirror its snapshot in a planned change. That test is back.
+**Second reading:** as strict, but for one case that the entry leaves out. The rewrite dropped the only test of an old owner's sign-off, which spares a distant mirror its snapshot in a planned change. That test is back.
 The story's exception is justified: it leaves out at most one server of nine, and only one whose land has changed. A deposed owner's late snapshot is still tested in `feed/src/tests/mirror.rs`. The new fault target is stricter.
 
 ## Shorter events make simulated feeds cheaper
@@ -565,7 +565,7 @@ The story's exception is justified: it leaves out at most one server of nine, an
 No test was changed. But the simulator charges for a feed by the byte, and a plain move now takes about a quarter fewer. So with `--overload`, publishing and mirroring a move are charged a quarter less than before.
 The real costs [fell by more than that](cost-of-a-change.md). Of `simulate --overload 0 --count 200`, ten seeds missed a deadline before and ten after, six of them the same.
 
-**Read by a second person:** weaker but justified, since the real cost fell by more. The counts of seeds were not run again.
+**Second reading:** weaker but justified, since the real cost fell by more. The counts of seeds were not run again.
 
 ## A simulated concert has its own prices
 
@@ -577,7 +577,7 @@ The real costs [fell by more than that](cost-of-a-change.md). Of `simulate --ove
 
 Three planted bugs show that the stories can still fail. The whole concert fails in six of lucks 0 to 31, none of which is among the three that the test plays.
 
-**Read by a second person:** weaker, and justified only as a better model. The five prices are as listed, and follow from the measurements that are named. The reader confirmed that the whole concert still fails at the city's prices.
+**Second reading:** weaker, and justified only as a better model. The five prices are as listed, and follow from the measurements that are named. The reading confirmed that the whole concert still fails at the city's prices.
 
 - Prices were measured again only after the test had failed, and only those that fell were changed. A frame costs a fan about twice the price that it kept. Sharing frames among threads may make up for that, but it was not measured.
 - Two of the five are shares of one figure, from one run on a busy machine.
@@ -586,7 +586,7 @@ Three planted bugs show that the stories can still fail. The whole concert fails
 
 ## What came unlisted with the views' thread and the new balancer
 
-A second reader, who wrote none of it, went through every change to a test, a checker, a limit, a fault plan or a price from 4c81b57 to 0f37235. The checker, the audit and the existing fault plans are unchanged. These had not been listed.
+A second reading went through every change to a test, a checker, a limit, a fault plan or a price from 4c81b57 to 0f37235. The checker, the audit and the existing fault plans are unchanged. These had not been listed.
 
 | what changed | verdict |
 | --- | --- |
@@ -609,13 +609,13 @@ A second reader, who wrote none of it, went through every change to a test, a ch
 Such a move [now waits](rushes.md#a-new-helper-took-in-half-of-the-crowd-at-once) if the mirror's old interest doesn't see it. The test's change now sets the object's data too, so the test no longer covers a plain move.
 A new test in `feed/tests/cohort.rs` does: a move out of sight waits, and a move into sight of the old interest comes at once.
 
-**Read by a second person:** weaker but justified. The old test asked for more than is promised, since no viewer stands on new ground until all of it has come. It still shows that no slice comes without a grant, and that a change does.
+**Second reading:** weaker but justified. The old test asked for more than is promised, since no viewer stands on new ground until all of it has come. It still shows that no slice comes without a grant, and that a change does.
 One part of the new rule had no test: a move must not wait if a mirror may have a copy from before a gap in its feed. All the feed's tests passed with that part taken out. Two tests in `feed/tests/cohort.rs` are new.
 One covers that part, and the other checks after every step that all that the old interest sees is exact. Each fails if its part of the rule is taken out.
 
 ## Whole clusters of balancers are played again
 
-1cfb5e4 added `balancer/src/balancer/tests/crowds.rs`. A second reader compared it with the tests that went with the old balancer, and played the old cases that it leaves out.
+1cfb5e4 added `balancer/src/balancer/tests/crowds.rs`. A second reading compared it with the tests that went with the old balancer, and played the old cases that it leaves out.
 
 | what is tested | verdict |
 | --- | --- |
@@ -625,11 +625,11 @@ One covers that part, and the other checks after every step that all that the ol
 | A member that has lost most of its share is filled again. | Weaker, since this has no successor. Played once, with every server overloaded, the member was filled, but to 1.5 times the mean. |
 | An idle server helps with only a few regions. | It has no successor, and the limit of four regions went with the old balancer. Played once, one server helped with five, and the busiest was 70% busy. |
 
-**Read by a second person:** weaker but justified on the whole. All four gaps that the earlier verdict named are closed.
+**Second reading:** weaker but justified on the whole. All four gaps that the earlier verdict named are closed.
 
 ## What came unlisted with the refusal of logins
 
-The same reader went through every other change to a test, a checker, a bot or a fault plan from ea04b99 to c9e2fa8. No limit, seed, fault plan or list of known failures changed.
+The same reading went through every other change to a test, a checker, a bot or a fault plan from ea04b99 to c9e2fa8. No limit, seed, fault plan or list of known failures changed.
 
 | what changed | verdict |
 | --- | --- |
@@ -642,7 +642,7 @@ The same reader went through every other change to a test, a checker, a bot or a
 
 55 of the 97 lines of `known-failures.txt` no longer failed as they said, and [were replaced](known-failures.md#choice). Three of the replacements differ from their lines in flags or symptoms. No line was dropped.
 
-**Read by a second person:** as strict, but for the three replacements that differ, which are weaker but justified, since the sweeps found no seeds to match them. The list no longer has a `leaked` with `--links 120`, or a seed that is both `stale` and paused, and a stand-in need not have the cause that the comment above it names.
+**Second reading:** as strict, but for the three replacements that differ, which are weaker but justified, since the sweeps found no seeds to match them. The list no longer has a `leaked` with `--links 120`, or a seed that is both `stale` and paused, and a stand-in need not have the cause that the comment above it names.
 No new kind of failure is excused, and at 0579dd5 all 101 lines fail as they say, so the file needed no mending.
 
 ## Skipped versions in a young world
@@ -651,7 +651,7 @@ A region reports only the last version that a log entry makes. In hostile seed 9
 refused, and a creation that was answered with version 10. The checker took the last to have skipped from version 0, and so called the true `WrongVersion` false.
 
 **The first fix was wrong, and has been taken out.** 0579dd5 assumed that no home has forgotten anything in a world that is younger than the retry limit, and so let no creation skip versions there.
-A second reader found that this made the checker give up on some objects that it had traced before, and 324e192 added a fallback for those. Then a sweep raised three false alarms in 6,000 seeds (13000299, 13000695 and 13002483).
+A second reading found that this made the checker give up on some objects that it had traced before, and 324e192 added a fallback for those. Then a sweep raised three false alarms in 6,000 seeds (13000299, 13000695 and 13002483).
 The assumption is false: a home drops an empty record that has no receipts at its first collection, and starts new ids above that record's version. No promise forbids that.
 Histories without commits are still checked on that assumption, so such a false alarm is possible in a real run of over 30 s in which a creation names a parent. We haven't seen one.
 
@@ -659,13 +659,13 @@ The checker is now as it was before 0579dd5, with one change. It already believe
 It now also does so if a further creation shared that entry, and at least two versions before that creation are unaccounted for.
 `an_id_is_no_longer_at_version_0_if_an_unanswered_life_may_share_an_entry_with_its_creation` tests that.
 
-**Read by a second person:** slightly weaker than it needs to be, since it believes two certainly false refusals that the checker before 0579dd5 caught, each followed by a creation that really skipped to version 3.
+**Second reading:** slightly weaker than it needs to be, since it believes two certainly false refusals that the checker before 0579dd5 caught, each followed by a creation that really skipped to version 3.
 In one, that creation itself expected version 0 and was accepted, and in the other, the only unanswered deletion came before the only unanswered creation in the same session, so in neither can an unseen life have come first.
 `unseen_lives` checks for neither case, but the change affects no other verdict, and the region's code does drop an empty record without receipts at any collection, however young the world is.
 
-Both cases are now called false again, by the two conditions that the reader proposed, and the same test has both.
+Both cases are now called false again, by the two conditions that the reading proposed, and the same test has both.
 
-**Read by a second person:** the checker at ddf9792 is stricter, judged by reading alone, since both conditions only take away reasons to believe a refusal.
+**Second reading:** the checker at ddf9792 is stricter, judged by reading alone, since both conditions only take away reasons to believe a refusal.
 Its test gains those two cases but loses the one in which no deletion was sent, which the checker still calls false, and which should be put back. It has been.
 
 ## The known failures, after drains stopped waiting
@@ -674,17 +674,17 @@ Once a draining server told its viewers to leave at once, five lines of `known-f
 and one from `late-hostile-seeds.txt`. No line was dropped. `2000022001323 --links internet` is now `late` as well, and stays listed. Its viewer 7 asks at 5.412 s to board a vehicle. Before, that change was not made. Now it is committed at 5.631 s, which leaves the viewer's set 40 ms late. That looks like the slow boarding that [the independent checks](independent-check.md) had found, and the drain only shifted the timing. We traced this after the reading below.
 Of the 1,200 seeds from 2000022010000 with `--links internet`, 33 missed a deadline before the change and 32 after it.
 
-**Read by a second person:** judged by reading alone, the five replacements in 39fde8c are as strict, since each has the same flags and symptoms (though perhaps another cause) and no test of the first seeds skips more, but the added line for `2000022001323` is weaker, since it accepts a new, untraced `late` that came with this change.
+**Second reading:** judged by reading alone, the five replacements in 39fde8c are as strict, since each has the same flags and symptoms (though perhaps another cause) and no test of the first seeds skips more, but the added line for `2000022001323` is weaker, since it accepts a new, untraced `late` that came with this change.
 No other test was loosened in 39fde8c or in f54b6d7 (the fix for ancestors in a crowd), and each adds one.
 
 ## The corrections after d486b28
 
-Two people who wrote none of these changes read every change to an existing test or checker. The first read those for lost data, and the second the rest.
+Two readings, apart from the work on these changes, covered every change to an existing test or checker. The first took those for lost data, and the second the rest.
 
 | change | verdict |
 | --- | --- |
-| [The test of known failures](bugs/t1-failing-seeds-were-swapped.md) | Stricter. It runs every seed, and fails when a listed one passes or fails in another way. At the reader's request it gained 641 seeds of an earlier list, and no line may excuse `refused`. A line can still excuse an event that never came, since the checker counts that as `late`. One does. |
-| `12 --overload` has a line in that list | **Weaker.** A later reader accepted it only as an expected failure while D3 is open. The seed passed at d486b28. [The entry](bugs/t1-failing-seeds-were-swapped.md) has the figures. Other seeds of the list now miss in other ways than they did. |
+| [The test of known failures](bugs/t1-failing-seeds-were-swapped.md) | Stricter. It runs every seed, and fails when a listed one passes or fails in another way. After the second reading it gained 641 seeds of an earlier list, and no line may excuse `refused`. A line can still excuse an event that never came, since the checker counts that as `late`. One does. |
+| `12 --overload` has a line in that list | **Weaker.** A later reading accepted it only as an expected failure while D3 is open. The seed passed at d486b28. [The entry](bugs/t1-failing-seeds-were-swapped.md) has the figures. Other seeds of the list now miss in other ways than they did. |
 | [Objects that can't be traced](bugs/t2-checker-overlooks-a-lost-object.md), and [the narrower excuses](bugs/t3-excuses-too-wide.md) | Stricter. The new check of `UNAVAILABLE` was later given 1 s of slack for every arrival, which is more than its reason needs. |
 | `cli/tests/bench.rs` | Stricter, by the exit status, two more promises, and false refusals. |
 | A refused stranger leaves nothing behind (`control_model.rs`) | Weaker, as [W5's fix](bugs/w5-refused-term-is-made-later.md) requires: a receipt may stay until the retry limit. It had guarded against a real attack, which now has tests of its own. |
@@ -692,7 +692,7 @@ Two people who wrote none of these changes read every change to an existing test
 | The checker accepts a rider that is left behind | New, and wider than the rule. It doesn't ask whether another player made the change. |
 | The checker's hearing, and its dating of orphans | Right by the protocol, and stricter for a subscriber's own camera. One event is newly not owed, that of a layer which the viewer has lost. |
 | The simulator believes `SUPERSEDED` after any unanswered login of an earlier session, and not only its first | Right, since any can take the avatar over. `7043088 --hostile` showed it. |
-| The new story of a deleted parent, in `drafts.rs`, was scripted again after it failed | The first script was wrong: its cart never left the stopped region, and so was never deleted. The reader ran both, and the new one fails without [W3's fix](bugs/w3-deleted-parent-stays.md). |
+| The new story of a deleted parent, in `drafts.rs`, was scripted again after it failed | The first script was wrong: its cart never left the stopped region, and so was never deleted. The reading ran both, and the new one fails without [W3's fix](bugs/w3-deleted-parent-stays.md). |
 | `feed/tests/handover.rs` | As strict. Its region now really has the lineage that its owner claims. |
 | The gateway's tests of a stopped region | As strict. They allow a doubtful parent's search, and still allow nothing of the child. |
 | The tests of a client's patience, a forged transfer and a replayed Watch | They follow the new behaviour, and assert as much or more. |
@@ -703,34 +703,34 @@ Two people who wrote none of these changes read every change to an existing test
 
 ## The corrections after b494d73
 
-One person who wrote none of these changes read every hunk that removes a line from a test, a checker or the simulator.
+One reading, apart from the work on these changes, covered every hunk that removes a line from a test, a checker or the simulator.
 
 | change | verdict |
 | --- | --- |
 | [The narrower excuses](bugs/t3-excuses-too-wide.md): lost events, `UNAVAILABLE`, `SUPERSEDED`, riders that are left behind, revocations, and runs with a forced recovery | Stricter, or new. This ends three of the weaknesses in the table above. |
 | The simulated operator no longer forces a recovery over running servers that are cut off | **It plays less.** It follows [the real command's new rule](bugs/w13-flicker-in-a-forced-recovery.md), which has tests of its own. Accepted. |
-| A version that was stuck in a stopped region may count from an earlier time ([H9](bugs/h9-bus-frozen-by-stopped-region.md)) | **Weaker in a narrow case.** Two readers accepted it. It covers more versions than its reason needs, but neither could make it hide a wrong answer. |
+| A version that was stuck in a stopped region may count from an earlier time ([H9](bugs/h9-bus-frozen-by-stopped-region.md)) | **Weaker in a narrow case.** Two readings accepted it. It covers more versions than its reason needs, but neither could make it hide a wrong answer. |
 | The expected failures of [L15](bugs/l15-the-wrong-history-stands.md) demanded that the right side win. They now demand that all halt | They follow a new rule, since no server can know which side is right. Less availability is asked, and no less safety. |
 | The expected failure of [D4](bugs/d4-reconnection-keeps-deleted-objects.md) now resumes with a bookmark | **It asks something else.** Every client has one, but without it the wait remains, as the entry says. |
-| [Tests that a slow machine could fail](bugs/t5-tests-that-can-fail-by-chance.md) | Two were weaker in one point each, and were mended at the reader's request. Now as strict. |
+| [Tests that a slow machine could fail](bugs/t5-tests-that-can-fail-by-chance.md) | Two were weaker in one point each, and were mended after the second reading. Now as strict. |
 | The audit's new recoveries | As strict. `WRONG_VERSION` is excused only where a recovery may have made versions leap, which no earlier run had. |
 | The tests of views, attachments, D9, D11 and H19 | As strict or stricter. |
 | A cheat's round in the bench is given up if a change is `UNAVAILABLE` | **Weaker in one point.** A leak that showed only as an occasional `UNAVAILABLE` would be missed. A constant one still fails the bench. |
-| Six seeds that passed at b494d73 have lines in the list of known failures, and ten lines have gone | **Weaker for those six.** The reader confirmed that each had passed, but didn't check the bugs that they are tied to. `30 --overload` is one of the first seeds, which all had to pass. Two are [D13](bugs/d13-parent-outlasts-child-by-a-frame.md), which came with the fix of W9. [The entry](bugs/t1-failing-seeds-were-swapped.md) has the other three. |
+| Six seeds that passed at b494d73 have lines in the list of known failures, and ten lines have gone | **Weaker for those six.** The reading confirmed that each had passed, but didn't check the bugs that they are tied to. `30 --overload` is one of the first seeds, which all had to pass. Two are [D13](bugs/d13-parent-outlasts-child-by-a-frame.md), which came with the fix of W9. [The entry](bugs/t1-failing-seeds-were-swapped.md) has the other three. |
 
 ## The corrections after 78aefb7
 
-Two people who wrote none of these changes read every hunk that removes a line from a test, a checker or the simulator.
+Two readings, apart from the work on these changes, covered every hunk that removes a line from a test, a checker or the simulator.
 
 | change | verdict |
 | --- | --- |
-| A refused change may be made after all by a forced recovery | **Weaker**, and so is the promise. At the reader's request it is excused only if that recovery could lose entries, and itself committed the change. |
-| An accepted change that a recovery undid may be made once more | **Weaker**, only if its answer had taken over 250 ms. At the reader's request, the guarantees now say so. |
+| A refused change may be made after all by a forced recovery | **Weaker**, and so is the promise. After the second reading it is excused only if that recovery could lose entries, and itself committed the change. |
+| An accepted change that a recovery undid may be made once more | **Weaker**, only if its answer had taken over 250 ms. After the second reading, the guarantees now say so. |
 | A child that a recovery restored while it was away may come off, or catch up with a deletion above it | Accepted. The checker works out the exact outcome, and its tests have the near misses. |
 | A change that names a parent whose creation was refused may be refused too | Accepted. The documents said so before. |
-| A census counts until every region has its verdicts | Weaker by the time of one message. At the reader's request, a run now fails if a census never ends. |
+| A census counts until every region has its verdicts | Weaker by the time of one message. After the second reading, a run now fails if a census never ends. |
 | A vehicle whose cargo is in doubt had to be deleted. It must now be either refused, or dropped by its viewers | Less availability is asked, and more safety. The old rule is still tested on entries of the old format. **The test of twin worlds plays less**: it skips the deletions and changes of layer that now wait. |
-| Such a refusal counts as needing the regions of the cargo's last excursion | Weaker in that case. At the reader's request it lasts only while the vehicle may not know how that excursion has ended. |
+| Such a refusal counts as needing the regions of the cargo's last excursion | Weaker in that case. After the second reading it lasts only while the vehicle may not know how that excursion has ended. |
 | A change that fits only without an absent child had to be refused after 3 s. It now waits until a region has stopped | Stricter, since that refusal could be false. |
 | The session of an avatar that a recovery has lost may be closed within 11 s of any later fault, and not only of the loss | Slightly weaker, and only for such an avatar. Accepted. |
 | A version that a lossy recovery itself committed may follow from the world as its copy knew it | Weaker for those versions alone. The exact pose is still demanded. Accepted. |
@@ -748,7 +748,7 @@ Two people who wrote none of these changes read every hunk that removes a line f
 ## Frames that are read together
 
 The checker now counts frames with the same time as a microsecond apart ([D17](bugs/d17-ancestors-outlast-their-child-by-a-frame.md)). That removes a false alarm, and lets it see a parent that is left without its child between two such frames.
-A second reader found it stricter: it judges more sets, and no frame counts as earlier than it came.
+A second reading found it stricter: it judges more sets, and no frame counts as earlier than it came.
 
 ## The search for an object
 
@@ -810,6 +810,6 @@ In `400040975 --hostile --links internet`, the simulator complained of a right r
 
 | change | verdict |
 | --- | --- |
-| `9244227 --hostile`, `2000022004760 --links internet` and `217 --overload` passed at b03d9c58, and now have lines | **Weaker for those three.** Each only misses deadlines, had been late before, and is tied to an open bug. The reader didn't trace them again, so can't rule out that a fix made them likelier. |
+| `9244227 --hostile`, `2000022004760 --links internet` and `217 --overload` passed at b03d9c58, and now have lines | **Weaker for those three.** Each only misses deadlines, had been late before, and is tied to an open bug. The reading didn't trace them again, so can't rule out that a fix made them likelier. |
 | Eleven seeds that are new to the lists have lines, and ten more must pass | Stricter, since none was run before. Three of the eleven are tied to their bugs [only by their look](bugs/t1-failing-seeds-were-swapped.md#later-seeds). Two of those follow slow disks, and it isn't known whether the fix of H22 has a share in them. |
 | `30 --overload` has lost its line | Stricter, since it must now pass. |

@@ -1,5 +1,7 @@
 # What the whole world showed
 
+**Later correction:** the separate machines of this entry were probably [short of packets](separate-machines.md#a-later-correction-the-machines-were-short-of-packets), so the causes given for their misses are our guesses of the time.
+
 ## Problem
 
 The customer's world ran once: `city --side 32` with 300,000 viewers and 4 million objects, on 256 servers (7c70707, seed 3891621473). We could get

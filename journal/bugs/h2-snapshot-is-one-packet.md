@@ -16,7 +16,7 @@ Packets of over 1 GiB were dropped. And a snapshot was one record of the log, wh
 
 We didn't cap a region's size. A region can't refuse objects that are handed to it, so a cap on changes would not have been a bound. What is left is the server's memory, as for a world of many small regions.
 
-**The tests** are in `replication/src/tests/large_snapshots.rs`, and one run in eight of the wider random faults sends every snapshot in parts. By hand, a snapshot of 2.3 GiB was saved and read back.
+**The tests** are in `replication/src/tests/large_snapshots.rs`, and one run in eight of the wider random faults sends every snapshot in parts. Outside the tests, a snapshot of 2.3 GiB was saved and read back.
 
 **The cost.** Two new kinds of message and of record, within the same rise of formats. One server sends another at most 512 kB of snapshots for each round trip, which is 25 MB/s if they are 20 ms apart.
 A server still takes no entries while over 256 MB waits for its disk, so a snapshot of that size holds up its other regions while it is saved.

@@ -9,7 +9,7 @@ State: fixed.
 **Fix.** A rider who has boarded by itself pays for its own swing, from its own allowance (`region/src/toll.rs`). So it can't use up the driver's walking or teleports either. If it can't pay, or if it would make the group too wide or too deep, the player's change is made and the rider is detached where it was.
 A service's change is still refused, since a service can take riders off, and wouldn't expect to lose them unasked.
 
-A second reader then showed that a rider could still keep a car from a private layer, by wearing a hat, or from docking on a private ship. Such a rider is now left behind too (`guests_for`, in `region/src/rights.rs`).
+A second reading then showed that a rider could still keep a car from a private layer, by wearing a hat, or from docking on a private ship. Such a rider is now left behind too (`guests_for`, in `region/src/rights.rs`).
 
 **Tests.** The last tests of `region/tests/rights.rs`, from `a_rider_pays_for_its_own_swing_and_is_left_behind_if_it_cant`. Two older ones expected `FORBIDDEN` there, and now check that the rider stays where it was, on its own layer.
 The checker accepts a rider that is left behind only for the group's size or for a right. It knows nothing of swings.

@@ -8,7 +8,7 @@ State: fixed.
 
 **Fix.** So are `UNAVAILABLE` and `FORGOTTEN`, which are the only other refusals that a player without control can get from a region (`session/src/padding.rs`).
 
-A second reader then timed the close of a session that had no avatar, which came as soon as the region had answered. That close now waits for the refusal.
+A second reading then timed the close of a session that had no avatar, which came as soon as the region had answered. That close now waits for the refusal.
 
 **Tests.** `and_so_is_a_claim_from_a_session_that_has_no_view` and the next, in `node/src/front/hostile_tests.rs`.
 

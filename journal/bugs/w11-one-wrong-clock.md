@@ -12,7 +12,7 @@ A server that has yet to compare its clock ends no session for a token's dates. 
 
 **Tests.** `node/src/front/clock_tests.rs` has one for each of the three cases.
 
-**Failed attempt.** At first a tie between two clocks went by their age alone. A second reader saw that one failure could then make the good survivor adopt a clock that was known to be wrong. A server now says whether it has found its own clock wrong.
+**Failed attempt.** At first a tie between two clocks went by their age alone. A second reading saw that one failure could then make the good survivor adopt a clock that was known to be wrong. A server now says whether it has found its own clock wrong.
 
 **Limits.** If most clocks are wrong, all servers are. Of two servers that have never had a third to compare with, the one whose clock has run longer without a jump is believed. Moves that a client has queued during a blackout are still timed as they arrive.
 

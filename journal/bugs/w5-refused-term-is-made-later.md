@@ -11,7 +11,7 @@ A term that is over leaves one too. Otherwise a player could fill its receipts u
 
 **Test.** `a_change_that_was_refused_for_a_term_to_come_is_not_made_in_that_term`, in `region/tests/control_model.rs`. The test that a refused stranger leaves nothing behind now waits for the retry limit first.
 
-**The first version let strangers weigh objects down.** Each such refusal cost one message and left a receipt of its own. A second reader had the equal of ten accounts fill the 198 parts of a bus, whose border crossings then took 1.9 s.
+**The first version let strangers weigh objects down.** Each such refusal cost one message and left a receipt of its own. A second reading had the equal of ten accounts fill the 198 parts of a bus, whose border crossings then took 1.9 s.
 Now one session's refusals on an object share one receipt, however far apart their numbers are, and a connection's first `USE` of each foreign id costs ten messages more. The tests are in `region/src/receipts/tests.rs` and `node/src/front/hostile_tests.rs`.
 
 A hundred accounts together could still leave 430,000 receipts on that bus. So when a group with over 8,192 such refusals is handed off, those of each player that has left over 64 are folded into one stamp on each part (`Group::limit_strangers`).

@@ -53,13 +53,12 @@ fn every_seed_that_was_late_passes_or_fails_as_it_is_known_to() {
 
 #[test]
 fn every_known_failure_is_run_and_is_tied_to_a_known_issue() {
-    let readme = include_str!("../../../README.md");
-    let (_, from_issues) = readme.split_once("\n## Known issues").unwrap();
-    let (issues, late) = (from_issues.split("\n#").next().unwrap(), late_seeds());
+    let open_bugs = include_str!("../../../docs/reference/open-bugs.md");
+    let (issues, late) = (open_bugs.split("\n#").next().unwrap(), late_seeds());
     for KnownFailure { failure, bug } in known_failures() {
         assert!(late.contains(&failure.recipe), "add {} to late-seeds.txt", failure.recipe);
         assert!(!failure.symptoms.contains("refused"), "no refusal may be listed: {failure}");
-        assert!(issues.contains(&format!("[{bug}](")), "the README has no known issue {bug}");
+        assert!(issues.contains(&format!("[{bug}](")), "open-bugs.md has no row for {bug}");
     }
 }
 

@@ -1,27 +1,27 @@
-# The promises, and whether they hold
+# The promises of 0.1.0, and whether they held
 
-This is every promise that can be checked, in the project's goals and in its documents as they stood at d486b28. It was drawn up by readers who had not seen the servers' source.
-No promise leaves this list, or gets weaker. The goals come first. Where a document weakens one, that is noted in italics. Sources are in `docs/`, but for `README.md`.
+This is every promise that can be checked, in the project's goals and in its documents as they stood at d486b28. It was drawn up from those alone, without the servers' source.
+No promise leaves this list, or gets weaker. The goals come first. Where a document weakens one, that is noted in italics. Sources are named as they were then.
 
-Each verdict comes from real processes, and from what outside clients sent and got. The last check ended on 48079355. Each row says on which commit its promise was last checked, and names any part of its evidence that is older. [The journal](../../journal/check-of-promises.md) describes the checks, and lists every run.
+Each verdict comes from real processes, and from what outside clients sent and got. The last check ended on 48079355. Each row says on which commit its promise was last checked, and names any part of its evidence that is older. [The journal](check-of-promises.md) describes the checks, and lists every run.
 
 - *Held* means that no valid run broke the promise once its bugs had been fixed. That is no proof.
 - **Broken** means that a run still broke it.
 - **Still open** means that no run broke it, but the bug's own entry describes a case that does.
 
-The last column names the bugs that have broken it, fixed or not. Each has an entry in [the journal](../../journal/README.md).
+The last column names the bugs that have broken it, fixed or not. Each has an entry in [the journal](README.md).
 
 ## The goals, in their own strength
 
 | | promise | source | latest verdict | last checked on | bugs that broke it |
 | --- | --- | --- | --- | --- | --- |
-| P1 | Once the owning region acknowledges a change, it is saved: it survives any single machine crash and is never rolled back. *Weakened: not in a world with one copy, with two lying disks at once, or after `recover --accept-loss` (guarantees.md).* | the goals | Held under load, in probes, and in its bugs' own cases. A restored site or a tested backup now halts the world, where it lost changes silently. **Still open** where [no rule can help](../../README.md#known-issues), as with two old disks, or backups from different moments. | 48079355 | L1, L2, L3, L4, L5, L6, L7, L10, L11, L15, L16, L17, L18, L19, L20, L22, L24, L25, L26 |
+| P1 | Once the owning region acknowledges a change, it is saved: it survives any single machine crash and is never rolled back. *Weakened: not in a world with one copy, with two lying disks at once, or after `recover --accept-loss` (guarantees.md).* | the goals | Held under load, in probes, and in its bugs' own cases. A restored site or a tested backup now halts the world, where it lost changes silently. **Still open** where [no rule can help](../docs/concepts/limits.md), as with two old disks, or backups from different moments. | 48079355 | L1, L2, L3, L4, L5, L6, L7, L10, L11, L15, L16, L17, L18, L19, L20, L22, L24, L25, L26 |
 | P2 | Every object has exactly one owning region at any moment. *The documents add that a scan may show it for a moment as only departed (protocol.md), and that a region may hold a second record (`DuplicateRecords`, operations.md).* | the goals | Held under load, and in its bugs' own cases. | 48079355 | L1, L6, L23 |
 | P3 | No version of an object is ever accepted by two regions. | the goals | Held under load, and in its bugs' own cases. | 48079355 | L1, L6 |
 | P4 | Each client gets every object's versions in increasing order, across handoffs and failovers. *Weakened: per session, and "a new session starts afresh" (protocol.md).* | the goals | Held under load. | 48079355 |  |
 | P5 | In normal operation, an object that has been visible for 250 ms is in the viewer's set. *Weakened: a login has 1 s; grazing pairs get 750 ms, and some longer; round trips over 120 ms get more; boarding across regions, reconnections, and a distant player's first second may be late (guarantees.md).* | the goals | Held under load. **Still open** for a distant player's boarding (D1, D2), which took up to 266 ms to show in the second check. See P46 for stopped regions. | 48079355 | D1, D2, D5, H5, H6, H7, D9, D10 |
 | P6 | In normal operation, an object that has been invisible for 250 ms has been removed. *Weakened in the same ways. Also, a viewer that reconnects is told of what has gone only 160 ms after its first frame (guarantees.md), and a deleted parent stays while its child's news is late (attachments.md).* | the goals | Held under load, and in a probe. **Still open** as for P5, and since a viewer that has missed a child's news can keep its deleted parent while the child's region is stopped (W3). | 48079355 | D1, D2, D4, D5, W3, D10, H25 |
-| P7 | During a failover, updates pause for at most 5 s. *Weakened: a region without a majority stops; after a power cut it waits for all its servers, or an operator; each cut of a flapping link is a new fault (guarantees.md).* | the goals | Held for one failure at a time, for an orderly restart beside a dead server, and for a crash beside a disk that has crawled for 40 s. **Broken** after a power cut from which a server never returns, which [can't be fixed](../../journal/bugs/power-cut-waits-for-all.md). **Broken** if a server dies a second after another's disk began to crawl: their regions stood still for all 15 s that it was dead (H22). | 48079355, but the crawling disk's first second on 4a65266e | H1, H2, H4, H5, H7, H8, H11, H12, H13, H21, H22 |
+| P7 | During a failover, updates pause for at most 5 s. *Weakened: a region without a majority stops; after a power cut it waits for all its servers, or an operator; each cut of a flapping link is a new fault (guarantees.md).* | the goals | Held for one failure at a time, for an orderly restart beside a dead server, and for a crash beside a disk that has crawled for 40 s. **Broken** after a power cut from which a server never returns, which [can't be fixed](bugs/power-cut-waits-for-all.md). **Broken** if a server dies a second after another's disk began to crawl: their regions stood still for all 15 s that it was dead (H22). | 48079355, but the crawling disk's first second on 4a65266e | H1, H2, H4, H5, H7, H8, H11, H12, H13, H21, H22 |
 | P8 | During overload, updates pause for at most 5 s, though distant objects may be throttled and logins refused. *Weakened: overload excuses all that it touches until 5 s after it ends; with an eighth of its CPU near objects freeze for longer; writers may be pushed back (guarantees.md, README.md).* | the goals | **Broken**: near objects paused for up to 18 s when all servers had a fifth of a core between them (D3). On builds just before the last they paused for 7.5 s with two thirds of a core, and for 9.5 s when every disk took 600 ms over a write. With two slow servers they kept the promise. | 48079355 | D3 |
 | P9 | Clients are never sent wrong state, whatever fails. | the goals | Held under load, and in a probe. **Still open**, since a viewer that has missed a child's news can keep its deleted parent while the child's region is stopped (W3). | 48079355 | L1, L6, W1, W3, W20, W23 |
 | P10 | An object is visible exactly when size / distance exceeds the threshold, across region borders, so a tower is seen from regions away. *The documents add layers, a viewer's own threshold, and ancestors that come with their children.* | the goals | Held under load, and in a probe. **Still open** as for P9. | 48079355 | W1, W3 |
@@ -40,7 +40,7 @@ The last column names the bugs that have broken it, fixed or not. Each has an en
 | P18 | Killing every server at once loses nothing, and the regions start again by themselves when all are back. | guarantees.md | Held under load, and in its bugs' own cases. | 48079355 | L3, L10, H8 |
 | P19 | A server whose write or fsync fails says why and exits, has saved all that it acknowledged, and rejoins. A torn or damaged log loses nothing. | guarantees.md | Held in a probe, and in its bugs' own cases. | 48079355, but the probe with a failing write on 12143a9 | L3, L11, H8, H12, L16, L17 |
 | P20 | Each accepted change takes one more version, deletions included. An id that is created again goes on counting. | protocol.md | Held under load. | 48079355 |  |
-| P21 | Every answer is final. A refused change (but for `FORGOTTEN`) never took effect and never will. | protocol.md | Held under load, and in its bugs' own cases. **Still open** after `recover --accept-loss`, which [can lose a refusal](../../journal/bugs/lost-refusal.md). The protocol now excepts that, and this list doesn't. | 48079355 | W5 |
+| P21 | Every answer is final. A refused change (but for `FORGOTTEN`) never took effect and never will. | protocol.md | Held under load, and in its bugs' own cases. **Still open** after `recover --accept-loss`, which [can lose a refusal](bugs/lost-refusal.md). The protocol now excepts that, and this list doesn't. | 48079355 | W5 |
 | P22 | Creation, update, deletion and `expected_version` are accepted and refused as the tables say, also between competing writers. | protocol.md | Held under load, in a probe, and in its bugs' own cases. | 48079355 | W7, L14 |
 
 ## Ownership
@@ -89,7 +89,7 @@ The last column names the bugs that have broken it, fixed or not. Each has an en
 | --- | --- | --- | --- | --- | --- |
 | P43 | All deadlines hold again 5 s after one machine is killed or paused. A machine that stays dead excuses no more, and its return excuses nothing. | guarantees.md | Held under load, and in its bugs' own cases. | 48079355 | H4, H11, H12, D1, D2 |
 | P44 | The same holds for partitions: full, one-way, partial and flapping. | guarantees.md | Held under load with near players, and in its bugs' own cases. **Broken**, narrowly, with players 120 ms away: changes took up to 283 ms to show, about 7 s after a one-way partition had healed. The cores that all shared were full just then, and we did not find the cause. One run with three times the cores had no miss. | 48079355 | H7, H11, D8 |
-| P45 | The pause after one machine's failure is at most 3 s. *Only a goal, which is sometimes missed.* | README.md | Held under load, for kills, pauses and partitions. The longest pause was 2.3 s, with players 120 ms away. The third check reported 3.1 s, but [that was most likely the checker's error](../../journal/check-of-promises.md#what-the-fourth-check-found). | 48079355 |  |
+| P45 | The pause after one machine's failure is at most 3 s. *Only a goal, which is sometimes missed.* | README.md | Held under load, for kills, pauses and partitions. The longest pause was 2.3 s, with players 120 ms away. The third check reported 3.1 s, but [that was most likely the checker's error](check-of-promises.md#what-the-fourth-check-found). | 48079355 |  |
 | P46 | While some regions have no majority, the rest of the world goes on, and after the first 5 s it gets no excuse. *Except for ids whose home is stopped.* | guarantees.md | **Broken**: a healthy vehicle or avatar can't be deleted or change layer while its cargo is in doubt in a stopped region (W3). Its moves wait behind that refusal, so a vehicle stood still for 4.9 s, and on an earlier build for 5.8 s (D20). First changes and reads of objects whose home is stopped are now in time, under load and in a probe (D14, H27). **Still open** for an attachment to a full group (W24). | 48079355 | W3, W4, H5, H6, H9, W15, D12, H23, H25, H27, D14, W24, D18, D20 |
 | P47 | A region without a majority refuses new changes as `UNAVAILABLE`, leaves those in doubt unanswered until it is back, says so, and recovers by itself. | guarantees.md, protocol.md | Held under load, and in its bugs' own cases. | 48079355, but the case of H24 on 12143a9 | H10, W16, H24, W18, W22 |
 | P48 | Viewers and writers that need nothing from a failed machine never notice. | guarantees.md | Held in a probe. | 12143a9 |  |

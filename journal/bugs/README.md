@@ -1,0 +1,136 @@
+# The bugs
+
+A review of d486b28 found most of these, and the attempts to break their fixes found the rest. Each entry says how the bug showed, what caused it, what was done and which test shows it.
+[Earlier bugs](../bugs-found.md) are in one list, and [the open ones](../../docs/reference/open-bugs.md) have a page in the manual.
+
+| bug | what went wrong | state |
+| --- | --- | --- |
+| **Lost data** | | |
+| [L1](l1-old-disk-rolls-world-back.md) | One old disk rolls back all three copies. | fixed |
+| [L2](l2-two-votes-in-one-domain.md) | A move puts two of a region's three votes in one failure domain. | fixed |
+| [L3](l3-torn-rewrite-ruins-log.md) | A power cut during a rewrite ruins the log. | fixed |
+| [L4](l4-woken-server-evicts-replacement.md) | A hung server that wakes shuts down its healthy replacement. | fixed |
+| [L5](l5-orders-never-lapse.md) | An order to start a region empty never lapses. | fixed |
+| [L6](l6-earlier-recovery-forgotten.md) | An earlier forced recovery is forgotten. | fixed |
+| [L7](l7-acknowledged-on-one-disk.md) | Changes are acknowledged on one disk. | fixed |
+| [L8](l8-safe-recovery-undoes-deletions.md) | A recovery that loses nothing brought deleted objects back. | fixed |
+| [L9](l9-uncommitted-entries-win.md) | A change that was acknowledged just after a forced recovery lost to entries that were never committed. | fixed |
+| [L10](l10-files-not-synced.md) | Files and folders aren't synced. | fixed |
+| [L11](l11-start-destroys-damaged-log.md) | Starting on a damaged log destroys what was intact. | fixed |
+| [L12](l12-export-drops-revocations.md) | An export reports success, and leaves out a player's revocations. | fixed |
+| [L13](l13-sdks-save-something-else.md) | Two SDKs report success for changes that saved something else. | fixed |
+| [L14](l14-deletion-ignores-term.md) | A deletion ignores the term of control that it names. | fixed |
+| [L15](l15-the-wrong-history-stands.md) | After a restore from a backup, or with a wrong clock, the wrong history can stand. | fixed |
+| [L16](l16-full-disk-ruins-log.md) | A full disk ruined the log, one restart later. | fixed |
+| [L17](l17-restart-undoes-failed-fsync.md) | A restart after a failed fsync left a hole in the log. | fixed |
+| [L18](l18-old-map-hides-domains.md) | A leader with an old map commits in one failure domain. | fixed |
+| [L19](l19-restored-site-meets-later-server.md) | A site that was restored from a backup takes a later server's copy for its own. | fixed |
+| [L20](l20-regions-restored-to-different-moments.md) | Regions that were restored to different moments swallow later changes. | fixed |
+| [L21](l21-export-to-a-pipe.md) | An export to a pipe reports success, and can't be imported. | fixed |
+| [L22](l22-recovery-from-a-test-of-a-backup.md) | A recovery that was forced in a test of a backup passes over the live world. | fixed |
+| [L23](l23-recovery-hides-different-moments.md) | A recovery hides that regions were restored to different moments, and two of them own one object. | fixed |
+| [L24](l24-tested-folder-without-its-ledger.md) | A tested folder that has lost its ledger passes over the live world. | fixed |
+| [L25](l25-wrong-clocks-hide-a-test.md) | Clocks that were once wrong hide a test of a backup. | fixed |
+| [L26](l26-test-gives-up-the-live-world.md) | A test of a backup gives up the live world's own recovery. | fixed |
+| **Wrong answers** | | |
+| [W1](w1-flipped-ledger-spreads.md) | One flipped bit in a ledger changes the world's threshold on every server. | fixed |
+| [W2](w2-two-servers-one-id.md) | An old or stale directory gives two servers one id. | fixed |
+| [W3](w3-deleted-parent-stays.md) | A deleted parent stayed in sets, and entered newcomers' sets. | partly fixed |
+| [W4](w4-stale-route-refuses-healthy-object.md) | An object in a running region was refused as `UNAVAILABLE`. | fixed |
+| [W5](w5-refused-term-is-made-later.md) | A change that was refused as `NOT_IN_CONTROL` was made afterwards. | fixed |
+| [W6](w6-forgotten-too-early.md) | `FORGOTTEN` answered changes that were well inside the retry limit. | fixed |
+| [W7](w7-deletion-forgotten-early.md) | A child that was deleted with its parent was forgotten within 30 s. | fixed |
+| [W8](w8-claim-told-wrong-term.md) | A claim that was resent after a recovery was told a version that was not its term. | fixed |
+| [W9](w9-lost-events.md) | Events were lost with no fault, or came without their state. | fixed |
+| [W10](w10-avatars-expire-at-the-wrong-time.md) | Avatars expired too early, too late or never. | fixed |
+| [W11](w11-one-wrong-clock.md) | One wrong clock ended good sessions, or lifted the caps. | fixed |
+| [W12](w12-renewed-token-expires.md) | A token that was renewed in time still ends the session. | fixed |
+| [W13](w13-flicker-in-a-forced-recovery.md) | A recovery that was forced on a cut-off copy lost changes acknowledged after it. | fixed |
+| [W14](w14-busy-scans-refused.md) | Scans were refused with no fault, if there had been many. | fixed |
+| [W15](w15-departed-object-stays.md) | An object that had left a region just before that stopped stayed where it was. | fixed |
+| [W16](w16-short-silence-counts-as-a-stop.md) | A short silence was answered `UNAVAILABLE`. | fixed |
+| [W17](w17-rider-left-in-the-wrong-place.md) | A rider on another rider's load was left behind in the wrong place. | fixed |
+| [W18](w18-a-pause-counts-as-a-stop.md) | A server counted its own pause as a region's stop. | fixed |
+| [W19](w19-config-takes-bad-input.md) | A world's config was silently read as another. | fixed |
+| [W20](w20-child-overtakes-its-parent.md) | A child that passed through a region overtook its parent's news. | fixed |
+| [W21](w21-dropped-for-an-old-place.md) | A child was dropped for where its new parent had once been. | fixed |
+| [W22](w22-refused-before-any-region-has-stopped.md) | A change was refused for an absent child before any region had stopped. | fixed |
+| [W23](w23-parent-and-child-change-places.md) | An object out of sight was sent when it had changed places with its child. | fixed |
+| [W24](w24-refused-for-a-region-that-is-not-needed.md) | A change can be refused for a stopped region that it doesn't need. | partly fixed |
+| [W25](w25-parent-leaves-before-its-last-state.md) | A parent left a subscriber's set too early, and came back. | fixed |
+| [W26](w26-child-on-a-parent-from-before-a-gap.md) | A child was placed on its parent as that was before a gap in the feed. | fixed |
+| [W27](w27-forbidden-for-a-parent-that-may-return.md) | A passenger was forbidden to board a crate on its own vehicle. | fixed |
+| [W28](w28-lost-child-goes-with-its-parent.md) | A child that a snapshot lacked was carried off with its former parent. | fixed |
+| **Security** | | |
+| [S1](s1-forged-parents.md) | One player froze other players' views with false parents in a Watch. | fixed |
+| [S2](s2-revoked-layer-in-a-split.md) | A revoked layer stayed open for as long as a split lasted. | fixed |
+| [S2](s2-rider-lands-on-revoked-layer.md) | A rider landed on a layer that the same change revoked. | fixed |
+| [S3](s3-layers-without-a-login.md) | A token without a layer went on seeing that layer. | fixed |
+| [S4](s4-any-web-page.md) | Any web page can read and change the world of `meridian up` or `demo`. | fixed |
+| [S5](s5-strangers-use-up-connections.md) | Strangers with no secret can kill a server, or shut the directory. | fixed |
+| [S6](s6-stowaway.md) | A stowaway had a driver's legal changes refused. | fixed |
+| [S7](s7-unpadded-refusals.md) | The order of two refusals showed that a hidden id was in use. | fixed |
+| [S8](s8-deposed-owner-vouches-for-a-layer.md) | An owner that was cut off kept a revoked layer open. | fixed |
+| **Crashes and hangs** | | |
+| [H1](h1-large-entry-sets-off-elections.md) | One large entry sets off elections without end. | fixed |
+| [H2](h2-snapshot-is-one-packet.md) | A snapshot is one packet, and one write. | fixed |
+| [H3](h3-large-scan-never-arrives.md) | A large scan or frame never arrives, and is asked for again for ever. | fixed |
+| [H4](h4-sdks-wait-on-dead-server.md) | The SDKs sit on a dead server for up to 60 s. | fixed |
+| [H5](h5-pinned-parent-freezes-viewer.md) | A distant stopped region froze a healthy viewer's whole set. | fixed |
+| [H6](h6-stuck-views-block-logins.md) | Views that couldn't begin locked players out of healthy regions. | fixed |
+| [H7](h7-neglected-regions.md) | Nobody served the views of a region that had its majority. | fixed |
+| [H8](h8-damaged-log-never-starts.md) | One damaged log file keeps a server from ever starting. | fixed |
+| [H9](h9-bus-frozen-by-stopped-region.md) | Objects in running regions stood still while another region was stopped. | fixed |
+| [H10](h10-neither-refused-nor-answered.md) | Requests that needed a stopped region were neither refused nor answered. | fixed |
+| [H11](h11-viewer-waits-for-ever.md) | A viewer waited for ever, and was told nothing. | fixed |
+| [H12](h12-failing-disk-counts-as-copy.md) | A server with a hung or failing disk still counts as a copy. | fixed |
+| [H13](h13-restart-while-one-is-dead.md) | With one server dead, a restart of another stops their regions. | fixed |
+| [H14](h14-restart-without-directory.md) | After an orderly stop, no player is served while the directory is down. | fixed |
+| [H15](h15-drain-undone.md) | A pause undoes a finished drain. | fixed |
+| [H16](h16-late-report-kills-server.md) | A restarted server exits when a paused etcd wakes. | fixed |
+| [H17](h17-large-watches.md) | A player who saw over 40,300 objects lost its session at any failover. | fixed |
+| [H18](h18-typescript-endless-loops.md) | Two TypeScript calls loop for ever. | fixed |
+| [H19](h19-power-cut-during-forced-recovery.md) | A power cut during a forced recovery leaves the region waiting for the operator. | fixed |
+| [H20](h20-garbage-after-goodbye.md) | A stranger can crash a server that was built with debug assertions. | fixed |
+| [H21](h21-slow-watch-never-arrives.md) | A viewer with a large set and a narrow uplink reconnected for ever. | fixed |
+| [H22](h22-crawling-disk-counts-as-a-copy.md) | A server whose disk crawled still counted as a copy. | partly fixed |
+| [H23](h23-stopped-region-holds-the-handoff-window.md) | Handoffs to a stopped region slowed all of a server's others. | fixed |
+| [H24](h24-pausing-server-puts-refusals-off.md) | A server that kept pausing put a stopped region's refusals off. | fixed |
+| [H25](h25-reads-of-a-stopped-region-starve-the-rest.md) | Reads that waited for a stopped region kept deleted objects in everybody's sets. | fixed |
+| [H26](h26-salvage-needs-a-directory.md) | `salvage` needs a directory, just when there is none. | fixed |
+| [H27](h27-reads-queue-behind-a-stopped-region.md) | A client's reads of running regions queued behind its reads of a stopped one. | fixed |
+| [H28](h28-tested-folder-stops-live-servers.md) | A tested folder makes the live servers exit. | fixed |
+| [H29](h29-recalled-server-feeds-nobody.md) | A server that had been slow for a moment fed no new mirror for 10 s. | fixed |
+| **Deadlines, and other promises** | | |
+| [D1](d1-attachments-wait-a-step-at-each-hop.md) | Attachments missed the 250 ms on an idle cluster. | partly fixed |
+| [D2](d2-mutual-attachments.md) | Roots that attach to each other passed on the way. | partly fixed |
+| [D3](d3-overload-freezes-near-objects.md) | Overload freezes near objects for over 5 s. | partly fixed |
+| [D4](d4-reconnection-keeps-deleted-objects.md) | A reconnection kept a deleted object for 360 ms, and two for 480. | fixed |
+| [D5](d5-edge-of-sight.md) | A pair at the edge of sight stays wrong if its writers are at different distances. | tried and failed |
+| [D6](d6-the-concert.md) | The concert misses deadlines at full speed. | open |
+| [D7](d7-smaller-untruths.md) | Smaller untruths. | fixed |
+| [D8](d8-unexplained.md) | Things that were seen and never explained. | partly fixed |
+| [D9](d9-login-dials-only-unfit-servers.md) | A login took a second if none of the three servers that it dialled was fit. | fixed |
+| [D10](d10-misses-as-moves-coincide.md) | A viewer can be late when several moves coincide. | partly fixed |
+| [D11](d11-writer-not-told-of-push-back.md) | A starved server leaves writers unread, and doesn't tell them. | fixed |
+| [D12](d12-held-changes-count-as-overload.md) | Changes that waited for a stopped region made their server refuse logins. | fixed |
+| [D13](d13-parent-outlasts-child-by-a-frame.md) | A subscriber held a parent from outside its area for one frame too long. | fixed |
+| [D14](d14-search-for-an-object-is-slow.md) | The first change to an object whose home had stopped was late. | fixed |
+| [D15](d15-claim-waits-for-a-moving-connection.md) | A claim can be late if the avatar jumps just as the connection moves. | fixed |
+| [D16](d16-stopping-server-keeps-its-regions.md) | A server that was told to stop kept regions that it had just been handed. | fixed |
+| [D17](d17-ancestors-outlast-their-child-by-a-frame.md) | Ancestors from outside a subscriber's area stayed for one frame too long. | partly fixed |
+| [D18](d18-kept-parent-stands-still-after-a-reconnect.md) | After a reconnect in a split, a parent that was shown only later stood still. | fixed |
+| [D19](d19-low-budget-after-a-stalled-writer.md) | A low budget adds its wait to that of a stalled writer. | open |
+| [D20](d20-moves-wait-behind-a-refused-deletion.md) | A vehicle's moves wait behind a deletion that is refused for its cargo. | open |
+| **Holes in the tests** | | |
+| [T1](t1-failing-seeds-were-swapped.md) | Failing seeds were swapped, and not fixed. | partly fixed |
+| [T2](t2-checker-overlooks-a-lost-object.md) | The checker passed the loss of an object that it could not trace. | fixed |
+| [T3](t3-excuses-too-wide.md) | The checker's excuses were too wide. | fixed |
+| [T4](t4-faults-missed-old-maps.md) | Replication's random faults never had an old map or a failure domain. | fixed |
+| [T5](t5-tests-that-can-fail-by-chance.md) | Some tests can fail by chance. | fixed |
+| **What can't be fixed** | | |
+| | [A forced recovery that can lose changes can lose a refusal too](lost-refusal.md). | impossible |
+| | [A narrow link makes a viewer late, and a cluster with no CPU makes no progress](narrow-link-or-no-cpu.md). | impossible |
+| | [After a power cut, a region waits for all three of its servers](power-cut-waits-for-all.md). | impossible |
+| | [A long enough queue of one writer's attachments is late](queue-of-attachments.md). | impossible |
+| | [Two old disks of three can lose a change](two-old-disks.md). | impossible |
