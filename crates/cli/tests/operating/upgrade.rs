@@ -38,28 +38,12 @@ fn a_world_in_format_3_opens_with_nothing_lost_and_goes_on() {
 fn a_world_in_format_3_that_was_recovered_by_force_opens_with_nothing_lost_and_goes_on() {
     let old = Fixture::new(3, "recovered").open(4);
     old.check_control();
-    let OldWorld { mut stage, fixture } = old.check();
+    let old = old.check();
     // The old release listed no recovery, so only the regions' own logs know of it.
     eventually("the ledger to learn of the recovery", || {
-        stage.cluster.ledger().unwrap().history.recoveries().next().is_some()
+        old.stage.cluster.ledger().unwrap().history.recoveries().next().is_some()
     });
-    for server in [2, 3] {
-        stage.cluster.kill(server);
-        let data = stage.cluster.data_dir(server);
-        stage.run(&format!("salvage {} old.jsonl", data.display())).unwrap();
-        let salvaged = fs::read_to_string(stage.folder.path().join("old.jsonl")).unwrap();
-        let expected = fixture.read(&format!("salvaged-{server}.jsonl"));
-        assert_eq!(fixture.parse(&salvaged), fixture.parse(&expected));
-    }
-
-    // A new folder is given copies that have been through that recovery, and can start with them.
-    stage.destroy(3);
-    for server in [2, 3] {
-        stage.cluster.restart(server).unwrap();
-    }
-    stage.settle();
-    stage.cluster.restart(3).unwrap();
-    stage.settle();
+    old.check_kept_copies_and_a_new_folder();
 }
 
 #[test]
@@ -94,6 +78,20 @@ fn a_world_in_format_6_that_was_recovered_by_force_opens_with_nothing_lost_and_g
     let old = Fixture::new(6, "recovered").open(4);
     old.check_control();
     old.check();
+}
+
+#[test]
+fn a_world_in_format_7_opens_with_nothing_lost_and_goes_on() {
+    let old = Fixture::new(7, "plain").open(4);
+    old.check_control();
+    old.check();
+}
+
+#[test]
+fn a_world_in_format_7_that_was_recovered_by_force_opens_with_nothing_lost_and_goes_on() {
+    let old = Fixture::new(7, "recovered").open(4);
+    old.check_control();
+    old.check().check_kept_copies_and_a_new_folder();
 }
 
 /// The files that an old release left. Their folder's README says what they are.
@@ -166,6 +164,27 @@ impl OldWorld {
             let control = object.data.extras().control;
             assert_eq!((control.holder, control.term), (Some(ObjectId(holder)), Version(term)));
         }
+    }
+
+    fn check_kept_copies_and_a_new_folder(self) {
+        let Self { mut stage, fixture } = self;
+        for server in [2, 3] {
+            stage.cluster.kill(server);
+            let data = stage.cluster.data_dir(server);
+            stage.run(&format!("salvage {} old.jsonl", data.display())).unwrap();
+            let salvaged = fs::read_to_string(stage.folder.path().join("old.jsonl")).unwrap();
+            let expected = fixture.read(&format!("salvaged-{server}.jsonl"));
+            assert_eq!(fixture.parse(&salvaged), fixture.parse(&expected));
+        }
+
+        // A new folder is given copies that have been through that recovery, and can start with them.
+        stage.destroy(3);
+        for server in [2, 3] {
+            stage.cluster.restart(server).unwrap();
+        }
+        stage.settle();
+        stage.cluster.restart(3).unwrap();
+        stage.settle();
     }
 
     fn check(mut self) -> Self {
