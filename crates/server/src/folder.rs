@@ -12,7 +12,7 @@ use meridian_world::ServerId;
 use serde::Deserialize;
 
 /// The version of everything in a data folder. Raise it when a stored type changes.
-const FORMAT: u32 = 7;
+const FORMAT: u32 = 8;
 /// A folder in this format or a later one is taken over as it is.
 const OLDEST_FORMAT: u32 = 1;
 const LABEL: &str = "identity.toml";
