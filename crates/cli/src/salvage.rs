@@ -1,23 +1,23 @@
-//! `meridian salvage`: reads the copies that a forced recovery didn't choose.
+//! `meridian salvage`: reads the copies that a forced recovery didn't choose, or a damaged log.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use meridian_backup::Backup;
 use meridian_directory::{lock_folder, world_of_folder};
 use meridian_region::{Contents, Region, Unheard};
-use meridian_replication::Disk;
+use meridian_replication::{Damage, Disk, Remnant};
 use meridian_world::Land;
 
 use crate::console;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The data folder of a server that is stopped, or a copy of it.
+    /// The data folder of a server that is stopped, a copy of it, or a `log.damaged` inside one.
     data: PathBuf,
     /// The file to write, in the format of `export`.
     file: PathBuf,
-    /// Read the copies that were in use too, as for a server whose history was given up.
+    /// Read the copies that were in use too, as for a damaged log or a folder that was refused.
     #[arg(long)]
     all: bool,
     #[command(flatten)]
@@ -26,18 +26,19 @@ pub struct Args {
 
 pub fn run(Args { data, file, all, console }: Args) -> anyhow::Result<()> {
     let folder = data.display();
-    ensure!(data.join("log").is_dir(), "{folder} is not a server's data folder");
-    let _lock = lock_folder(&data)?;
-    let (stored, has_its_end) = Disk::read(&data).with_context(|| {
-        format!("can't read {folder}; if it was copied while its server ran, copy it again")
-    })?;
-    if !has_its_end {
-        eprintln!(
-            "warning: the log in {folder} lacks its last writes. That is usual in a copy of a \
-             running server's folder. In any other, copies that were set aside may be missing."
-        );
+    let (log, _lock) = if data.join("log").is_dir() {
+        (data.join("log"), lock_folder(&data)?)
+    } else if is_log(&data) {
+        (data.clone(), lock_folder(&data)?)
+    } else {
+        bail!("{folder} is not a server's data folder, nor a log in one");
+    };
+    let (stored, mut damage) = Disk::read_log(&log)?;
+    if let Some(damage) = &mut damage {
+        damage.remnants.retain(|remnant| all || remnant.is_kept);
+        warn(&log, damage);
     }
-    let world = match world_of_folder(&data) {
+    let world = match world_of_folder(&data).or_else(|| world_of_folder(&log.join(".."))) {
         Some(world) => world,
         None => console.open()?.status()?.world,
     };
@@ -49,7 +50,19 @@ pub fn run(Args { data, file, all, console }: Args) -> anyhow::Result<()> {
         add_newest(&mut backup, region.into_contents(), &world.land);
         copies += 1;
     }
-    ensure!(copies > 0, "{folder} holds no copy that was set aside; `meridian recover` lists them");
+    for Remnant { region, snapshot, entries, .. } in damage.into_iter().flat_map(|it| it.remnants) {
+        let empty = || Region::new(region, world.land);
+        let mut region = snapshot.map_or_else(empty, |snapshot| Region::restore(&snapshot));
+        for entry in &entries {
+            if region.can_apply(entry) {
+                region.apply(entry, &mut Unheard);
+            }
+        }
+        add_newest(&mut backup, region.into_contents(), &world.land);
+        copies += 1;
+    }
+    ensure!(copies > 0 || !all, "{folder} holds no copy of any region");
+    ensure!(copies > 0, "{folder} holds no copy that was set aside; --all reads those in use");
     backup.detach_secrets();
 
     meridian_files::replace(&file, |file| backup.write(&world, file))
@@ -57,6 +70,33 @@ pub fn run(Args { data, file, all, console }: Args) -> anyhow::Result<()> {
     let objects = backup.items.len();
     crate::export::announce(&file, &format!("Salvaged {objects} objects from {copies} copies"));
     Ok(())
+}
+
+fn is_log(folder: &Path) -> bool {
+    let mut files = folder.read_dir().into_iter().flatten().flatten();
+    files.any(|file| file.path().extension().is_some_and(|it| it == "raftlog" || it == "rewrite"))
+}
+
+fn warn(log: &Path, damage: &Damage) {
+    eprintln!(
+        "warning: {} is damaged ({}). All that is sound is read.",
+        log.display(),
+        damage.cause
+    );
+    let with_gaps = damage.remnants.iter().filter(|remnant| remnant.has_gap);
+    let with_gaps = Vec::from_iter(with_gaps.map(|remnant| remnant.region.0));
+    if !with_gaps.is_empty() {
+        eprintln!(
+            "Changes of regions {with_gaps:?} are lost, so their objects may be missing, out of \
+             date, or back after a deletion."
+        );
+    }
+    if damage.has_unknown_losses {
+        eprintln!(
+            "The log lacks its last writes, or others whose regions aren't known. That is usual \
+             in a copy of a running server's folder."
+        );
+    }
 }
 
 fn add_newest(backup: &mut Backup, contents: Contents, land: &Land) {

@@ -62,9 +62,13 @@ pub fn write_secret(path: &Path, secret: &[u8]) -> io::Result<()> {
 pub fn set_aside(path: &Path, reason: &str) -> io::Result<PathBuf> {
     let mut names = numbered(path.with_added_extension(reason));
     let aside = names.find(|name| fs::symlink_metadata(name).is_err()).expect("they don't end");
-    fs::rename(path, &aside)?;
-    sync_folder(folder_of(path))?;
-    Ok(aside)
+    rename(path, &aside).map(|()| aside)
+}
+
+/// Gives a file or a folder another name in the same folder.
+pub fn rename(from: &Path, to: &Path) -> io::Result<()> {
+    fs::rename(from, to)?;
+    sync_folder(folder_of(to))
 }
 
 const OWNER_ONLY: u32 = 0o600;

@@ -60,6 +60,11 @@ impl Region {
         }
     }
 
+    /// Whether `entry` is in a format that can follow this state. In a whole log, each is.
+    pub fn can_apply(&self, entry: &[u8]) -> bool {
+        self.old.is_some() || matches!(Entry::open(entry).1, Stored::Live(..))
+    }
+
     /// Applies one committed [`Entry`].
     pub fn apply(&mut self, entry: &[u8], effects: &mut impl Effects) {
         let (proposed, commands) = Entry::open(entry);

@@ -3,19 +3,24 @@
 //! The engine is used as plainly as it can be. Each region is one of its groups, whose entries are
 //! our records, numbered in the order written and never overwritten.
 //!
-//! A log is checked (`check.rs`) and read (`reading.rs`) before any file of it is changed. So a
-//! damaged log is left just as it was found, whether it is refused or set aside.
+//! The engine never reads a log for us. We go through its files (`scan.rs`), take each sound record
+//! (`span.rs`), and judge each region's copy by itself (`copy.rs`, `reading.rs`). A damaged log is
+//! left just as it was found, and the copies that have lost nothing go into a new one (`rebuild.rs`).
+//! The others count as an empty disk's do, so their regions don't rely on them.
 
 mod batch;
-pub(crate) mod check;
+mod copy;
 mod only_copy;
-mod read_only;
-mod reading;
+pub(crate) mod reading;
+mod rebuild;
+mod scan;
+mod span;
+mod tail;
 mod tally;
 
 use std::{
     fs::File,
-    io,
+    io, iter, mem,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -23,13 +28,14 @@ use std::{
 use raft::eraftpb;
 use raft_engine::{Command, Engine, LogBatch, MessageExt, ReadableSize};
 
+pub use self::{copy::Remnant, reading::Damage};
 use self::{
-    check::Tail,
     only_copy::{LoneRegions, Mark},
     reading::Contents,
+    tail::Tail,
     tally::Tally,
 };
-use crate::{Saved, Stored, Write, upkeep::Upkeep};
+use crate::{Saved, Stored, Write, upkeep::Upkeep, writes::Writes};
 
 const FORMAT: u64 = 4;
 /// The oldest format whose records can still be read.
@@ -43,10 +49,13 @@ const FILE_SIZE: ReadableSize = ReadableSize::mb(16);
 /// Beyond this, old files are deleted, once what still lives in them has been copied out.
 const PURGE_THRESHOLD: ReadableSize = ReadableSize::mb(128);
 
-/// What to do about a log that has lost something it had fsynced.
+/// For the copies that are saved afresh as a log is opened.
+const MAX_WRITE_BYTES: usize = 64 << 20;
+
+/// What to do about a log in which some copy may have lost what it had fsynced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum OnDamage {
-    /// Rename it to `log.damaged` and start empty. Right if other servers hold copies.
+    /// Rename it to `log.damaged`, and go on without that copy. Right if other servers hold copies.
     SetAside,
     /// Fail, and leave it to the operator. Right if this is the only copy.
     Refuse,
@@ -66,8 +75,8 @@ pub enum DiskError {
     /// Something that was fsynced can't be read back.
     #[error(
         "the log in {path} is damaged ({cause}), and was left as it is because it may hold the \
-         only copy of a region; restore the folder from a backup, or move the log away to start \
-         without it"
+         only copy of a region; restore the folder from a backup, or read what is sound with \
+         `meridian salvage --all` and move the log away to start without it"
     )]
     Damaged {
         /// The log's folder.
@@ -101,7 +110,8 @@ impl DiskError {
             "an fsync failed".to_owned()
         } else {
             let error = message.strip_prefix("called `Result::unwrap()` on an `Err` value: ")?;
-            let is_the_disks = error.starts_with("Io(") || error.starts_with("TryAgain(");
+            let is_the_disks =
+                ["Io(", "TryAgain(", "Corruption("].iter().any(|it| error.starts_with(it));
             is_the_disks.then(|| format!("a rewrite of the log failed: {error}"))?
         };
         Some(failed(&folder.join("log"), cause))
@@ -126,30 +136,47 @@ impl Disk {
     /// unfinished is dropped: nothing was promised on its strength.
     pub fn open(folder: &Path, on_damage: OnDamage) -> Result<(Self, Stored), DiskError> {
         let path = folder.join("log");
-        match Self::open_log(&path) {
-            Err(DiskError::Damaged { cause, .. }) if on_damage == OnDamage::SetAside => {
-                let aside = meridian_files::set_aside(&path, "damaged");
-                let aside = aside.map_err(|error| failed(&path, error))?;
-                tracing::error!(
-                    ?path,
-                    ?aside,
-                    cause,
-                    "setting a damaged log aside; delete it once every region has all its copies"
-                );
-                Self::open_log(&path)
-            }
-            opened => opened,
+        let io_failed = |error: io::Error| failed(&path, error);
+        rebuild::resume(&path).map_err(io_failed)?;
+        let held = lock(&path).map_err(io_failed)?;
+        rebuild::discard_drafts(&path).map_err(io_failed)?;
+        let mut contents = Contents::read(&path)?;
+        let damage = match contents.damage.take() {
+            Some(damage) => damage,
+            None => match Self::start(&path, held.try_clone().map_err(io_failed)?, &mut contents) {
+                Err(DiskError::Damaged { cause, .. }) => {
+                    Damage { cause, remnants: Vec::new(), has_unknown_losses: false }
+                }
+                started => return Ok((started?, contents.stored)),
+            },
+        };
+        if on_damage == OnDamage::Refuse && !damage.is_harmless() {
+            return Err(DiskError::Damaged { path, cause: damage.cause });
         }
+        let aside = rebuild::replace(&path, &mem::take(&mut contents.stored))?;
+        tracing::error!(
+            ?aside,
+            damage.cause,
+            regions_to_catch_up = ?Vec::from_iter(damage.remnants.iter().map(|it| it.region.0)),
+            "set a damaged log aside, and kept its sound copies; check the disk, and delete that \
+             log once every region has all its copies"
+        );
+        let (held, mut contents) = (lock(&path).map_err(io_failed)?, Contents::read(&path)?);
+        if let Some(Damage { cause, .. }) = contents.damage {
+            return Err(failed(&path, format!("in a log that was just written, {cause}")));
+        }
+        Ok((Self::start(&path, held, &mut contents)?, contents.stored))
     }
 
-    /// Reads the log in `folder` as it was after its last whole write, and changes nothing. The
-    /// folder may be a copy that was made while its server ran. It also says whether the log's
-    /// end is there, which such a copy may lack.
-    pub fn read(folder: &Path) -> Result<(Stored, bool), DiskError> {
-        let path = folder.join("log");
-        let contents = Contents::read(&path)?;
-        let has_its_end = contents.check_end(&path).is_ok();
-        Ok((contents.stored, has_its_end))
+    /// Reads the log whose own folder is `log`, and changes nothing. Returns the copies that have
+    /// lost nothing, and any damage. A copy that was made while its server ran may lack its end.
+    pub fn read_log(log: &Path) -> Result<(Stored, Option<Damage>), DiskError> {
+        Contents::read(log).map(|contents| (contents.stored, contents.damage))
+    }
+
+    /// The same for the log of the data folder `folder`.
+    pub fn read(folder: &Path) -> Result<(Stored, Option<Damage>), DiskError> {
+        Self::read_log(&folder.join("log"))
     }
 
     /// Saves `writes`, all or none, with one fsync.
@@ -181,9 +208,10 @@ impl Disk {
             let data = record.encode().map_err(io::Error::other)?;
             usage.add(record, data.len());
             self.lone_regions.follow(record);
+            let term = span::checksum(index, &data);
             batch.add_entries::<Numbered>(
                 group,
-                &[eraftpb::Entry { index, data: data.into(), ..Default::default() }],
+                &[eraftpb::Entry { term, index, data: data.into(), ..Default::default() }],
             )?;
             if let Some(needed) = record.base.records_needed() {
                 batch.add_command(group, Command::Compact { index: index - u64::from(needed) });
@@ -200,27 +228,60 @@ impl Disk {
         Ok(self.tally.set(self.records)?)
     }
 
-    fn open_log(path: &Path) -> Result<(Self, Stored), DiskError> {
-        let io_failed = |error: io::Error| failed(path, error);
-        let _lock = lock(path).map_err(io_failed)?;
-        let contents = Contents::read(path)?;
-        contents.check_end(path)?;
-        let Contents { stored, usage, lone_regions, records, tails } = contents;
-
-        tails.iter().try_for_each(Tail::cut).map_err(io_failed)?;
+    /// Gives the engine a log in whose `contents` no damage was found.
+    fn start(path: &Path, _lock: File, contents: &mut Contents) -> Result<Self, DiskError> {
+        let (io_failed, records) = (|error: io::Error| failed(path, error), contents.records);
+        contents.tails.iter().try_for_each(Tail::cut).map_err(io_failed)?;
         let tally = Arc::new(Tally::start(path, records).map_err(io_failed)?);
         let engine = Arc::new(Engine::open(engine_config(path)).map_err(|e| failed(path, e))?);
+        for (group, needed) in &contents.needed {
+            // It drops all of a rewrite whose end is missing, and would go on to delete its files.
+            let held = engine.first_index(*group).zip(engine.last_index(*group));
+            if held.is_none_or(|(first, last)| first > *needed.start() || last != *needed.end()) {
+                let cause = "a rewrite has lost its end".to_owned();
+                return Err(DiskError::Damaged { path: path.into(), cause });
+            }
+        }
         // The engine syncs the names of its later files, but not of its first.
         meridian_files::sync_folder(path).map_err(io_failed)?;
-        let synced = tally.clone();
-        let upkeep = Upkeep::start((engine.clone(), path.into()), usage, move || synced.sync());
+        let sync_tally = {
+            let (tally, engine) = (tally.clone(), engine.clone());
+            move || {
+                let with_last = |group| Some((group, engine.last_index(group)?));
+                tally.sync(&engine.raft_groups().into_iter().filter_map(with_last).collect())
+            }
+        };
+        sync_tally().map_err(io_failed)?;
+        let usage = mem::take(&mut contents.usage);
+        let upkeep = Upkeep::start((engine.clone(), path.into()), usage, sync_tally);
         let (upkeep, only_copy) = (Some(upkeep.map_err(io_failed)?), Mark::of(path));
-        let path = path.into();
+        let (path, lone_regions) = (path.into(), mem::take(&mut contents.lone_regions));
         let mut disk =
             Self { path, engine, records, tally, lone_regions, only_copy, upkeep, _lock };
-        // This sets the format and the mark, in a log that is new or an older release's.
-        disk.write(&[])?;
-        Ok((disk, stored))
+        disk.add_checksums(contents)?;
+        Ok(disk)
+    }
+
+    /// Saves afresh the copies in which an older release gave no record a checksum of its own, since
+    /// a quiet region might never take another snapshot. The last write also sets the format and the mark.
+    fn add_checksums(&mut self, contents: &Contents) -> Result<(), DiskError> {
+        let size_bytes = |writes: &[Write]| writes.iter().map(Write::size_bytes).sum::<usize>();
+        let mut gathered = Vec::new();
+        for (&key, (header, log)) in &contents.stored.regions {
+            let mut writes = Writes::new(MAX_WRITE_BYTES);
+            if contents.lacking_checksums.contains(&key) {
+                writes.push_copy(key, *header, log);
+            }
+            // A copy must replace itself in one write, so a huge one waits for its next snapshot.
+            let copy = Vec::from_iter(iter::from_fn(|| writes.poll()));
+            if size_bytes(&copy) <= MAX_WRITE_BYTES {
+                gathered.extend(copy);
+            }
+            if size_bytes(&gathered) > MAX_WRITE_BYTES {
+                self.write(&mem::take(&mut gathered))?;
+            }
+        }
+        self.write(&gathered).map(drop)
     }
 
     /// Returns why it had ended.

@@ -42,21 +42,13 @@ impl KeptCopies {
 
     /// Saves `log`, ahead of any record that deletes the original.
     pub fn keep(&mut self, writes: &mut Writes, region: RegionId, header: Header, log: &Log) {
-        let Some(snapshot) = log.latest_snapshot().cloned() else { return };
+        if log.is_blank() {
+            return;
+        }
         let mut keys = (1..).map(|n| RegionId(region.0 + n * Land::MAX_REGIONS));
         let key = keys.find(|key| !self.0.contains_key(key)).expect("the keys don't end");
         self.0.insert(key, describe(key, header, log));
-        let entries = log.after(snapshot.position.index);
-        writes.push(Record {
-            region: key,
-            header,
-            base: Base::Snapshot(snapshot),
-            entries: Vec::new(),
-        });
-        // One to a record, since all of them together may be too much for one write.
-        for entry in entries.cloned() {
-            writes.push(Record { region: key, header, base: Base::Earlier, entries: vec![entry] });
-        }
+        writes.push_copy(key, header, log);
     }
 
     pub fn discard(&mut self, writes: &mut Writes, copy: KeptCopy) {

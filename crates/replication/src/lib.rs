@@ -42,7 +42,7 @@ mod writes;
 
 pub use config::{Bug, Config};
 pub use counters::Counters;
-pub use disk::{Disk, DiskError, OnDamage};
+pub use disk::{Damage, Disk, DiskError, OnDamage, Remnant};
 pub use kept::KeptCopy;
 pub use message::Message;
 pub use record::{MemoryDisk, Saved, Stored, Write};

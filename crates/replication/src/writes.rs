@@ -10,6 +10,7 @@ use meridian_world::RegionId;
 
 use crate::{
     Write,
+    log::Log,
     record::{Base, Header, Record, WriteId},
 };
 
@@ -37,6 +38,15 @@ impl Writes {
             self.push_in_parts(record);
         }
         self.last_id
+    }
+
+    /// Saves all of a copy, with one entry to a record, since together they may be too much for one write.
+    pub fn push_copy(&mut self, region: RegionId, header: Header, log: &Log) {
+        let base = log.latest_snapshot().cloned().map_or(Base::Nothing, Base::Snapshot);
+        self.push(Record { region, header, base, entries: Vec::new() });
+        for entry in log.after(log.snapshot_index()).cloned() {
+            self.push(Record { region, header, base: Base::Earlier, entries: vec![entry] });
+        }
     }
 
     pub fn poll(&mut self) -> Option<Write> {

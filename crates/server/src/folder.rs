@@ -12,10 +12,13 @@ use meridian_world::ServerId;
 use serde::Deserialize;
 
 /// The version of everything in a data folder. Raise it when a stored type changes.
-const FORMAT: u32 = 8;
+pub const FORMAT: u32 = 8;
 /// A folder in this format or a later one is taken over as it is.
-const OLDEST_FORMAT: u32 = 1;
+pub const OLDEST_FORMAT: u32 = 1;
+const FIRST_FORMAT_WITH_CHECKSUM: u32 = 8;
 const LABEL: &str = "identity.toml";
+/// A damaged label is known by its likeness to the right one. Any other's checksum sets it far apart.
+const MAX_FLIPPED_BITS: u32 = 4;
 
 /// Holds the folder's lock for as long as it lives.
 #[derive(Debug)]
@@ -24,7 +27,7 @@ pub struct Folder {
     _lock: File,
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 struct Label {
     format: u32,
     #[serde(default)]
@@ -34,7 +37,8 @@ struct Label {
 }
 
 impl Folder {
-    /// Takes the folder for `server` of `cluster`, and makes it if it is new.
+    /// Takes the folder for `server` of `cluster`, and makes it if it is new. The release that wrote
+    /// an older one refuses it from now on, so the cluster must have accepted this release.
     pub fn open(path: &Path, cluster: u64, server: ServerId, on_damage: OnDamage) -> Result<Self> {
         meridian_files::create_folder(path)?;
         let lock = File::create(path.join("lock"))?;
@@ -43,20 +47,17 @@ impl Folder {
             locked => locked?,
         }
         let folder = Self { path: path.to_owned(), _lock: lock };
-        let cluster = format!("{cluster:016x}");
+        let own = Label { format: FORMAT, cluster: format!("{cluster:016x}"), server };
         let text = match fs::read(path.join(LABEL)) {
             Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
             text => text?,
         };
-        if let Ok(found) = toml::from_slice(&text) {
-            check(&found, &cluster, server)?;
-            if found.format < FORMAT {
-                // The release that wrote it must refuse it from now on.
-                folder.label(&cluster, server)?;
-            }
-        } else {
-            folder.set_log_aside(on_damage)?;
-            folder.label(&cluster, server)?;
+        match own.recognise(&text) {
+            Some(found) => found.check(&own)?,
+            None => folder.set_log_aside(on_damage)?,
+        }
+        if text != own.text() {
+            meridian_files::replace(&path.join(LABEL), |file| file.write_all(&own.text()))?;
         }
         Ok(folder)
     }
@@ -76,31 +77,56 @@ impl Folder {
         tracing::error!(?aside, "{LABEL} is missing or damaged; setting the log aside");
         Ok(())
     }
-
-    fn label(&self, cluster: &str, server: ServerId) -> Result<()> {
-        let text = format!("format = {FORMAT}\ncluster = \"{cluster}\"\nserver = {server}\n");
-        Ok(meridian_files::replace(&self.path.join(LABEL), |file| file.write_all(text.as_bytes()))?)
-    }
 }
 
-fn check(found: &Label, cluster: &str, server: ServerId) -> Result<()> {
-    ensure!(
-        (OLDEST_FORMAT..=FORMAT).contains(&found.format),
-        "it is in format {}, and this program knows only {OLDEST_FORMAT} to {FORMAT}; \
+impl Label {
+    fn text(&self) -> Vec<u8> {
+        let Self { format, cluster, server } = self;
+        let mut text = format!("format = {format}\ncluster = \"{cluster}\"\nserver = {server}\n");
+        if *format >= FIRST_FORMAT_WITH_CHECKSUM {
+            text += &format!("checksum = \"{:08x}\"\n", crc32fast::hash(text.as_bytes()));
+        }
+        text.into_bytes()
+    }
+
+    /// The label that `text` is, or that it was before a few of its bits flipped, if that is this one.
+    fn recognise(&self, text: &[u8]) -> Option<Self> {
+        let parsed = toml::from_slice::<Self>(text).ok();
+        let has_checksum = toml::from_slice(text).is_ok_and(|keys: toml::Table| keys.len() == 4);
+        // In an older label, nothing tells a flipped bit from another server's id or a later format.
+        let is_as_written = |it: &Self| match has_checksum {
+            true => it.text() == text,
+            false => it.cluster == self.cluster,
+        };
+        let is_alike = |label: &Self| {
+            let own = label.text();
+            let flipped_bits = own.iter().zip(text).map(|(a, b)| (a ^ b).count_ones());
+            own.len() == text.len() && flipped_bits.sum::<u32>() <= MAX_FLIPPED_BITS
+        };
+        let mut own = (OLDEST_FORMAT..=FORMAT).map(|format| Self { format, ..self.clone() });
+        let unchecked = parsed.clone().filter(|it| !has_checksum || it.format > FORMAT);
+        parsed.filter(is_as_written).or_else(|| own.find(is_alike)).or(unchecked)
+    }
+
+    fn check(&self, Self { cluster, server, .. }: &Self) -> Result<()> {
+        ensure!(
+            (OLDEST_FORMAT..=FORMAT).contains(&self.format),
+            "it is in format {}, and this program knows only {OLDEST_FORMAT} to {FORMAT}; \
          run the release that wrote it",
-        found.format
-    );
-    ensure!(
-        found.cluster == cluster,
-        "it belongs to cluster {}, and this is cluster {cluster}; choose another folder",
-        found.cluster
-    );
-    ensure!(
-        found.server == server,
-        "it belongs to server {}, and this is server {server}; choose another folder",
-        found.server
-    );
-    Ok(())
+            self.format
+        );
+        ensure!(
+            self.cluster == *cluster,
+            "it belongs to cluster {}, and this is cluster {cluster}; choose another folder",
+            self.cluster
+        );
+        ensure!(
+            self.server == *server,
+            "it belongs to server {}, and this is server {server}; choose another folder",
+            self.server
+        );
+        Ok(())
+    }
 }
 
 #[cfg(test)]
@@ -143,5 +169,21 @@ mod tests {
         drop(open(1).unwrap());
         assert!(!path.path().join("log").exists() && path.path().join("log.unlabelled").exists());
         assert!(open(2).unwrap_err().to_string().contains("belongs to server 1"));
+    }
+
+    #[test]
+    fn a_label_with_any_flipped_bit_is_mended_by_its_own_server_and_by_no_other() {
+        let label = |server| Label { format: FORMAT, cluster: format!("{:016x}", 7), server };
+        let (path, text) = (tempfile::tempdir().unwrap(), label(ServerId(1)).text());
+        let open = |server| Folder::open(path.path(), 7, ServerId(server), OnDamage::Refuse);
+        fs::create_dir(path.path().join("log")).unwrap();
+        for bit in 0..8 * text.len() {
+            let mut damaged = text.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            fs::write(path.path().join(LABEL), damaged).unwrap();
+            assert!([0, 2, 3, 5].into_iter().all(|other| open(other).is_err()), "bit {bit}");
+            open(1).unwrap();
+            assert_eq!(fs::read(path.path().join(LABEL)).unwrap(), text);
+        }
     }
 }

@@ -30,6 +30,7 @@ mod tracer;
 mod views_thread;
 
 pub use clients::Client;
+pub use folder::{FORMAT as FOLDER_FORMAT, OLDEST_FORMAT as OLDEST_FOLDER_FORMAT};
 pub use history_keeper::HistoryKeeper;
 pub use meridian_socket::ServerTls;
 pub use pool::Pool;

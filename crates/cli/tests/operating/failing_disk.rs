@@ -144,7 +144,7 @@ fn the_only_copy_after_a_forced_recovery_is_not_set_aside_when_it_is_damaged() {
     let log = stage.cluster.data_dir(0).join("log");
     let file = log.join("0000000000000001.raftlog");
     let mut bytes = fs::read(&file).unwrap();
-    bytes[0] ^= 1;
+    bytes.truncate(1_000);
     fs::write(&file, &bytes).unwrap();
 
     stage.cluster.restart(0).unwrap();

@@ -79,6 +79,8 @@ struct Proposal {
 pub struct Server {
     pub process: Option<Process>,
     pub disk: MemoryDisk,
+    /// All that the disk was given, if a test wants that.
+    pub writes: Option<Vec<Write>>,
     /// The last map that it had, which its data folder keeps.
     pub map: Option<Map>,
     /// Whether it is forgiven for what it commits by itself, as long as no other server takes that.
@@ -431,6 +433,9 @@ impl Cluster {
             {
                 proposal.savers |= 1 << server;
             }
+        }
+        if let Some(writes) = &mut self.servers[server].writes {
+            writes.push(write.clone());
         }
         self.servers[server].disk.write(&[write])
     }

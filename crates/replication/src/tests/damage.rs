@@ -17,8 +17,8 @@ use super::{
     ledger::Chain,
 };
 use crate::{
-    Disk, DiskError, OnDamage, Write,
-    disk::{check::find_tails, engine_config},
+    Disk, DiskError, OnDamage, Stored, Write,
+    disk::{engine_config, reading::Contents},
     entry::{Entry, Payload, Position, Snapshot},
     record::{Base, Header, Record, WriteId},
     voters::{ReplicaId, Voters},
@@ -26,7 +26,7 @@ use crate::{
 
 const PAGE_BYTES: usize = 4096;
 
-fn files(folder: &Path, extension: &str) -> Vec<PathBuf> {
+pub fn files(folder: &Path, extension: &str) -> Vec<PathBuf> {
     let all = fs::read_dir(folder.join("log")).unwrap().map(|file| file.unwrap().path());
     let mut files =
         Vec::from_iter(all.filter(|it| it.extension().is_some_and(|it| it == extension)));
@@ -39,7 +39,7 @@ fn contents(log: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     files.map(|file| (file.file_name().into(), fs::read(file.path()).unwrap())).collect()
 }
 
-fn edit(file: &Path, edit: impl FnOnce(&mut Vec<u8>)) {
+pub fn edit(file: &Path, edit: impl FnOnce(&mut Vec<u8>)) {
     let mut bytes = fs::read(file).unwrap();
     edit(&mut bytes);
     fs::write(file, bytes).unwrap();
@@ -70,11 +70,11 @@ fn engine(folder: &TempDir) -> Engine {
 }
 
 /// On a thread of its own, since the engine caches reads by thread.
-fn rewrite(folder: &TempDir, how: impl FnOnce(&Engine) + Send) {
+pub fn rewrite(folder: &TempDir, how: impl FnOnce(&Engine) + Send) {
     std::thread::scope(|scope| drop(scope.spawn(|| how(&engine(folder)))));
 }
 
-fn rewrite_appended(engine: &Engine) {
+pub fn rewrite_appended(engine: &Engine) {
     engine.purge_manager().must_rewrite_append_queue(None, None);
 }
 
@@ -87,14 +87,34 @@ fn begin_new_files(engine: &Engine) {
     engine.purge_manager().must_purge_all_stale();
 }
 
-/// The log is refused as the only copy, and set aside as one of several. Neither changes it.
+/// What a copy holds, wherever its snapshot was taken.
+pub fn describe(stored: &Stored, region: RegionId) -> Option<impl PartialEq + use<>> {
+    let (header, log) = stored.regions.get(&region)?;
+    let mut state = log.latest_snapshot().map(|snapshot| Chain::decode(&snapshot.state));
+    for entry in log.after(log.snapshot_index()) {
+        if let Payload::Data(data) = &entry.payload {
+            state = state.map(|state| state.then(data));
+        }
+    }
+    Some((*header, log.last(), log.voters_at(log.last().index).to_vec(), state))
+}
+
+/// The damaged copy of `original` in `folder` is set aside unchanged, and each region comes back as it
+/// was or not at all. As the only copy, it is refused if any doesn't. Returns how many don't.
 #[track_caller]
-fn assert_is_damaged_and_kept(folder: &Path) {
-    let before = contents(&folder.join("log"));
-    assert!(matches!(Disk::open(folder, OnDamage::Refuse), Err(DiskError::Damaged { .. })));
-    assert!(contents(&folder.join("log")) == before, "the refused log was changed");
-    assert!(Disk::open(folder, OnDamage::SetAside).unwrap().1.is_empty());
+pub fn assert_is_damaged_and_kept(folder: &Path, original: &Path) -> usize {
+    let (before, only_copy) = (contents(&folder.join("log")), copy_of(folder));
+    let (saved, (_, opened)) =
+        (Disk::read(original).unwrap().0, Disk::open(folder, OnDamage::SetAside).unwrap());
     assert!(contents(&folder.join("log.damaged")) == before, "the log was changed, and set aside");
+    assert!(opened.regions.keys().all(|&it| describe(&opened, it) == describe(&saved, it)));
+    let given_up = saved.regions.len() - opened.regions.len();
+    if given_up > 0 {
+        let refusal = Disk::open(only_copy.path(), OnDamage::Refuse);
+        assert!(matches!(refusal, Err(DiskError::Damaged { .. })));
+        assert!(contents(&only_copy.path().join("log")) == before, "the refused log was changed");
+    }
+    given_up
 }
 
 #[test]
@@ -153,7 +173,7 @@ fn what_a_failed_fsync_left_only_in_the_cache_is_written_again_at_the_next_start
             rewrite(&folder, rewrite_appended);
         }
         let file = files(folder.path(), queue).pop().unwrap();
-        let tails = find_tails(&folder.path().join("log")).unwrap();
+        let tails = Contents::read(&folder.path().join("log")).unwrap().tails;
         let batches = batches(&file);
         let unsynced = if queue == "rewrite" { &batches[0] } else { batches.last().unwrap() };
         edit(&file, |bytes| bytes[unsynced.start..].fill(0));
@@ -181,7 +201,7 @@ fn a_damaged_rewrite_whose_source_is_gone_is_kept_as_it_was_found() {
         for at in [batch.start + 3, batch.start + 20, batch.end - 8] {
             let folder = copy_of(original.path());
             edit(&files(folder.path(), "rewrite")[0], |bytes| bytes[at] ^= 1);
-            assert_is_damaged_and_kept(folder.path());
+            assert_eq!(assert_is_damaged_and_kept(folder.path(), original.path()), 0);
         }
     }
 }
@@ -201,18 +221,20 @@ fn damage_at_the_end_of_an_older_file_is_taken_for_damage() {
             Some(length) => bytes.truncate(length),
             None => bytes[last.start + 20] ^= 1,
         });
-        assert_is_damaged_and_kept(folder.path());
+        let given_up = assert_is_damaged_and_kept(folder.path(), original.path());
+        assert_eq!(given_up > 0, length.is_some());
     }
 }
 
 #[test]
 fn damage_is_not_taken_for_a_torn_write_just_because_the_tally_is_gone() {
-    let (folder, _) = used_folder();
+    let (original, _) = used_folder();
+    let folder = copy_of(original.path());
     let file = &files(folder.path(), "raftlog")[0];
     let middle = batches(file)[50].clone();
     edit(file, |bytes| bytes[middle.end - 1] ^= 1);
     fs::remove_file(folder.path().join("log/tally")).unwrap();
-    assert_is_damaged_and_kept(folder.path());
+    assert_eq!(assert_is_damaged_and_kept(folder.path(), original.path()), 0);
 }
 
 #[test]
@@ -237,11 +259,14 @@ fn a_copy_of_a_running_log_can_be_read_unless_it_lacks_an_older_file() {
     server.commit(REGIONS[0], 1, 100);
     fs::copy(folder.path().join("log/tally"), copy.path().join("log/tally")).unwrap();
     let before = contents(&copy.path().join("log"));
-    let (stored, has_its_end) = Disk::read(copy.path()).unwrap();
-    assert_eq!((stored.regions.len(), has_its_end), (2, false));
+    let (stored, damage) = Disk::read(copy.path()).unwrap();
+    let damage = damage.unwrap();
+    assert!(stored.is_empty() && damage.has_unknown_losses);
+    assert_eq!(Vec::from_iter(damage.remnants.iter().map(|it| it.has_gap)), [false; 2]);
     assert!(contents(&copy.path().join("log")) == before);
     fs::remove_file(&files(copy.path(), "rewrite")[0]).unwrap();
-    assert!(matches!(Disk::read(copy.path()), Err(DiskError::Damaged { .. })));
+    let damage = Disk::read(copy.path()).unwrap().1.unwrap();
+    assert_eq!(Vec::from_iter(damage.remnants.iter().map(|it| it.has_gap)), [true; 2]);
 }
 
 #[test]
@@ -279,7 +304,7 @@ fn no_harm_to_any_file_loses_an_entry_unnoticed() {
         server.commit(REGIONS[0], 5, 100);
         states = server.states;
     }
-    let (mut rng, mut refusals) = (SmallRng::seed_from_u64(1), 0);
+    let (mut rng, mut noticed) = (SmallRng::seed_from_u64(1), 0);
     for round in 0..100 {
         let folder = copy_of(original.path());
         let all = [files(folder.path(), "raftlog"), files(folder.path(), "rewrite")].concat();
@@ -291,12 +316,35 @@ fn no_harm_to_any_file_loses_an_entry_unnoticed() {
             2 => edit(file, |bytes| bytes[at..].fill(0)),
             _ => edit(file, |bytes| bytes[at] ^= 1 << rng.random_range(0..8)),
         }
-        if let Ok(server) = Server::start(folder.path(), OnDamage::Refuse) {
-            assert_eq!(server.states, states, "round {round}");
-        } else {
-            refusals += 1;
-            assert_is_damaged_and_kept(folder.path());
-        }
+        noticed += usize::from(is_noticed(folder.path(), original.path(), states));
     }
-    assert!(refusals > 50);
+    assert!(noticed > 50);
+}
+
+/// Whether the harm to a copy of `original` is taken for damage. If not, it must have lost nothing.
+#[track_caller]
+pub fn is_noticed(folder: &Path, original: &Path, states: [Chain; 2]) -> bool {
+    let is_noticed = Disk::read(folder).unwrap().1.is_some();
+    if !is_noticed || assert_is_damaged_and_kept(copy_of(folder).path(), original) == 0 {
+        assert_eq!(Server::start(folder, OnDamage::Refuse).unwrap().states, states);
+    }
+    is_noticed
+}
+
+#[test]
+fn a_power_cut_at_any_step_of_a_rebuild_loses_no_sound_copy() {
+    let (original, states) = used_folder();
+    for (draft, damaged) in
+        [("log.partial", "log"), ("log.rebuilt", "log"), ("log.rebuilt", "log.damaged")]
+    {
+        let (folder, rebuilt) = (copy_of(original.path()), copy_of(original.path()));
+        edit(&files(folder.path(), "raftlog")[0], |bytes| bytes[0] ^= 1);
+        if draft == "log.partial" {
+            edit(&files(rebuilt.path(), "raftlog")[0], |bytes| bytes.truncate(1_000));
+        }
+        fs::rename(rebuilt.path().join("log"), folder.path().join(draft)).unwrap();
+        fs::rename(folder.path().join("log"), folder.path().join(damaged)).unwrap();
+        assert_eq!(Server::start(folder.path(), OnDamage::Refuse).unwrap().states, states);
+        assert!(!folder.path().join(draft).exists());
+    }
 }

@@ -12,7 +12,7 @@ use meridian_world::{Moment, RegionId, ServerId};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tempfile::TempDir;
 
-use super::ledger::Chain;
+use super::{damage::is_noticed, ledger::Chain};
 use crate::{Config, Disk, DiskError, Event, OnDamage, Replicas};
 
 const ME: ServerId = ServerId(0);
@@ -124,7 +124,7 @@ fn a_torn_last_write_is_dropped_and_all_before_it_kept() {
 fn no_flipped_bit_or_cut_loses_an_entry_unnoticed() {
     let (original, states) = used_folder();
     let mut rng = SmallRng::seed_from_u64(1);
-    let mut refusals = 0;
+    let mut noticed = 0;
     for round in 0..100 {
         let folder = copy_of(original.path());
         edit_log(folder.path(), |bytes| {
@@ -135,21 +135,9 @@ fn no_flipped_bit_or_cut_loses_an_entry_unnoticed() {
                 bytes[at] ^= 1 << rng.random_range(0..8)
             }
         });
-        match Server::start(folder.path(), OnDamage::Refuse) {
-            Ok(server) => assert_eq!(server.states, states),
-            Err(DiskError::Damaged { .. }) => {
-                refusals += 1;
-                assert!(
-                    Disk::open(folder.path(), OnDamage::Refuse).is_err(),
-                    "nor the second time"
-                );
-                let (_, stored) = Disk::open(folder.path(), OnDamage::SetAside).unwrap();
-                assert!(stored.is_empty() && folder.path().join("log.damaged").exists());
-            }
-            Err(error) => panic!("round {round}: {error}"),
-        }
+        noticed += usize::from(is_noticed(folder.path(), original.path(), states));
     }
-    assert!(refusals > 50);
+    assert!(noticed > 50);
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! Whole groups under test: stories, random faults, the real disk, and models of rejoining and moving.
 
+#[allow(clippy::disallowed_methods, reason = "a real disk")]
+mod bit_flips;
 mod cluster;
 #[allow(clippy::disallowed_methods, reason = "a real disk")]
 mod damage;
