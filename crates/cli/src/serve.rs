@@ -79,6 +79,12 @@ pub struct Args {
     /// Send every viewer in a crowd all that its budget allows, so that distant objects are fresher.
     #[arg(long, env = "MERIDIAN_SPEND_BUDGETS")]
     spend_budgets: bool,
+    /// Convert an older release's data folder without waiting for most servers, or for the directory.
+    ///
+    /// That release can't open it afterwards, so use this only if the others are gone for good.
+    // Why it is off: journal/upgrades.md.
+    #[arg(long)]
+    force_upgrade: bool,
     /// Stop at once when stdin closes, so as not to outlive a parent process.
     #[arg(long)]
     exit_with_stdin: bool,
@@ -110,6 +116,7 @@ pub fn run(args: Args) -> Result<()> {
     let for_operators = inspector.routes(&door).merge(cluster_routes(directory.clone(), &door));
     let admin = Admin::start(admin, profile.clone(), for_operators)?;
 
+    meridian_directory::await_upgrade(&directory, &args.data, &profile.name, args.force_upgrade)?;
     let incarnation = rand::random();
     let membership = Membership::join(directory, &args.data, profile, incarnation)?;
     let (id, map) = match wait_for_map(&membership) {

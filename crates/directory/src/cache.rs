@@ -7,7 +7,7 @@ use std::path::Path;
 use meridian_world::{ServerId, World};
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Ledger, folder, tenure::Tenure};
+use crate::{Error, Ledger, document, folder, tenure::Tenure};
 
 const FILE: &str = "membership.json";
 
@@ -45,6 +45,12 @@ impl Cache {
             return Err(Error::OtherServer { id: *id, name: name.unwrap_or_default() });
         }
         Ok(Some(cache).filter(|it| it.ledger.tenures.contains_key(&it.id)))
+    }
+
+    /// Whether an older release wrote the one in the folder `data`.
+    pub fn is_older(data: &Path) -> bool {
+        let loaded = folder::load::<Self>(&data.join(FILE));
+        matches!(loaded, Ok(Some((_, format))) if format < document::FORMAT)
     }
 
     pub fn save(&self, data: &Path) -> Result<(), Error> {

@@ -17,7 +17,7 @@ use crate::{
 
 pub(crate) const LEDGER: &str = "ledger";
 pub(crate) const COORDINATOR: &str = "coordinator";
-const REPORTS: &str = "reports/";
+pub(crate) const REPORTS: &str = "reports/";
 const UNHEARD: &str = "unheard";
 
 const POLL: Duration = Duration::from_millis(100);
@@ -64,6 +64,9 @@ impl Directory {
     ) -> Result<Ledger, Error> {
         loop {
             let (mut ledger, read_at) = self.read_ledger()?.ok_or(Error::NoWorld)?;
+            if self.is_ledger_older()? {
+                return Err(Error::NotUpgraded);
+            }
             edit(&mut ledger)?;
             ledger.revision += 1;
             if self.write_ledger(&ledger, read_at, None)? {

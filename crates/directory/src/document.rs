@@ -6,8 +6,12 @@ use serde_json::value::RawValue;
 
 use crate::Error;
 
-/// Rises with any change that an older release would misread.
-const FORMAT: Format = Format(4);
+/// Rises with any change that an older release would misread. A server waits for its cluster by this
+/// number (`upgrade.rs`), so it must also rise whenever the data folder's or the links' format does.
+pub(crate) const FORMAT: Format = Format(5);
+/// That of the embedded store's own file and requests, which hold other documents as plain text. It
+/// stays behind, so that a server of a newer release can ask the store whether it is accepted.
+pub(crate) const STORE_FORMAT: Format = Format(4);
 /// It had no checksum.
 const OLDEST_FORMAT: Format = Format(1);
 
@@ -24,8 +28,12 @@ struct Document<'a> {
 }
 
 pub(crate) fn encode(body: &impl Serialize) -> String {
+    encode_in(FORMAT, body)
+}
+
+pub(crate) fn encode_in(format: Format, body: &impl Serialize) -> String {
     let body = &serde_json::value::to_raw_value(body).expect("all keys are plain");
-    let document = Document { format: FORMAT, checksum: checksum(FORMAT, body), body };
+    let document = Document { format, checksum: checksum(format, body), body };
     serde_json::to_string(&document).expect("it is JSON already")
 }
 

@@ -26,6 +26,11 @@ pub enum Error {
     Damaged { what: String, problem: String },
     #[error("{what} is in format {found}, but this program reads {known}; use a matching release")]
     UnknownFormat { what: String, found: u32, known: u32 },
+    #[error(
+        "the cluster runs an older release, which couldn't read what this program would write; use \
+         that release's command, or upgrade the servers first"
+    )]
+    NotUpgraded,
     #[error("the directory holds no world yet; make one with `meridian create`")]
     NoWorld,
     #[error("the directory already holds the world `{0}`; use another directory for a new one")]

@@ -1,4 +1,4 @@
-//! The small files of a data folder.
+//! The small files of a data folder. Each is written twice, so that damage to one copy costs nothing.
 
 use std::{
     fs::{self, File, TryLockError},
@@ -14,6 +14,8 @@ use crate::{
     document::{self, Format},
 };
 
+const SPARE: &str = "spare";
+
 /// Makes `folder` if need be, and keeps other processes out of it while the result lives.
 pub fn lock_folder(folder: &Path) -> Result<File, Error> {
     meridian_files::create_folder(folder).map_err(Error::file(folder))?;
@@ -25,7 +27,18 @@ pub fn lock_folder(folder: &Path) -> Result<File, Error> {
     }
 }
 
+/// A file that is missing was removed on purpose, so its spare copy doesn't count.
 pub(crate) fn load<T: DeserializeOwned>(path: &Path) -> Result<Option<(T, Format)>, Error> {
+    load_copy(path).or_else(|error| match load_copy(&path.with_added_extension(SPARE)) {
+        Ok(Some(spare)) => {
+            tracing::warn!("{} is damaged; going by its spare copy", path.display());
+            Ok(Some(spare))
+        }
+        _ => Err(error),
+    })
+}
+
+fn load_copy<T: DeserializeOwned>(path: &Path) -> Result<Option<(T, Format)>, Error> {
     match fs::read(path) {
         Ok(bytes) => {
             let what = path.display().to_string();
@@ -38,7 +51,15 @@ pub(crate) fn load<T: DeserializeOwned>(path: &Path) -> Result<Option<(T, Format
 
 /// Replaces the file at `path` durably, and all at once.
 pub(crate) fn save(path: &Path, body: &impl Serialize) -> Result<(), Error> {
-    meridian_files::replace(path, |file| file.write_all(document::encode(body).as_bytes()))
+    save_in(document::FORMAT, path, body)
+}
+
+pub(crate) fn save_in(format: Format, path: &Path, body: &impl Serialize) -> Result<(), Error> {
+    let text = document::encode_in(format, body);
+    // The spare copy comes first, so that it is never the older one.
+    [&path.with_added_extension(SPARE), path]
+        .into_iter()
+        .try_for_each(|copy| meridian_files::replace(copy, |file| file.write_all(text.as_bytes())))
         .map_err(Error::file(path))
 }
 

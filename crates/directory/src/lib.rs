@@ -26,6 +26,7 @@ mod sightings;
 mod status;
 mod store;
 mod tenure;
+mod upgrade;
 
 pub use cache::world_of_folder;
 pub use directory::Directory;
@@ -38,3 +39,7 @@ pub use recovery::{Affected, Ids, KeptCopy, ORDERS_LAPSE_AFTER, Permit, Recovery
 pub use report::{Health, Owned, Profile, Report};
 pub use status::{RegionStatus, Remainder, ServerStatus, Status};
 pub use store::{EmbeddedService, EtcdTls};
+pub use upgrade::await_upgrade;
+
+/// The format of the directory's records.
+pub const FORMAT: u32 = document::FORMAT.0;

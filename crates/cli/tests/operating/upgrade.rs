@@ -1,13 +1,14 @@
 //! Opening a world that an earlier release wrote.
 
 use std::{
-    fs,
+    fs::{self, File},
     path::{Path, PathBuf},
-    process::Command,
+    process::{Command, Stdio},
 };
 
 use meridian_backup::Backup;
-use meridian_launcher::{ClusterPlan, LocalCluster};
+use meridian_directory::EmbeddedService;
+use meridian_launcher::{ClusterPlan, Keys, LocalCluster};
 use meridian_world::{ObjectId, RegionId, Version, World};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
@@ -94,6 +95,32 @@ fn a_world_in_format_7_that_was_recovered_by_force_opens_with_nothing_lost_and_g
     old.check().check_kept_copies_and_a_new_folder();
 }
 
+#[test]
+fn one_upgraded_server_changes_neither_its_folder_nor_the_ledger() {
+    let fixture = Fixture::new(7, "plain");
+    let (folder, untouched) = (fixture.unpack(), fixture.unpack());
+    let path = |name: &str| folder.path().join(name);
+    let (keys, any_port) = (Keys::make(folder.path()).unwrap(), "127.0.0.1:0");
+    let directory = EmbeddedService::start(&path("directory"), any_port.parse().unwrap(), None);
+    let (directory, mut serve) = (directory.unwrap(), Command::new(MERIDIAN));
+    serve.args(["serve", "--exit-with-stdin", "--name", "server-0", "--data", "server-0"]);
+    serve.args(["--peers", any_port, "--clients", any_port, "--admin", any_port]);
+    serve.args(["--directory", &directory.address().to_string(), "--secret-file"]).arg(keys.secret);
+    serve.current_dir(&folder).stdin(Stdio::piped()).stderr(File::create(path("said")).unwrap());
+    let mut server = serve.spawn().unwrap();
+    let said = || fs::read_to_string(path("said")).unwrap();
+    eventually("its decision", || said().contains("until 2 more") || said().contains("serving"));
+    _ = (server.kill(), server.wait());
+
+    let mut compare = Command::new("diff");
+    output_of(compare.arg("-r").arg(untouched.path().join("server-0")).arg(path("server-0")))
+        .unwrap();
+    let stored = fs::read_to_string(path("directory/directory.json")).unwrap();
+    assert!(
+        stored.starts_with(r#"{"format":4,"#) && stored.contains(r#""ledger":"{\"format\":4,"#)
+    );
+}
+
 /// The files that an old release left. Their folder's README says what they are.
 struct Fixture {
     format: u32,
@@ -114,10 +141,15 @@ impl Fixture {
         Self { format, folder: top.join(name), world }
     }
 
-    fn open(self, servers: usize) -> OldWorld {
+    fn unpack(&self) -> TempDir {
         let (folder, mut unpack) = (TempDir::new().unwrap(), Command::new("tar"));
         unpack.arg("-xzmf").arg(self.folder.join("data.tar.gz")).current_dir(&folder);
         output_of(&mut unpack).unwrap();
+        folder
+    }
+
+    fn open(self, servers: usize) -> OldWorld {
+        let folder = self.unpack();
         let plan = ClusterPlan::new(MERIDIAN, folder.path(), self.world.clone(), servers);
         let cluster = LocalCluster::start(plan).unwrap();
         OldWorld {

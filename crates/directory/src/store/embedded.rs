@@ -9,7 +9,7 @@ use parking_lot::{Condvar, Mutex};
 use serde::{Deserialize, Serialize};
 
 use super::{Commit, Entry, Revision, Store, WAIT};
-use crate::{Error, folder};
+use crate::{Error, document::STORE_FORMAT, folder};
 
 pub(crate) struct Embedded {
     path: PathBuf,
@@ -33,9 +33,11 @@ struct Durable {
 impl Embedded {
     pub fn open(folder: &Path) -> Result<Self, Error> {
         let path = folder.join("directory.json");
-        let mut durable: Durable = folder::load(&path)?.map(|(it, _)| it).unwrap_or_default();
+        let (mut durable, format) =
+            folder::load(&path)?.unwrap_or((Durable::default(), STORE_FORMAT));
         durable.starts += 1;
-        folder::save(&path, &durable)?;
+        // Until the ledger is converted, the release that wrote it must be able to take over again.
+        folder::save_in(format, &path, &durable)?;
 
         let last = Revision(durable.starts << 40);
         let entry = |(key, value): (String, _)| (key.clone(), Entry { key, value, revision: last });
@@ -68,7 +70,7 @@ impl Store for Embedded {
             let mut durable = table.durable.clone();
             durable.values.remove(&key);
             durable.values.extend(value.clone().map(|value| (key.clone(), value)));
-            folder::save(&self.path, &durable)?;
+            folder::save_in(STORE_FORMAT, &self.path, &durable)?;
             table.durable = durable;
             self.saved.notify_all();
         }

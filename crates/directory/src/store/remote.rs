@@ -44,7 +44,7 @@ struct Connection(BufReader<Channel>);
 
 impl Connection {
     fn send(&mut self, body: &impl Serialize) -> io::Result<()> {
-        self.0.get_mut().send((document::encode(body) + "\n").as_bytes())
+        self.0.get_mut().send((document::encode_in(document::STORE_FORMAT, body) + "\n").as_bytes())
     }
 
     fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {
