@@ -17,7 +17,7 @@ use meridian_bots::{
     TargetCluster, Witnesses,
 };
 use meridian_directory::{Directory, Error};
-use meridian_workloads::{Links, Recipe, Script, Wobble, Workload};
+use meridian_workloads::{Links, Motion, Recipe, Script, Wobble, Workload};
 use meridian_world::World;
 use tempfile::TempDir;
 
@@ -30,7 +30,7 @@ pub struct Args {
     /// A built-in workload.
     workload: Option<Workload>,
     /// Play this script folder instead.
-    #[arg(long, value_name = "DIR", conflicts_with_all = ["side", "scale", "seconds", "fans", "fan_logins_per_s", "chatters", "subscribers", "own_threshold", "riders"])]
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["side", "scale", "seconds", "fans", "fan_logins_per_s", "chatters", "subscribers", "own_threshold", "riders", "motion", "outfits"])]
     script: Option<PathBuf>,
     /// The land's side, in regions [default: 8 for city, otherwise 4]
     #[arg(long, value_name = "N")]
@@ -44,7 +44,7 @@ pub struct Args {
     /// How long to run after the warm-up [default: 150 for surge, otherwise 60]
     #[arg(long, value_name = "N")]
     seconds: Option<u32>,
-    /// The avatars in a concert or crowd [default: 20,000 times the scale]
+    /// The avatars in a concert or crowd [default: 20,000 times the scale, or 40,000 in the arena]
     #[arg(long, value_name = "N")]
     fans: Option<u32>,
     /// Log so many of those fans in each second of the timed part, and none before it.
@@ -62,6 +62,12 @@ pub struct Args {
     /// The most riders that a vehicle of the fleet has.
     #[arg(long, value_name = "N", default_value_t = 4)]
     riders: u8,
+    /// How avatars move.
+    #[arg(long, value_enum, default_value_t)]
+    motion: Motion,
+    /// Four avatars in five wear this many things.
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    outfits: u8,
     /// Add noise of up to this many millimetres to each coordinate of each move, and 2° to its yaw.
     #[arg(long, value_name = "MM", default_value_t = 0)]
     wobble: u16,
@@ -121,7 +127,7 @@ struct Local {
     /// The `meridian` program that they run, such as an older release [default: this one]
     #[arg(long, value_name = "FILE")]
     server_binary: Option<PathBuf>,
-    /// Turn on login tokens, and TLS everywhere. Each avatar is then a player.
+    /// Turn on TLS everywhere. With or without it, each avatar is a player with a token.
     #[arg(long)]
     tls: bool,
     /// Add this many hostile players, who attack during the timed part.
@@ -248,6 +254,8 @@ impl Args {
             subscribers,
             own_threshold,
             riders,
+            motion,
+            outfits,
             ..
         } = *self;
         let workload = workload.context("name a workload")?;
@@ -263,6 +271,8 @@ impl Args {
             subscribers,
             own_threshold,
             riders,
+            motion,
+            outfits,
         };
         Ok((recipe.generate()?, recipe.surge_ms()))
     }

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use meridian_launcher::{ClusterPlan, DirectoryPlan, LocalCluster};
+use meridian_launcher::{ClusterPlan, DirectoryPlan, Keys, LocalCluster};
 use meridian_placement::Map;
 use meridian_world::World;
 
@@ -48,9 +48,9 @@ pub struct ClusterOptions {
     pub serve_args: Vec<String>,
     /// How many cores they get, all together.
     pub cores: ServerCores,
-    /// Whether they ask for login tokens and TLS.
+    /// Whether they ask for TLS. They always ask for login tokens.
     pub is_secure: bool,
-    /// How many hostile players attack them. That needs tokens.
+    /// How many hostile players attack them. That needs TLS.
     pub attackers: usize,
     /// What to do to them.
     pub faults: FaultPlan,
@@ -89,9 +89,12 @@ impl TargetCluster {
 
     /// What gets bots in, once a local cluster has been opened as `cluster`.
     pub(crate) fn credentials(&self, cluster: Option<&LocalCluster>) -> Result<Credentials> {
-        match (self, cluster.filter(|it| it.is_secure()).map(LocalCluster::keys)) {
+        match (self, cluster) {
             (Self::Joined { credentials, .. }, _) => Ok(credentials.clone()),
-            (_, Some(keys)) => Credentials::read(Some(&keys.token_key), Some(&keys.authority)),
+            (_, Some(cluster)) => {
+                let Keys { token_key, authority, .. } = cluster.keys();
+                Credentials::read(Some(token_key), cluster.is_secure().then_some(authority))
+            }
             (_, None) => Ok(Credentials::default()),
         }
     }
@@ -114,11 +117,14 @@ impl ClusterOptions {
         }
         let needs_library = self.faults.slows_disks() || self.is_uneven;
         let library = needs_library.then(preload::library).transpose()?;
+        let token_key = format!("--token-key={}", Keys::make(&self.folder)?.token_key.display());
         for (number, server) in plan.servers.iter_mut().enumerate() {
             if let ServerCores::Count(count) = self.cores {
                 server.cores = Some(count);
             }
             server.args.clone_from(&self.serve_args);
+            // A secure cluster gives its servers the key by itself.
+            server.args.extend((!self.is_secure).then(|| token_key.clone()));
             server.domain = self.faults.domains.map(|count| format!("domain-{}", number % count));
             server.env.extend(
                 library.clone().into_iter().chain([preload::slow_work(self.slowness(number))]),

@@ -64,16 +64,29 @@ pub enum Act {
     WithChildren,
     /// At an object's spawn: it belongs to the player with this avatar, who makes all its changes.
     Player(ObjectId),
+    /// Turns it, and has its moves keep that rotation. With none, they face ahead again.
+    Face(Option<Rotation>),
+    /// At a spawn: it follows its glides as a person would, by chances that this seed decides.
+    Human(u64),
 }
 
 impl Track {
     /// The avatar whose session plays this track, if the object belongs to a player.
     pub fn player(&self) -> Option<ObjectId> {
-        let spawn_ms = self.keys.first()?.t_ms;
-        let mut parts = self.actions.iter().take_while(|action| action.t_ms == spawn_ms);
-        parts.find_map(
-            |action| if let Act::Player(avatar) = action.act { Some(avatar) } else { None },
-        )
+        self.acts_at_spawn()
+            .find_map(|act| if let Act::Player(avatar) = act { Some(avatar) } else { None })
+    }
+
+    /// The seed of its motion, if it moves as a person does.
+    pub(crate) fn human_seed(&self) -> Option<u64> {
+        self.acts_at_spawn()
+            .find_map(|act| if let Act::Human(seed) = act { Some(seed) } else { None })
+    }
+
+    fn acts_at_spawn(&self) -> impl Iterator<Item = Act> {
+        let spawn_ms = self.keys.first().map(|key| key.t_ms);
+        let actions = self.actions.iter().take_while(move |action| Some(action.t_ms) == spawn_ms);
+        actions.map(|action| action.act)
     }
 }
 
@@ -91,7 +104,7 @@ impl Act {
             Self::Right(right) => return right.add_to(extras),
             Self::Subscribe(area) => (extras.layer, extras.area) = (Layer::CAMERA, Some(area)),
             Self::Under { parent, .. } => extras.parent = Some(parent),
-            Self::Player(_) => {}
+            Self::Player(_) | Self::Face(_) | Self::Human(_) => {}
             _ => return false,
         }
         true
@@ -120,9 +133,11 @@ impl Act {
             Self::Resize(size_mm) => {
                 Edit::Update(Patch { size_mm: Some(size_mm), ..Patch::default() })
             }
-            Self::Rotate(to) => Edit::Update(Patch { rotation: Some(to), ..Patch::default() }),
+            Self::Rotate(to) | Self::Face(Some(to)) => {
+                Edit::Update(Patch { rotation: Some(to), ..Patch::default() })
+            }
             Self::WithChildren => Edit::DeleteWithChildren,
-            Self::Player(_) => Edit::Update(Patch::default()),
+            Self::Player(_) | Self::Face(None) | Self::Human(_) => Edit::Update(Patch::default()),
         }
     }
 
@@ -150,14 +165,10 @@ impl Act {
                 at: offset_and_yaw([x, y, z, yaw])?,
             },
             ["resize", size] => Self::Resize(number("size", size, 1..=MAX_SIZE_MM)?),
-            ["rotate", yaw, pitch, roll] => {
-                let angle = |text| number("an angle", text, 0..=u16::MAX);
-                Self::Rotate(Rotation {
-                    yaw: angle(yaw)?,
-                    pitch: angle(pitch)?,
-                    roll: angle(roll)?,
-                })
-            }
+            ["rotate", yaw, pitch, roll] => Self::Rotate(rotation([yaw, pitch, roll])?),
+            ["face", yaw, pitch, roll] => Self::Face(Some(rotation([yaw, pitch, roll])?)),
+            ["face"] => Self::Face(None),
+            ["human", seed] => Self::Human(number("a seed", seed, 0..=u64::MAX)?),
             ["with-children"] => Self::WithChildren,
             ["player", avatar] => {
                 Self::Player(ObjectId(number("an avatar", avatar, 1..=ObjectId::MAX.0)?))
@@ -175,6 +186,11 @@ impl Act {
             ),
         })
     }
+}
+
+fn rotation(texts: [&str; 3]) -> Result<Rotation, String> {
+    let [yaw, pitch, roll] = texts.map(|text| number("an angle", text, 0..=u16::MAX));
+    Ok(Rotation { yaw: yaw?, pitch: pitch?, roll: roll? })
 }
 
 fn offset_and_yaw([x, y, z, yaw]: [&str; 4]) -> Result<(Offset, u16), String> {
@@ -203,6 +219,11 @@ impl fmt::Display for Act {
             }
             Self::Resize(size_mm) => write!(f, "resize,{size_mm}"),
             Self::Rotate(Rotation { yaw, pitch, roll }) => write!(f, "rotate,{yaw},{pitch},{roll}"),
+            Self::Face(Some(Rotation { yaw, pitch, roll })) => {
+                write!(f, "face,{yaw},{pitch},{roll}")
+            }
+            Self::Face(None) => write!(f, "face"),
+            Self::Human(seed) => write!(f, "human,{seed}"),
             Self::WithChildren => write!(f, "with-children"),
             Self::Player(avatar) => write!(f, "player,{avatar}"),
         }

@@ -4,7 +4,7 @@ use std::f64::consts::TAU;
 
 use meridian_world::{Change, Data, Edit, Extras, ObjectId, Patch, Place, Pose, Rotation};
 
-use crate::{Act, Action, Key, Kind, Step, Track};
+use crate::{Act, Action, Key, Kind, Step, Track, person::Person};
 
 const SPAWN_DATA_BYTES: u16 = 24;
 
@@ -30,6 +30,10 @@ pub struct Changes {
     done: u32,
     actions_done: u32,
     is_attached: bool,
+    /// The rotation that its moves have, if they don't face ahead.
+    facing: Option<Rotation>,
+    /// Makes the moves of its glides, in place of `count` even ones, until the keys run out.
+    person: Option<Box<Person>>,
 }
 
 impl Track {
@@ -47,12 +51,14 @@ impl Track {
             done: 0,
             actions_done: 0,
             is_attached: false,
+            facing: None,
+            person: self.human_seed().map(|seed| Box::new(Person::new(self, seed))),
         };
         changes.seek();
         changes
     }
 
-    /// The changes that its keys would make if it had no actions, and so was never attached.
+    /// The changes that its keys would make if it had no actions, and so went straight and was never attached.
     pub fn moves(&self) -> Changes {
         Self { actions: Default::default(), ..self.clone() }.changes()
     }
@@ -72,7 +78,11 @@ impl Changes {
 
     #[inline]
     fn next_move_ms(&self) -> Option<u32> {
-        (self.done < self.count).then(|| self.next_of(self.from.t_ms, self.to.t_ms))
+        if self.done < self.count {
+            Some(self.next_of(self.from.t_ms, self.to.t_ms))
+        } else {
+            self.person.as_deref().map(Person::t_ms)
+        }
     }
 
     /// The next action, if it comes before the next move.
@@ -85,9 +95,16 @@ impl Changes {
     /// Goes on to the first leg that still has a change to give.
     fn seek(&mut self) {
         while self.done == self.count {
-            let Some(&to) = self.track.keys.get(self.keys_begun as usize) else { return };
+            if self.person.as_mut().is_some_and(|person| person.advance(&self.from, &self.to)) {
+                return;
+            }
+            let Some(&to) = self.track.keys.get(self.keys_begun as usize) else {
+                self.person = None;
+                return;
+            };
             let from = self.to;
             self.count = match to.step {
+                Step::Glide { .. } if self.person.is_some() => 0,
                 Step::Glide { .. } if (from.place, from.size_mm) == (to.place, to.size_mm) => 0,
                 Step::Glide { hz } => {
                     (u64::from(to.t_ms - from.t_ms) * u64::from(hz) / 1000).max(1) as u32
@@ -111,7 +128,11 @@ impl Changes {
         while matches!(self.to.step, Step::Glide { .. } | Step::Jump)
             && self.next_move_ms().is_some_and(|t_ms| t_ms <= until_ms)
         {
-            self.done = if self.to.t_ms <= until_ms { self.count } else { self.done + 1 };
+            match self.person.as_mut().filter(|_| self.count == 0) {
+                Some(person) => person.alight(&self.from, &self.to, until_ms.min(self.to.t_ms)),
+                None if self.to.t_ms <= until_ms => self.done = self.count,
+                None => self.done += 1,
+            }
             self.seek();
         }
     }
@@ -129,8 +150,14 @@ impl Changes {
         let coming = self.track.actions[self.actions_done as usize..].iter();
         for part in coming.take_while(|it| it.t_ms == t_ms && it.act.add_to_spawn(&mut extras)) {
             self.actions_done += 1;
-            if let Act::Under { at: (offset, yaw), .. } = part.act {
-                (pose.place, pose.rotation.yaw, self.is_attached) = (offset.into(), yaw, true);
+            match part.act {
+                Act::Under { at: (offset, yaw), .. } => {
+                    (pose.place, pose.rotation.yaw, self.is_attached) = (offset.into(), yaw, true);
+                }
+                Act::Face(facing) => {
+                    (self.facing, pose.rotation) = (facing, facing.unwrap_or(pose.rotation));
+                }
+                _ => {}
             }
         }
         let data = data(self.track.id, 0, SPAWN_DATA_BYTES).with_extras(extras);
@@ -152,6 +179,9 @@ impl Changes {
     }
 
     fn next_pose(&self) -> Pose {
+        if let Some(person) = self.person.as_ref().filter(|_| self.count == 0) {
+            return person.pose(self.facing);
+        }
         let (from, to) = (self.from.place, self.to.place);
         Pose {
             place: Place {
@@ -160,7 +190,7 @@ impl Changes {
                 z: self.next_of(from.z, to.z),
             },
             size_mm: self.next_of(self.from.size_mm, self.to.size_mm),
-            rotation: self.rotation,
+            rotation: self.facing.unwrap_or(self.rotation),
         }
     }
 }
@@ -173,9 +203,13 @@ impl Iterator for Changes {
         if let Some(Action { t_ms, act }) = self.due_action() {
             self.actions_done += 1;
             self.is_attached &= act != Act::Detach;
-            if let Act::Attach { .. } = act {
-                self.is_attached = true;
-                self.skip_ride();
+            match act {
+                Act::Attach { .. } => {
+                    self.is_attached = true;
+                    self.skip_ride();
+                }
+                Act::Face(facing) => self.facing = facing,
+                _ => {}
             }
             let (id, salt) = (self.track.id, t_ms ^ self.actions_done.reverse_bits());
             return Some(Timed {
@@ -200,7 +234,7 @@ impl Iterator for Changes {
             Step::Leave => self.leave(t_ms),
         };
         self.is_attached &= self.to.step != Step::Leave;
-        self.done += 1;
+        self.done = self.count.min(self.done + 1);
         self.seek();
         if self.is_attached {
             self.skip_ride();
@@ -214,12 +248,16 @@ fn facing(before: Rotation, from: Place, to: Place) -> Rotation {
     if from == to {
         return before;
     }
-    let angle = |radians: f64| (radians / TAU * 65_536.0).round() as i32 as u16;
     let [dx, dy, dz] = [(from.x, to.x), (from.y, to.y), (from.z, to.z)]
         .map(|(from, to)| f64::from(to) - f64::from(from));
     let run = dx.hypot(dy);
     let yaw = if run > 0.0 { angle(dy.atan2(dx)) } else { before.yaw };
     Rotation { yaw, pitch: angle(dz.atan2(run)), roll: 0 }
+}
+
+/// An angle as a [`Rotation`] has it.
+pub(crate) fn angle(radians: f64) -> u16 {
+    (radians / TAU * 65_536.0).round() as i32 as u16
 }
 
 /// Bytes that differ from id to id and don't compress: a SplitMix64 stream.

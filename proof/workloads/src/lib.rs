@@ -9,6 +9,7 @@ mod builtin;
 mod changes;
 mod folder;
 mod links;
+mod person;
 mod rights;
 mod schedule;
 mod script;
@@ -17,7 +18,7 @@ mod terms;
 mod wobble;
 
 pub use actions::{Act, Action};
-pub use builtin::{Recipe, RecipeError, Workload};
+pub use builtin::{Motion, Recipe, RecipeError, Workload};
 pub use changes::{Changes, Timed};
 pub use folder::ScriptError;
 pub use links::{Latency, Links};

@@ -2,12 +2,14 @@
 //!
 //! Inside this module lengths are metres, as floats. They become millimetres as keys are made.
 
+mod arena;
 mod chatter;
 mod churn;
 mod city;
 mod crowd;
 mod fleet;
 mod path;
+mod people;
 mod rooms;
 mod site;
 mod subscribers;
@@ -25,6 +27,7 @@ const REGION_M: f64 = 256.0;
 const THRESHOLD: &str = "0.02";
 const WARMUP_MS: u32 = 10_000;
 const FANS: f64 = 20_000.0;
+const MAX_OUTFIT: u8 = 64;
 
 /// A built-in workload.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
@@ -61,6 +64,18 @@ pub enum Workload {
     CrowdSpot,
     /// Fans in four crowds.
     CrowdSeveral,
+    /// 40,000 seated fans, who nearly all see each other, and two dozen fast movers.
+    Arena,
+}
+
+/// How avatars get along their routes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
+pub enum Motion {
+    /// In straight lines at even speeds, facing ahead, with exactly 100 ms between moves.
+    #[default]
+    Straight,
+    /// They speed up, turn, stop, sidestep, jump, climb and look about, each on an uneven clock.
+    Human,
 }
 
 impl Workload {
@@ -93,7 +108,7 @@ pub struct Recipe {
     /// How long to run after the 10 s of warm-up [default: 150 for surge, otherwise 60]
     #[arg(long, value_name = "N")]
     pub seconds: Option<u32>,
-    /// The avatars in a concert or crowd, whatever the scale [default: 20,000 times the scale]
+    /// The avatars in a concert or crowd, whatever the scale [default: 20,000 times the scale, or 40,000 in the arena]
     #[arg(long, value_name = "N")]
     pub fans: Option<u32>,
     /// Log so many of those fans in each second of the timed part, and none before it.
@@ -111,6 +126,12 @@ pub struct Recipe {
     /// The most riders that a vehicle of the fleet has.
     #[arg(long, value_name = "N", default_value_t = fleet::SEATS)]
     pub riders: u8,
+    /// How avatars move.
+    #[arg(long, value_enum, default_value_t)]
+    pub motion: Motion,
+    /// Four avatars in five wear this many things.
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    pub outfits: u8,
 }
 
 /// What is wrong with a recipe.
@@ -133,6 +154,8 @@ impl Recipe {
             subscribers: false,
             own_threshold: None,
             riders: fleet::SEATS,
+            motion: Motion::Straight,
+            outfits: 0,
         }
     }
 
@@ -175,13 +198,15 @@ impl Recipe {
             self.fan_logins_per_s.is_none() || self.workload.has_fans(),
             "--fan-logins-per-s needs a concert or a crowd",
         )?;
+        require(self.outfits <= MAX_OUTFIT, "--outfits is at most 64")?;
         require(self.fans.is_none_or(|fans| fans <= 1_000_000), "--fans is at most 1,000,000")
     }
 
     fn populate(&self, site: &mut Site) {
         let pace = if self.workload == Workload::Storm { Pace::STORM } else { Pace::EVENING };
         city::populate(site, &Pace { surge_ms: self.surge_ms(), ..pace });
-        let fans = self.fans.unwrap_or(site.scaled(FANS));
+        let usual_fans = if self.workload == Workload::Arena { arena::SEATS } else { FANS };
+        let fans = self.fans.unwrap_or(site.scaled(usual_fans));
         match self.workload {
             Workload::City | Workload::Storm | Workload::Surge => {}
             Workload::Border => city::add_shuttles(site),
@@ -197,6 +222,7 @@ impl Recipe {
             Workload::CrowdStacked => crowd::add_stacked(site, fans),
             Workload::CrowdSpot => crowd::add_spot(site, fans),
             Workload::CrowdSeveral => crowd::add_several(site, fans),
+            Workload::Arena => arena::add(site, fans),
         }
         if let Some(per_s) = self.fan_logins_per_s {
             crowd::log_in_gradually(site, fans, per_s.get());
@@ -212,6 +238,12 @@ impl Recipe {
         self.own_threshold.into_iter().for_each(|it| rooms::add_threshold(site, it));
         if self.subscribers || is_fleet {
             subscribers::add_to_each_region(site);
+        }
+        if self.outfits > 0 {
+            people::dress(site, self.outfits);
+        }
+        if self.motion == Motion::Human {
+            people::make_human(site, self.seed);
         }
     }
 }

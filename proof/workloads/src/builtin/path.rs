@@ -130,6 +130,13 @@ impl Path {
         Self { keys: self.keys.iter().map(carry).collect(), ..*self }
     }
 
+    /// The path of something of this size that is wherever `keys` are, for as long as they last.
+    pub fn carried_along(keys: &[Key], size_m: f64) -> Self {
+        let present = keys.iter().filter(|key| key.step != Step::Leave);
+        let keys = present.map(|key| Key { size_mm: to_mm(size_m), ..*key }).collect();
+        Self { body: Body { spot: [0.0; 2], height_m: 0.0, size_m }, t_ms: 0, phase_ms: 0, keys }
+    }
+
     /// Wanders for the whole run.
     pub fn wandering(site: &mut Site, body: Body, gait: Gait) -> Self {
         let mut path = Self::spawn(site, body);
@@ -154,6 +161,6 @@ fn to_mm(metres: f64) -> u32 {
 }
 
 /// Legs last whole tenths of a second, so that a mover keeps its phase.
-fn in_tenths_ms(seconds: f64) -> u32 {
+pub fn in_tenths_ms(seconds: f64) -> u32 {
     (seconds * 10.0).round() as u32 * 100
 }

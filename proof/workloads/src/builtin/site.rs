@@ -119,6 +119,8 @@ impl Site {
         let Some(place) = track.place_at(t_ms) else { return };
         let later = track.keys.iter().copied().filter(|key| key.t_ms > t_ms);
         track.keys = [Key { t_ms, place, ..track.keys[0] }].into_iter().chain(later).collect();
+        let put_off = |action: &Action| Action { t_ms: action.t_ms.max(t_ms), ..*action };
+        track.actions = track.actions.iter().map(put_off).collect();
     }
 
     pub fn into_tracks(self) -> Vec<Track> {

@@ -31,12 +31,14 @@ pub(super) fn parse(
     if lines.next().unwrap_or_default().trim_start_matches('\u{feff}').trim() != HEADER {
         return Err(ScriptError::invalid(file, 1, format!("the header must be `{HEADER}`")));
     }
-    let (mut rows, mut owned) = (Vec::new(), Vec::new());
+    let (mut rows, mut owned, mut worn) = (Vec::new(), Vec::new(), Vec::new());
     for (text, line) in lines.zip(2..).filter(|(text, _)| !text.trim().is_empty()) {
         let invalid = |problem| ScriptError::invalid(file, line, problem);
         let (track, action) = row(text, land, tracks).map_err(invalid)?;
-        if let Act::Player(avatar) = action.act {
-            owned.push((avatar, track, line));
+        match action.act {
+            Act::Player(avatar) => owned.push((avatar, track, line)),
+            Act::Under { parent, .. } if action.t_ms == 0 => worn.push((parent, track, line)),
+            _ => {}
         }
         rows.push((track, action));
     }
@@ -46,6 +48,13 @@ pub(super) fn parse(
     if let Some(pair) = pairs.find(|it| it[0].0 == it[1].0 && it[0].1 + 1 != it[1].1) {
         let problem = "a player's objects follow one another in the script, each named once";
         return Err(ScriptError::invalid(file, pair[1].2, problem));
+    }
+    // At time 0 only the changes of one session have an order, so no other parent is sure to exist.
+    for (parent, track, line) in worn {
+        if owned.binary_search_by_key(&(parent, track), |it| (it.0, it.1)).is_err() {
+            let problem = "at time 0 an object can be created only under its own player's avatar";
+            return Err(ScriptError::invalid(file, line, problem));
+        }
     }
     rows.sort_by_key(|(track, action)| (*track, action.order()));
     for own in rows.chunk_by(|one, next| one.0 == next.0) {
@@ -70,7 +79,7 @@ fn row(text: &str, land: &Land, tracks: &[Track]) -> Result<(usize, Action), Str
     let times = match (act, leave) {
         (Act::WithChildren, Some(leave)) => leave.t_ms..=leave.t_ms,
         (Act::WithChildren, None) => return Err("this action is for the time of a leave".into()),
-        (Act::Under { .. } | Act::Player(_), _) => keys[0].t_ms..=keys[0].t_ms,
+        (Act::Under { .. } | Act::Player(_) | Act::Human(_), _) => keys[0].t_ms..=keys[0].t_ms,
         _ => keys[0].t_ms..=leave.map_or(u32::MAX, |key| key.t_ms - 1),
     };
     let t_ms = number("t_ms, within the id's life,", t_ms, times)?;
@@ -83,9 +92,7 @@ fn row(text: &str, land: &Land, tracks: &[Track]) -> Result<(usize, Action), Str
         {
             return Err(format!("the parent {parent} must be another id of the script"));
         }
-        Act::Under { .. } if is_avatar || t_ms == 0 => {
-            return Err("this action is for an object that spawns after time 0".into());
-        }
+        Act::Under { .. } if is_avatar => return Err("this action is for an object".into()),
         Act::Player(avatar) => {
             let player = find(avatar).map(|it| &tracks[it]);
             if is_avatar

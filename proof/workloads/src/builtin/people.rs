@@ -1,0 +1,57 @@
+//! What makes any workload's avatars more like people: how they move, and what they wear.
+
+use meridian_world::{Layer, Offset};
+
+use super::{path::Path, site::Site};
+use crate::{Act, Action, Kind, Right, Step, Track};
+
+/// The share of avatars that wear anything.
+const DRESSED: f64 = 0.8;
+/// The share of those whose first thing is seen from farther than they are, such as wings or a banner.
+const FLAMBOYANT: f64 = 0.02;
+const BANNER_M: f64 = 2.5;
+
+/// Has every avatar follow its route as a person would. It draws nothing, so the routes stay as they are.
+pub fn make_human(site: &mut Site, seed: u64) {
+    for track in site.tracks_where(|track| track.kind == Kind::Avatar && !subscribes(track)) {
+        let t_ms = site.track(track).keys[0].t_ms;
+        site.add_actions(track, vec![Action { t_ms, act: Act::Human(seed) }]);
+    }
+}
+
+/// Has four players in five put on `count` things as they log in, and take them along as they log out.
+///
+/// Cameras can wear nothing. Nor do avatars with several sessions, since an object has one player.
+pub fn dress(site: &mut Site, count: u8) {
+    let avatars = site.tracks_where(|track| track.kind == Kind::Avatar && has_a_body(track));
+    let sessions = avatars.chunk_by(|&one, &next| site.track(one).id == site.track(next).id);
+    for wearer in Vec::from_iter(sessions.filter(|all| all.len() == 1).map(|all| all[0])) {
+        if site.chance(DRESSED) {
+            add_outfit(site, wearer, count);
+        }
+    }
+}
+
+fn add_outfit(site: &mut Site, wearer: usize, count: u8) {
+    let Track { id, keys, .. } = site.track(wearer).clone();
+    for number in 0..count {
+        let is_banner = number == 0 && site.chance(FLAMBOYANT);
+        let size_m = if is_banner { BANNER_M } else { site.log_normal(0.25, 0.6).clamp(0.03, 1.2) };
+        let [x, y, z] = [400, 400, 900].map(|most_mm| site.between(-most_mm..most_mm));
+        let acts = [Act::Player(id), Act::Under { parent: id, at: (Offset::new(x, y, z), 0) }];
+        let actions = acts.map(|act| Action { t_ms: keys[0].t_ms, act });
+        site.add_acting(Kind::Object, Path::carried_along(&keys, size_m), actions.into());
+    }
+    if let Some(logout) = keys.last().filter(|key| key.step == Step::Leave) {
+        site.add_actions(wearer, vec![Action { t_ms: logout.t_ms, act: Act::WithChildren }]);
+    }
+}
+
+fn subscribes(track: &Track) -> bool {
+    track.actions.iter().any(|action| matches!(action.act, Act::Subscribe(_)))
+}
+
+fn has_a_body(track: &Track) -> bool {
+    let camera = Act::Right(Right::Layer(Layer::CAMERA));
+    !subscribes(track) && track.actions.iter().all(|action| action.act != camera)
+}
