@@ -48,6 +48,15 @@ impl Socket {
 
     /// Begins to connect to `ws://…`, or with `tls` to `wss://…`. Blocks only to look up a name.
     pub fn connect(url: &str, tls: Option<&ClientTls>) -> io::Result<Self> {
+        Self::connect_with(url, tls, TcpStream::connect)
+    }
+
+    /// The same, over the connection that `dial` begins to the URL's address.
+    pub fn connect_with(
+        url: &str,
+        tls: Option<&ClientTls>,
+        dial: impl FnOnce(std::net::SocketAddr) -> io::Result<TcpStream>,
+    ) -> io::Result<Self> {
         let invalid =
             |problem| io::Error::new(io::ErrorKind::InvalidInput, format!("{url} {problem}"));
         let uri: Uri = url.parse().map_err(|_| invalid("is not a URL"))?;
@@ -60,7 +69,7 @@ impl Socket {
         };
         let mut addresses = (host, uri.port_u16().unwrap_or(usual_port)).to_socket_addrs()?;
         let address = addresses.next().ok_or_else(|| invalid("has no address"))?;
-        let mut stream = Stream::new(TcpStream::connect(address)?, tls)?;
+        let mut stream = Stream::new(dial(address)?, tls)?;
         let upgrade = Upgrade::request(uri, &mut stream)?;
         Ok(Self::new(stream, upgrade, Decoder::new(false, CLIENT_LIMIT_BYTES)))
     }
