@@ -322,6 +322,21 @@ mod tests {
     }
 
     #[test]
+    fn a_facing_outlasts_moves_until_it_is_given_up() {
+        let key = |step, t_ms| Key { step, t_ms, place: Place::new(t_ms, 0, 0), size_mm: 5 };
+        let north = Act::Face(Some(Rotation { yaw: 16_384, pitch: 0, roll: 0 }));
+        let actions =
+            [(150, north), (350, Act::Face(None))].map(|(t_ms, act)| Action { t_ms, act });
+        let keys = [key(Step::Spawn, 0), key(GLIDE, 400)].into();
+        let track = Track { id: ObjectId(1), kind: Kind::Object, keys, actions: actions.into() };
+        let yaws = track.changes().filter_map(|timed| match timed.change.edit {
+            Edit::Update(Patch { place: Some(_), rotation, .. }) => rotation.map(|it| it.yaw),
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(yaws), [0, 16_384, 16_384, 0]);
+    }
+
+    #[test]
     fn an_object_faces_the_way_it_last_moved() {
         let played = play(&[(Step::Spawn, 0, 9), (GLIDE, 100, 0), (Step::Jump, 200, 0)]);
         let Edit::Update(patch) = &played[2].1 else { panic!("a jump is an update") };

@@ -1,4 +1,5 @@
-//! Motion like a person's, along the route that a track's keys lay out.
+//! Motion like a person's, along the route that a track's keys lay out. An object that moves so is
+//! steered by a person: it neither looks about nor jumps, and it leans with the ground and into turns.
 //!
 //! Encoders are judged on this motion, so nothing in it repeats or follows a formula for long: every
 //! choice is drawn afresh, and a hand is never quite steady. The moves are made as they are played,
@@ -12,7 +13,7 @@ use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use rand_distr::StandardNormal;
 
 use self::{clock::SendClock, gaze::Gaze};
-use crate::{Key, Step, Track};
+use crate::{Key, Kind, Step, Track};
 
 type Dice = Xoshiro256PlusPlus;
 type Vector = [f64; 2];
@@ -20,7 +21,7 @@ type Vector = [f64; 2];
 /// On a slower route a person stands, until it is [`LEASH_M`] away.
 const LEAST_SPEED_M_S: f64 = 0.1;
 const LEASH_M: f64 = 0.5;
-/// On a faster one a person is a passenger, and keeps exactly to it.
+/// On a faster one an avatar is a passenger, and keeps exactly to it.
 const MOST_SPEED_M_S: f64 = 20.0;
 /// Someone who has fallen behind goes up to this many times as fast as the route.
 const HURRY: f64 = 1.4;
@@ -32,14 +33,18 @@ const INERTIA_S: f64 = 0.2;
 const UNSTEADINESS: f64 = 0.08;
 /// How far above the route slopes and stairs may lead.
 const MOST_CLIMB_M: f64 = 3.0;
+const STAIRS: f64 = 0.6;
 const JUMP_M_S: f64 = 4.0;
 const GRAVITY_M_S2: f64 = 9.81;
 
-/// One avatar's body, eyes and clock.
+/// One mover's body, eyes and clock.
 #[derive(Clone, Debug)]
 pub(crate) struct Person {
+    is_avatar: bool,
     dice: Dice,
     clock: SendClock,
+    /// After a spawn or a jump, until the next glide says how fast it must run.
+    is_clock_stopped: bool,
     gaze: Gaze,
     /// The box around all of the route. So the person keeps to the land, and to its crowd's shape.
     bounds: [Vector; 2],
@@ -82,8 +87,10 @@ impl Person {
             spots.fold(spot_of(first.place), |a, b| [pick(a[0], b[0]), pick(a[1], b[1])])
         };
         Self {
+            is_avatar: track.kind == Kind::Avatar,
             clock: SendClock::new(&mut dice),
             dice,
+            is_clock_stopped: true,
             gaze: Gaze::default(),
             bounds: [corner(f64::min), corner(f64::max)],
             t_ms: first.t_ms,
@@ -103,8 +110,12 @@ impl Person {
         if matches!(to.step, Step::Spawn | Step::Jump) {
             self.put_at(to.t_ms, to.place);
         }
-        while matches!(to.step, Step::Glide { .. }) && self.clock.next_ms() < to.t_ms {
-            let (before, t_ms) = (self.pose, self.clock.tick(&mut self.dice));
+        let Step::Glide { hz } = to.step else { return false };
+        if std::mem::take(&mut self.is_clock_stopped) {
+            self.clock.restart(self.t_ms, hz, &mut self.dice);
+        }
+        while self.clock.next_ms() < to.t_ms {
+            let (before, t_ms) = (self.pose, self.clock.tick(hz, &mut self.dice));
             if t_ms >= from.t_ms {
                 self.live_until(t_ms, &Route::between(from, to, t_ms));
             }
@@ -134,7 +145,7 @@ impl Person {
     fn put_at(&mut self, t_ms: u32, place: Place) {
         (self.t_ms, self.spot, self.pose.place) = (t_ms, spot_of(place), place);
         (self.velocity, self.climbed_m, self.jumped_ms) = ([0.0; 2], 0.0, None);
-        self.clock.restart(t_ms, &mut self.dice);
+        self.is_clock_stopped = true;
     }
 
     fn live_until(&mut self, t_ms: u32, route: &Route) {
@@ -143,15 +154,24 @@ impl Person {
         if t_ms >= self.whim_until_ms {
             self.change_whim();
         }
-        if length(route.velocity) > MOST_SPEED_M_S {
+        let climbed_before_m = self.climbed_m;
+        let course = if self.is_avatar && length(route.velocity) > MOST_SPEED_M_S {
             (self.spot, self.velocity) = (route.spot, [0.0; 2]);
+            route.velocity
         } else {
             let wish = self.wish(route);
             self.walk(wish, span_s);
+            self.velocity
+        };
+        let is_moving = course != [0.0; 2];
+        if self.is_avatar {
+            if is_moving && !matches!(self.whim, Whim::Sidestep(_)) {
+                self.gaze.turn_to(course, span_s);
+            }
+            self.gaze.look_about(is_moving, t_ms, span_s, &mut self.dice);
+        } else if is_moving {
+            self.gaze.lean_into(course, (self.climbed_m - climbed_before_m) / span_s, span_s);
         }
-        let turns = self.velocity != [0.0; 2] && !matches!(self.whim, Whim::Sidestep(_));
-        let course = turns.then(|| self.velocity[1].atan2(self.velocity[0]));
-        self.gaze.turn(course, t_ms, span_s, &mut self.dice);
         self.pose = Pose {
             place: place_of(self.spot, route.height_m + self.climbed_m + self.jump_m()),
             size_mm: route.size_mm,
@@ -161,16 +181,21 @@ impl Person {
 
     fn change_whim(&mut self) {
         let jumps = if self.velocity == [0.0; 2] { 0.01 } else { 0.08 };
-        if self.dice.random_bool(jumps) && self.jump_m() == 0.0 {
+        if self.is_avatar && self.dice.random_bool(jumps) && self.jump_m() == 0.0 {
             self.jumped_ms = Some(self.t_ms.saturating_sub(self.dice.random_range(0..100)));
         }
         let dice = &mut self.dice;
-        let stairs = if self.climbed_m < MOST_CLIMB_M / 2.0 { 0.6 } else { -0.6 };
+        // The higher the ground, the likelier that it leads down.
+        let upward = (dice.random_range(0.0..MOST_CLIMB_M) - self.climbed_m).signum();
         let (veer, effort) = (normal(dice, 0.3), dice.random_range(0.8..1.2));
         let (whim, lasts_ms) = match dice.random_range(0..100) {
-            0..35 => (Whim::Walk { veer, effort, slope: 0.0 }, 500..2500),
-            35..70 => (Whim::Walk { veer, effort, slope: normal(dice, 0.08) }, 500..2500),
-            70..78 => (Whim::Walk { veer, effort: 0.7 * effort, slope: stairs }, 1000..2500),
+            0..25 => (Whim::Walk { veer, effort, slope: 0.0 }, 500..2500),
+            25..70 => {
+                (Whim::Walk { veer, effort, slope: normal(dice, 0.08).copysign(upward) }, 500..2500)
+            }
+            70..78 => {
+                (Whim::Walk { veer, effort: 0.7 * effort, slope: STAIRS * upward }, 1000..2500)
+            }
             78..90 => (Whim::Sidestep(dice.random_range(0.8..1.6_f64).copysign(veer)), 300..900),
             _ => (Whim::Halt, 300..1200),
         };

@@ -1,11 +1,15 @@
 //! The built-in workloads are legal, repeatable, and as heavy as docs/testing/workloads.md says.
 
 use clap::ValueEnum;
-use meridian_workloads::{Kind, Recipe, Schedule, Script, Statistics, Step, Workload};
+use meridian_workloads::{Kind, Motion, Recipe, Schedule, Script, Statistics, Step, Workload};
 use meridian_world::{Edit, HashSet, MAX_SIZE_MM, RegionId};
 
 fn small(workload: Workload) -> Recipe {
     Recipe { scale: 0.02, ..Recipe::new(workload) }
+}
+
+fn lifelike(workload: Workload) -> Recipe {
+    Recipe { motion: Motion::Human, outfits: 2, ..small(workload) }
 }
 
 /// Compares avatars, objects, changes/s, crossings/s, mean set and updates/s, each within 10%.
@@ -55,6 +59,7 @@ fn check_legal(script: &Script) {
     assert!(script.tracks.is_sorted_by_key(|track| track.id));
     for track in &script.tracks {
         assert!(track.keys.is_sorted_by(|a, b| a.t_ms < b.t_ms), "{track:?}");
+        assert!(track.changes().is_sorted_by_key(|timed| timed.t_ms), "{track:?}");
     }
     let mut alive = HashSet::default();
     for (_, timed) in Schedule::new(script, |_| true) {
@@ -75,6 +80,7 @@ fn check_legal(script: &Script) {
 fn every_workload_makes_only_legal_changes() {
     for &workload in Workload::value_variants() {
         check_legal(&small(workload).generate().unwrap());
+        check_legal(&lifelike(workload).generate().unwrap());
         let least = Recipe { side: Some(2), seconds: Some(1), scale: 1e-9, ..small(workload) };
         check_legal(&least.generate().unwrap());
     }
@@ -90,8 +96,8 @@ fn a_seed_decides_the_script() {
 #[test]
 fn all_but_churn_survive_being_written_and_read() {
     let folder = tempfile::tempdir().unwrap();
-    for &workload in Workload::value_variants() {
-        let script = small(workload).generate().unwrap();
+    for recipe in Workload::value_variants().iter().flat_map(|&it| [small(it), lifelike(it)]) {
+        let (script, workload) = (recipe.generate().unwrap(), recipe.workload);
         let copy = script.write(folder.path()).and_then(|()| Script::read(folder.path()));
         assert!(copy.ok() == (workload != Workload::Churn).then_some(script), "{workload}");
     }
@@ -148,7 +154,7 @@ fn the_surge_keeps_to_its_window() {
 #[test]
 fn fans_can_log_in_at_a_steady_rate_during_the_timed_part() {
     let fan_logins_per_s = 50.try_into().ok();
-    for workload in [Workload::Concert, Workload::CrowdSeveral] {
+    for workload in [Workload::Concert, Workload::CrowdSeveral, Workload::Arena] {
         let recipe = Recipe { fans: Some(200), fan_logins_per_s, ..small(workload) };
         let changes = Schedule::new(&recipe.generate().unwrap(), |_| true).map(|(_, timed)| timed);
         let logins = changes.filter(|it| it.t_ms > 0 && matches!(it.change.edit, Edit::Login(..)));

@@ -32,6 +32,7 @@ impl Pace {
         avatars_busy: 0.6,
         surge_ms: None,
     };
+    pub const QUIET: Self = Self { props_busy: 0.02, avatars_busy: 0.1, ..Self::EVENING };
     pub const STORM: Self = Self {
         loose_props: 0.9,
         props_busy: 1.0,

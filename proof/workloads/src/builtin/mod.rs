@@ -66,22 +66,24 @@ pub enum Workload {
     CrowdSeveral,
     /// 40,000 seated fans, who nearly all see each other, and two dozen fast movers.
     Arena,
+    /// A quiet evening: the city, with one avatar in ten and one object in fifty moving.
+    Quiet,
 }
 
-/// How avatars get along their routes.
+/// How avatars and objects get along their routes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
 pub enum Motion {
     /// In straight lines at even speeds, facing ahead, with exactly 100 ms between moves.
     #[default]
     Straight,
-    /// They speed up, turn, stop, sidestep, jump, climb and look about, each on an uneven clock.
+    /// People speed up, turn, stop, sidestep, jump, climb and look about, on uneven clocks. Objects are steered alike.
     Human,
 }
 
 impl Workload {
     fn has_fans(self) -> bool {
         use Workload::*;
-        !matches!(self, City | Storm | Border | Giants | Churn | Fleet | FleetLoose | Surge)
+        !matches!(self, City | Quiet | Storm | Border | Giants | Churn | Fleet | FleetLoose | Surge)
     }
 }
 
@@ -126,7 +128,7 @@ pub struct Recipe {
     /// The most riders that a vehicle of the fleet has.
     #[arg(long, value_name = "N", default_value_t = fleet::SEATS)]
     pub riders: u8,
-    /// How avatars move.
+    /// How everything moves.
     #[arg(long, value_enum, default_value_t)]
     pub motion: Motion,
     /// Four avatars in five wear this many things.
@@ -203,12 +205,17 @@ impl Recipe {
     }
 
     fn populate(&self, site: &mut Site) {
-        let pace = if self.workload == Workload::Storm { Pace::STORM } else { Pace::EVENING };
+        let pace = match self.workload {
+            Workload::Storm => Pace::STORM,
+            Workload::Quiet => Pace::QUIET,
+            _ => Pace::EVENING,
+        };
         city::populate(site, &Pace { surge_ms: self.surge_ms(), ..pace });
+        let last_of_city = site.last_id();
         let usual_fans = if self.workload == Workload::Arena { arena::SEATS } else { FANS };
         let fans = self.fans.unwrap_or(site.scaled(usual_fans));
         match self.workload {
-            Workload::City | Workload::Storm | Workload::Surge => {}
+            Workload::City | Workload::Quiet | Workload::Storm | Workload::Surge => {}
             Workload::Border => city::add_shuttles(site),
             Workload::Giants => city::add_giants(site),
             Workload::Churn => churn::add(site),
@@ -239,11 +246,14 @@ impl Recipe {
         if self.subscribers || is_fleet {
             subscribers::add_to_each_region(site);
         }
+        // These casts have objects that must keep to their timetables, or to the millimetre.
+        let is_staged = is_fleet || self.workload == Workload::Churn;
+        let last_steered = if is_staged { last_of_city } else { site.last_id() };
         if self.outfits > 0 {
             people::dress(site, self.outfits);
         }
         if self.motion == Motion::Human {
-            people::make_human(site, self.seed);
+            people::make_human(site, last_steered, self.seed);
         }
     }
 }

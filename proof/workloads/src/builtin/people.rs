@@ -1,6 +1,6 @@
 //! What makes any workload's avatars more like people: how they move, and what they wear.
 
-use meridian_world::{Layer, Offset};
+use meridian_world::{Layer, ObjectId, Offset};
 
 use super::{path::Path, site::Site};
 use crate::{Act, Action, Kind, Right, Step, Track};
@@ -11,9 +11,13 @@ const DRESSED: f64 = 0.8;
 const FLAMBOYANT: f64 = 0.02;
 const BANNER_M: f64 = 2.5;
 
-/// Has every avatar follow its route as a person would. It draws nothing, so the routes stay as they are.
-pub fn make_human(site: &mut Site, seed: u64) {
-    for track in site.tracks_where(|track| track.kind == Kind::Avatar && !subscribes(track)) {
+/// Has every avatar follow its route as a person would, and the objects up to `last_steered` too.
+/// Objects make about half of a city's updates, and in straight lines those would cost a predictor nothing.
+pub fn make_human(site: &mut Site, last_steered: ObjectId, seed: u64) {
+    let is_steered = |track: &Track| track.kind == Kind::Avatar || track.id <= last_steered;
+    for track in
+        site.tracks_where(|track| track.keys.len() > 1 && is_steered(track) && !subscribes(track))
+    {
         let t_ms = site.track(track).keys[0].t_ms;
         site.add_actions(track, vec![Action { t_ms, act: Act::Human(seed) }]);
     }

@@ -102,6 +102,11 @@ impl Site {
         self.tracks.len() - 1
     }
 
+    /// The id that was given out last.
+    pub fn last_id(&self) -> ObjectId {
+        self.tracks[self.last_track()].id
+    }
+
     pub fn track(&self, position: usize) -> &Track {
         &self.tracks[position]
     }
