@@ -13,11 +13,11 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use clap::{ArgGroup, value_parser};
 use meridian_bots::{
-    Bench, ClusterOptions, Credentials, Distances, FaultPlan, Hiring, Page, ServerCores,
-    TargetCluster, Witnesses,
+    Bench, ClusterOptions, Credentials, Distances, FaultPlan, Hiring, LinkProfile, Page,
+    ServerCores, TargetCluster, Witnesses,
 };
 use meridian_directory::{Directory, Error};
-use meridian_workloads::{Links, Motion, Recipe, Script, Wobble, Workload};
+use meridian_workloads::{Motion, Recipe, Script, Wobble, Workload};
 use meridian_world::World;
 use tempfile::TempDir;
 
@@ -62,7 +62,7 @@ pub struct Args {
     /// The most riders that a vehicle of the fleet has.
     #[arg(long, value_name = "N", default_value_t = 4)]
     riders: u8,
-    /// How avatars move.
+    /// How everything moves.
     #[arg(long, value_enum, default_value_t)]
     motion: Motion,
     /// Four avatars in five wear this many things.
@@ -72,9 +72,9 @@ pub struct Args {
     #[arg(long, value_name = "MM", default_value_t = 0)]
     wobble: u16,
     /// Delay every avatar's connection: `local` for not at all, a round trip in milliseconds, or
-    /// `internet` for a mix from 20 to 200.
-    #[arg(long, value_name = "PROFILE", default_value_t = Links::Local)]
-    links: Links,
+    /// `internet` for a mix from 20 to 200. `80,5%@300kbit` also gives 5% of them a narrow link.
+    #[arg(long, value_name = "PROFILE", default_value_t)]
+    links: LinkProfile,
     /// Keep every client on the server that it first reached, as behind a load balancer. Its frames
     /// are then relayed from the server that computes them.
     #[arg(long)]
@@ -203,11 +203,12 @@ pub fn run(args: Args) -> Result<()> {
     }
     let target = args.target(&data.path)?;
     let expects_faults = target.local().is_some_and(|it| it.faults.has_steps());
+    let LinkProfile { links, narrow } = args.links;
     let bench = Bench {
         binary: env::current_exe()?,
         target,
         hiring: Hiring { listen, workers, meters, expects_faults },
-        distances: Distances { links: args.links, seed, real_round_trip },
+        distances: Distances { links, narrow, seed, real_round_trip },
         stays: args.stay,
         gives_up: args.give_up,
         wobble: Wobble { mm: args.wobble, seed },

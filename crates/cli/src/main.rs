@@ -98,6 +98,9 @@ enum Command {
     Bots(bots::Args),
     /// Generate or check a bot script.
     Script(script::Args),
+    /// Carry links between servers for a `meridian bench`, which starts this itself.
+    #[command(hide = true)]
+    Proxy,
 }
 
 fn run(command: Command) -> anyhow::Result<()> {
@@ -121,6 +124,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Bench(args) => bench::run(*args),
         Command::Bots(args) => bots::run(args),
         Command::Script(args) => script::run(args),
+        Command::Proxy => meridian_bots::carry_links(),
     }
 }
 

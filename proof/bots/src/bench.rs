@@ -169,7 +169,7 @@ impl Bench {
                 Opened { cluster: None, injector: None, urls: urls.clone() }
             }
             TargetCluster::Local(local) => {
-                let (cluster, proxy) = local.open(&script.world)?;
+                let (cluster, proxy) = local.open(&self.binary, &script.world)?;
                 let injector = FaultInjector::new(clock, proxy, busiest_region(script), self.seed);
                 Opened { urls: cluster.urls(), cluster: Some(cluster), injector: Some(injector) }
             }

@@ -117,7 +117,7 @@ impl Figures {
             workload: run.world.name.clone(),
             seed: bench.seed,
             servers: observed.servers,
-            links: distances.links.to_string(),
+            links: distances.profile().to_string(),
             real_round_trip_ms: distances.real_round_trip.as_secs_f64() * 1000.0,
             stay: bench.stays,
             give_up: bench.gives_up,

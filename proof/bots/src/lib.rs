@@ -19,6 +19,7 @@ mod figures;
 mod link;
 mod meter;
 mod metrics;
+mod narrow_links;
 mod page;
 mod passes;
 mod preload;
@@ -36,9 +37,9 @@ pub use causes::{Cause, Servers, Stages};
 pub use conductor::{Progress, Stage, Watcher};
 pub use cores::ServerCores;
 pub use crew::Hiring;
-pub use distances::Distances;
+pub use distances::{Distances, LinkProfile, NarrowShare};
 pub use fault_costs::{FaultCosts, Throughput};
-pub use faults::FaultPlan;
+pub use faults::{FaultPlan, proxy::carry_links};
 pub use figures::{Figures, short};
 pub use link::{Phase, Pulse};
 pub use meter::{Meter, Usage};
@@ -50,6 +51,11 @@ pub use tally::Tally;
 pub use target_cluster::{ClusterOptions, TargetCluster};
 pub use witnesses::Witnesses;
 pub use worker::work;
+
+/// One thread that carries bytes between sockets, while the caller's own goes on with its work.
+fn background_runtime() -> std::io::Result<tokio::runtime::Runtime> {
+    tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()
+}
 
 /// A temporary folder for a history. It is in memory where there is room, so that writing it
 /// doesn't compete with the servers' fsyncs.

@@ -7,7 +7,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     attackers,
-    faults::proxy,
     thread_meter::{ThreadMeter, ThreadUsage},
 };
 
@@ -51,11 +50,10 @@ impl Sample {
         Some(Self { server: server.to_string(), pid, cpu_ticks, rss_bytes })
     }
 
-    /// This process, which hosts the embedded directory. All of it counts but the proxy's and the
-    /// attackers' threads.
+    /// This process, which hosts the embedded directory. All of it counts but the attackers' threads.
     fn of_this_process() -> Option<Self> {
         let threads = Process::myself().ok()?.tasks().ok()?.filter_map(|it| it.ok()?.stat().ok());
-        let others = threads.filter(|it| [proxy::THREAD, attackers::THREAD].contains(&&*it.comm));
+        let others = threads.filter(|it| it.comm == attackers::THREAD);
         let other_ticks = others.map(|thread| thread.utime + thread.stime).sum();
         let whole = Self::of("directory", std::process::id())?;
         Some(Self { cpu_ticks: whole.cpu_ticks.saturating_sub(other_ticks), ..whole })

@@ -1,6 +1,6 @@
 //! The cluster that a run plays against.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use meridian_launcher::{ClusterPlan, DirectoryPlan, Keys, LocalCluster};
@@ -106,9 +106,17 @@ impl ClusterOptions {
         if self.is_uneven && server < self.servers && server % 3 == 2 { 2 } else { 1 }
     }
 
-    /// Starts the servers, behind a proxy if the fault plan needs one.
-    pub(crate) fn open(&self, world: &World) -> Result<(LocalCluster, Option<Proxy>)> {
-        let proxy = self.faults.has_partitions().then(|| Proxy::start(self.servers)).transpose()?;
+    /// Starts the servers, behind a proxy if the fault plan needs one. That runs `own_binary`.
+    pub(crate) fn open(
+        &self,
+        own_binary: &Path,
+        world: &World,
+    ) -> Result<(LocalCluster, Option<Proxy>)> {
+        let proxy = self
+            .faults
+            .hinders_links()
+            .then(|| Proxy::start(own_binary, self.servers))
+            .transpose()?;
         let mut plan = ClusterPlan::new(&self.binary, &self.folder, world.clone(), self.servers);
         plan.is_secure = self.is_secure;
         if let Some(members) = self.faults.etcd_members {

@@ -1,6 +1,6 @@
 //! How far each player is from the datacentre.
 
-use std::{fmt, str::FromStr, time::Duration};
+use std::{fmt, num::NonZeroU32, str::FromStr, time::Duration};
 
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use serde::{Deserialize, Serialize};
@@ -27,6 +27,7 @@ pub struct Latency {
     round_trip: Duration,
     /// Each round trip takes up to this much longer.
     jitter: Duration,
+    bytes_per_s: Option<NonZeroU32>,
 }
 
 impl Links {
@@ -46,7 +47,11 @@ impl Links {
                 (share.expect("the shares add up to 100").1, INTERNET_JITTER)
             }
         };
-        Latency { round_trip: Duration::from_millis(round_trip_ms.into()), jitter }
+        Latency {
+            round_trip: Duration::from_millis(round_trip_ms.into()),
+            jitter,
+            bytes_per_s: None,
+        }
     }
 
     /// No player's round trip is longer than this, jitter included.
@@ -66,6 +71,16 @@ impl Latency {
     /// The round trip without its jitter, which is what the checker is told.
     pub fn round_trip(self) -> Duration {
         self.round_trip
+    }
+
+    /// The same path, on which the client can be sent only so much, or else any amount.
+    pub fn narrowed_to(self, bytes_per_s: Option<NonZeroU32>) -> Self {
+        Self { bytes_per_s, ..self }
+    }
+
+    /// The most that the client can be sent, if its link is narrow.
+    pub fn bytes_per_s(self) -> Option<NonZeroU32> {
+        self.bytes_per_s
     }
 
     /// Whether nothing is delayed.

@@ -22,7 +22,7 @@ use super::{
     hiccups::Hiccups,
     operator::Operator,
     plan::{Harm, Step, Target},
-    proxy::{Proxy, Way},
+    proxy::{Hindrance, Proxy, Way},
     throttle::Throttle,
 };
 use crate::{
@@ -44,7 +44,7 @@ struct Outage {
     step: Step,
     server: usize,
     until: Option<Moment>,
-    ways: Vec<Way>,
+    ways: Vec<(Way, Hindrance)>,
 }
 
 /// Some servers that have only so many cores between them.
@@ -176,8 +176,10 @@ impl FaultInjector {
         self.operator.work(cluster)?;
         self.aim_hiccups(cluster);
         self.worked_at = self.clock.now();
-        if let Some(proxy) = &self.proxy {
-            proxy.cut(self.outages.iter().flat_map(|outage| &outage.ways).copied().collect());
+        if let Some(proxy) = &mut self.proxy {
+            proxy.hinder(&Vec::from_iter(
+                self.outages.iter().flat_map(|outage| outage.ways.clone()),
+            ))?;
         }
         self.note_stopped_regions(now, &map);
         let urls = cluster.urls();
@@ -271,10 +273,12 @@ impl FaultInjector {
             if let Some(operations_per_s) = step.operations_per_s {
                 DiskSpeed::of(cluster.folder(), server).limit(operations_per_s.get().into())?;
             }
-            let ways = ways_to_cut(step, server, &servers, map);
+            let ways = ways_to_hinder(step, server, &servers, map);
             let until = step.for_s.map(|span| at + span.0);
             let split = (at, until.unwrap_or(at + UNHEALED));
-            self.injected.splits.extend((!ways.is_empty()).then_some(split));
+            self.injected
+                .splits
+                .extend((step.harm.is_partition() && !ways.is_empty()).then_some(split));
             self.outages.push(Outage { step: step.clone(), server, until, ways });
         }
         for &server in &servers {
@@ -327,7 +331,12 @@ impl FaultInjector {
 }
 
 /// A partial partition takes the peers that hold the most regions in common with `server`.
-fn ways_to_cut(step: &Step, server: usize, same_side: &[usize], map: &Map) -> Vec<Way> {
+fn ways_to_hinder(
+    step: &Step,
+    server: usize,
+    same_side: &[usize],
+    map: &Map,
+) -> Vec<(Way, Hindrance)> {
     let mut peers: Vec<_> = (0..map.members.len()).filter(|it| !same_side.contains(it)).collect();
     peers.sort_by_cached_key(|&peer| {
         let pair = [server, peer].map(|position| ServerId(position as u32));
@@ -335,20 +344,26 @@ fn ways_to_cut(step: &Step, server: usize, same_side: &[usize], map: &Map) -> Ve
     });
     peers.truncate(step.peers.unwrap_or(usize::MAX));
     let ways = peers.into_iter().flat_map(|peer| match step.harm {
-        Harm::Cut => vec![(server, peer), (peer, server)],
+        Harm::Cut | Harm::SlowNetwork => vec![(server, peer), (peer, server)],
         Harm::Deafen => vec![(peer, server)],
         Harm::Mute => vec![(server, peer)],
         _ => Vec::new(),
     });
-    ways.collect()
+    let delay = step.delay_ms.map(|ms| Duration::from_millis(ms.get().into()));
+    ways.map(|way| (way, delay.map_or(Hindrance::Cut, Hindrance::Delay))).collect()
 }
 
 fn describe(step: &Step, servers: &[usize]) -> String {
     let servers: Vec<_> = servers.iter().map(usize::to_string).collect();
-    let harm = format!("{:?}", step.harm).to_lowercase().replace("slowdisk", "slow the disk of");
+    let harm = match step.harm {
+        Harm::SlowDisk => "slow the disk of".to_owned(),
+        Harm::SlowNetwork => "slow the links of".to_owned(),
+        other => format!("{other:?}").to_lowercase(),
+    };
     let mut what = format!("{harm} server {}", servers.join(", "));
     what.extend(step.fraction.map(|fraction| format!(" to {fraction} of its CPU")));
     what.extend(step.operations_per_s.map(|rate| format!(" to {rate} operations a second")));
+    what.extend(step.delay_ms.map(|delay_ms| format!(" by {delay_ms} ms")));
     if step.harm == Harm::Reconnect {
         return format!("break the clients' connections to server {}", servers.join(", "));
     }

@@ -2,7 +2,7 @@
 
 use std::{
     fs,
-    num::{NonZeroU32, NonZeroUsize},
+    num::{NonZeroU16, NonZeroU32, NonZeroUsize},
     time::Duration,
 };
 
@@ -10,7 +10,9 @@ use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use toml::Spanned;
 
-const BUILT_IN: [(&str, &str); 21] = [
+use super::proxy;
+
+const BUILT_IN: [(&str, &str); 22] = [
     ("kill", include_str!("../../plans/kill.toml")),
     ("pause", include_str!("../../plans/pause.toml")),
     ("partition", include_str!("../../plans/partition.toml")),
@@ -24,6 +26,7 @@ const BUILT_IN: [(&str, &str); 21] = [
     ("squeeze-third", include_str!("../../plans/squeeze-third.toml")),
     ("slow", include_str!("../../plans/slow.toml")),
     ("slow-disk", include_str!("../../plans/slow-disk.toml")),
+    ("slow-network", include_str!("../../plans/slow-network.toml")),
     ("kill-domain", include_str!("../../plans/kill-domain.toml")),
     ("hiccups", include_str!("../../plans/hiccups.toml")),
     ("reconnect", include_str!("../../plans/reconnect.toml")),
@@ -33,8 +36,6 @@ const BUILT_IN: [(&str, &str); 21] = [
     ("kill-any", include_str!("../../plans/kill-any.toml")),
     ("kill-crowd", include_str!("../../plans/kill-crowd.toml")),
 ];
-/// The proxy needs threads for every pair of servers.
-const MAX_SERVERS_TO_PARTITION: usize = 32;
 
 /// What to do to a cluster, and when.
 #[derive(Clone, Debug, Default, Deserialize)]
@@ -66,6 +67,8 @@ pub struct Step {
     pub fraction: Option<f64>,
     /// For a slow disk: how much it can do.
     pub operations_per_s: Option<NonZeroU32>,
+    /// For a slow network: how much longer each byte takes, each way.
+    pub delay_ms: Option<NonZeroU16>,
     /// For a partition: from how many other servers. Without this, from all.
     pub peers: Option<usize>,
     /// For a partition: whether clients lose the server too.
@@ -96,6 +99,8 @@ pub enum Harm {
     Slow,
     /// Each fsync takes as long as it would on a disk of so many operations a second.
     SlowDisk,
+    /// All that passes between it and the other servers takes longer.
+    SlowNetwork,
     /// All of its clients lose their connections at once.
     Reconnect,
     /// No fault: new servers, with the next numbers.
@@ -115,6 +120,10 @@ impl Harm {
 
     pub fn is_partition(self) -> bool {
         matches!(self, Self::Cut | Self::Deafen | Self::Mute)
+    }
+
+    fn hinders_links(self) -> bool {
+        self.is_partition() || self == Self::SlowNetwork
     }
 }
 
@@ -158,24 +167,23 @@ impl TryFrom<f64> for Seconds {
 
 impl FaultPlan {
     /// The built-in plan of this name, or else the file, checked for a cluster of `servers`.
-    /// `NAME:FRACTION:SECONDS` gives those two numbers to each step that has a `fraction`.
+    /// `NAME:NUMBER:SECONDS` replaces each `fraction`, `operations_per_s` or `delay_ms`, and its step's length.
     pub fn load(words: &str, servers: usize) -> Result<Self> {
         let Some((name, numbers)) = words.split_once(':') else {
             return Self::read(words, servers);
         };
-        let parse = |(fraction, seconds): (&str, &str)| {
-            let fraction = fraction.parse().ok().filter(|it| is_fraction(*it))?;
-            Some((fraction, Seconds::try_from(seconds.parse::<f64>().ok()?).ok()?))
-        };
-        let (fraction, seconds) = numbers.split_once(':').and_then(parse).with_context(|| {
-            format!("`{words}` should be a plan, a fraction and seconds, as in squeeze:0.25:10")
-        })?;
         let mut plan = Self::read(name, servers)?;
         let steps = plan.steps.iter_mut().map(Spanned::get_mut);
-        let changed = steps.filter(|step| step.fraction.is_some()).map(|step| {
-            (step.fraction, step.for_s) = (Some(fraction), Some(seconds));
-        });
-        ensure!(changed.count() > 0, "no step of the fault plan `{name}` takes a fraction");
+        let graded = Vec::from_iter(steps.filter(|step| step.has_a_degree()));
+        ensure!(!graded.is_empty(), "no step of the fault plan `{name}` takes a number");
+        for step in graded {
+            step.set_degree_and_length(numbers).with_context(|| {
+                format!(
+                    "`{words}` should be a plan, a number and seconds, as in squeeze:0.25:10, \
+                     slow-disk:20:60 or slow-network:150:60"
+                )
+            })?;
+        }
         Ok(plan)
     }
 
@@ -203,7 +211,7 @@ impl FaultPlan {
             step.get_ref().validate(&earlier, servers).with_context(|| format!("line {line}"))?;
         }
         let joins = plan.steps.iter().any(|step| step.get_ref().harm == Harm::Join);
-        ensure!(!(joins && plan.has_partitions()), "a plan can't both join and partition");
+        ensure!(!(joins && plan.hinders_links()), "a plan can't both join and cut or slow links");
         Ok(plan)
     }
 
@@ -213,8 +221,8 @@ impl FaultPlan {
     }
 
     /// Whether the servers' links must go through the proxy.
-    pub(crate) fn has_partitions(&self) -> bool {
-        self.steps.iter().any(|step| step.get_ref().harm.is_partition())
+    pub(crate) fn hinders_links(&self) -> bool {
+        self.steps.iter().any(|step| step.get_ref().harm.hinders_links())
     }
 
     /// Whether the servers must run with the library that can slow their disks.
@@ -254,6 +262,22 @@ impl Step {
         self.for_s.map_or(Duration::ZERO, |it| it.0)
     }
 
+    fn has_a_degree(&self) -> bool {
+        self.fraction.is_some() || self.operations_per_s.is_some() || self.delay_ms.is_some()
+    }
+
+    /// Takes `NUMBER:SECONDS`, if that suits this step.
+    fn set_degree_and_length(&mut self, numbers: &str) -> Option<()> {
+        let (degree, seconds) = numbers.split_once(':')?;
+        self.for_s = Some(Seconds::try_from(seconds.parse::<f64>().ok()?).ok()?);
+        match self.harm {
+            Harm::SlowDisk => self.operations_per_s = Some(degree.parse().ok()?),
+            Harm::SlowNetwork => self.delay_ms = Some(degree.parse().ok()?),
+            _ => self.fraction = Some(degree.parse().ok().filter(|it| is_fraction(*it))?),
+        }
+        Some(())
+    }
+
     fn validate(&self, earlier: &[&Step], servers: usize) -> Result<()> {
         let is_in_order = earlier.last().is_none_or(|last| last.at_s.0 <= self.at_s.0);
         ensure!(is_in_order, "steps go in order of time");
@@ -279,15 +303,19 @@ impl Step {
             self.operations_per_s.is_some() == (self.harm == Harm::SlowDisk),
             "`slow-disk` needs `operations_per_s`, and no other step takes it"
         );
-        if self.harm.is_partition() {
-            let range = 2..=MAX_SERVERS_TO_PARTITION;
-            ensure!(range.contains(&servers), "partitions need from 2 to {} servers", range.end());
-        } else {
-            ensure!(
-                self.peers.is_none() && !self.clients,
-                "only partitions take `peers` or `clients`"
-            );
-        }
+        ensure!(
+            self.delay_ms.is_some() == (self.harm == Harm::SlowNetwork),
+            "`slow-network` needs `delay_ms`, and no other step takes it"
+        );
+        ensure!(
+            !self.harm.hinders_links() || (2..=proxy::MAX_SERVERS).contains(&servers),
+            "partitions and slow networks need from 2 to {} servers",
+            proxy::MAX_SERVERS
+        );
+        ensure!(
+            self.harm.is_partition() || (self.peers.is_none() && !self.clients),
+            "only partitions take `peers` or `clients`"
+        );
         Ok(())
     }
 }
@@ -326,7 +354,9 @@ mod tests {
         let steps =
             FaultPlan::load("squeeze:0.5:30", 3).unwrap().steps_within(Duration::from_secs(60));
         assert_eq!((steps[0].1.fraction, steps[0].1.for_s.unwrap().0.as_secs()), (Some(0.5), 30));
-        for wrong in ["squeeze:0.5", "squeeze:2:10", "kill:0.5:10"] {
+        let steps = FaultPlan::load("slow-network:400:9", 256).unwrap().steps;
+        assert_eq!(steps[0].get_ref().delay_ms, NonZeroU16::new(400));
+        for wrong in ["squeeze:0.5", "squeeze:2:10", "kill:0.5:10", "slow-network:0.5:10"] {
             assert!(FaultPlan::load(wrong, 3).is_err(), "{wrong}");
         }
     }
@@ -340,6 +370,7 @@ mod tests {
             ("at_s = 0, do = 'kill', to = 'any'", "in order of time"),
             ("at_s = 2, do = 'kill', to = [3]", "from 0 to 2"),
             ("at_s = 2, do = 'slow', to = 'any'", "need a `fraction`"),
+            ("at_s = 2, do = 'slow-network', to = 'any'", "needs `delay_ms`"),
             ("at_s = 2, do = 'rollback', to = 'any'", "needs a copy"),
             ("at_s = 2, do = 'kill', to = 'any', clients = true", "only partitions"),
         ] {

@@ -1,61 +1,66 @@
-//! A network between the servers that can be cut, with no root and with no help from them.
+//! A network between the servers that can be cut or slowed, with no root and with no help from them.
+//!
+//! A server dials each peer at a loopback address that names them both, so one listener takes every
+//! link and knows its way. The links of a large cluster need more sockets than a process may have,
+//! so each few servers dial through a process of their own.
+
+mod carrier;
 
 use std::{
-    io::{self, Read, Write},
-    net::{Shutdown, SocketAddr, TcpListener, TcpStream},
-    sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError},
-    thread,
+    io::{BufRead, BufReader, Write},
+    net::SocketAddr,
+    path::Path,
+    process::{Child, ChildStdin, ChildStdout, Command, Stdio},
+    time::Duration,
 };
 
+use anyhow::{Context, Result};
 use meridian_launcher::Port;
-use meridian_world::HashSet;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-/// The name of the threads that carry bytes.
-pub const THREAD: &str = "proxy";
+pub use self::carrier::carry_links;
+
+/// A server dials up to three links to each peer, and a link takes two sockets here. With these
+/// numbers that is 12,300, of the 20,000 that a process may have.
+const SERVERS_A_PROCESS: usize = 4;
+pub const MAX_SERVERS: usize = 512;
 
 /// From one server to another, by their positions in the cluster.
 pub type Way = (usize, usize);
 
-/// A port for each ordered pair of servers, so that every byte's way is known.
-///
-/// A way that is cut holds its bytes and closes nothing, as a broken network does: neither end is
-/// told, and whatever was sent arrives after the healing.
+/// What is wrong with a way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Hindrance {
+    /// Every byte takes this much longer, however many are on their way.
+    Delay(Duration),
+    /// It holds its bytes and closes nothing, as a broken network does: neither end is told, and
+    /// whatever was sent arrives after the healing.
+    Cut,
+}
+
+/// The processes that carry a local cluster's links. They end with this.
 pub struct Proxy {
     /// Where each server really listens.
     servers: Vec<Port>,
-    ports: Vec<(Way, SocketAddr)>,
-    shared: Arc<Shared>,
-}
-
-#[derive(Default)]
-struct Shared {
-    cut: Mutex<HashSet<Way>>,
-    healed: Condvar,
+    carriers: Vec<Carrier>,
 }
 
 impl Proxy {
-    /// Opens the ports. They stay open until the process ends.
-    pub fn start(servers: usize) -> anyhow::Result<Self> {
-        let real = (0..servers).map(|_| Port::reserve()).collect::<Result<_, _>>()?;
-        let mut proxy = Self { servers: real, ports: Vec::new(), shared: Arc::default() };
-        let ways = (0..servers).flat_map(|from| (0..servers).map(move |to| (from, to)));
-        for way in ways.filter(|(from, to)| from != to) {
-            let (listener, shared) = (TcpListener::bind("127.0.0.1:0")?, proxy.shared.clone());
-            proxy.ports.push((way, listener.local_addr()?));
-            let callee = proxy.address_of(way.1);
-            spawn(move || {
-                for caller in listener.incoming().flatten() {
-                    // If the other server is down, the caller is hung up on.
-                    _ = join(caller, callee, way, &shared);
-                }
-            })?;
-        }
-        Ok(proxy)
+    /// Starts the processes, which run the `meridian` program at `binary`.
+    pub fn start(binary: &Path, servers: usize) -> Result<Self> {
+        let servers: Vec<_> = (0..servers).map(|_| Port::reserve()).collect::<Result<_>>()?;
+        let addresses = Vec::from_iter(servers.iter().map(Port::address));
+        let carriers =
+            servers.chunks(SERVERS_A_PROCESS).map(|_| Carrier::start(binary, &addresses));
+        let carriers = carriers.collect::<Result<_>>().context("can't start the proxy")?;
+        Ok(Self { servers, carriers })
     }
 
     /// Where server `from` must dial to reach each of the others.
     pub fn routes(&self, from: usize) -> impl Iterator<Item = (usize, SocketAddr)> {
-        self.ports.iter().filter(move |(way, _)| way.0 == from).map(|&((_, to), port)| (to, port))
+        let port = self.carriers[from / SERVERS_A_PROCESS].port;
+        let others = (0..self.servers.len()).filter(move |&to| to != from);
+        others.map(move |to| (to, (carrier::address_of((from, to)), port).into()))
     }
 
     /// Where a server must listen for its peers.
@@ -63,80 +68,58 @@ impl Proxy {
         self.servers[server].address()
     }
 
-    /// Cuts exactly these ways, and heals the rest.
-    pub fn cut(&self, ways: HashSet<Way>) {
-        *self.shared.cut() = ways;
-        self.shared.healed.notify_all();
-    }
-}
-
-impl Shared {
-    fn cut(&self) -> MutexGuard<'_, HashSet<Way>> {
-        self.cut.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
-    fn wait_until_open(&self, way: Way) {
-        drop(self.healed.wait_while(self.cut(), |cut| cut.contains(&way)));
-    }
-}
-
-fn join(
-    caller: TcpStream,
-    callee: SocketAddr,
-    (from, to): Way,
-    shared: &Arc<Shared>,
-) -> io::Result<()> {
-    let callee = TcpStream::connect(callee)?;
-    for (source, sink, way) in [(&caller, &callee, (from, to)), (&callee, &caller, (to, from))] {
-        sink.set_nodelay(true)?;
-        let (source, sink, shared) = (source.try_clone()?, sink.try_clone()?, shared.clone());
-        spawn(move || carry(source, sink, way, &shared))?;
-    }
-    Ok(())
-}
-
-fn carry(mut source: TcpStream, mut sink: TcpStream, way: Way, shared: &Shared) {
-    let mut buffer = vec![0; 256 << 10];
-    loop {
-        let count = source.read(&mut buffer).unwrap_or(0);
-        // News of a hang-up is held like any other.
-        shared.wait_until_open(way);
-        if count == 0 || sink.write_all(&buffer[..count]).is_err() {
-            _ = sink.shutdown(Shutdown::Both);
-            return;
+    /// Hinders exactly these ways, and heals the rest. That holds by the time that this returns.
+    pub fn hinder(&mut self, ways: &[(Way, Hindrance)]) -> Result<()> {
+        let mut told = Vec::new();
+        for (number, carrier) in self.carriers.iter_mut().enumerate() {
+            let carries =
+                |(from, to): Way| [from, to].map(|it| it / SERVERS_A_PROCESS).contains(&number);
+            let own = Vec::from_iter(ways.iter().copied().filter(|&(way, _)| carries(way)));
+            if own != carrier.hindered {
+                carrier.tell(&own)?;
+                carrier.hindered = own;
+                told.push(carrier);
+            }
         }
+        told.into_iter().try_for_each(Carrier::hear)
     }
 }
 
-fn spawn(work: impl FnOnce() + Send + 'static) -> io::Result<()> {
-    thread::Builder::new().name(THREAD.into()).spawn(work).map(drop)
+/// One `meridian proxy`. [`carry_links`] is its side of the conversation.
+struct Carrier {
+    process: Child,
+    orders: ChildStdin,
+    answers: BufReader<ChildStdout>,
+    port: u16,
+    hindered: Vec<(Way, Hindrance)>,
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn byte_from(mut stream: &TcpStream) -> io::Result<u8> {
-        let mut byte = [0];
-        stream.read_exact(&mut byte).map(|()| byte[0])
+impl Carrier {
+    fn start(binary: &Path, servers: &[SocketAddr]) -> Result<Self> {
+        let mut command = Command::new(binary);
+        let mut process =
+            command.arg("proxy").stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
+        let orders = process.stdin.take().expect("it was piped");
+        let answers = BufReader::new(process.stdout.take().expect("it was piped"));
+        let mut carrier = Self { process, orders, answers, port: 0, hindered: Vec::new() };
+        carrier.tell(&servers)?;
+        carrier.port = carrier.hear()?;
+        Ok(carrier)
     }
 
-    #[test]
-    fn a_cut_holds_one_way_until_it_heals_and_leaves_the_other_open() {
-        let proxy = Proxy::start(2).unwrap();
-        let server = TcpListener::bind(proxy.address_of(1)).unwrap();
-        let mut caller = TcpStream::connect(proxy.routes(0).next().unwrap().1).unwrap();
-        let (mut callee, _) = server.accept().unwrap();
+    fn tell(&mut self, order: &impl Serialize) -> Result<()> {
+        writeln!(self.orders, "{}", serde_json::to_string(order)?).context("the proxy has ended")
+    }
 
-        proxy.cut([(0, 1)].into_iter().collect());
-        caller.write_all(&[1]).unwrap();
-        callee.write_all(&[2]).unwrap();
-        assert_eq!(byte_from(&caller).unwrap(), 2);
-        callee.set_read_timeout(Some(std::time::Duration::from_millis(100))).unwrap();
-        assert!(byte_from(&callee).is_err());
+    fn hear<T: DeserializeOwned>(&mut self) -> Result<T> {
+        let mut line = String::new();
+        self.answers.read_line(&mut line)?;
+        serde_json::from_str(&line).context("the proxy has ended")
+    }
+}
 
-        proxy.cut(HashSet::default());
-        callee.set_read_timeout(None).unwrap();
-        assert_eq!(byte_from(&callee).unwrap(), 1);
+impl Drop for Carrier {
+    fn drop(&mut self) {
+        _ = self.process.kill().and_then(|()| self.process.wait());
     }
 }

@@ -119,6 +119,10 @@ impl<E: Eyes> Bot<E> {
             if let (Some(sights), Some(round_trip)) = (&mut self.sights, self.round_trip) {
                 sights.round_trip(round_trip);
             }
+            // The promises treat a narrow link as a budget of what it carries.
+            if let (Some(sights), Some(rate)) = (&mut self.sights, self.latency.bytes_per_s()) {
+                sights.budget(scheduled, rate.get());
+            }
         }
         self.is_leaving |= change.edit.is_deletion() && self.avatar == Some(change.id);
     }

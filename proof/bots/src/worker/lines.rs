@@ -1,11 +1,13 @@
 //! All of one worker's sockets.
 
-use std::{borrow::Cow, io, mem, time::Duration};
+use std::{borrow::Cow, io, mem, num::NonZeroU32, time::Duration};
 
 use meridian_client::ConnectionId;
 use meridian_socket::{ClientTls, Inbox, Socket};
 use meridian_world::HashMap;
 use mio::{Events, Poll, Registry, Token};
+
+use crate::narrow_links::NarrowLinks;
 
 /// As many as a process may have sockets, so that one round of reading leaves none waiting.
 const EVENTS_A_POLL: usize = 20_000;
@@ -33,6 +35,8 @@ pub enum Command {
     Dial {
         url: String,
         is_distant: bool,
+        /// The most that it takes from the server, if it is narrow.
+        bytes_per_s: Option<NonZeroU32>,
     },
     /// Lets a distant line go on to TLS and the WebSocket upgrade.
     Upgrade,
@@ -71,8 +75,8 @@ struct Line {
 }
 
 impl Line {
-    fn dial(&mut self, tls: Option<&ClientTls>, registry: &Registry, id: LineId) -> io::Result<()> {
-        let socket = self.socket.insert(Socket::connect(&self.url, tls)?);
+    fn take(&mut self, socket: Socket, registry: &Registry, id: LineId) -> io::Result<()> {
+        let socket = self.socket.insert(socket);
         if self.is_distant {
             socket.leave_pings();
         }
@@ -94,6 +98,7 @@ pub struct Lines {
     events: Events,
     inbox: Inbox,
     tls: Option<ClientTls>,
+    narrow_links: NarrowLinks,
     lines: HashMap<LineId, Line>,
     ready: Vec<LineId>,
     /// Lines that could not even be dialled or were hung up, and why.
@@ -110,6 +115,7 @@ impl Lines {
             events: Events::with_capacity(EVENTS_A_POLL),
             inbox: Inbox::default(),
             tls: trusted_pem.map(|pem| ClientTls::from_pem(pem.as_bytes())).transpose()?,
+            narrow_links: NarrowLinks::default(),
             lines: HashMap::default(),
             ready: Vec::new(),
             failed: HashMap::default(),
@@ -136,7 +142,7 @@ impl Lines {
     }
 
     pub fn obey(&mut self, id: LineId, command: Command) {
-        if let Command::Dial { url, is_distant } = &command {
+        if let Command::Dial { url, is_distant, .. } = &command {
             let (is_distant, is_held) = (*is_distant, *is_distant);
             self.lines.insert(id, Line { url: url.clone(), socket: None, is_distant, is_held });
         }
@@ -145,7 +151,11 @@ impl Lines {
             return self.stuck.push((id, command));
         }
         let outcome = match (command, &mut line.socket) {
-            (Command::Dial { .. }, _) => line.dial(self.tls.as_ref(), self.poll.registry(), id),
+            (Command::Dial { bytes_per_s, .. }, _) => {
+                let dial = |server| self.narrow_links.dial(server, bytes_per_s);
+                Socket::connect_with(&line.url, self.tls.as_ref(), dial)
+                    .and_then(|socket| line.take(socket, self.poll.registry(), id))
+            }
             (Command::Upgrade, _) => line.release(self.poll.registry(), id),
             (Command::Close, _) => return drop(self.lines.remove(&id)),
             (Command::Send(message), Some(socket)) => return socket.send(&message),

@@ -78,7 +78,14 @@ impl Network {
     /// Does what a bot's session asks, once that has crossed the bot's `latency`.
     pub fn act(&mut self, bot: usize, latency: Latency, action: Action) {
         let (connection, command) = match action {
-            Action::Open(it, url) => (it, Command::Dial { url, is_distant: !latency.is_local() }),
+            Action::Open(it, url) => (
+                it,
+                Command::Dial {
+                    url,
+                    is_distant: !latency.is_local(),
+                    bytes_per_s: latency.bytes_per_s(),
+                },
+            ),
             Action::Send(it, message) => (it, Command::Send(message)),
             Action::Close(it) => (it, Command::Close),
         };
