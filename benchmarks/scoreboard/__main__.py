@@ -1,0 +1,165 @@
+"""Says where the project stands: makes the runs that measure its goals, and writes docs/testing/benchmarks.md.
+
+    scripts/scoreboard --quick                a few runs, in under ten minutes on 32 quiet cores
+    scripts/scoreboard                        every run, in about three hours
+    scripts/scoreboard fleet mixed            only these runs
+    scripts/scoreboard city --against v1      the servers of this tree and of that commit in turn, three times each
+
+Each run's output, figures and page are left in target/scoreboard. docs/testing/benchmarking.md has the rules.
+"""
+
+import argparse
+import doctest
+import os
+import random
+import re
+import signal
+import subprocess
+import sys
+import time
+from dataclasses import replace
+from pathlib import Path
+
+from . import goals, page, results, runs
+from .goals import Goal, Verdict
+from .results import Result
+from .runs import CORES, HERE, MERIDIAN, OUTPUTS, ROOT, Run, Servers
+
+PAIRS = 3
+RUNS = runs.load()
+SECTIONS = goals.load(RUNS)
+THIS_TREE = Servers(ROOT / MERIDIAN, ROOT)
+
+
+def goals_of(run: Run) -> list[Goal]:
+    return [goal for section in SECTIONS.values() for goal in section if run.name in goal.runs]
+
+
+def keys_of(run: Run) -> list[str]:
+    """The figures by which a run is judged."""
+    return list(dict.fromkeys([*(key for goal in goals_of(run) for key in goal.limited()), "cores", "age"]))
+
+
+def git(*arguments: str) -> str:
+    return subprocess.run(["git", *arguments], cwd=ROOT, capture_output=True, text=True, check=False).stdout.strip()
+
+
+def build(tree: Path) -> None:
+    packages = ["--package=meridian-cli", "--package=meridian-benchmarks"]
+    subprocess.run(["cargo", "build", "--release", "--target-dir=target", *packages], cwd=tree, check=True)
+
+
+def servers_of(revision: str) -> Servers:
+    if not (commit := git("rev-parse", "--verify", "--short", f"{revision}^{{commit}}")):
+        sys.exit(f"error: `{revision}` is no commit of this repository")
+    tree = OUTPUTS / commit
+    if not (tree / MERIDIAN).exists():
+        tree.mkdir(exist_ok=True)
+        subprocess.run(f"git archive {commit} | tar -x -C '{tree}'", shell=True, cwd=ROOT, check=True)
+        build(tree)
+    return Servers(tree / MERIDIAN, tree)
+
+
+def conditions_of(servers: Servers) -> str:
+    version = subprocess.check_output([servers.binary, "--version"], text=True).splitlines()[0]
+    model = re.search(r"^model name\s*: (.*)", Path("/proc/cpuinfo").read_text(), re.MULTILINE)
+    memory_gb = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") / 1e9
+    machine = f"{CORES} cores of {model[1] if model else 'a processor'} with {memory_gb:.0f} GB"
+    return f"{version} and the bots on {machine}, on {time.strftime('%Y-%m-%d')}"
+
+
+def compare(chosen: list[Run], options: argparse.Namespace) -> bool:
+    """Says whether this tree is worse than another commit in any of the runs."""
+    other, is_any_worse = servers_of(options.against), False
+    for run in chosen:
+        old: list[Result] = []
+        new: list[Result] = []
+        for pair in range(PAIRS):
+            seed = random.getrandbits(32)
+            for found, label, servers in (old, "old", other), (new, "new", THIS_TREE):
+                found.append(run.measure(servers, seed, f"{run.name}-{label}-{pair}", options.bench_arg))
+                print(f"{run.name}, {label}, seed {seed}: {page.describe(found[-1:], keys_of(run))}", flush=True)
+        if reasons := results.why_worse(["violations", *keys_of(run)], old, new):
+            print(f"{run.name}: WORSE than {options.against} ({'; '.join(reasons)})")
+        elif any(it.figures for it in old):
+            print(f"{run.name}: no worse than {options.against}")
+        else:
+            print(f"{run.name}: {options.against} gave nothing to compare with")
+        is_any_worse |= bool(reasons)
+    return is_any_worse
+
+
+def repeat(run: Run, servers: Servers, bench_arguments: list[str]) -> list[Result]:
+    conditions = " with ".join([conditions_of(servers), *(f"`{it}`" for it in bench_arguments)])
+    repeats: list[Result] = []
+    while len(repeats) < run.repeats and not any(it.flaws for it in repeats):
+        seed = random.getrandbits(32)
+        result = run.measure(servers, seed, run.name, bench_arguments)
+        repeats.append(replace(result, seed=seed, conditions=conditions))
+    return repeats
+
+
+def score(chosen: list[Run], options: argparse.Namespace) -> bool:
+    """Makes the runs, keeps their results, and says whether any of them missed a goal."""
+    servers = Servers.at(options.server_binary.resolve()) if options.server_binary else THIS_TREE
+    files = {column: options.results / f"{column}.json" for column in ("baseline", "newest")}
+    columns = {column: results.load(file) for column, file in files.items()}
+    column, is_any_missed = "baseline" if options.baseline else "newest", False
+    options.results.mkdir(parents=True, exist_ok=True)
+    try:
+        for run in chosen:
+            if not run.can_measure(servers):
+                print(f"{run.name}: not run, since it needs the servers' source")
+                continue
+            began = time.monotonic()
+            repeats = columns[column][run.name] = repeat(run, servers, options.bench_arg)
+            results.save(files[column], columns[column])
+            took_s = time.monotonic() - began
+            print(f"{run.name}, in {took_s:.0f} s: {page.describe(repeats, keys_of(run))}", flush=True)
+            verdicts = {it.verdict({run.name: repeats}, columns["baseline"]) for it in goals_of(run)}
+            is_any_missed |= bool(verdicts & {Verdict.MISSED, Verdict.STALLED})
+    finally:
+        options.page.write_text(page.render(SECTIONS, columns["baseline"], columns["newest"]))
+    return is_any_missed
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        "scripts/scoreboard", description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    add, either = parser.add_argument, parser.add_mutually_exclusive_group().add_argument
+    add("runs", nargs="*", metavar="RUN", help=", ".join(RUNS))
+    add("--quick", action="store_true", help="make the runs that are marked as quick")
+    either("--against", metavar="COMMIT", help="say which runs are worse than with that commit, and keep nothing")
+    either("--server-binary", type=Path, metavar="FILE", help="the `meridian` that the servers run")
+    add("--baseline", action="store_true", help="keep the results as the first release's, and not as the newest")
+    add("--results", type=Path, metavar="DIR", default=HERE / "results", help="where the results are kept")
+    add("--page", type=Path, metavar="FILE", default=ROOT / "docs/testing/benchmarks.md", help="the page to write")
+    add("--bench-arg", action="append", default=[], metavar="ARG", help="one more argument for each bench")
+    either("--page-only", action="store_true", help="write the page from the kept results, and run nothing")
+    either("--self-test", action="store_true", help="test the scoreboard's own rules, and run nothing")
+    options = parser.parse_args()
+    if unknown := set(options.runs) - set(RUNS):
+        parser.error(f"there is no run named {', '.join(unknown)}; --help lists them")
+    if options.server_binary and not (options.server_binary.is_file() and os.access(options.server_binary, os.X_OK)):
+        parser.error(f"{options.server_binary} is no program")
+    if options.baseline and not options.server_binary:
+        parser.error("--baseline needs --server-binary, with the first release's `meridian`")
+    return options
+
+
+def main() -> bool:
+    options = parse_options()
+    if options.self_test:
+        return sum(doctest.testmod(module).failed for module in (goals, page, results, runs)) > 0
+    if options.page_only:
+        return score([], options)
+    names = options.runs + [run.name for run in RUNS.values() if run.quick and options.quick]
+    OUTPUTS.mkdir(parents=True, exist_ok=True)
+    build(ROOT)
+    # So that the run under way is ended, and its folders are removed.
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+    return (compare if options.against else score)([RUNS[name] for name in dict.fromkeys(names or RUNS)], options)
+
+
+sys.exit(int(main()))

@@ -1,0 +1,140 @@
+"""What one run found, and the files that keep such results."""
+
+import json
+import math
+import statistics
+from dataclasses import asdict, dataclass, field
+from pathlib import Path
+from typing import Any
+
+TOLERANCE = 1.05
+
+# How each figure is worded. Less is better in all that a goal can limit.
+WORDING = {
+    "violations": "{:,.0f} violations",
+    "cores": "{:.1f} cores",
+    "host_cores": "{:.1f} cores in hosts and disks",
+    "bot_cores": "{:.1f} cores of bots",
+    "memory": "{:,.0f} MB",
+    "memory_growth": "{:.2f} times the memory",
+    "changes": "{:,.0f} changes a second",
+    "age": "state age {:,.0f} ms at p99.9",
+    "sight": "sight lag {:,.0f} ms at p99.9",
+    "answer": "answers in {:,.0f} ms at p99",
+    "login": "the slowest login {:,.0f} ms",
+    "bytes": "{:.1f} bytes an update",
+    "viewer_bytes": "{:,.0f} bytes a second for each viewer",
+    "peer_packets": "{:,.0f} packets a second",
+    "peer_bytes": "{:,.0f} bytes a change",
+    "displaced": "{:,.0f} views moved",
+    "thread": "the busiest thread {:.0%} busy",
+    "slow_thread": "{:.0%} on a slow server",
+    "host_thread": "the busiest host {:.0%} busy",
+    "pause": "a pause of {:,.0f} ms",
+    "recovery": "normal after {:,.0f} ms",
+    "near_pause": "near objects paused for {:,.0f} ms",
+    "slowdown": "time slowed {:.0f} times",
+    "cost": "{:.0%} of Colyseus's CPU",
+    "index_time": "{:.2f} times the grid's time",
+    "seeds": "{:.0f} seeds",
+}
+
+
+@dataclass
+class Result:
+    figures: dict[str, float] = field(default_factory=dict)
+    # Why it isn't clean, if it isn't.
+    flaws: list[str] = field(default_factory=list)
+    # Whether its only flaws are a few misses, and the machine stalled for longer than each was overdue.
+    is_excusable: bool = False
+    remark: str = ""
+    seed: int = 0
+    # Which servers ran, when, and on what machine.
+    conditions: str = ""
+
+
+# For each run, by its name: its repeats, in order.
+Results = dict[str, list[Result]]
+
+
+def load(path: Path) -> Results:
+    stored = json.loads(path.read_text()) if path.exists() else {}
+    return {name: [Result(**fields) for fields in repeats] for name, repeats in stored.items()}
+
+
+def save(path: Path, results: Results) -> None:
+    """Writes a line for each run, so that a diff shows which were run again."""
+    lines = [f'"{name}": {json.dumps([asdict(it) for it in results[name]])}' for name in sorted(results)]
+    path.write_text("{\n" + ",\n".join(lines) + "\n}\n")
+
+
+def judge(bench: dict[str, Any]) -> Result:
+    """The result that the JSON of `meridian bench` stands for."""
+    violations = bench["violations"]
+    others = ["sessions ended unasked"] * bool(bench["broken_sessions"]) + ["invalid"] * (not bench["valid"])
+    is_excusable = (
+        not others
+        and sum(violations.values()) == sum(violations[promise] for promise in ("late", "leaked", "stale"))
+        and max(bench["missed_share"].values()) < 1e-4
+        and all(miss["overdue_ms"] <= miss["machine_stall_ms"] for miss in bench["misses"])
+    )
+    figures = {key: float(f"{figure:.5g}") for key, figure in figures_of(bench).items() if figure is not None}
+    broken = [f"{count:,} `{promise}`" for promise, count in violations.items() if count]
+    return Result(figures, broken + others, is_excusable)
+
+
+def figures_of(bench: dict[str, Any]) -> dict[str, float | None]:
+    threads, costs = bench["busy_shares"], bench["fault_costs"]
+    hosts, disks = (list(threads.get(name, {}).values()) for name in ("host", "disk"))
+    shares = [(bench["uneven"] and int(it) % 3 == 2, share) for of in threads.values() for it, share in of.items()]
+    return {
+        "violations": sum(bench["violations"].values()),
+        "cores": bench["server_cores"],
+        "host_cores": sum(hosts + disks),
+        "bot_cores": bench["bot_cores"],
+        "memory": bench["server_rss_mb"],
+        "memory_growth": costs and costs["peak_rss_mb"] / costs["usual_rss_mb"],
+        "changes": bench["changes_per_s"],
+        "age": bench["state_age_ms"]["p999"],
+        "sight": bench["sight_lag_ms"]["p999"],
+        "answer": bench["ack_ms"]["p99"],
+        "login": bench["login_ms"]["max"],
+        "bytes": bench["bytes_per_update"],
+        "viewer_bytes": bench["viewer_bytes_per_s"],
+        "peer_packets": bench["peer_packets_per_s"],
+        "peer_bytes": bench["peer_bytes_per_change"],
+        "displaced": bench["views_displaced"],
+        "thread": max((share for is_slow, share in shares if not is_slow), default=None),
+        "slow_thread": max((share for is_slow, share in shares if is_slow), default=None),
+        "host_thread": max(hosts, default=None),
+        "pause": bench["longest_pause_ms"],
+        "recovery": bench["recovery_ms"],
+        "near_pause": bench["nearest_pause_ms"],
+        "slowdown": bench["slow_time"],
+    }
+
+
+def why_worse(keys: list[str], old: list[Result], new: list[Result]) -> list[str]:
+    """In what the `new` results are worse than the `old`, which ran in turn with them on the same seeds.
+
+    >>> runs = lambda *cores, flaws=(): [Result({"cores": it}, list(flaws)) for it in cores]
+    >>> why_worse(["cores"], runs(10, 10, 10), runs(10.1, 10.6, 12))
+    ['cores: 10 to 10.6']
+    >>> [why_worse(["cores"], runs(10, 10, 10), new) for new in (runs(10.1, 10.4, 12), runs(9.9, 12, 12))]
+    [[], []]
+    >>> why_worse(["cores"], runs(10, 10, 10), runs(9, 9) + runs(9, flaws=["1 late"]))
+    ['it was clean, and no longer is']
+    >>> why_worse([], runs(9, 9) + runs(9, flaws=["1 late"]), runs(9, 9, 9, flaws=["1 late"]))
+    []
+    >>> why_worse(["cores"], runs(9, 9, 9, flaws=["1 late"]), [Result(flaws=["no figures"])] * 3)
+    ['cores: 9 to inf']
+    """
+    reasons = []
+    if not any(it.flaws for it in old) and any(it.flaws for it in new):
+        reasons.append("it was clean, and no longer is")
+    for key in keys:
+        before, after = ([it.figures.get(key, math.inf) for it in results] for results in (old, new))
+        was, now = statistics.median(before), statistics.median(after)
+        if all(ours > theirs for theirs, ours in zip(before, after, strict=True)) and now > TOLERANCE * was:
+            reasons.append(f"{key}: {was:.4g} to {now:.4g}")
+    return reasons
