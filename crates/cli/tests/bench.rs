@@ -126,6 +126,21 @@ fn the_concert_is_safe() {
 }
 
 #[test]
+fn a_dressed_arena_is_safe_on_narrow_links_and_a_slow_network_and_its_fans_are_players() {
+    let folder = tempdir().unwrap();
+    let plan = "steps = [{ at_s = 0, do = 'slow-network', to = 'busiest-owner', delay_ms = 300, for_s = 2 }]";
+    fs::write(folder.path().join("plan.toml"), plan).unwrap();
+    let words = "arena --side 2 --scale 0.01 --fans 40 --motion human --outfits 3 --seconds 4 --servers 3 \
+                 --links 20,50%@200kbit --faults plan.toml --record run";
+    let figures = check_in(folder.path(), words);
+    assert!(figures["longest_pause_ms"].as_f64() > Some(500.0), "{figures}");
+    let history = logs(&folder.path().join("run"));
+    let count = |word: &str| history.lines().filter(|line| line.starts_with(word)).count();
+    assert_eq!(count("player "), figures["viewers"]);
+    assert!((1..count("player ")).contains(&count("budget ")));
+}
+
+#[test]
 fn churn_is_safe() {
     check_workload("churn");
 }

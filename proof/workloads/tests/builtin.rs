@@ -9,7 +9,7 @@ fn small(workload: Workload) -> Recipe {
 }
 
 fn lifelike(workload: Workload) -> Recipe {
-    Recipe { motion: Motion::Human, outfits: 2, ..small(workload) }
+    Recipe { motion: Motion::Human, outfits: 2, seconds: Some(5), ..small(workload) }
 }
 
 /// Compares avatars, objects, changes/s, crossings/s, mean set and updates/s, each within 10%.
@@ -59,10 +59,10 @@ fn check_legal(script: &Script) {
     assert!(script.tracks.is_sorted_by_key(|track| track.id));
     for track in &script.tracks {
         assert!(track.keys.is_sorted_by(|a, b| a.t_ms < b.t_ms), "{track:?}");
-        assert!(track.changes().is_sorted_by_key(|timed| timed.t_ms), "{track:?}");
     }
-    let mut alive = HashSet::default();
+    let (mut alive, mut now_ms) = (HashSet::default(), 0);
     for (_, timed) in Schedule::new(script, |_| true) {
+        assert!(std::mem::replace(&mut now_ms, timed.t_ms) <= timed.t_ms, "{timed:?}");
         let id = timed.change.id;
         let is_in_turn = match timed.change.edit {
             Edit::Create(..) => alive.insert(id),

@@ -157,3 +157,18 @@ fn a_script_can_build_a_group_reshape_it_and_delete_it_as_a_player() {
     assert_eq!((resize.size_mm, rotate.rotation.map(|it| it.roll)), (Some(400), Some(3)));
     assert_eq!(script.belongings()[&ObjectId(1)].len(), 2);
 }
+
+#[test]
+fn at_time_0_only_a_players_own_object_can_be_created_under_its_avatar() {
+    const MOVES: &str = "id,kind,step,t_ms,x,y,z,size,hz\n1,avatar,spawn,0,9,9,9,1800,0\n\
+                         2,object,spawn,0,9,9,9,500,0\n";
+    let folder = tempdir().unwrap();
+    read(WORLD, MOVES).unwrap().write(folder.path()).unwrap();
+    let read_with = |more: &str| {
+        let actions = format!("id,t_ms,action,arguments\n2,0,under,1,0,0,900,0\n{more}");
+        fs::write(folder.path().join("actions.csv"), actions).unwrap();
+        Script::read(folder.path())
+    };
+    assert!(read_with("").unwrap_err().to_string().contains("line 2: at time 0"));
+    read_with("2,0,player,1").unwrap();
+}
