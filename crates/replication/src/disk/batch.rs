@@ -13,7 +13,7 @@ const USUAL_VERSION: &[u8] = b"\0\0\0\0\0\0\0\x02\0\0\0\0\0\0\0\0";
 /// The engine gives version 1 to a last file that it finds with no header, however it is configured.
 const FALLBACK_VERSION: &[u8] = b"\0\0\0\0\0\0\0\x01";
 const LENGTHS_BYTES: usize = 16;
-const CHECKSUM_BYTES: usize = 4;
+pub(super) const CHECKSUM_BYTES: usize = 4;
 
 /// What a file begins with.
 pub(super) struct FileHeader {
@@ -34,6 +34,11 @@ impl FileHeader {
         let first_batch = bytes.get(fallback.size_bytes..).unwrap_or_default();
         let is_fallback = fallback.is_sound || Batch::parse(first_batch, &fallback).is_some();
         if is_fallback { fallback } else { usual }
+    }
+
+    fn checked_footer<'a>(&self, batch: &'a [u8], place: Range<usize>) -> Option<&'a [u8]> {
+        let (footer, signed) = split_checksum(batch.get(place)?)?;
+        (crc32fast::hash(footer) ^ self.signature == signed).then_some(footer)
     }
 }
 
@@ -59,8 +64,7 @@ impl<'a> Batch<'a> {
     pub fn parse(bytes: &'a [u8], header: &FileHeader) -> Option<Self> {
         let (size_bytes, footer_at) = Self::lengths(bytes)?;
         let records = bytes.get(LENGTHS_BYTES..footer_at)?;
-        let (footer, signed) = split_checksum(bytes.get(footer_at..size_bytes)?)?;
-        (crc32fast::hash(footer) ^ header.signature == signed).then_some(())?;
+        let footer = header.checked_footer(bytes, footer_at..size_bytes)?;
         let (records, checksum) = split_checksum(records).unwrap_or_default();
         let footer = Footer::parse(footer)?;
         let listed_bytes = footer.listed.last().map_or(0, |(.., place)| place.end);
@@ -72,6 +76,17 @@ impl<'a> Batch<'a> {
         let word = |at| Some(u64::from_be_bytes(*bytes.get(at..)?.first_chunk()?) as usize);
         let (size_and_compression, footer_at) = (word(0)?, word(8)?);
         (size_and_compression as u8 == 0).then_some((size_and_compression >> 8, footer_at))
+    }
+
+    /// Whether a damaged batch is shown to have this size, by its lengths or else by its footer.
+    pub fn has_size(
+        bytes: &[u8],
+        size_bytes: usize,
+        footer_at: usize,
+        header: &FileHeader,
+    ) -> bool {
+        Self::lengths(bytes) == Some((size_bytes, footer_at))
+            || header.checked_footer(bytes, footer_at..size_bytes).is_some()
     }
 
     /// The bits in which the records' checksum is wrong: 0 if they are sound.

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use twox_hash::XxHash64;
 
-use super::batch::{Batch, FileHeader, Footer, Frame, flip_suspect_bit};
+use super::batch::{Batch, CHECKSUM_BYTES, FileHeader, Footer, Frame, flip_suspect_bit};
 use crate::record::Record;
 
 /// A record's own checksum. It is no CRC, so that it can confirm what the engine's CRC suggests.
@@ -70,7 +70,10 @@ impl Span {
         let next =
             (at.max(1)..written_bytes).find(|at| Batch::parse(&bytes[*at..], header).is_some());
         let size_bytes = next.unwrap_or(written_bytes).max(at);
-        let is_one_batch = size_bytes - at <= Footer::max_bytes(frames.len());
+        // A last checksum may end in zeros, which don't count as written.
+        let mut sizes = size_bytes..=size_bytes + CHECKSUM_BYTES;
+        let is_one_batch = size_bytes <= Footer::max_bytes(0)
+            || sizes.any(|size_bytes| Batch::has_size(bytes, size_bytes, at, header));
         while at < size_bytes {
             let frame = Frame::parse(&bytes[at..]).filter(is_sound);
             at += frame.as_ref().map_or(1, |frame| frame.size_bytes);

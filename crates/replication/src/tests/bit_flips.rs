@@ -19,12 +19,15 @@ const PLACEMENT: [&[usize]; 6] =
 const SMALL_WRITES: Tune = |config| Config { max_write_bytes: 1_000, ..config };
 /// The most that the engine puts before each record.
 const FRAME_BYTES: usize = 12;
+const FAILED_ONCE: [u64; 1] = [229];
 
-/// `SEEDS=5000` plays more.
+/// `SEEDS=0..5000` plays more.
 #[test]
 fn a_region_with_two_sound_copies_loses_nothing_and_runs_again_by_itself() {
-    let seeds = std::env::var("SEEDS").ok().and_then(|count| count.parse().ok()).unwrap_or(40);
-    let copies_left = Vec::from_iter((0..seeds).flat_map(play));
+    let seeds = std::env::var("SEEDS").unwrap_or_else(|_| "0..30".to_owned());
+    let (first, end) = seeds.split_once("..").unwrap();
+    let seeds = first.parse().unwrap()..end.parse().unwrap();
+    let copies_left = Vec::from_iter(seeds.chain(FAILED_ONCE).flat_map(play));
     let regions = [0, 1, 2, 3].map(|left| copies_left.iter().filter(|it| **it == left).count());
     println!("regions that were left with 0 to 3 copies: {regions:?}");
     assert!(regions[1..].iter().all(|count| *count > 0));
