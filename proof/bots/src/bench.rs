@@ -22,7 +22,7 @@ use crate::{
     causes::Evidence,
     clock::{Clock, after},
     conductor::Conductor,
-    crew::Crew,
+    crew::{Crew, Returns},
     faults::{FaultInjector, Injected},
     figures::Observed,
     scraper::Scraper,
@@ -117,7 +117,7 @@ impl Bench {
             crew, map, injector, meter, scraper, usage: usage_log, server_cores, ..
         } = conductor;
         watcher(Progress::at(Stage::Collecting))?;
-        let (mut totals, clock_error_us) = crew.finish()?;
+        let Returns { mut totals, machines, clock_error_us } = crew.finish()?;
         let Injected { faults, mut excuses, splits, hiccups } =
             self.injected(injector, &clock, start)?;
         excuses.extend(attackers_excuse);
@@ -142,12 +142,12 @@ impl Bench {
             traces,
             workers: totals.iter_mut().map(|it| mem::take(&mut it.whereabouts)).collect(),
             hiccups,
-            is_one_machine: cluster.is_some() && self.hiring.listen.is_none(),
+            machines,
         };
         let observed = Observed {
             servers: urls.len(),
             viewers,
-            timed: timed.end - timed.start,
+            timed: timed.clone(),
             usage,
             threads: meter.threads(),
             totals,

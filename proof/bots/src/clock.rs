@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant, SystemTime};
 
 use meridian_world::Moment;
+use rustix::time::{ClockId, clock_gettime};
 
 /// A steady clock, perhaps set to agree with another process's.
 #[derive(Clone, Copy, Debug)]
@@ -39,4 +40,9 @@ impl Clock {
 /// The moment of a script's `t_ms`, if the script began at `start`.
 pub fn after(start: Moment, t_ms: u32) -> Moment {
     start + Duration::from_millis(t_ms.into())
+}
+
+/// All the user and kernel time that this process has used.
+pub fn process_cpu() -> Duration {
+    clock_gettime(ClockId::ProcessCPUTime).try_into().expect("CPU time is never negative")
 }

@@ -16,6 +16,7 @@ use crate::{
     crew::Crew,
     faults::FaultInjector,
     link::{Order, Phase, Pulse},
+    machines::ServerAddress,
     meter::{Meter, Sample},
     scraper::Scraper,
     usage_log::UsageLog,
@@ -135,6 +136,8 @@ impl<'a> Conductor<'a> {
             let done = hired as f64 / wanted as f64;
             (self.watcher)(Progress { done, ..Progress::at(Stage::AwaitingWorkers) })
         })?;
+        let address = |url: &String| ServerAddress::new(url, self.map.as_ref());
+        self.crew.monitor_machines(urls.iter().map(address).collect())?;
         let land = script.world.land;
         let owner = |region: RegionId| {
             let map = self.map.as_ref()?;
@@ -184,6 +187,7 @@ impl<'a> Conductor<'a> {
     /// Returns once the script, which began at `start`, has been played.
     pub fn play(&mut self, start: Moment, timed_ms: Range<u32>) -> Result<()> {
         let timed = after(start, timed_ms.start)..after(start, timed_ms.end);
+        self.crew.count_traffic_during(timed.clone());
         // Early enough that the cluster has settled on its cores before anything is measured.
         let midway = after(start, timed_ms.start / 2);
         self.wait(Stage::WarmingUp, start..midway)?;

@@ -4,7 +4,9 @@ use std::{
     ffi::OsStr,
     fs,
     io::{ErrorKind, Write},
-    net::{SocketAddr, TcpListener},
+    mem,
+    net::{IpAddr, SocketAddr, TcpListener, UdpSocket},
+    ops::Range,
     os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
@@ -20,6 +22,7 @@ use crate::{
     clock::Clock,
     cores::Cores,
     link::{GREETING, Link, Order, Pulse, Role, Share, Totals, Word},
+    machines::{Machine, Monitor, MonitorPlan, ServerAddress},
 };
 
 const PINGS: usize = 32;
@@ -43,6 +46,9 @@ pub struct Hiring {
 struct Member {
     link: Link,
     is_meter: bool,
+    /// The number of its machine.
+    machine: usize,
+    ping_port: u16,
     offset: Offset,
     pulse: Pulse,
     totals: Option<Totals>,
@@ -63,6 +69,18 @@ pub struct Crew {
     words: Receiver<(usize, Word)>,
     children: Vec<Child>,
     history: Option<PathBuf>,
+    /// The conductor's own is the first.
+    machines: Vec<Machine>,
+    monitor: Option<Monitor>,
+}
+
+/// What a crew hands in.
+pub struct Returns {
+    /// Of each worker.
+    pub totals: Vec<Totals>,
+    pub machines: Vec<Machine>,
+    /// By how much any two clocks may have differed.
+    pub clock_error_us: u64,
 }
 
 impl Crew {
@@ -70,7 +88,16 @@ impl Crew {
     pub fn new(clock: Clock, history: Option<&Path>) -> Self {
         let (sender, words) = mpsc::sync_channel(1024);
         let history = history.map(Path::to_owned);
-        Self { clock, members: Vec::new(), sender, words, children: Vec::new(), history }
+        Self {
+            clock,
+            members: Vec::new(),
+            sender,
+            words,
+            children: Vec::new(),
+            history,
+            machines: Vec::new(),
+            monitor: None,
+        }
     }
 
     /// Starts or awaits the workers, calling `on_wait` with how many are there so far.
@@ -120,12 +147,56 @@ impl Crew {
 
     fn greet(&mut self, mut link: Link) -> Result<()> {
         link.give_up_after(SILENCE)?;
-        let Word::Hello { greeting, is_meter } = link.receive()? else {
+        let Word::Hello { greeting, is_meter, ping_port } = link.receive()? else {
             bail!("a worker said no hello")
         };
         ensure!(greeting == GREETING, "a worker is `{greeting}`, and this is `{GREETING}`");
         let (offset, pulse) = (Offset::default(), Pulse::default());
-        self.members.push(Member { link, is_meter, offset, pulse, totals: None });
+        self.members.push(Member {
+            link,
+            is_meter,
+            machine: 0,
+            ping_port,
+            offset,
+            pulse,
+            totals: None,
+        });
+        Ok(())
+    }
+
+    /// Finds out which machines the workers and the `servers` are on, and has each machine's
+    /// network watched: here by this process, and elsewhere by the first worker there.
+    pub fn monitor_machines(&mut self, servers: Vec<ServerAddress>) -> Result<()> {
+        let ends = self.members.iter().map(|it| it.link.addresses()).collect::<Result<Vec<_>>>()?;
+        let is_remote = |[ours, theirs]: &[IpAddr; 2]| ours != theirs && !theirs.is_loopback();
+        let [own_ip, _] = ends.iter().find(|it| is_remote(it)).unwrap_or(&ends[0]);
+        let socket = UdpSocket::bind((*own_ip, 0))?;
+        let mut addresses = vec![socket.local_addr()?];
+        for (member, [_, ip]) in self.members.iter_mut().zip(ends).filter(|it| is_remote(&it.1)) {
+            member.machine = addresses.iter().position(|it| it.ip() == ip).unwrap_or_else(|| {
+                addresses.push((ip, member.ping_port).into());
+                addresses.len() - 1
+            });
+        }
+        for (here, address) in addresses.iter().enumerate() {
+            let plan = MonitorPlan { machines: addresses.clone(), here, servers: servers.clone() };
+            let mut members =
+                Vec::from_iter(self.members.iter_mut().filter(|it| it.machine == here));
+            let servers = if here == 0 {
+                let servers = plan.servers_here();
+                self.monitor = Some(Monitor::start(plan, socket.try_clone()?, self.clock)?);
+                servers
+            } else {
+                members[0].link.send(&Order::Monitor(plan))?;
+                let Word::ServersHere(servers) = members[0].link.receive()? else {
+                    bail!("a worker named no servers")
+                };
+                servers
+            };
+            let workers = members.iter().filter(|member| !member.is_meter).count();
+            let address = address.ip().to_string();
+            self.machines.push(Machine { address, servers, workers, ..Machine::default() });
+        }
         Ok(())
     }
 
@@ -145,6 +216,13 @@ impl Crew {
             thread::spawn(move || listen(number, link, &sender));
         }
         Ok(())
+    }
+
+    /// Has this machine's traffic counted. Other machines know the time from their shares.
+    pub fn count_traffic_during(&self, timed: Range<Moment>) {
+        if let Some(monitor) = &self.monitor {
+            monitor.count_during(timed);
+        }
     }
 
     /// Moves the workers that are this process's children to `cores`.
@@ -174,8 +252,11 @@ impl Crew {
         Ok(Pulse::of_all(self.members.iter().map(|member| &member.pulse)))
     }
 
-    /// Collects the logs and totals, and says by how much any two clocks may have differed.
-    pub fn finish(mut self) -> Result<(Vec<Totals>, u64)> {
+    /// Collects the logs and totals.
+    pub fn finish(mut self) -> Result<Returns> {
+        if let Some(monitor) = self.monitor.take() {
+            self.machines[0].log = monitor.finish()?;
+        }
         self.tell_all(&Order::Finish)?;
         while self.members.iter().any(|member| member.totals.is_none()) {
             let (number, word) = self.words.recv()?;
@@ -188,8 +269,16 @@ impl Crew {
             worst_error_us = worst_error_us.max(error_us);
         }
         self.tell_all(&Order::Finish)?;
-        let totals = self.members.iter_mut().filter_map(|member| member.totals.take());
-        Ok((totals.collect(), 2 * worst_error_us))
+        let (mut totals, mut machines) = (Vec::new(), mem::take(&mut self.machines));
+        for member in &mut self.members {
+            let mut own = member.totals.take().expect("all have finished");
+            own.whereabouts.machine = member.machine;
+            if let Some(log) = own.machine_log.take() {
+                machines[member.machine].log = log;
+            }
+            totals.push(own);
+        }
+        Ok(Returns { totals, machines, clock_error_us: 2 * worst_error_us })
     }
 
     /// All at once, since each takes over a second if its worker is far away.
@@ -208,7 +297,9 @@ impl Crew {
             Word::Finished(totals) => self.members[number].totals = Some(*totals),
             Word::Log { name, bytes } => self.append_log(number, &name, &bytes)?,
             Word::Failed(why) => bail!("worker {number} failed: {why}"),
-            Word::Hello { .. } | Word::Pong(_) => bail!("worker {number} spoke out of turn"),
+            Word::Hello { .. } | Word::ServersHere(_) | Word::Pong(_) => {
+                bail!("worker {number} spoke out of turn")
+            }
         }
         Ok(())
     }

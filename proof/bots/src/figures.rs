@@ -1,16 +1,19 @@
 //! What a run found, for programs and for people.
 
-use std::{collections::BTreeMap, fmt, time::Duration};
+use std::{collections::BTreeMap, fmt, ops::Range};
 
 use hdrhistogram::Histogram;
 use meridian_checker::{Percentiles, Report, Run};
+use meridian_world::Moment;
 use serde::Serialize;
 
 use crate::{
-    Bench, Cause, FaultCosts, LoadSample, MirrorSizes, ServerCores, Tally, Usage, Verdict,
+    Bench, Cause, FaultCosts, LoadSample, MachineFigures, MirrorSizes, ServerCores, Tally, Usage,
+    Verdict,
     attackers::AttackTallies,
     causes::Evidence,
     link::Totals,
+    machines::{QUEUED, Traffic},
     metrics::Summary,
     slowdown,
     thread_meter::{BusyShares, ThreadUsage},
@@ -21,13 +24,15 @@ use crate::{
 const MAX_LATENESS_MS: f64 = 20.0;
 /// Nor if any one worker was behind with its reading for more than this share of the timed part.
 const MAX_SHARE_BEHIND: f64 = 0.01;
+/// Nor if the network of any machine with bots was full for more than this share of it.
+const MAX_SHARE_FULL: f64 = 0.05;
 const PRINTED_MISSES: usize = 8;
 
 /// What was counted outside the history.
 pub(crate) struct Observed {
     pub servers: usize,
     pub viewers: u64,
-    pub timed: Duration,
+    pub timed: Range<Moment>,
     pub totals: Vec<Totals>,
     pub usage: Option<Usage>,
     pub unsettled_changes: u64,
@@ -79,7 +84,12 @@ pub struct Figures {
     pub views_displaced: Option<u64>,
     pub views_opened_while_idle: Option<u64>,
     pub bytes_per_update: f64,
+    pub viewer_bytes_per_s: f64,
     pub viewer_bytes_per_s_max: f64,
+    pub peer_packets_per_s: Option<f64>,
+    pub peer_bytes_per_change: Option<f64>,
+    pub machines: Vec<MachineFigures>,
+    pub bot_cores: f64,
     pub bot_lateness_ms: Percentiles,
     pub bot_unread_ms_max: f64,
     pub bot_share_behind: f64,
@@ -100,6 +110,10 @@ pub struct Figures {
 impl Figures {
     pub(crate) fn new(bench: &Bench, run: &Run, observed: Observed, report: Report) -> Self {
         let Observed { timed, totals, usage, metrics, mut threads, .. } = observed;
+        let machines = observed.evidence.machines.iter();
+        let peer_traffic = Traffic::of_cluster(machines.as_slice(), observed.servers);
+        let machines = Vec::from_iter(machines.map(|machine| machine.figures(&timed)));
+        let timed = timed.end - timed.start;
         let (distances, local) = (bench.distances, bench.target.local());
         let (tally, broken_sessions) = add_up(&totals);
         let per_s = |count: u64| count as f64 / timed.as_secs_f64().max(0.001);
@@ -113,7 +127,9 @@ impl Figures {
         let slowness = |server: &str| Some(local?.slowness(server.parse().ok()?));
         let faults = run.faults.iter();
         Self {
-            valid: bot_lateness_ms.p99 <= MAX_LATENESS_MS && bot_share_behind <= MAX_SHARE_BEHIND,
+            valid: bot_lateness_ms.p99 <= MAX_LATENESS_MS
+                && bot_share_behind <= MAX_SHARE_BEHIND
+                && fullest_of_bots(&machines).is_none(),
             workload: run.world.name.clone(),
             seed: bench.seed,
             servers: observed.servers,
@@ -152,6 +168,14 @@ impl Figures {
             views_displaced: metrics.map(|it| it.views_displaced),
             views_opened_while_idle: observed.idle_metrics.map(|it| it.views_opened),
             bytes_per_update: tally.bytes as f64 / tally.updates.max(1) as f64,
+            viewer_bytes_per_s: per_s(tally.bytes) / observed.viewers.max(1) as f64,
+            // Each packet leaves one server, and reaches another.
+            peer_packets_per_s: peer_traffic
+                .map(|it| per_s(2 * it.packets) / observed.servers as f64),
+            peer_bytes_per_change: peer_traffic
+                .map(|it| it.bytes as f64 / report.timed_changes.max(1) as f64),
+            machines,
+            bot_cores: per_s(totals.iter().map(|it| it.cpu.as_micros() as u64).sum()) / 1e6,
             viewer_bytes_per_s_max: per_s(
                 totals.iter().map(|it| it.busiest_viewer_bytes).max().unwrap_or(0),
             ),
@@ -210,6 +234,19 @@ impl Figures {
                     self.bot_unread_ms_max,
                 )
             }),
+            fullest_of_bots(&self.machines).map(|machine| {
+                format!(
+                    "the run is invalid, since the bots' network was full: on {}, at up to {:.0} \
+                     packets a second, pings waited for over {} ms or were lost during {:.0}% of \
+                     the timed part (limit {}%); spread the bots over more machines, and let UDP \
+                     pass between all of them",
+                    machine.address,
+                    machine.packets_per_s_max,
+                    QUEUED.as_millis(),
+                    machine.full_share * 100.0,
+                    MAX_SHARE_FULL * 100.0,
+                )
+            }),
         ];
         failures.into_iter().flatten().reduce(|first, next| format!("{first}; {next}"))
     }
@@ -221,6 +258,41 @@ impl Figures {
             writeln!(f, "\nThe worst misses. --json and --report have those of every second.")?;
         }
         worst.iter().take(PRINTED_MISSES).try_for_each(|cause| write!(f, "  {cause}"))
+    }
+
+    fn write_network(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if let (Some(packets), Some(bytes)) = (self.peer_packets_per_s, self.peer_bytes_per_change)
+        {
+            writeln!(
+                f,
+                "  peers    {} packets a second for each server; {bytes:.1} bytes a change",
+                short(packets)
+            )?;
+        }
+        let [_, _, ..] = self.machines[..] else { return Ok(()) };
+        let most = |figure: fn(&MachineFigures) -> f64| {
+            self.machines.iter().map(figure).fold(0.0, f64::max)
+        };
+        writeln!(
+            f,
+            "  network  {} machines; the busiest had {} packets a second; round trips up to {:.1} ms at \
+             the median, and {:.1} at p99",
+            self.machines.len(),
+            short(most(|it| it.packets_per_s)),
+            most(|it| it.round_trip_ms.p50),
+            most(|it| it.round_trip_ms.p99),
+        )?;
+        for machine in self.machines.iter().filter(|it| it.full_share > 0.0) {
+            let MachineFigures { address, servers, workers, full_share, .. } = machine;
+            writeln!(
+                f,
+                "  FULL     the network of {address}, with servers {servers:?} and {workers} workers, for \
+                 {:.0}% of the time, at up to {} packets a second",
+                full_share * 100.0,
+                short(machine.packets_per_s_max),
+            )?;
+        }
+        Ok(())
     }
 
     fn write_servers(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -266,6 +338,12 @@ impl Figures {
         }
         Ok(())
     }
+}
+
+/// The machine with bots whose network was full for the longest, if that was too long.
+fn fullest_of_bots(machines: &[MachineFigures]) -> Option<&MachineFigures> {
+    let too_full = machines.iter().filter(|it| it.workers > 0 && it.full_share > MAX_SHARE_FULL);
+    too_full.max_by(|one, other| one.full_share.total_cmp(&other.full_share))
 }
 
 /// All the workers' tallies, and their broken sessions by reason.
@@ -314,17 +392,19 @@ impl fmt::Display for Figures {
         )?;
         writeln!(
             f,
-            "  sent     {} updates a second, of {:.1} bytes; the busiest viewer got {:.1} kB/s",
+            "  sent     {} updates a second, of {:.1} bytes; {:.1} kB/s a viewer, and {:.1} to the busiest",
             short(self.updates_per_s),
             self.bytes_per_update,
+            self.viewer_bytes_per_s / 1000.0,
             self.viewer_bytes_per_s_max / 1000.0,
         )?;
         self.write_servers(f)?;
+        self.write_network(f)?;
         writeln!(
             f,
-            "  bots     {workers} workers, {:.1} ms behind schedule at p99, and at most {:.0} ms behind in \
+            "  bots     {workers} workers on {:.2} cores, {:.1} ms behind schedule at p99, and at most {:.0} ms behind in \
              reading; clocks agree within {:.2} ms",
-            self.bot_lateness_ms.p99, self.bot_unread_ms_max, self.clock_error_ms,
+            self.bot_cores, self.bot_lateness_ms.p99, self.bot_unread_ms_max, self.clock_error_ms,
         )?;
         self.faults.iter().try_for_each(|fault| writeln!(f, "  fault    at {fault}"))?;
         if self.hiccups > 0 {

@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeMap,
     io::{Read, Write},
-    net::TcpStream,
+    net::{IpAddr, TcpStream},
     time::Duration,
 };
 
@@ -13,7 +13,12 @@ use meridian_world::Moment;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
-    Distances, Usage, causes::Whereabouts, passes::Passes, tally::Tally, thread_meter::ThreadUsage,
+    Distances, Usage,
+    causes::Whereabouts,
+    machines::{MachineLog, MonitorPlan},
+    passes::Passes,
+    tally::Tally,
+    thread_meter::ThreadUsage,
     worker::Backlog,
 };
 
@@ -24,6 +29,8 @@ const MAX_MESSAGE_BYTES: u32 = 1 << 30;
 /// From the conductor to a worker, in the order in which they come.
 #[derive(Serialize, Deserialize)]
 pub enum Order {
+    /// Watch your machine's network, and say which of the servers are there.
+    Monitor(MonitorPlan),
     /// Read your clock.
     Ping,
     /// Put your clock forward by this much, and set up this share.
@@ -46,7 +53,10 @@ pub(crate) enum Word {
     Hello {
         greeting: String,
         is_meter: bool,
+        /// Where it will answer other machines' pings, if it is told to watch its network.
+        ping_port: u16,
     },
+    ServersHere(Vec<usize>),
     Pong(Moment),
     Pulse(Pulse),
     /// The next piece of one log, from a worker that has no folder in common with the conductor.
@@ -172,6 +182,10 @@ pub(crate) struct Totals {
     pub broken_sessions: BTreeMap<String, u64>,
     /// How many of those were avatars' sessions.
     pub avatars_lost: u64,
+    /// The user and kernel time of a worker that plays.
+    pub cpu: Duration,
+    /// From one worker on each machine but the conductor's.
+    pub machine_log: Option<MachineLog>,
     /// What a meter measured.
     pub usage: Option<Usage>,
     pub threads: Vec<ThreadUsage>,
@@ -186,6 +200,11 @@ impl Link {
         stream.set_nonblocking(false)?;
         stream.set_nodelay(true)?;
         Ok(Self(stream))
+    }
+
+    /// The addresses of this end and of the other.
+    pub fn addresses(&self) -> Result<[IpAddr; 2]> {
+        Ok([self.0.local_addr()?, self.0.peer_addr()?].map(|it| it.ip().to_canonical()))
     }
 
     /// Makes it an error to hear nothing for this long.

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     attackers,
     faults::proxy,
+    machines,
     thread_meter::{ThreadMeter, ThreadUsage},
 };
 
@@ -55,7 +56,8 @@ impl Sample {
     /// attackers' threads.
     fn of_this_process() -> Option<Self> {
         let threads = Process::myself().ok()?.tasks().ok()?.filter_map(|it| it.ok()?.stat().ok());
-        let others = threads.filter(|it| [proxy::THREAD, attackers::THREAD].contains(&&*it.comm));
+        let others = threads
+            .filter(|it| [proxy::THREAD, attackers::THREAD, machines::THREAD].contains(&&*it.comm));
         let other_ticks = others.map(|thread| thread.utime + thread.stime).sum();
         let whole = Self::of("directory", std::process::id())?;
         Some(Self { cpu_ticks: whole.cpu_ticks.saturating_sub(other_ticks), ..whole })

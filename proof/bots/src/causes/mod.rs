@@ -20,7 +20,10 @@ pub(crate) use self::{
     traces::Traces,
     whereabouts::{HoldUp, Route, Whereabouts},
 };
-use crate::faults::Hiccup;
+use crate::{
+    faults::Hiccup,
+    machines::{Machine, Wait},
+};
 
 /// Of one server's slow steps during a miss, so many are named. A pause stalls three of its threads.
 const SLOWEST: usize = 3;
@@ -42,6 +45,7 @@ pub struct Cause {
     pub network_ms: f64,
     pub stages: Option<Stages>,
     pub machine_stall_ms: f64,
+    pub network_queue_ms: f64,
     pub delays: Vec<String>,
 }
 
@@ -64,8 +68,7 @@ pub(crate) struct Evidence {
     pub traces: Traces,
     pub workers: Vec<Whereabouts>,
     pub hiccups: Vec<Hiccup>,
-    /// Whether the workers ran on the servers' own machine.
-    pub is_one_machine: bool,
+    pub machines: Vec<Machine>,
 }
 
 impl Evidence {
@@ -95,6 +98,9 @@ impl Evidence {
                 longest.map(|it| format!("the {whose}'s bots were held up for {:.0} ms", ms(it))),
             );
         }
+        let workers = Vec::from_iter([writer, viewer].into_iter().flatten().map(|it| it.0));
+        let queue = self.worst_queue(&on_the_way, &workers, &span);
+        delays.extend(queue.map(|(wait, it)| format!("the network of {} {wait}", it.address)));
         Cause {
             promise: miss.promise,
             viewer: miss.viewer,
@@ -109,6 +115,11 @@ impl Evidence {
             network_ms: ms((change.round_trip + miss.viewer_round_trip) / 2),
             stages: followed.map(|(_, stages)| stages),
             machine_stall_ms: stall.map_or(0.0, ms),
+            network_queue_ms: match queue {
+                Some((Wait::For(wait), _)) => ms(wait),
+                Some((Wait::Lost, _)) => ms(span.end - span.start),
+                None => 0.0,
+            },
             delays,
         }
     }
@@ -144,11 +155,24 @@ impl Evidence {
         steps.chain(hiccups.map(stop)).collect()
     }
 
+    /// The worst that a ping fared, on the machine of one of these servers or workers.
+    fn worst_queue(
+        &self,
+        servers: &[usize],
+        workers: &[&Whereabouts],
+        span: &Range<Moment>,
+    ) -> Option<(Wait, &Machine)> {
+        let on_the_way = self.machines.iter().enumerate().filter(|(number, machine)| {
+            machine.has_any_of(servers) || workers.iter().any(|worker| worker.machine == *number)
+        });
+        let waits = on_the_way.filter_map(|(_, it)| Some((it.longest_wait(span)?, it)));
+        waits.max_by_key(|(wait, _)| *wait)
+    }
+
     /// The longest stall that a separate process saw, on the machine of one of these servers.
     fn stall_beside(&self, servers: &[usize], span: &Range<Moment>) -> Option<Duration> {
         let is_beside = |worker: &&Whereabouts| {
-            let is_metered = |&it: &usize| worker.metered_urls.contains(&self.urls[it]);
-            self.is_one_machine || servers.iter().any(is_metered)
+            self.machines.get(worker.machine).is_some_and(|it| it.has_any_of(servers))
         };
         let hold_ups = self.workers.iter().filter(is_beside).flat_map(|it| &it.hold_ups);
         longest(hold_ups.filter(|it| it.is_oversleep), span)

@@ -5,6 +5,7 @@ use meridian_trace::{Commit, Feeding, SlowStep, Step, Task, Thread, Trace};
 use meridian_world::{RegionId, Stamp};
 
 use super::*;
+use crate::machines::{MachineLog, Ping};
 
 const REGION: RegionId = RegionId(3);
 /// The servers' clocks are this far ahead of the run's.
@@ -37,12 +38,20 @@ fn trace(is_owner: bool, stopped: Range<u64>, feed_ms: u64) -> Trace {
 
 /// The change is scheduled at 1,000 ms and seen at 1,400, with 30 ms of network at each end.
 fn explain(traces: Vec<Trace>, answered_ms: u64) -> Cause {
+    explain_on(Vec::new(), traces, answered_ms)
+}
+
+fn explain_on(machines: Vec<Machine>, traces: Vec<Trace>, answered_ms: u64) -> Cause {
     let route =
         |id, url: &str| Route { ids: vec![ObjectId(id)], servers: vec![(at(0), url.into())] };
     let workers =
         vec![Whereabouts { routes: vec![route(7, "a"), route(8, "c")], ..Default::default() }];
-    let mut evidence =
-        Evidence { urls: ["a", "b", "c"].map(String::from).into(), workers, ..Default::default() };
+    let mut evidence = Evidence {
+        urls: ["a", "b", "c"].map(String::from).into(),
+        workers,
+        machines,
+        ..Default::default()
+    };
     (0..).zip(traces).for_each(|(server, it)| evidence.traces.add(server, it, at(1999)..at(2001)));
     evidence.traces = evidence.traces.finish();
     let (id, round_trip) = (ObjectId(7), Duration::from_millis(60));
@@ -102,4 +111,26 @@ fn servers_that_keep_no_trace_are_still_named() {
             .to_string()
             .contains("400 ms: 60 on the network, the rest untraced; answered after 100")
     );
+}
+
+#[test]
+fn a_queue_is_named_only_if_it_was_on_the_way_at_the_time() {
+    let machine = |server: usize, queued_at_ms: u64, queued_ms: u64| {
+        let ping = |(ms, took_ms)| Ping {
+            to: 0,
+            sent: at(ms),
+            took: Some(Duration::from_millis(took_ms)),
+        };
+        let pings = [(0, 1), (queued_at_ms, 1 + queued_ms)].map(ping).into();
+        let log = MachineLog { pings, ..MachineLog::default() };
+        Machine { address: format!("host-{server}"), servers: vec![server], workers: 0, log }
+    };
+    let explain = |owners_ms| {
+        let machines =
+            vec![machine(0, 1500, 300), machine(1, 1100, owners_ms), machine(9, 1100, 300)];
+        explain_on(machines, Vec::new(), 1100)
+    };
+    assert_eq!(explain(180).delays, ["the network of host-1 held a ping for 180 ms"]);
+    assert_eq!(explain(180).network_queue_ms, 180.0);
+    assert!(explain(3).delays.is_empty());
 }

@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 pub(crate) struct Whereabouts {
     pub routes: Vec<Route>,
     pub hold_ups: Vec<HoldUp>,
-    /// For a meter: where clients reach the servers of its machine.
-    pub metered_urls: Vec<String>,
+    /// The number of its machine.
+    pub machine: usize,
 }
 
 /// One session.

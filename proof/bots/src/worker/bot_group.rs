@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{
     causes::{Route, Whereabouts},
-    clock::{Clock, after},
+    clock::{Clock, after, process_cpu},
     link::{Order, Phase, Pulse, Role, Share, Totals},
     tally::Tally,
 };
@@ -58,6 +58,8 @@ pub struct BotGroup<E> {
     backlog: BacklogTimer,
     timed: Tally,
     tally_last_turn: Tally,
+    /// The process's CPU time as the timed part began, and as it ended.
+    timed_cpu: Range<Duration>,
     has_begun_scan: bool,
 }
 
@@ -87,6 +89,7 @@ impl<E: Eyes> BotGroup<E> {
             backlog: BacklogTimer::default(),
             timed: Tally::default(),
             tally_last_turn: Tally::default(),
+            timed_cpu: Range::default(),
             has_begun_scan: false,
             share,
         };
@@ -234,7 +237,12 @@ impl<E: Eyes> BotGroup<E> {
         if self.books.is_timed {
             self.timed += since;
         }
-        self.books.is_timed = self.timed_part().contains(&now);
+        let is_timed = self.timed_part().contains(&now);
+        match (mem::replace(&mut self.books.is_timed, is_timed), is_timed) {
+            (false, true) => self.timed_cpu.start = process_cpu(),
+            (true, false) => self.timed_cpu.end = process_cpu(),
+            _ => {}
+        }
     }
 
     /// Empty until the script has been given its start.
@@ -278,7 +286,7 @@ impl<E: Eyes> Work for BotGroup<E> {
             Order::CutOff(urls) => self.network.cut_off(urls),
             Order::HangUp(urls) => self.network.hang_up(&urls),
             Order::Scan => self.scan(),
-            Order::Ping | Order::Take { .. } | Order::Finish => {}
+            Order::Monitor(_) | Order::Ping | Order::Take { .. } | Order::Finish => {}
         }
     }
 
@@ -329,6 +337,7 @@ impl<E: Eyes> Work for BotGroup<E> {
         Totals {
             whereabouts: Whereabouts { routes, ..Whereabouts::default() },
             tally: self.timed,
+            cpu: self.timed_cpu.end.saturating_sub(self.timed_cpu.start),
             busiest_viewer_bytes: self.bots.iter().map(|bot| bot.timed_bytes).max().unwrap_or(0),
             lateness_us: lateness.map(|it| (it.value_iterated_to(), it.count_at_value())).collect(),
             backlog: self.backlog.finish(),

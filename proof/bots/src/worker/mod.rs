@@ -26,9 +26,10 @@ use meridian_world::Moment;
 pub(crate) use self::backlog::{Backlog, MAX_UNREAD};
 use self::bot_group::BotGroup;
 use crate::{
-    causes::{HoldUp, Whereabouts},
+    causes::HoldUp,
     clock::{Clock, after},
     link::{GREETING, Link, Order, Phase, Pulse, Role, Share, Totals, Word},
+    machines::Monitor,
     meter::{Meter, Sample},
 };
 
@@ -56,14 +57,22 @@ trait Work {
 /// here while the run lasts, and sent afterwards.
 pub fn work(address: &str, history: Option<&Path>, is_meter: bool) -> Result<()> {
     let mut link = connect(address)?;
-    link.send(&Word::Hello { greeting: GREETING.to_owned(), is_meter })?;
-    let mut clock = Clock::start();
+    let ping_socket = UdpSocket::bind((link.addresses()?[0], 0))?;
+    let ping_port = ping_socket.local_addr()?.port();
+    link.send(&Word::Hello { greeting: GREETING.to_owned(), is_meter, ping_port })?;
+    let (mut clock, mut monitor_plan) = (Clock::start(), None);
     loop {
         match link.receive()? {
+            Order::Monitor(plan) => {
+                link.send(&Word::ServersHere(plan.servers_here()))?;
+                monitor_plan = Some(plan);
+            }
             Order::Ping => link.send(&Word::Pong(clock.now()))?,
             Order::Take { offset_us, share } => {
                 clock = clock.shifted(offset_us);
-                let totals = play(*share, clock, history, &mut link);
+                let start = |plan| Monitor::start(plan, ping_socket.try_clone()?, clock);
+                let monitor = monitor_plan.take().map(start).transpose()?;
+                let totals = play(*share, clock, history, &mut link, monitor);
                 let failed = |error| Word::Failed(format!("{error:#}"));
                 link.send(&totals.map_or_else(failed, |it| Word::Finished(Box::new(it))))?;
             }
@@ -84,7 +93,13 @@ fn connect(address: &str) -> Result<Link> {
     Link::new(stream.with_context(|| format!("no `meridian bench --listen` is at {address}"))?)
 }
 
-fn play(share: Share, clock: Clock, history: Option<&Path>, link: &mut Link) -> Result<Totals> {
+fn play(
+    share: Share,
+    clock: Clock,
+    history: Option<&Path>,
+    link: &mut Link,
+    monitor: Option<Monitor>,
+) -> Result<Totals> {
     const OWN_PART: &str = "part";
     let own_folder = history.is_none().then(crate::history_folder).transpose()?;
     let mut recorder = match (&share.part, history, &own_folder) {
@@ -93,11 +108,20 @@ fn play(share: Share, clock: Clock, history: Option<&Path>, link: &mut Link) -> 
         _ => None,
     };
     recorder.iter_mut().for_each(|it| it.describe(share.described.iter().copied()));
-    let totals = match share.role {
-        Role::Meter => run(Metering::new(&share), clock, link),
-        Role::Witnesses => run(BotGroup::<Set>::new(share, clock, recorder.clone())?, clock, link),
-        _ => run(BotGroup::<Skimmer>::new(share, clock, recorder.clone())?, clock, link),
+    let timed_ms = share.script.warmup_ms..share.script.duration_ms;
+    let on_start = |start| {
+        if let Some(monitor) = &monitor {
+            monitor.count_during(after(start, timed_ms.start)..after(start, timed_ms.end));
+        }
+    };
+    let mut totals = match share.role {
+        Role::Meter => run(Metering::new(&share), clock, link, on_start),
+        Role::Witnesses => {
+            run(BotGroup::<Set>::new(share, clock, recorder.clone())?, clock, link, on_start)
+        }
+        _ => run(BotGroup::<Skimmer>::new(share, clock, recorder.clone())?, clock, link, on_start),
     }?;
+    totals.machine_log = monitor.map(Monitor::finish).transpose()?;
     if let Some(recorder) = recorder {
         recorder.finish()?;
         if let Some(folder) = own_folder {
@@ -109,7 +133,12 @@ fn play(share: Share, clock: Clock, history: Option<&Path>, link: &mut Link) -> 
 
 /// It sleeps between turns rather than wait on its sockets. That batches the reads, and spares the
 /// servers the cost of waking it, which across a real network they would not pay.
-fn run(mut work: impl Work, clock: Clock, link: &mut Link) -> Result<Totals> {
+fn run(
+    mut work: impl Work,
+    clock: Clock,
+    link: &mut Link,
+    on_start: impl Fn(Moment),
+) -> Result<Totals> {
     let orders = listen(link.try_clone()?);
     let (mut next_pulse, mut hold_ups) = (Moment(0), Vec::new());
     loop {
@@ -119,7 +148,12 @@ fn run(mut work: impl Work, clock: Clock, link: &mut Link) -> Result<Totals> {
                 totals.whereabouts.hold_ups = hold_ups;
                 return Ok(totals);
             }
-            Ok(order) => work.obey(order),
+            Ok(order) => {
+                if let Order::Start(start) = order {
+                    on_start(start);
+                }
+                work.obey(order);
+            }
             Err(TryRecvError::Empty) => {}
             Err(TryRecvError::Disconnected) => bail!("the conductor has gone"),
         }
@@ -173,19 +207,12 @@ struct Metering {
     timed: Range<Moment>,
     meter: Meter,
     next_sample: Moment,
-    urls: Vec<String>,
 }
 
 impl Metering {
     fn new(share: &Share) -> Self {
         let timed_ms = share.script.warmup_ms..share.script.duration_ms;
-        Self {
-            timed_ms,
-            timed: Range::default(),
-            meter: Meter::default(),
-            next_sample: Moment(0),
-            urls: share.urls.clone(),
-        }
+        Self { timed_ms, timed: Range::default(), meter: Meter::default(), next_sample: Moment(0) }
     }
 }
 
@@ -216,21 +243,8 @@ impl Work for Metering {
     }
 
     fn finish(self) -> Totals {
-        let metered_urls = self.urls.into_iter().filter(|url| is_here(url)).collect();
-        let whereabouts = Whereabouts { metered_urls, ..Whereabouts::default() };
-        Totals {
-            usage: self.meter.usage(),
-            threads: self.meter.threads(),
-            whereabouts,
-            ..Totals::default()
-        }
+        Totals { usage: self.meter.usage(), threads: self.meter.threads(), ..Totals::default() }
     }
-}
-
-/// Whether `url` names this machine. Only its own addresses can be bound.
-fn is_here(url: &str) -> bool {
-    let host = url.split_once("://").and_then(|(_, address)| address.rsplit_once(':'));
-    host.is_some_and(|(host, _)| UdpSocket::bind(format!("{host}:0")).is_ok())
 }
 
 #[cfg(test)]
@@ -239,9 +253,9 @@ mod tests {
 
     #[test]
     fn a_meter_that_was_held_up_for_all_of_the_timed_part_takes_its_samples_afterwards() {
-        let (meter, next_sample, urls) = (Meter::default(), Moment(0), Vec::new());
+        let (meter, next_sample) = (Meter::default(), Moment(0));
         let mut metering =
-            Metering { timed_ms: 0..100, timed: Range::default(), meter, next_sample, urls };
+            Metering { timed_ms: 0..100, timed: Range::default(), meter, next_sample };
         metering.turn(Moment(1)).unwrap();
         assert_eq!(metering.next_sample, Moment(0));
         metering.obey(Order::Start(Moment(2)));

@@ -1,0 +1,172 @@
+//! The network between a run's machines: what it carried, and whether it was full.
+//!
+//! A network's limit can't be read anywhere, but a full one shows: packets wait in its queues, or
+//! are dropped. So each machine pings the conductor's, which is nearly idle, and whatever a ping
+//! takes beyond the quickest one is put down to the machine that sent it.
+
+mod monitor;
+mod peer_traffic;
+mod pinger;
+
+use std::{fmt, ops::Range, time::Duration};
+
+use hdrhistogram::Histogram;
+use meridian_checker::Percentiles;
+use meridian_world::{HashMap, Moment};
+use serde::Serialize;
+
+#[cfg(test)]
+pub(crate) use self::pinger::Ping;
+pub(crate) use self::{
+    monitor::{MachineLog, Monitor, MonitorPlan, ServerAddress, THREAD},
+    peer_traffic::Traffic,
+};
+
+/// A ping that took so much longer than the quickest has been in a queue. On machines that were
+/// measured, half of their limit added up to 8 ms, and all of it 24.
+pub(crate) const QUEUED: Duration = Duration::from_millis(15);
+/// A network is full in a second in which one ping in this many was queued or lost.
+const FULL_AT_ONE_IN: usize = 3;
+
+/// One machine of a run.
+#[derive(Debug, Default)]
+pub(crate) struct Machine {
+    pub address: String,
+    /// The servers on it, by their numbers.
+    pub servers: Vec<usize>,
+    /// How many of its workers play bots.
+    pub workers: usize,
+    pub log: MachineLog,
+}
+
+/// What one machine's network did in the timed part. docs/testing/benchmarking.md defines each key.
+#[derive(Clone, Debug, Serialize)]
+#[allow(missing_docs, reason = "the names are the keys of the JSON, which has its own document")]
+pub struct MachineFigures {
+    pub address: String,
+    pub servers: Vec<usize>,
+    pub workers: usize,
+    pub packets_per_s: f64,
+    pub packets_per_s_max: f64,
+    pub round_trip_ms: Percentiles,
+    pub pings_lost_share: f64,
+    pub full_share: f64,
+}
+
+impl Machine {
+    pub fn has_any_of(&self, servers: &[usize]) -> bool {
+        servers.iter().any(|server| self.servers.contains(server))
+    }
+
+    pub fn figures(&self, timed: &Range<Moment>) -> MachineFigures {
+        let rate = |from: &(Moment, u64), to: &(Moment, u64)| {
+            to.1.saturating_sub(from.1) as f64 / (to.0 - from.0).as_secs_f64().max(0.001)
+        };
+        let counts = &self.log.packets;
+        let pings = Vec::from_iter(self.log.pings.iter().filter(|it| timed.contains(&it.sent)));
+        let mut round_trips_us = Histogram::<u64>::new(2).expect("two digits is a legal precision");
+        for took in pings.iter().filter_map(|ping| ping.took) {
+            // The histogram grows to take any value.
+            _ = round_trips_us.record(took.as_micros() as u64);
+        }
+        let share = |part: usize, whole: usize| part as f64 / whole.max(1) as f64;
+        let waits = Vec::from_iter(self.waits().filter(|(sent, _)| timed.contains(sent)));
+        let second = |sent: Moment| (sent - timed.start).as_secs();
+        let seconds = waits.chunk_by(|one, next| second(one.0) == second(next.0));
+        let is_full = |waits: &&[(Moment, Wait)]| {
+            waits.iter().filter(|(_, wait)| wait.is_long()).count() * FULL_AT_ONE_IN >= waits.len()
+        };
+        MachineFigures {
+            address: self.address.clone(),
+            servers: self.servers.clone(),
+            workers: self.workers,
+            packets_per_s: counts.first().zip(counts.last()).map_or(0.0, |(a, b)| rate(a, b)),
+            packets_per_s_max: counts.windows(2).map(|it| rate(&it[0], &it[1])).fold(0.0, f64::max),
+            round_trip_ms: Percentiles::of(&round_trips_us, 1000.0),
+            pings_lost_share: share(pings.len() - round_trips_us.len() as usize, pings.len()),
+            full_share: share(seconds.clone().filter(is_full).count(), seconds.count()),
+        }
+    }
+
+    /// The worst that this machine's network did to a ping sent during `span`, if that was bad.
+    pub fn longest_wait(&self, span: &Range<Moment>) -> Option<Wait> {
+        let waits = self.waits().filter(|(sent, _)| span.contains(sent));
+        waits.map(|(_, wait)| wait).max().filter(|wait| wait.is_long())
+    }
+
+    /// When each ping that tells of this machine alone was sent, and how it fared. The conductor's
+    /// own machine has none to the conductor's, and is judged by all of its pings.
+    fn waits(&self) -> impl Iterator<Item = (Moment, Wait)> {
+        let pings = &self.log.pings;
+        let mut quickest = HashMap::<usize, Duration>::default();
+        for (to, took) in pings.iter().filter_map(|ping| Some((ping.to, ping.took?))) {
+            quickest.entry(to).and_modify(|least| *least = took.min(*least)).or_insert(took);
+        }
+        let is_conductors = pings.iter().all(|ping| ping.to != 0);
+        pings.iter().filter(move |ping| ping.to == 0 || is_conductors).map(move |ping| {
+            (ping.sent, ping.took.map_or(Wait::Lost, |took| Wait::For(took - quickest[&ping.to])))
+        })
+    }
+}
+
+/// How a ping fared, from best to worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Wait {
+    /// It took this much longer than the quickest.
+    For(Duration),
+    Lost,
+}
+
+impl Wait {
+    fn is_long(self) -> bool {
+        self > Self::For(QUEUED)
+    }
+}
+
+impl fmt::Display for Wait {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::For(wait) => write!(f, "held a ping for {} ms", wait.as_millis()),
+            Self::Lost => write!(f, "lost a ping"),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The figures of ten seconds, in which a ping to machine 0 or 2 that is sent at some
+    /// millisecond takes `took_ms`. The second before them is not timed.
+    fn figures(took_ms: impl Fn(usize, u64) -> Option<u64>) -> MachineFigures {
+        let ping = |number: u64| {
+            let (to, ms) = (number as usize % 2 * 2, number * 25);
+            Ping { to, sent: Moment(ms * 1000), took: took_ms(to, ms).map(Duration::from_millis) }
+        };
+        let packets = [(1, 500), (9, 8500), (11, 20_500)].map(|(s, n)| (Moment(s * 1_000_000), n));
+        let (pings, packets) = ((0..440).map(ping).collect(), packets.into());
+        let log = MachineLog { pings, packets, peer_traffic: None };
+        Machine { log, ..Machine::default() }.figures(&(Moment(1_000_000)..Moment(11_000_000)))
+    }
+
+    #[test]
+    fn a_network_is_full_while_its_pings_wait_or_are_lost() {
+        let queued = figures(|_, ms| Some(if ms < 8000 { 1 } else { 25 }));
+        assert_eq!((queued.full_share, queued.pings_lost_share), (0.3, 0.0));
+        assert_eq!((queued.packets_per_s, queued.packets_per_s_max), (2000.0, 6000.0));
+        let dropping = figures(|_, ms| (ms % 100 < 50).then_some(1));
+        assert_eq!((dropping.full_share, dropping.pings_lost_share), (1.0, 0.5));
+    }
+
+    #[test]
+    fn a_network_that_is_full_for_all_of_the_timed_part_is_not_taken_for_a_long_one() {
+        assert_eq!(figures(|_, ms| Some(if ms < 500 { 1 } else { 25 })).full_share, 1.0);
+    }
+
+    #[test]
+    fn distance_a_short_stall_and_another_machines_queue_are_not_fullness() {
+        assert_eq!(figures(|_, _| Some(80)).full_share, 0.0);
+        assert_eq!(figures(|_, ms| Some(if ms % 1000 < 100 { 90 } else { 1 })).full_share, 0.0);
+        assert_eq!(figures(|to, ms| (to == 0 || ms < 500).then_some(1)).full_share, 0.0);
+    }
+}
