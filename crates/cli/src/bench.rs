@@ -176,6 +176,10 @@ struct Elsewhere {
     /// How many processes play the bots [default: as many as the load needs]
     #[arg(long, value_name = "N")]
     workers: Option<usize>,
+    /// Play each bot on the machine of the server whose land it is mostly on, so that little but the
+    /// servers' own traffic crosses the network. Each such machine needs three workers or more.
+    #[arg(long, requires = "listen")]
+    beside_servers: bool,
     /// How many more measure the joined servers, one on each of their machines.
     #[arg(long, value_name = "N", default_value_t = 0, conflicts_with = "servers")]
     meters: usize,
@@ -190,7 +194,7 @@ pub fn run(args: Args) -> Result<()> {
     let (script, overload_ms) = args.script(seed)?;
     let history = Folder::new(args.record.as_deref(), meridian_bots::history_folder)?;
     let data = Folder::new(args.local.data.as_deref(), folder_on_a_real_disk)?;
-    let Elsewhere { listen, workers, meters, real_round_trip, .. } = args.elsewhere;
+    let Elsewhere { listen, workers, meters, beside_servers, real_round_trip, .. } = args.elsewhere;
     let real_round_trip = Duration::from_millis(real_round_trip.into());
     if let Some(servers) = args.elsewhere.create_on {
         create_world(&args.directory.open()?, &script.world, servers)?;
@@ -200,7 +204,7 @@ pub fn run(args: Args) -> Result<()> {
     let bench = Bench {
         binary: env::current_exe()?,
         target,
-        hiring: Hiring { listen, workers, meters, expects_faults },
+        hiring: Hiring { listen, workers, meters, expects_faults, beside_servers },
         distances: Distances { links: args.links, seed, real_round_trip },
         stays: args.stay,
         gives_up: args.give_up,
@@ -270,6 +274,10 @@ impl Args {
     fn joined_target(&self) -> Result<TargetCluster> {
         let Elsewhere { join, fault_log, token_key, trust, .. } = &self.elsewhere;
         let (mut urls, mut admin_urls, mut map) = (join.clone(), Vec::new(), None);
+        ensure!(
+            urls.is_empty() || !self.elsewhere.beside_servers,
+            "--beside-servers must know who owns each region; give --join no URLs, and name the --directory"
+        );
         if urls.is_empty() {
             let ledger = self.directory.open()?.ledger()?;
             for (id, member) in &map.insert(Box::new(ledger.map())).members {

@@ -12,7 +12,7 @@ pub struct Args {
     /// How many workers to be. Each is a process, and may keep one core busy.
     #[arg(long, value_name = "N", default_value_t = 1, conflicts_with = "meter")]
     workers: u16,
-    /// Play nothing, and measure the servers on this machine.
+    /// Play nothing, and measure the servers on this machine. It prints a line as the timed part begins.
     #[arg(long)]
     meter: bool,
     /// The bench's own history folder, to write in directly.

@@ -1,12 +1,15 @@
 //! Dealing a script's tracks out to workers.
 
-use anyhow::{Result, ensure};
-use meridian_workloads::{Kind, Script, Step, Track};
+use std::{array, collections::BTreeMap, rc::Rc};
+
+use anyhow::{Context, Result, ensure};
+use meridian_workloads::{Key, Kind, Script, Step, Track};
 use meridian_world::{HashMap, HashSet, ObjectId, RegionId};
 
 use crate::{
     Hiring,
     link::{Role, Share},
+    machines::Machine,
 };
 
 // What one worker is given. Each keeps it to well under half a core, so that it stays on time.
@@ -31,7 +34,9 @@ pub struct Assignment<'a> {
     /// Each role, its actors, and how many workers it gets.
     roles: [(Role, Vec<Actor<'a>>, usize); 3],
     /// Each player's own objects, which go wherever its avatar does.
-    belongings: HashMap<ObjectId, Vec<Track>>,
+    belongings: Rc<HashMap<ObjectId, Vec<Track>>>,
+    described: Rc<[ObjectId]>,
+    is_beside_servers: bool,
 }
 
 impl<'a> Assignment<'a> {
@@ -43,6 +48,20 @@ impl<'a> Assignment<'a> {
             actors.partition(|actor| actor.iter().any(|track| track.kind == Kind::Avatar));
         let (witnesses, viewers): (Vec<_>, Vec<_>) =
             avatars.into_iter().partition(|actor| witnesses.contains(&actor[0].id));
+        Ok(Self {
+            script,
+            roles: Self::cast(script, [objects, viewers, witnesses], hiring)?,
+            belongings: script.belongings().into(),
+            described: attached_ids(script).into(),
+            is_beside_servers: false,
+        })
+    }
+
+    fn cast(
+        script: &Script,
+        [objects, viewers, witnesses]: [Vec<Actor<'a>>; 3],
+        hiring: &Hiring,
+    ) -> Result<[(Role, Vec<Actor<'a>>, usize); 3]> {
         let viewers_a_worker = match hiring {
             Hiring { workers: None, expects_faults: true, .. } => VIEWERS_A_WORKER_UNDER_FAULTS,
             _ => VIEWERS_A_WORKER,
@@ -53,12 +72,46 @@ impl<'a> Assignment<'a> {
             witnesses.len() as f64 / WITNESSES_A_WORKER,
         ];
         let counts = count_workers(loads, [viewers.len(), witnesses.len()], hiring.workers)?;
-        let roles = [
+        Ok([
             (Role::Writers, objects, counts[0]),
             (Role::Viewers, viewers, counts[1]),
             (Role::Witnesses, witnesses, counts[2]),
-        ];
-        Ok(Self { script, roles, belongings: script.belongings() })
+        ])
+    }
+
+    /// One assignment for each of the `machines` that has workers, with the bots of its servers.
+    pub fn by_machine(
+        self,
+        machines: &[Machine],
+        near: impl Fn(RegionId) -> usize,
+    ) -> Result<Vec<Self>> {
+        let Self { script, roles, belongings, described, .. } = self;
+        let staffed = Vec::from_iter(machines.iter().filter(|machine| machine.workers > 0));
+        let machine_of = |region| {
+            let server = near(region);
+            let machine = staffed.iter().position(|it| it.servers.contains(&server));
+            machine
+                .with_context(|| format!("no worker runs beside server {server}; start some there"))
+        };
+        let homes = script.world.land.regions().map(machine_of).collect::<Result<Vec<_>>>()?;
+        let mut casts = vec![array::from_fn(|_| Vec::new()); staffed.len()];
+        for (position, (role, actors, _)) in roles.into_iter().enumerate() {
+            for actor in actors {
+                casts[home(script, role, actor, &homes)][position].push(actor);
+            }
+        }
+        let assign = |(machine, actors): (&Machine, _)| {
+            let hiring = Hiring { workers: Some(machine.workers), ..Hiring::default() };
+            let roles = Self::cast(script, actors, &hiring);
+            Ok(Self {
+                script,
+                roles: roles.with_context(|| format!("on {}", machine.address))?,
+                belongings: belongings.clone(),
+                described: described.clone(),
+                is_beside_servers: true,
+            })
+        };
+        staffed.into_iter().zip(casts).map(assign).collect()
     }
 
     pub fn worker_count(&self) -> usize {
@@ -68,13 +121,15 @@ impl<'a> Assignment<'a> {
     /// Every worker's share, writers first.
     ///
     /// An object is driven through the server `near` where it spawns, as a physics host would be
-    /// placed. An avatar knows no such thing: it connects anywhere.
+    /// placed. An avatar knows no such thing, and connects anywhere, unless it must spare the network.
     pub fn shares(self, urls: &[String], near: impl Fn(RegionId) -> usize) -> Vec<Share> {
         let script = self.script;
-        let (mut shares, described) = (Vec::new(), attached_ids(script));
+        let mut shares = Vec::new();
         for (role, mut actors, workers) in self.roles {
-            let entry = |actor: &Actor| match (role, actor[0].keys.first()) {
-                (Role::Writers, Some(key)) => near(script.world.land.region_at(key.place)),
+            let entry = |actor: &Actor| match actor[0].keys.first() {
+                Some(key) if role == Role::Writers || self.is_beside_servers => {
+                    near(script.world.land.region_at(key.place))
+                }
                 _ => actor[0].share(urls.len()),
             };
             let weight = |actor: &Actor| match role {
@@ -98,9 +153,10 @@ impl<'a> Assignment<'a> {
                 lanes: lanes(script, &tracks, &entries),
                 script: Script { tracks, world: script.world.clone(), ..*script },
                 entries,
+                is_beside_servers: self.is_beside_servers,
                 urls: urls.to_vec(),
                 part: None,
-                described: described.clone(),
+                described: self.described.to_vec(),
                 passes: Default::default(),
                 distances: Default::default(),
                 stays: false,
@@ -111,6 +167,27 @@ impl<'a> Assignment<'a> {
         }
         shares
     }
+}
+
+/// The machine that an actor will be connected to for most of the timed part, given each region's.
+///
+/// An object keeps the connection on which it spawned. An avatar's connection follows it about,
+/// and in the city it is away from where it began for twice as long as from this machine.
+fn home(script: &Script, role: Role, actor: Actor, machines: &[usize]) -> usize {
+    let machine = |key: &Key| machines[script.world.land.region_at(key.place).index()];
+    let timed_ms = |t_ms: u32| t_ms.clamp(script.warmup_ms, script.duration_ms);
+    let keys = &actor[0].keys;
+    let followed = if role == Role::Writers { 1 } else { keys.len() };
+    let mut stays_ms = BTreeMap::<usize, u32>::new();
+    for (position, key) in keys.iter().enumerate().take(followed) {
+        let next = keys.get(position + 1);
+        let leg_ms = timed_ms(next.map_or(u32::MAX, |it| it.t_ms)) - timed_ms(key.t_ms);
+        let end = next.filter(|it| matches!(it.step, Step::Glide { .. })).unwrap_or(key);
+        for half in [key, end] {
+            *stays_ms.entry(machine(half)).or_default() += leg_ms / 2;
+        }
+    }
+    stays_ms.into_iter().max_by_key(|&(_, stay_ms)| stay_ms).map_or(0, |(machine, _)| machine)
 }
 
 /// The objects that are ever attached, and their parents.
@@ -216,6 +293,40 @@ mod tests {
         }
         dealt.sort_by_key(|track| track.id);
         assert!(dealt == script.tracks);
+    }
+
+    #[test]
+    fn beside_servers_a_bot_is_played_on_the_machine_of_its_land() {
+        let script = Recipe { scale: 0.05, ..Recipe::new(Workload::City) }.generate().unwrap();
+        let (land, witnesses) = (script.world.land, Witnesses(50).choose(&script, 1));
+        let (urls, near) = (vec![String::new(); 4], |region: RegionId| region.index() / 16);
+        let by_machine = |workers: [usize; 2]| {
+            let machine = |(servers, workers)| Machine { servers, workers, ..Machine::default() };
+            let machines = [(vec![], 0), (vec![2, 3], workers[0]), (vec![0, 1], workers[1])];
+            let whole = Assignment::new(&script, &witnesses, &Hiring::default()).unwrap();
+            whole.by_machine(&machines.map(machine), near).map_err(|error| format!("{error:#}"))
+        };
+        assert!(by_machine([3, 0]).err().unwrap().starts_with("no worker runs beside server 0"));
+        assert!(by_machine([3, 2]).err().unwrap().ends_with("needs at least 3 workers"));
+
+        let shares = by_machine([3, 4]).unwrap().into_iter().flat_map(|it| it.shares(&urls, near));
+        let (mut dealt, mut avatars, mut away) = (0, 0, 0);
+        for (worker, share) in shares.enumerate() {
+            let is_beside = |server: usize| (server >= 2) == (worker < 3);
+            for (track, &entry) in share.script.tracks.iter().zip(&share.entries) {
+                dealt += 1;
+                if track.kind == Kind::Avatar {
+                    avatars += 1;
+                    away += usize::from(!is_beside(near(
+                        land.region_at(track.place_at(40_000).unwrap()),
+                    )));
+                } else {
+                    assert!(is_beside(entry));
+                }
+            }
+        }
+        assert_eq!(dealt, script.tracks.len());
+        assert!(away * 50 < avatars, "{away} of {avatars}");
     }
 
     #[test]

@@ -146,7 +146,13 @@ impl<'a> Conductor<'a> {
         };
         let any = |region: RegionId| region.index() * urls.len() / land.region_count();
         let entries: Vec<_> = land.regions().map(|it| owner(it).unwrap_or(any(it))).collect();
-        let mut shares = assignment.shares(urls, |region| entries[region.index()]);
+        let near = |region: RegionId| entries[region.index()];
+        let assignments = match hiring.beside_servers {
+            true => assignment.by_machine(self.crew.line_up_by_machine(), near)?,
+            false => vec![assignment],
+        };
+        let mut shares =
+            Vec::from_iter(assignments.into_iter().flat_map(|it| it.shares(urls, near)));
         for share in &mut shares {
             share.passes = self.credentials.passes(&share.script)?;
             share.distances = self.distances;

@@ -41,6 +41,8 @@ pub struct Hiring {
     pub meters: usize,
     /// Whether viewers will lose their connections, which makes more work for a moment.
     pub expects_faults: bool,
+    /// Whether each bot is played on the machine of the server whose land it is mostly on.
+    pub beside_servers: bool,
 }
 
 struct Member {
@@ -136,7 +138,12 @@ impl Crew {
     fn spawn(&mut self, binary: &Path, address: SocketAddr, is_meter: bool) -> Result<()> {
         let mut command = Command::new(binary);
         // In a group of its own, Ctrl-C reaches only the conductor, which then tidies up.
-        command.arg("bots").arg(address.to_string()).stdin(Stdio::null()).process_group(0);
+        command
+            .arg("bots")
+            .arg(address.to_string())
+            .stdin(Stdio::null())
+            .stdout(Stdio::null())
+            .process_group(0);
         command.args(is_meter.then_some("--meter"));
         if let Some(history) = &self.history {
             command.arg("--history").arg(history);
@@ -198,6 +205,12 @@ impl Crew {
             self.machines.push(Machine { address, servers, workers, ..Machine::default() });
         }
         Ok(())
+    }
+
+    /// Has [`Self::deal`] serve the workers machine by machine, and returns the machines in order.
+    pub fn line_up_by_machine(&mut self) -> &[Machine] {
+        self.members.sort_by_key(|member| (member.is_meter, member.machine));
+        &self.machines
     }
 
     /// Sets every worker's clock, and has it set up its share.

@@ -56,6 +56,7 @@ pub struct Figures {
     pub servers: usize,
     pub links: String,
     pub real_round_trip_ms: f64,
+    pub beside_servers: bool,
     pub stay: bool,
     pub give_up: bool,
     pub wobble_mm: u16,
@@ -135,6 +136,7 @@ impl Figures {
             servers: observed.servers,
             links: distances.links.to_string(),
             real_round_trip_ms: distances.real_round_trip.as_secs_f64() * 1000.0,
+            beside_servers: bench.hiring.beside_servers,
             stay: bench.stays,
             give_up: bench.gives_up,
             wobble_mm: bench.wobble.mm,
@@ -381,6 +383,13 @@ impl fmt::Display for Figures {
                  need.\n  The servers' threads were slowed too, but each fsync and the network seemed \
                  that many times faster than they are.\n",
                 self.slow_time
+            )?;
+        }
+        if self.beside_servers {
+            writeln!(
+                f,
+                "  THE BOTS RAN BESIDE THEIR SERVERS. Most of the viewers' traffic never left a machine, so \
+                 these figures don't\n  show that the network could carry it. The bots also shared the servers' cores.\n"
             )?;
         }
         writeln!(

@@ -75,8 +75,10 @@ pub struct Share {
     /// Only this worker's tracks.
     pub script: Script,
     pub urls: Vec<String>,
-    /// For each track, which of `urls` drives it. Avatars choose for themselves.
+    /// For each track, which of `urls` drives it.
     pub entries: Vec<usize>,
+    /// Whether avatars log in at their entries too. Otherwise they choose for themselves.
+    pub is_beside_servers: bool,
     /// How many connections to one server drive objects.
     pub lanes: usize,
     /// The name of this worker's part of the history. Without one, nothing is recorded.
@@ -102,6 +104,7 @@ impl Share {
             script,
             urls: self.urls.clone(),
             entries: Vec::new(),
+            is_beside_servers: false,
             lanes: 1,
             part: None,
             described: Vec::new(),

@@ -14,7 +14,8 @@ impl Display for Page<'_> {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let Figures { workload, servers, run, report, .. } = self.0;
         let pace = if self.0.slow_time > 1 { ", in slowed time" } else { "" };
-        let title = escape(&format!("{workload} on {servers} servers{pace}"));
+        let bots = if self.0.beside_servers { ", with the bots beside them" } else { "" };
+        let title = escape(&format!("{workload} on {servers} servers{pace}{bots}"));
         let (class, verdict) = match self.0.failure() {
             Some(failure) => ("failed", escape(&format!("Failed: {failure}."))),
             None => ("passed", "No promise was broken.".to_owned()),

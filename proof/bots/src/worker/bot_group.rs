@@ -171,10 +171,10 @@ impl<E: Eyes> BotGroup<E> {
         if bot == new {
             let avatar = avatar.map(|place| (track.id, place));
             let urls = match (avatar, self.start) {
-                (Some(_), _) => self.random_urls(),
+                (Some(_), _) if !self.share.is_beside_servers => self.random_urls(),
                 // No fault comes during set-up, and a second address might win the race.
-                (None, None) => vec![self.share.urls[entry].clone()],
-                (None, Some(_)) => self.urls_from(entry),
+                (_, None) => vec![self.share.urls[entry].clone()],
+                (_, Some(_)) => self.urls_from(entry),
             };
             self.bots.push(Bot::new(new, urls, avatar, &self.share, self.clock.now()));
         }

@@ -228,6 +228,9 @@ impl Work for Metering {
         let is_behind =
             !self.timed.is_empty() && now >= self.timed.end && self.meter.usage().is_none();
         if (self.timed.contains(&now) || is_behind) && now >= self.next_sample {
+            if self.next_sample == Moment(0) {
+                println!("the timed part has begun");
+            }
             self.next_sample = now + SAMPLE_EVERY;
             let servers = Sample::of_all_servers();
             self.meter.record_threads(now, &servers);
