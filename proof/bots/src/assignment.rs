@@ -177,9 +177,11 @@ fn home(script: &Script, role: Role, actor: Actor, machines: &[usize]) -> usize 
     let machine = |key: &Key| machines[script.world.land.region_at(key.place).index()];
     let timed_ms = |t_ms: u32| t_ms.clamp(script.warmup_ms, script.duration_ms);
     let keys = &actor[0].keys;
-    let followed = if role == Role::Writers { 1 } else { keys.len() };
+    if role == Role::Writers {
+        return keys.first().map_or(0, machine);
+    }
     let mut stays_ms = BTreeMap::<usize, u32>::new();
-    for (position, key) in keys.iter().enumerate().take(followed) {
+    for (position, key) in keys.iter().enumerate() {
         let next = keys.get(position + 1);
         let leg_ms = timed_ms(next.map_or(u32::MAX, |it| it.t_ms)) - timed_ms(key.t_ms);
         let end = next.filter(|it| matches!(it.step, Step::Glide { .. })).unwrap_or(key);

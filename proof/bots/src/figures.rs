@@ -1,31 +1,25 @@
 //! What a run found, for programs and for people.
 
+mod bots;
+mod network;
+
 use std::{collections::BTreeMap, fmt, ops::Range};
 
-use hdrhistogram::Histogram;
-use meridian_checker::{Percentiles, Report, Run};
+use meridian_checker::{Report, Run};
 use meridian_world::Moment;
 use serde::Serialize;
 
+pub use self::{bots::BotFigures, network::NetworkFigures};
 use crate::{
-    Bench, Cause, FaultCosts, LoadSample, MachineFigures, MirrorSizes, ServerCores, Tally, Usage,
-    Verdict,
+    Bench, Cause, FaultCosts, LoadSample, MirrorSizes, ServerCores, Tally, Usage, Verdict,
     attackers::AttackTallies,
     causes::Evidence,
     link::Totals,
-    machines::{QUEUED, Traffic},
     metrics::Summary,
     slowdown,
     thread_meter::{BusyShares, ThreadUsage},
-    worker::MAX_UNREAD,
 };
 
-/// A run says nothing about the servers if over one change in a hundred left later than this.
-const MAX_LATENESS_MS: f64 = 20.0;
-/// Nor if any one worker was behind with its reading for more than this share of the timed part.
-const MAX_SHARE_BEHIND: f64 = 0.01;
-/// Nor if the network of any machine with bots was full for more than this share of it.
-const MAX_SHARE_FULL: f64 = 0.05;
 const PRINTED_MISSES: usize = 8;
 
 /// What was counted outside the history.
@@ -44,6 +38,12 @@ pub(crate) struct Observed {
     pub threads: Vec<ThreadUsage>,
     pub server_cores: ServerCores,
     pub fault_costs: Option<FaultCosts>,
+}
+
+impl Observed {
+    fn timed_s(&self) -> f64 {
+        (self.timed.end - self.timed.start).as_secs_f64().max(0.001)
+    }
 }
 
 /// A run's figures. docs/testing/benchmarking.md defines each; rates are means over the timed part.
@@ -87,13 +87,10 @@ pub struct Figures {
     pub bytes_per_update: f64,
     pub viewer_bytes_per_s: f64,
     pub viewer_bytes_per_s_max: f64,
-    pub peer_packets_per_s: Option<f64>,
-    pub peer_bytes_per_change: Option<f64>,
-    pub machines: Vec<MachineFigures>,
-    pub bot_cores: f64,
-    pub bot_lateness_ms: Percentiles,
-    pub bot_unread_ms_max: f64,
-    pub bot_share_behind: f64,
+    #[serde(flatten)]
+    pub network: NetworkFigures,
+    #[serde(flatten)]
+    pub bots: BotFigures,
     pub clock_error_ms: f64,
     pub broken_sessions: BTreeMap<String, u64>,
     pub avatars_lost: u64,
@@ -110,27 +107,18 @@ pub struct Figures {
 
 impl Figures {
     pub(crate) fn new(bench: &Bench, run: &Run, observed: Observed, report: Report) -> Self {
-        let Observed { timed, totals, usage, metrics, mut threads, .. } = observed;
-        let machines = observed.evidence.machines.iter();
-        let peer_traffic = Traffic::of_cluster(machines.as_slice(), observed.servers);
-        let machines = Vec::from_iter(machines.map(|machine| machine.figures(&timed)));
-        let timed = timed.end - timed.start;
+        let (bots, timed_s) = (BotFigures::new(&observed), observed.timed_s());
+        let network = NetworkFigures::new(&observed, report.timed_changes);
+        let Observed { totals, usage, metrics, mut threads, .. } = observed;
         let (distances, local) = (bench.distances, bench.target.local());
         let (tally, broken_sessions) = add_up(&totals);
-        let per_s = |count: u64| count as f64 / timed.as_secs_f64().max(0.001);
-        let bot_lateness_ms = lateness(&totals);
-        let backlogs = || totals.iter().map(|worker| worker.backlog);
-        let longest_wait = backlogs().map(|it| it.longest_wait).max().unwrap_or_default();
-        let time_behind = backlogs().map(|it| it.time_behind).max().unwrap_or_default();
-        let bot_share_behind = time_behind.as_secs_f64() / timed.as_secs_f64().max(0.001);
+        let per_s = |count: u64| count as f64 / timed_s;
         threads.extend(totals.iter().flat_map(|meter| meter.threads.clone()));
         let busiest_thread = threads.iter().max_by(|one, other| one.cores.total_cmp(&other.cores));
         let slowness = |server: &str| Some(local?.slowness(server.parse().ok()?));
         let faults = run.faults.iter();
         Self {
-            valid: bot_lateness_ms.p99 <= MAX_LATENESS_MS
-                && bot_share_behind <= MAX_SHARE_BEHIND
-                && fullest_of_bots(&machines).is_none(),
+            valid: bots.flaws().chain(network.flaw()).next().is_none(),
             workload: run.world.name.clone(),
             seed: bench.seed,
             servers: observed.servers,
@@ -143,7 +131,7 @@ impl Figures {
             uneven: local.is_some_and(|it| it.is_uneven),
             slow_time: slowdown(),
             workers: totals.len(),
-            timed_s: timed.as_secs_f64(),
+            timed_s,
             viewers: observed.viewers,
             changes_per_s: per_s(report.timed_changes),
             handoffs_per_s: per_s(report.timed_handoffs),
@@ -171,19 +159,11 @@ impl Figures {
             views_opened_while_idle: observed.idle_metrics.map(|it| it.views_opened),
             bytes_per_update: tally.bytes as f64 / tally.updates.max(1) as f64,
             viewer_bytes_per_s: per_s(tally.bytes) / observed.viewers.max(1) as f64,
-            // Each packet leaves one server, and reaches another.
-            peer_packets_per_s: peer_traffic
-                .map(|it| per_s(2 * it.packets) / observed.servers as f64),
-            peer_bytes_per_change: peer_traffic
-                .map(|it| it.bytes as f64 / report.timed_changes.max(1) as f64),
-            machines,
-            bot_cores: per_s(totals.iter().map(|it| it.cpu.as_micros() as u64).sum()) / 1e6,
             viewer_bytes_per_s_max: per_s(
                 totals.iter().map(|it| it.busiest_viewer_bytes).max().unwrap_or(0),
             ),
-            bot_lateness_ms,
-            bot_unread_ms_max: longest_wait.as_secs_f64() * 1000.0,
-            bot_share_behind,
+            network,
+            bots,
             clock_error_ms: run.clock_error_us as f64 / 1000.0,
             broken_sessions,
             avatars_lost: totals.iter().map(|worker| worker.avatars_lost).sum(),
@@ -218,39 +198,10 @@ impl Figures {
             }),
             self.report.overload.complaint(),
             (!self.broken_sessions.is_empty()).then(|| "sessions ended unasked".to_owned()),
-            (self.bot_lateness_ms.p99 > MAX_LATENESS_MS).then(|| {
-                format!(
-                    "the run is invalid, since the bots fell behind their schedule (p99 {:.0} ms, \
-                     limit {MAX_LATENESS_MS}); lighten the load, or add --workers",
-                    self.bot_lateness_ms.p99
-                )
-            }),
-            (self.bot_share_behind > MAX_SHARE_BEHIND).then(|| {
-                format!(
-                    "the run is invalid, since a worker left the servers' messages unread for over \
-                     {} ms during {:.1}% of the timed part (limit {}%), and for up to {:.0} ms; \
-                     lighten the load, or add --workers",
-                    MAX_UNREAD.as_millis(),
-                    self.bot_share_behind * 100.0,
-                    MAX_SHARE_BEHIND * 100.0,
-                    self.bot_unread_ms_max,
-                )
-            }),
-            fullest_of_bots(&self.machines).map(|machine| {
-                format!(
-                    "the run is invalid, since the bots' network was full: on {}, at up to {:.0} \
-                     packets a second, pings waited for over {} ms or were lost during {:.0}% of \
-                     the timed part (limit {}%); spread the bots over more machines, and let UDP \
-                     pass between all of them",
-                    machine.address,
-                    machine.packets_per_s_max,
-                    QUEUED.as_millis(),
-                    machine.full_share * 100.0,
-                    MAX_SHARE_FULL * 100.0,
-                )
-            }),
         ];
-        failures.into_iter().flatten().reduce(|first, next| format!("{first}; {next}"))
+        let flaws = self.bots.flaws().chain(self.network.flaw());
+        let flaws = flaws.map(|flaw| format!("the run is invalid, since {flaw}"));
+        failures.into_iter().flatten().chain(flaws).reduce(|first, next| format!("{first}; {next}"))
     }
 
     fn write_worst_misses(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -260,41 +211,6 @@ impl Figures {
             writeln!(f, "\nThe worst misses. --json and --report have those of every second.")?;
         }
         worst.iter().take(PRINTED_MISSES).try_for_each(|cause| write!(f, "  {cause}"))
-    }
-
-    fn write_network(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        if let (Some(packets), Some(bytes)) = (self.peer_packets_per_s, self.peer_bytes_per_change)
-        {
-            writeln!(
-                f,
-                "  peers    {} packets a second for each server; {bytes:.1} bytes a change",
-                short(packets)
-            )?;
-        }
-        let [_, _, ..] = self.machines[..] else { return Ok(()) };
-        let most = |figure: fn(&MachineFigures) -> f64| {
-            self.machines.iter().map(figure).fold(0.0, f64::max)
-        };
-        writeln!(
-            f,
-            "  network  {} machines; the busiest had {} packets a second; round trips up to {:.1} ms at \
-             the median, and {:.1} at p99",
-            self.machines.len(),
-            short(most(|it| it.packets_per_s)),
-            most(|it| it.round_trip_ms.p50),
-            most(|it| it.round_trip_ms.p99),
-        )?;
-        for machine in self.machines.iter().filter(|it| it.full_share > 0.0) {
-            let MachineFigures { address, servers, workers, full_share, .. } = machine;
-            writeln!(
-                f,
-                "  FULL     the network of {address}, with servers {servers:?} and {workers} workers, for \
-                 {:.0}% of the time, at up to {} packets a second",
-                full_share * 100.0,
-                short(machine.packets_per_s_max),
-            )?;
-        }
-        Ok(())
     }
 
     fn write_servers(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -342,12 +258,6 @@ impl Figures {
     }
 }
 
-/// The machine with bots whose network was full for the longest, if that was too long.
-fn fullest_of_bots(machines: &[MachineFigures]) -> Option<&MachineFigures> {
-    let too_full = machines.iter().filter(|it| it.workers > 0 && it.full_share > MAX_SHARE_FULL);
-    too_full.max_by(|one, other| one.full_share.total_cmp(&other.full_share))
-}
-
 /// All the workers' tallies, and their broken sessions by reason.
 fn add_up(totals: &[Totals]) -> (Tally, BTreeMap<String, u64>) {
     let (mut tally, mut broken_sessions) = (Tally::default(), BTreeMap::new());
@@ -358,15 +268,6 @@ fn add_up(totals: &[Totals]) -> (Tally, BTreeMap<String, u64>) {
         }
     }
     (tally, broken_sessions)
-}
-
-fn lateness(totals: &[Totals]) -> Percentiles {
-    let mut all = Histogram::<u64>::new(2).expect("two digits is a legal precision");
-    for &(lateness_us, count) in totals.iter().flat_map(|worker| &worker.lateness_us) {
-        // The histogram grows to take any value.
-        _ = all.record_n(lateness_us, count);
-    }
-    Percentiles::of(&all, 1000.0)
 }
 
 impl fmt::Display for Figures {
@@ -408,12 +309,15 @@ impl fmt::Display for Figures {
             self.viewer_bytes_per_s_max / 1000.0,
         )?;
         self.write_servers(f)?;
-        self.write_network(f)?;
+        self.network.fmt(f)?;
         writeln!(
             f,
             "  bots     {workers} workers on {:.2} cores, {:.1} ms behind schedule at p99, and at most {:.0} ms behind in \
              reading; clocks agree within {:.2} ms",
-            self.bot_cores, self.bot_lateness_ms.p99, self.bot_unread_ms_max, self.clock_error_ms,
+            self.bots.bot_cores,
+            self.bots.bot_lateness_ms.p99,
+            self.bots.bot_unread_ms_max,
+            self.clock_error_ms,
         )?;
         self.faults.iter().try_for_each(|fault| writeln!(f, "  fault    at {fault}"))?;
         if self.hiccups > 0 {

@@ -40,7 +40,7 @@ pub use crew::Hiring;
 pub use distances::Distances;
 pub use fault_costs::{FaultCosts, Throughput};
 pub use faults::FaultPlan;
-pub use figures::{Figures, short};
+pub use figures::{BotFigures, Figures, NetworkFigures, short};
 pub use link::{Phase, Pulse};
 pub use machines::MachineFigures;
 pub use meter::{Meter, Usage};

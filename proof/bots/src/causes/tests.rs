@@ -125,12 +125,12 @@ fn a_queue_is_named_only_if_it_was_on_the_way_at_the_time() {
         let log = MachineLog { pings, ..MachineLog::default() };
         Machine { address: format!("host-{server}"), servers: vec![server], workers: 0, log }
     };
-    let explain = |owners_ms| {
+    let explain = |viewers_ms| {
         let machines =
-            vec![machine(0, 1500, 300), machine(1, 1100, owners_ms), machine(9, 1100, 300)];
+            vec![machine(0, 1500, 300), machine(2, 1100, viewers_ms), machine(9, 1100, 300)];
         explain_on(machines, Vec::new(), 1100)
     };
-    assert_eq!(explain(180).delays, ["the network of host-1 held a ping for 180 ms"]);
+    assert_eq!(explain(180).delays, ["the network of host-2 held a ping for 180 ms"]);
     assert_eq!(explain(180).network_queue_ms, 180.0);
     assert!(explain(3).delays.is_empty());
 }
