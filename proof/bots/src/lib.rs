@@ -20,6 +20,7 @@ mod link;
 mod machines;
 mod meter;
 mod metrics;
+mod narrow_links;
 mod page;
 mod passes;
 mod preload;
@@ -37,9 +38,9 @@ pub use causes::{Cause, Servers, Stages};
 pub use conductor::{Progress, Stage, Watcher};
 pub use cores::ServerCores;
 pub use crew::Hiring;
-pub use distances::Distances;
+pub use distances::{Distances, LinkProfile, NarrowShare};
 pub use fault_costs::{FaultCosts, Throughput};
-pub use faults::FaultPlan;
+pub use faults::{FaultPlan, proxy::carry_links};
 pub use figures::{BotFigures, Figures, NetworkFigures, short};
 pub use link::{Phase, Pulse};
 pub use machines::MachineFigures;
@@ -52,6 +53,11 @@ pub use tally::Tally;
 pub use target_cluster::{ClusterOptions, TargetCluster};
 pub use witnesses::Witnesses;
 pub use worker::work;
+
+/// One thread that carries bytes between sockets, while the caller's own goes on with its work.
+fn background_runtime() -> std::io::Result<tokio::runtime::Runtime> {
+    tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()
+}
 
 /// A temporary folder for a history. It is in memory where there is room, so that writing it
 /// doesn't compete with the servers' fsyncs.
