@@ -130,7 +130,7 @@ impl Figures {
             wobble_mm: bench.wobble.mm,
             uneven: local.is_some_and(|it| it.is_uneven),
             slow_time: slowdown(),
-            workers: totals.len(),
+            workers: network.machines.iter().map(|machine| machine.workers).sum(),
             timed_s,
             viewers: observed.viewers,
             changes_per_s: per_s(report.timed_changes),

@@ -15,11 +15,10 @@ use meridian_checker::Percentiles;
 use meridian_world::{HashMap, Moment};
 use serde::Serialize;
 
-#[cfg(test)]
-pub(crate) use self::pinger::Ping;
 pub(crate) use self::{
     monitor::{MachineLog, Monitor, MonitorPlan, ServerAddress, THREAD},
     peer_traffic::Traffic,
+    pinger::Ping,
 };
 
 /// A ping that took so much longer than the quickest has been in a queue. On machines that were
@@ -95,17 +94,19 @@ impl Machine {
     }
 
     /// When each ping that tells of this machine alone was sent, and how it fared. The conductor's
-    /// own machine has none to the conductor's, and is judged by all of its pings.
+    /// own machine has no such pings, and is judged by the best of a few in a row, to different machines.
     fn waits(&self) -> impl Iterator<Item = (Moment, Wait)> {
         let pings = &self.log.pings;
         let mut quickest = HashMap::<usize, Duration>::default();
         for (to, took) in pings.iter().filter_map(|ping| Some((ping.to, ping.took?))) {
             quickest.entry(to).and_modify(|least| *least = took.min(*least)).or_insert(took);
         }
+        let wait =
+            move |it: &Ping| it.took.map_or(Wait::Lost, |took| Wait::For(took - quickest[&it.to]));
         let is_conductors = pings.iter().all(|ping| ping.to != 0);
-        pings.iter().filter(move |ping| ping.to == 0 || is_conductors).map(move |ping| {
-            (ping.sent, ping.took.map_or(Wait::Lost, |took| Wait::For(took - quickest[&ping.to])))
-        })
+        let runs = pings.windows(if is_conductors { 3 } else { 1 });
+        let runs = runs.filter(move |run| run[0].to == 0 || is_conductors);
+        runs.filter_map(move |run| Some((run[0].sent, run.iter().map(&wait).min()?)))
     }
 }
 
@@ -161,6 +162,21 @@ mod tests {
     #[test]
     fn a_network_that_is_full_for_all_of_the_timed_part_is_not_taken_for_a_long_one() {
         assert_eq!(figures(|_, ms| Some(if ms < 500 { 1 } else { 25 })).full_share, 1.0);
+    }
+
+    #[test]
+    fn the_conductors_machine_is_full_only_if_its_pings_to_all_others_wait() {
+        let full_share = |is_lost: fn(usize) -> bool| {
+            let ping = |number: u64| {
+                let to = 1 + number as usize % 2;
+                Ping { to, sent: Moment(number * 25_000), took: (!is_lost(to)).then_some(QUEUED) }
+            };
+            let log = MachineLog { pings: (0..40).map(ping).collect(), ..MachineLog::default() };
+            Machine { log, ..Machine::default() }
+                .figures(&(Moment(0)..Moment(1_000_000)))
+                .full_share
+        };
+        assert_eq!([full_share(|to| to == 2), full_share(|_| true)], [0.0, 1.0]);
     }
 
     #[test]
