@@ -21,6 +21,7 @@ mod sdk;
 mod session;
 mod timestamps;
 mod transfer;
+mod unanswered;
 
 pub use config::Config;
 pub use error::{CloseReason, Error};

@@ -8,7 +8,10 @@ use meridian_protocol::{
 };
 use meridian_world::{Change, Land, ObjectId, RegionId};
 
-use crate::timestamps::Timestamps;
+use crate::{
+    timestamps::{Timestamp, Timestamps},
+    unanswered::Unanswered,
+};
 
 /// A Submit is cut at about this size, well under any server's limit on a message.
 const SUBMIT_BYTES: usize = 32 * 1024;
@@ -24,8 +27,7 @@ const QUERY_WINDOW: usize = 64;
 /// Every change, read and scan that has no answer yet.
 #[derive(Debug, Default)]
 pub(crate) struct Outbox {
-    changes: BTreeMap<u64, Change>,
-    last_sequence: u64,
+    changes: Unanswered,
     highest_sent: u64,
     timestamps: Timestamps,
     queries: BTreeMap<u64, Kind>,
@@ -40,7 +42,7 @@ struct Progress {
     window: usize,
     /// Changes up to this one have been on an earlier connection.
     resent_through: u64,
-    named_timestamp: Vec<u8>,
+    named_timestamp: Timestamp,
     last_change_sent: u64,
     changes_in_flight: usize,
     last_query_sent: u64,
@@ -62,8 +64,8 @@ impl Outbox {
 
     /// Takes a server's timestamp, for the changes that have yet to be put on any connection.
     pub fn set_timestamp(&mut self, timestamp: Vec<u8>) {
-        let oldest_unanswered = self.changes.keys().next().copied().unwrap_or(u64::MAX);
-        self.timestamps.push(self.highest_sent + 1, timestamp, oldest_unanswered);
+        let oldest_unanswered = self.changes.oldest_sequence().unwrap_or(u64::MAX);
+        self.timestamps.push(self.highest_sent + 1, &timestamp, oldest_unanswered);
     }
 
     pub fn set_window(&mut self, window: u32) {
@@ -80,9 +82,7 @@ impl Outbox {
     }
 
     pub fn push_change(&mut self, change: Change) -> u64 {
-        self.last_sequence += 1;
-        self.changes.insert(self.last_sequence, change);
-        self.last_sequence
+        self.changes.push(change)
     }
 
     /// Keeps the read or scan that `query` makes from a fresh request number.
@@ -101,7 +101,7 @@ impl Outbox {
     /// Forgets an answered change, and says which object it was for.
     pub fn answer_change(&mut self, sequence: u64) -> Result<ObjectId, Malformed> {
         let was_sent = sequence <= self.progress.last_change_sent;
-        let change = self.changes.remove(&sequence).filter(|_| was_sent);
+        let change = self.changes.remove(sequence).filter(|_| was_sent);
         let change = change.ok_or("an answer names a change that is not waiting for one")?;
         self.progress.changes_in_flight -= 1;
         self.progress.answers_read += 1;
@@ -125,10 +125,9 @@ impl Outbox {
     fn poll_submit(&mut self) -> Option<Kind> {
         let Progress { window, changes_in_flight, last_change_sent, .. } = self.progress;
         let count = window.min(self.changes.len()).saturating_sub(changes_in_flight);
-        let unsent =
-            (count > 0).then(|| self.changes.range(last_change_sent + 1..).next()).flatten();
+        let unsent = (count > 0).then(|| self.changes.from(last_change_sent + 1).next()).flatten();
         let mut submit = match unsent {
-            Some((&first, _)) => self.take_changes(first, count),
+            Some((first, _)) => self.take_changes(first, count),
             None if self.progress.unreported_answers() >= REPORT_EVERY_ANSWERS => {
                 Default::default()
             }
@@ -147,7 +146,8 @@ impl Outbox {
         let end = if resent { next_date.min(progress.resent_through + 1) } else { next_date };
 
         let (mut submit, mut bytes) = (wire::Submit { resent, ..Default::default() }, 0);
-        for (&sequence, change) in self.changes.range(first..end).take(count) {
+        submit.changes.reserve_exact(count.min(SUBMIT_BYTES.div_ceil(CHANGE_BYTES)));
+        for (sequence, change) in self.changes.from(first).take_while(|it| it.0 < end).take(count) {
             submit.changes.push(wire::Change::new(sequence, change));
             progress.last_change_sent = sequence;
             bytes += CHANGE_BYTES + change.edit.carried_bytes();
@@ -155,8 +155,9 @@ impl Outbox {
                 break;
             }
         }
-        if progress.named_timestamp != timestamp {
-            (submit.timestamp, progress.named_timestamp) = (timestamp.into(), timestamp.into());
+        if *progress.named_timestamp != *timestamp {
+            (submit.timestamp, progress.named_timestamp) =
+                (timestamp.into(), Timestamp::from_slice(timestamp));
         }
         progress.changes_in_flight += submit.changes.len();
         self.highest_sent = self.highest_sent.max(progress.last_change_sent);

@@ -1,19 +1,23 @@
 //! The timestamp of each unanswered change: the last one read before it was first sent.
 
-use std::collections::VecDeque;
+use smallvec::SmallVec;
+
+/// A server's signed time. Today's have 18 bytes.
+pub(crate) type Timestamp = SmallVec<[u8; 24]>;
 
 /// Each timestamp, after the first sequence number that it is for. Oldest first.
 #[derive(Debug, Default)]
-pub(crate) struct Timestamps(VecDeque<(u64, Vec<u8>)>);
+pub(crate) struct Timestamps(SmallVec<[(u64, Timestamp); 3]>);
 
 impl Timestamps {
     /// `timestamp` is for the changes from `next_unsent` on. None before `oldest` will be sent again.
-    pub fn push(&mut self, next_unsent: u64, timestamp: Vec<u8>, oldest: u64) {
-        self.0.pop_back_if(|(first, _)| *first == next_unsent);
-        self.0.push_back((next_unsent, timestamp));
-        while self.0.get(1).is_some_and(|(first, _)| *first <= oldest) {
-            self.0.pop_front();
+    pub fn push(&mut self, next_unsent: u64, timestamp: &[u8], oldest: u64) {
+        if self.0.last().is_some_and(|(first, _)| *first == next_unsent) {
+            self.0.pop();
         }
+        self.0.push((next_unsent, Timestamp::from_slice(timestamp)));
+        let outdated = self.0[1..].iter().take_while(|(first, _)| *first <= oldest).count();
+        self.0.drain(..outdated);
     }
 
     /// The timestamp of a change, and the first later sequence number that has another.
