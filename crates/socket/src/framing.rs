@@ -167,9 +167,11 @@ impl Decoder {
 }
 
 pub(crate) fn apply_mask(payload: &mut [u8], mask: [u8; 4]) {
-    for word in payload.chunks_mut(mask.len()) {
-        word.iter_mut().zip(mask).for_each(|(byte, mask)| *byte ^= mask);
+    let (words, rest) = payload.as_chunks_mut();
+    for word in words {
+        *word = (u32::from_ne_bytes(*word) ^ u32::from_ne_bytes(mask)).to_ne_bytes();
     }
+    rest.iter_mut().zip(mask).for_each(|(byte, mask)| *byte ^= mask);
 }
 
 #[cfg(test)]

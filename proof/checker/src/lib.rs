@@ -7,6 +7,7 @@
 
 mod choices;
 mod composition;
+mod digits;
 mod distance;
 mod findings;
 mod fingerprint;

@@ -14,7 +14,7 @@ use meridian_world::{
     Outcome, Pose, RegionId, Tenure, Threshold, Version, ViewSettings,
 };
 
-use crate::{Contact, History, HistoryError, Player, Run, fingerprint, history::Log};
+use crate::{Contact, History, HistoryError, Player, Run, digits, fingerprint, history::Log};
 
 /// Writes one part of a history: the logs of one process, all on one clock. Clones share the part.
 ///
@@ -376,7 +376,9 @@ impl Text {
     }
 
     fn number(&mut self, number: u64) -> &mut Self {
-        self.word(" ").word(itoa::Buffer::new().format(number))
+        self.buffer.push(b' ');
+        digits::append(number, &mut self.buffer);
+        self
     }
 
     fn optional<const N: usize>(&mut self, numbers: Option<[impl Into<u64>; N]>) -> &mut Self {

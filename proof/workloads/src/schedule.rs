@@ -1,8 +1,14 @@
 //! Many tracks' changes, merged in order of time.
 
-use std::{collections::BTreeMap, vec};
+use std::{cmp::Reverse, collections::BinaryHeap, vec};
+
+use meridian_index::prefetch;
+use meridian_world::HashMap;
 
 use crate::{Changes, Script, Timed, Track};
+
+/// A track is fetched from memory this many changes before its turn.
+const LOOK_AHEAD: usize = 6;
 
 /// A script's changes up to its end, in order of time, each with its track's position in
 /// [`Script::tracks`]. The same script always gives the same order.
@@ -10,25 +16,29 @@ use crate::{Changes, Script, Timed, Track};
 pub struct Schedule {
     duration_ms: u32,
     now_ms: u32,
-    now: vec::IntoIter<(usize, Changes)>,
-    /// Tracks by the millisecond of their next change. They are moved from list to list, not
-    /// pointed at, so that playing reads memory in order.
-    later: BTreeMap<u32, Vec<(usize, Changes)>>,
+    /// Those that are played, each with its position in the script. The lists point into this.
+    tracks: Vec<(usize, Changes)>,
+    now: vec::IntoIter<u32>,
+    /// Tracks by the millisecond of their next change.
+    later: HashMap<u32, Vec<u32>>,
+    /// The keys of `later`.
+    later_ms: BinaryHeap<Reverse<u32>>,
 }
 
 impl Schedule {
     /// The changes of those tracks that `plays` picks.
     pub fn new(script: &Script, mut plays: impl FnMut(&Track) -> bool) -> Self {
+        let played = script.tracks.iter().enumerate().filter(|(_, track)| plays(track));
         let mut schedule = Self {
             duration_ms: script.duration_ms,
             now_ms: 0,
+            tracks: played.map(|(position, track)| (position, track.changes())).collect(),
             now: Vec::new().into_iter(),
-            later: BTreeMap::new(),
+            later: HashMap::default(),
+            later_ms: BinaryHeap::new(),
         };
-        for (position, track) in script.tracks.iter().enumerate() {
-            if plays(track) {
-                schedule.file(position, track.changes());
-            }
+        for track in 0..schedule.tracks.len() as u32 {
+            schedule.file(track);
         }
         schedule
     }
@@ -37,7 +47,7 @@ impl Schedule {
     #[inline]
     pub fn next_ms(&self) -> Option<u32> {
         match self.now.len() {
-            0 => self.later.keys().next().copied(),
+            0 => self.later_ms.peek().map(|earliest| earliest.0),
             _ => Some(self.now_ms),
         }
     }
@@ -48,9 +58,14 @@ impl Schedule {
         if self.next_ms()? <= t_ms { self.next() } else { None }
     }
 
-    fn file(&mut self, position: usize, changes: Changes) {
+    fn file(&mut self, track: u32) {
+        let (_, changes) = &self.tracks[track as usize];
         if let Some(t_ms) = changes.next_ms().filter(|&t_ms| t_ms <= self.duration_ms) {
-            self.later.entry(t_ms).or_default().push((position, changes));
+            let list = self.later.entry(t_ms).or_default();
+            if list.is_empty() {
+                self.later_ms.push(Reverse(t_ms));
+            }
+            list.push(track);
         }
     }
 }
@@ -60,12 +75,18 @@ impl Iterator for Schedule {
 
     fn next(&mut self) -> Option<Self::Item> {
         if self.now.len() == 0 {
-            let (t_ms, due) = self.later.pop_first()?;
+            let Reverse(t_ms) = self.later_ms.pop()?;
+            let due = self.later.remove(&t_ms).expect("each time has its list");
+            due.iter().take(LOOK_AHEAD).for_each(|&track| prefetch(&self.tracks[track as usize]));
             (self.now_ms, self.now) = (t_ms, due.into_iter());
         }
-        let (position, mut changes) = self.now.next()?;
-        let timed = changes.next()?;
-        self.file(position, changes);
-        Some((position, timed))
+        if let Some(&coming) = self.now.as_slice().get(LOOK_AHEAD) {
+            prefetch(&self.tracks[coming as usize]);
+        }
+        let track = self.now.next()?;
+        let (position, changes) = &mut self.tracks[track as usize];
+        let next = (*position, changes.next()?);
+        self.file(track);
+        Some(next)
     }
 }
