@@ -8,6 +8,7 @@ tests:
     interval: 15s
     input_series:
       - { series: 'up{job="meridian",instance="a"}', values: 1 0 0 1x40 }
+      - { series: 'meridian_metrics_age_seconds{job="meridian",instance="b"}', values: 0x43 }
       - { series: 'meridian_ready{job="meridian",instance="a"}', values: 1 _ _ 0 1x40 }
       - { series: 'meridian_regions_unheard{job="meridian",instance="b"}', values: 0 3 0x40 }
       - { series: 'meridian_regions_under_replicated{job="meridian",instance="b"}', values: 0 9 9 9 0x40 }
@@ -22,6 +23,7 @@ tests:
     input_series:
       - { series: 'up{job="meridian",instance="a"}', values: 0x40 }
       - { series: 'meridian_metrics_age_seconds{job="meridian",instance="b"}', values: 0+15x40 }
+      - { series: 'meridian_metrics_age_seconds{job="meridian",instance="c"}', values: 0x40 }
       - { series: 'meridian_ready{job="meridian",instance="c"}', values: 0x40 }
       - { series: 'meridian_regions_unheard{job="meridian",instance="c"}', values: 4x40 }
       - { series: 'meridian_regions_under_replicated{job="meridian",instance="c"}', values: 2x40 }
@@ -45,6 +47,25 @@ tests:
           - { labels: '{alertname="HandoffsPilingUp"}', value: 1 }
           - { labels: '{alertname="ChangesRefused"}', value: 1 }
           - { labels: '{alertname="ViewersUnplaced"}', value: 1 }
+
+  - name: one server halts, and three minutes later the other
+    interval: 15s
+    input_series:
+      - { series: 'up{job="meridian",instance="a"}', values: 1x20 }
+      - { series: 'up{job="meridian",instance="b"}', values: 1x20 }
+      - { series: 'meridian_halted{job="meridian",instance="a"}', values: 1x20 }
+      - { series: 'meridian_halted{job="meridian",instance="b"}', values: 0x11 1x8 }
+      - { series: 'meridian_metrics_age_seconds{job="meridian",instance="b"}', values: 0x11 stale }
+    promql_expr_test:
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - { labels: '{alertname="ServerHalted",severity="page"}', value: 1 }
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples:
+          - { labels: '{alertname="ServerHalted",severity="page"}', value: 2 }
+          - { labels: '{alertname="ClusterDown",severity="page"}', value: 1 }
 
   - name: server a is overloaded, and b only busy
     interval: 15s

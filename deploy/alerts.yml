@@ -1,8 +1,16 @@
-# Example alerts. docs/operating/operations.md says what to do about each, under its name.
+# Example alerts. docs/operating/troubleshooting.md says what to do about each, under its name.
 # They expect the servers' admin ports to be scraped as the job `meridian`, one cluster to a job.
 groups:
   - name: promises
     rules:
+      # Only a server that takes part in a world has this series, and the alerts below need one.
+      - alert: ClusterDown
+        expr: count by (job) (up{job="meridian"}) unless count by (job) (meridian_metrics_age_seconds <= 5)
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: Every server is down, stuck, halted or waiting to join
+
       - alert: RegionsUnheard
         expr: meridian_regions_unheard > 0
         for: 30s
@@ -58,9 +66,16 @@ groups:
       - alert: ServerDown
         expr: up{job="meridian"} == 0 or meridian_metrics_age_seconds > 5
         for: 1m
-        labels: { severity: ticket }
+        labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} is down or stuck"
+
+      - alert: ServerHalted
+        expr: meridian_halted == 1
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} has halted; its /ready says why, and what to do"
 
       - alert: ServerNotReady
         expr: meridian_ready == 0
@@ -84,11 +99,11 @@ groups:
           summary: "The cluster has room for only {{ $value }} copies"
 
       - alert: DirectoryUnreachable
-        expr: max by (job) (meridian_directory_reachable) == 0
+        expr: count by (job) (meridian_directory_reachable == 0)
         for: 2m
         labels: { severity: ticket }
         annotations:
-          summary: No server can reach the directory
+          summary: "{{ $value }} servers can't reach the directory, or find it empty"
 
       - alert: FrontBusy
         expr: avg_over_time(meridian_front_busy_percent[5m]) > 70 or rate(meridian_views_step_seconds_sum[5m]) > 0.7

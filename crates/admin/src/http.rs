@@ -16,7 +16,7 @@ use axum::{
     routing::get,
 };
 use meridian_directory::Profile;
-use meridian_placement::{Map, Standing};
+use meridian_placement::{Halt, Map, Standing};
 use meridian_trace::SlowStep;
 use meridian_world::{Moment, ServerId};
 use serde_json::json;
@@ -31,17 +31,24 @@ const STARTING: (StatusCode, &str) = (StatusCode::SERVICE_UNAVAILABLE, "not in a
 
 /// Serves HTTP for as long as the process lives.
 pub struct Admin {
-    latest: watch::Sender<Option<Snapshot>>,
+    latest: watch::Sender<Condition>,
 }
 
 /// What the handlers can see.
 #[derive(Clone)]
 struct Context {
     profile: Arc<Profile>,
-    latest: watch::Receiver<Option<Snapshot>>,
+    latest: watch::Receiver<Condition>,
 }
 
 #[derive(Clone, Debug)]
+pub(crate) enum Condition {
+    Starting,
+    Running(Arc<Snapshot>),
+    Halted(Halt),
+}
+
+#[derive(Debug)]
 pub(crate) struct Snapshot {
     pub taken_at: Instant,
     pub id: ServerId,
@@ -54,7 +61,7 @@ impl Admin {
     /// Starts to answer at `listener`, which it can before the server has joined a world.
     /// It serves `more` routes beside its own.
     pub fn start(listener: TcpListener, profile: Profile, more: Router) -> io::Result<Self> {
-        let (sender, latest) = watch::channel(None);
+        let (sender, latest) = watch::channel(Condition::Starting);
         let routes = Router::new()
             .route("/health", get(health))
             .route("/metrics", get(metrics))
@@ -83,26 +90,32 @@ impl Admin {
         is_directory_reachable: bool,
     ) {
         let taken_at = Instant::now();
-        self.latest.send_replace(Some(Snapshot {
-            taken_at,
-            id,
-            map,
-            vitals,
-            is_directory_reachable,
-        }));
+        let snapshot = Snapshot { taken_at, id, map, vitals, is_directory_reachable };
+        self.latest.send_replace(Condition::Running(snapshot.into()));
+    }
+
+    /// Says from now on that the server has halted, and why.
+    pub fn publish_halt(&self, why: Halt) {
+        self.latest.send_replace(Condition::Halted(why));
     }
 }
 
 impl Context {
     fn show<R: IntoResponse>(&self, show: impl FnOnce(&Snapshot) -> R) -> Response {
-        self.latest.borrow().as_ref().map(show).ok_or(STARTING).into_response()
+        match &*self.latest.borrow() {
+            Condition::Starting => STARTING.into_response(),
+            Condition::Running(latest) => show(latest).into_response(),
+            Condition::Halted(why) => {
+                (StatusCode::SERVICE_UNAVAILABLE, format!("halted: {why}\n")).into_response()
+            }
+        }
     }
 }
 
 /// For a supervisor: it fails only when a restart would help.
 async fn health(State(context): State<Context>) -> impl IntoResponse {
     match &*context.latest.borrow() {
-        Some(latest) if latest.taken_at.elapsed() > FRESH_FOR => STUCK,
+        Condition::Running(latest) if latest.taken_at.elapsed() > FRESH_FOR => STUCK,
         _ => (StatusCode::OK, "alive\n"),
     }
 }

@@ -11,12 +11,15 @@ use prometheus_client::{
     registry::Registry,
 };
 
-use crate::{Vitals, http::Snapshot};
+use crate::{
+    Vitals,
+    http::{Condition, Snapshot},
+};
 
 pub(crate) const MEDIA_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-/// The page that a scrape gets. A server that is in no world yet says only that it isn't ready.
-pub(crate) fn render(latest: Option<Snapshot>) -> String {
+/// The page that a scrape gets. A server that has halted, or is in no world yet, says only that.
+pub(crate) fn render(latest: Condition) -> String {
     let mut registry = Registry::with_prefix("meridian");
     registry.register_collector(Box::new(Metrics(latest)));
     let mut page = String::new();
@@ -25,14 +28,20 @@ pub(crate) fn render(latest: Option<Snapshot>) -> String {
 }
 
 #[derive(Debug)]
-struct Metrics(Option<Snapshot>);
+struct Metrics(Condition);
 
 impl Collector for Metrics {
     fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
         let mut page = Page(encoder);
-        let is_ready = self.0.as_ref().is_some_and(|latest| latest.vitals.health.is_ready);
+        let is_ready = matches!(&self.0, Condition::Running(it) if it.vitals.health.is_ready);
+        let is_halted = matches!(self.0, Condition::Halted(_));
         page.gauge("ready", "1 once it hears every region and votes in its own", is_ready.into())?;
-        let Some(latest) = &self.0 else { return Ok(()) };
+        page.gauge(
+            "halted",
+            "1 while it takes no part, and waits for an operator",
+            is_halted.into(),
+        )?;
+        let Condition::Running(latest) = &self.0 else { return Ok(()) };
         page.cluster(latest)?;
         page.times(&latest.vitals)?;
         page.clients(&latest.vitals)?;
@@ -49,7 +58,7 @@ impl Page<'_> {
         let unreachable = map.members.len().saturating_sub(1 + vitals.host.reachable_servers);
         let age_s = taken_at.elapsed().as_secs() as usize;
         self.gauge("metrics_age_seconds", "Time since its threads last answered", age_s)?;
-        self.gauge("directory_reachable", "1 while the directory answers", (*is_directory_reachable).into())?;
+        self.gauge("directory_reachable", "1 while the directory answers, and holds the ledger", (*is_directory_reachable).into())?;
         self.gauge("map_revision", "The map that it follows", map.revision as usize)?;
         self.gauge("planned_copies", "The fewest copies that the map gives any region", map.copies())?;
         self.gauge("servers_unreachable", "Members that it can't reach by any path", unreachable)?;

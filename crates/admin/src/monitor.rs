@@ -7,7 +7,7 @@ use meridian_node::{FrontCounters, HostCounters, ViewsCounters};
 use meridian_placement::{Map, Standing};
 use meridian_replication::{Counters, Role, Status};
 use meridian_server::{Rounds, Server, Tracer};
-use meridian_world::{HashMap, HashSet, RegionId, ServerId, Stamp};
+use meridian_world::{HashMap, HashSet, RegionId, ServerId};
 
 use crate::recovery;
 
@@ -32,10 +32,6 @@ pub struct Vitals {
     pub health: Health,
     /// The rest of that. It names objects, so it stays off the paths that ask for no token.
     pub affected: Vec<Affected>,
-    /// When it began, by the cluster's clocks.
-    pub time_of_day: Stamp,
-    /// The regions whose owners feed this server.
-    pub regions_heard: HashSet<RegionId>,
     /// Whether it has been ready, and open ever since, leaving aside regions that have stopped.
     /// What makes a working server unready, a new map or a region with no owner, does so to all, and
     /// a load balancer must not drop them all.
@@ -79,8 +75,7 @@ impl Monitor {
         let (replicas, work, counts, (conditions, kept, affected)) =
             server.probe().with_host(|host| {
                 let in_flight = host.owned_regions().map(|region| region.departed().count()).sum();
-                let counts =
-                    (host.counters(), host.replicas().counters(), in_flight, host.time_of_day());
+                let counts = (host.counters(), host.replicas().counters(), in_flight);
                 let work = HashMap::from_iter(host.work_by_region());
                 let conditions = HashMap::from_iter(host.owned_regions().map(|region| {
                     let is_reconciling = region.awaited_regions().next().is_some();
@@ -90,7 +85,7 @@ impl Monitor {
                 let recovered = (conditions, recovery::kept_copies(host), recovery::affected(host));
                 (Vec::from_iter(host.replicas().status()), work, counts, recovered)
             })?;
-        let (host, replication, handoffs_in_flight, time_of_day) = counts;
+        let (host, replication, handoffs_in_flight) = counts;
         let (front, regions_heard, is_open, is_settled) = server.probe().with_front(|front| {
             let heard = HashSet::from_iter(front.owners().map(|(region, _)| region));
             (front.counters(), heard, front.is_open(), front.is_ready())
@@ -103,11 +98,13 @@ impl Monitor {
         let is_placed_here = |region| map.servers_of(region).contains(&self.me);
         let votes =
             replicas.iter().filter(|it| it.role != Role::Learner && is_placed_here(it.region));
-        let placed = map.world.land.regions().filter(|&region| is_placed_here(region));
+        let placed = || map.world.land.regions().filter(|&region| is_placed_here(region));
+        let held = HashSet::from_iter(replicas.iter().filter(|it| it.last > 0).map(|it| it.region));
         let regions_unheard = map.world.land.region_count() - regions_heard.len();
         let is_serving = map.members[&self.me].standing == Standing::Serving;
-        let is_ready =
-            regions_unheard == 0 && votes.count() == placed.count() && (is_settled || !is_serving);
+        let is_ready = regions_unheard == 0
+            && votes.count() == placed().count()
+            && (is_settled || !is_serving);
         // After a power cut some regions may wait for an operator, and the rest must be served.
         let is_excused = |it: &Status| it.leader.is_none() && stopped.contains(&it.region);
         let mut own = replicas.iter().filter(|it| is_placed_here(it.region));
@@ -122,7 +119,8 @@ impl Monitor {
             clients: front.sessions.connections,
             clock_error_s: host.clock_error_s,
             viewers: views.views.views,
-            copies: replicas.iter().filter(|replica| replica.last > 0).count(),
+            copies: held.len(),
+            lacking: placed().filter(|region| !held.contains(region)).collect(),
             owned,
             stopped: replicas.iter().filter_map(recovery::stopped).collect(),
             kept,
@@ -132,8 +130,6 @@ impl Monitor {
         Some(Vitals {
             health,
             affected,
-            time_of_day,
-            regions_heard,
             takes_clients: self.takes_clients,
             front,
             views,

@@ -29,8 +29,6 @@ pub(crate) fn stopped(replica: &Status) -> Option<Stopped> {
         unheard: replica.unheard[..].into(),
         risk,
         last_recovery: replica.last_recovery,
-        run: replica.run,
-        could_restart_with: replica.could_restart_with.as_deref().map(Into::into),
     })
 }
 

@@ -35,9 +35,7 @@ impl Connection {
     pub fn run<T>(&self, work: impl AsyncFnOnce(Client) -> anyhow::Result<T>) -> anyhow::Result<T> {
         let mut config = Config::new(&self.server);
         if self.server.is_empty() {
-            let listings = self.directory.open()?.ledger()?.listings;
-            config.servers =
-                listings.into_values().map(|listing| listing.profile.client_url).collect();
+            config.servers = self.directory.open()?.client_urls()?;
         }
         let read = |path: &PathBuf| {
             std::fs::read_to_string(path).with_context(|| format!("can't read {}", path.display()))

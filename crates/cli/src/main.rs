@@ -17,6 +17,7 @@ mod keys;
 mod object;
 mod progress;
 mod recover;
+mod restore_directory;
 mod salvage;
 mod script;
 mod security;
@@ -72,6 +73,8 @@ enum Command {
     Token(token::Args),
     /// Create a world on the servers that are waiting for one.
     Create(create::Args),
+    /// Fill a directory that has lost the world, or a drill's, from the servers that report to it.
+    RestoreDirectory(restore_directory::Args),
     /// Show the servers, their work, and whatever is wrong.
     Status(status::Args),
     /// Move all that some servers have to the others.
@@ -107,6 +110,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Keys(args) => keys::run(args),
         Command::Token(args) => token::run(args),
         Command::Create(args) => create::run(args),
+        Command::RestoreDirectory(args) => restore_directory::run(args),
         Command::Status(args) => status::run(args),
         Command::Drain(args) => drain::run(args),
         Command::Check(args) => check::run(args),

@@ -38,9 +38,6 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let console = args.console.open()?;
     let status = console.status()?;
-    if let Some(dispute) = &status.dispute {
-        bail!("{dispute}");
-    }
     if args.drop_old_copies {
         return drop_old_copies(&console, &status);
     }

@@ -2,7 +2,9 @@
 
 use std::{
     net::{IpAddr, SocketAddr, TcpListener},
+    os::unix::process::CommandExt,
     path::{Path, PathBuf},
+    process::Command,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -10,14 +12,14 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use meridian_admin::{Admin, Door, Monitor, cluster_routes};
 use meridian_directory::{
-    Error, Health, KeptCopy, Membership, ORDERS_LAPSE_AFTER, Permit, Profile, SavedHistory,
-    lock_folder, world_of_folder,
+    Error, Health, KeptCopy, Membership, ORDERS_LAPSE_AFTER, Permit, Profile, lock_folder,
+    world_of_folder,
 };
 use meridian_inspector::Inspector;
-use meridian_placement::{History, Map, Standing};
+use meridian_placement::{Halt, Map, Standing};
 use meridian_replication::Disk;
-use meridian_server::{Config, HistoryKeeper, Server, exit_on_failed_fsync};
-use meridian_world::{RegionId, ServerId};
+use meridian_server::{Config, Server, exit_on_failed_fsync};
+use meridian_world::ServerId;
 use rustix::process::{Signal, set_parent_process_death_signal};
 use ureq::http::Uri;
 
@@ -110,13 +112,13 @@ pub fn run(args: Args) -> Result<()> {
     let for_operators = inspector.routes(&door).merge(cluster_routes(directory.clone(), &door));
     let admin = Admin::start(admin, profile.clone(), for_operators)?;
 
-    let incarnation = rand::random();
+    let (incarnation, peer_address) = (rand::random(), profile.peer_address.clone());
     let membership = Membership::join(directory, &args.data, profile, incarnation)?;
     let (id, map) = match wait_for_map(&membership) {
-        Err(why) if why.is_halt() => {
+        Err(Error::Halted(_)) => {
             // Or clients and peers would wait for an answer, rather than try another server.
             drop((peers, clients));
-            return stand_by(&why, &StopRequest::listen()?);
+            return stand_by(&membership, &admin, &StopRequest::listen()?);
         }
         first => first?,
     };
@@ -130,7 +132,7 @@ pub fn run(args: Args) -> Result<()> {
     config.allowed_origins.clone_from(&args.security.allow_origin);
     config.settings.token_keys = token_keys;
     config.settings.caps = args.security.caps();
-    config.history_keeper = Arc::new(Keeper(membership.saved_history()));
+    config.peer_address = Some(peer_address);
     let server = Server::start(config, map.clone())?;
     inspector.attach(id, map.world.clone(), server.probe().clone());
     door.open(&map.world.name);
@@ -179,33 +181,23 @@ fn wait_for_map(membership: &Membership) -> Result<(ServerId, Arc<Map>), Error> 
     }
 }
 
-/// A halted server stays up, so that `meridian status` can say what is wrong with it.
-fn stand_by(why: &Error, stop: &StopRequest) -> Result<()> {
-    tracing::error!("{why}");
-    while !stop.is_made() {
+/// A halted server stays up, so that the status and the metrics can say what is wrong with it. Once
+/// the directory would let it in, it starts afresh in the same process, which needs no supervisor.
+fn stand_by(membership: &Membership, admin: &Admin, stop: &StopRequest) -> Result<()> {
+    let mut told = None;
+    while let Some(why) = membership.halted() {
+        if told.as_ref() != Some(&why) {
+            tracing::error!("{}", Error::Halted(why.clone()));
+            admin.publish_halt(told.insert(why).clone());
+        }
         std::thread::sleep(PULSE);
+        if stop.is_made() {
+            return Ok(());
+        }
     }
-    Ok(())
-}
-
-struct Keeper(SavedHistory);
-
-impl HistoryKeeper for Keeper {
-    fn record(&self, history: &History) -> Result<()> {
-        Ok(self.0.record(history)?)
-    }
-
-    fn hear(&self, history: &History) -> Result<()> {
-        Ok(self.0.hear(history)?)
-    }
-
-    fn disproves(&self, history: &History) -> bool {
-        self.0.disproves(history)
-    }
-
-    fn halt_for_fork(&self, region: RegionId, server: ServerId) -> anyhow::Error {
-        self.0.halt_for_fork(region, server).into()
-    }
+    tracing::info!("the directory accepts this data folder; starting again");
+    let problem = Command::new(std::env::current_exe()?).args(std::env::args_os().skip(1)).exec();
+    Err(problem).context("this server can't restart itself; start it again")
 }
 
 struct Running {
@@ -221,15 +213,14 @@ struct Running {
 impl Running {
     fn serve(mut self) -> Result<()> {
         let stop = StopRequest::listen()?;
-        match self.work_until(&stop) {
-            Ok(()) => self.server.stop(),
-            Err(why) if why.is_halt() => {
-                // The same reason may have stopped it already.
-                _ = self.server.stop();
-                stand_by(&why, &stop)
-            }
-            Err(refusal) => Err(refusal.into()),
+        let outcome = self.work_until(&stop);
+        match (outcome, self.server.stop()) {
+            (Err(Error::Halted(_)), _) => {}
+            (Err(refusal), _) => return Err(refusal.into()),
+            (Ok(()), Err(failure)) => self.membership.halt(failure.downcast::<Halt>()?),
+            (Ok(()), Ok(())) => return Ok(()),
         }
+        stand_by(&self.membership, &self.admin, &stop)
     }
 
     fn work_until(&mut self, stop: &StopRequest) -> Result<(), Error> {
@@ -253,7 +244,6 @@ impl Running {
         let Some(vitals) = self.monitor.examine(&self.server, &self.map) else { return Ok(None) };
         let health = vitals.health.clone();
         self.membership.set_health(Health { affected: vitals.affected.clone(), ..health.clone() });
-        self.membership.note_heard(vitals.time_of_day, &vitals.regions_heard);
         let has_directory = self.membership.is_directory_reachable();
         self.admin.publish(self.id, self.map.clone(), vitals, has_directory);
         self.inspector.publish(self.membership.listings(), health.clone());

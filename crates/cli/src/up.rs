@@ -1,12 +1,12 @@
 //! `meridian up`: a cluster on this machine, until Ctrl-C.
 
-use std::{path::PathBuf, thread, time::Duration};
+use std::{net::SocketAddr, path::PathBuf, thread, time::Duration};
 
 use anyhow::{Context, ensure};
 use meridian_access::{Grant, Role};
 use meridian_directory::{Ledger, Phase};
 use meridian_launcher::{
-    ClusterPlan, DirectoryPlan, Keys, LocalCluster, LocalDirectory, ServerPlan,
+    ClusterPlan, DirectoryPlan, Keys, LocalCluster, LocalDirectory, Port, ServerPlan,
 };
 use meridian_world::World;
 
@@ -105,6 +105,21 @@ pub fn use_ports(plan: &mut ClusterPlan, first: u16) {
     }
 }
 
+/// A server at a new address must first wait, in case it is a copy of one that runs. So each gets
+/// its last port, unless any of those is taken.
+fn reuse_peer_ports(plan: &mut ClusterPlan, stored: &Ledger) {
+    let last_port = |server: &ServerPlan| {
+        let id = stored.id_of(&ServerPlan::name_of(server.number?.into()))?;
+        let address: SocketAddr = stored.listings[&id].profile.peer_address.parse().ok()?;
+        Port::is_free(address).then_some(address.port())
+    };
+    if let Some(ports) = plan.servers.iter().map(last_port).collect::<Option<Vec<_>>>() {
+        for (server, port) in plan.servers.iter_mut().zip(ports) {
+            server.peer_port = Some(port);
+        }
+    }
+}
+
 impl Args {
     fn plan(&self) -> anyhow::Result<ClusterPlan> {
         let config = self.config.as_deref().map(config::read).transpose()?;
@@ -117,6 +132,9 @@ impl Args {
         let server = |number| ServerPlan { number: Some(number), ..ServerPlan::default() };
         plan.servers = self.numbers(stored.as_ref()).into_iter().map(server).collect();
         use_ports(&mut plan, self.port);
+        if let Some(stored) = &stored {
+            reuse_peer_ports(&mut plan, stored);
+        }
         plan.is_secure = self.tls;
         plan.servers.iter_mut().for_each(|server| server.args.clone_from(&self.serve));
         Ok(plan)

@@ -1,6 +1,6 @@
 //! A server's own copy of the ledger, in its data folder.
 //!
-//! With it a server can start while the directory is down, and can give a directory back what it has lost.
+//! With it a server can start while the directory is down, and an operator can restore a lost directory.
 
 use std::path::Path;
 
@@ -51,7 +51,7 @@ impl Cache {
         folder::save(&data.join(FILE), self)
     }
 
-    pub fn tenure(&self) -> Tenure {
-        self.ledger.tenures[&self.id]
+    pub fn tenure(&self) -> &Tenure {
+        &self.ledger.tenures[&self.id]
     }
 }

@@ -15,7 +15,7 @@ use meridian_placement::Servers;
 use meridian_world::{Moment, ServerId};
 pub(crate) use restarts::Restarts;
 
-use crate::{Ledger, Phase, Report, store::Revision};
+use crate::{Ledger, Listing, Phase, Report, store::Revision};
 
 /// A server that has reported this lately is alive.
 const ALIVE_WITHIN: Duration = Duration::from_secs(4);
@@ -31,11 +31,6 @@ pub(crate) struct Coordinator {
     pulses: BTreeMap<String, Pulse>,
     inherited: Silences,
     restarts: Restarts,
-    /// The servers that were alive at the last review.
-    alive: BTreeSet<String>,
-    all_regions_run: bool,
-    /// The servers that haven't reported since the directory lost its ledger.
-    unheard: BTreeSet<ServerId>,
     balance: Balance,
 }
 
@@ -76,20 +71,6 @@ impl Coordinator {
         self.restarts.clone()
     }
 
-    pub fn set_unheard(&mut self, unheard: BTreeSet<ServerId>) {
-        self.unheard = unheard;
-    }
-
-    /// Whether the last review found an owner for every region.
-    pub fn has_seen_all_regions_run(&self) -> bool {
-        self.all_regions_run
-    }
-
-    /// Whether the last review found server `id` alive, or forgotten.
-    pub fn has_just_heard(&self, ledger: &Ledger, id: ServerId) -> bool {
-        ledger.listings.get(&id).is_none_or(|listing| self.alive.contains(&listing.profile.name))
-    }
-
     /// What a successor should know.
     pub fn silences(&self) -> Silences {
         let Some(now) = self.reviewed_at else { return self.inherited.clone() };
@@ -105,23 +86,16 @@ impl Coordinator {
         ledger: &Ledger,
         reports: &[(Report, Revision)],
     ) -> Option<Ledger> {
-        // A server whose history has just been overruled has yet to find that out.
-        let is_sign_of_life = |report: &Report| {
-            report.halted.is_none()
-                && ledger.believes(report)
-                && ledger.history.includes(report.history)
-        };
+        let is_sign_of_life = |report: &Report| report.halted.is_none() && ledger.believes(report);
         let reports = &Vec::from_iter(reports.iter().filter(|(report, _)| is_sign_of_life(report)));
         let elapsed = self.reviewed_at.map(|last| now - last).filter(|it| *it < ALIVE_WITHIN);
         self.take_pulses(now, ledger, reports);
         let survey = self.survey(now, ledger, reports);
-        self.alive = survey.alive.keys().map(|&name| name.to_owned()).collect();
-        self.all_regions_run = survey.all_regions_run();
         self.restarts.review(elapsed.unwrap_or_default(), ledger, &survey.alive);
         self.balance.measure(ledger, survey.alive.values().flat_map(|report| &report.health.owned));
 
         let mut next = ledger.clone();
-        self.admit(&mut next, &survey);
+        Self::admit(&mut next, &survey);
         self.advance_phases(now, &mut next, &survey);
         if next.is_plan_outdated() {
             next.replan(&self.balance.loads());
@@ -195,9 +169,13 @@ impl Coordinator {
     }
 
     /// Takes in what listed servers say of themselves, and lists the others.
-    fn admit(&self, ledger: &mut Ledger, survey: &Survey) {
+    fn admit(ledger: &mut Ledger, survey: &Survey) {
+        if let Some(moved) = survey.moved_without_majority(ledger) {
+            ledger.part_from_original(moved.incarnation);
+        }
         let mut unlisted = Vec::new();
         for (name, report) in &survey.alive {
+            ledger.skip_to(report.seen);
             let Some(id) = ledger.id_of(name) else {
                 unlisted.push(report);
                 continue;
@@ -208,21 +186,23 @@ impl Coordinator {
                 ledger.history.add_lineage(owned.region, owned.last_recovery);
             }
             ledger.given_up.remove(&id);
+            ledger.unheard.remove(&id);
         }
-        // Those that have an id go first, so that no newcomer is given it.
-        unlisted.sort_by_key(|report| report.belongs_to.is_none());
         // Where every region runs, the servers that are silent can't have had a cluster of their own.
-        let is_current = self.all_regions_run
-            || (ledger.is_vouched_for(|name| survey.alive.contains_key(name))
-                && self.unheard.is_subset(&ledger.given_up));
-        for report in unlisted.into_iter().filter(|it| is_current || it.belongs_to.is_some()) {
-            ledger.admit(report, Phase::Joining);
-        }
-        if survey.voters.iter().any(Option::is_some) {
-            ledger.history.note_running();
-        }
-        if self.all_regions_run {
+        if survey.all_regions_run() {
             ledger.history.note_all_lineages();
+            ledger.unheard.clear();
+        }
+        let is_current = survey.all_regions_run()
+            || (ledger.is_vouched_for(|name| survey.alive.contains_key(name))
+                && ledger.unheard.is_subset(&ledger.given_up));
+        for report in unlisted {
+            match report.belongs_to {
+                // The directory has lost its listing, and it may hold any region's best copy.
+                Some(_) => _ = ledger.admit(report, Phase::Serving),
+                None if is_current => _ = ledger.admit(report, Phase::Joining),
+                None => {}
+            }
         }
     }
 
@@ -282,6 +262,20 @@ fn is_overdue(report: &Report) -> bool {
 impl Survey<'_> {
     fn all_regions_run(&self) -> bool {
         self.voters.iter().all(Option::is_some)
+    }
+
+    /// A server at a new address, unless most are still at theirs. The whole cluster has then moved,
+    /// or this is a copy of its directory, and the original may still run.
+    fn moved_without_majority(&self, ledger: &Ledger) -> Option<&Report> {
+        let (mut moved, mut stayed) = (None, BTreeSet::new());
+        for Listing { profile, .. } in ledger.listings.values() {
+            match self.alive.get(profile.name.as_str()) {
+                Some(it) if it.profile.peer_address != profile.peer_address => moved = Some(*it),
+                Some(_) => _ = stayed.insert(profile.name.as_str()),
+                None => {}
+            }
+        }
+        moved.filter(|_| !ledger.is_vouched_for(|name| stayed.contains(name)))
     }
 
     /// Whether every region's copies are where the plan wants them, on servers that run.

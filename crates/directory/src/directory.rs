@@ -1,26 +1,26 @@
 //! The directory's keys, and what operators do with them.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     sync::Arc,
     thread,
     time::{Duration, Instant},
 };
 
-use meridian_world::{ServerId, World};
+use meridian_world::World;
 
 use crate::{
     Error, EtcdTls, Ledger, Report, document,
     election::Notice,
+    status::WAIT,
     store::{Commit, Entry, Etcd, Remote, Revision, Store},
 };
 
 pub(crate) const LEDGER: &str = "ledger";
 pub(crate) const COORDINATOR: &str = "coordinator";
 const REPORTS: &str = "reports/";
-const UNHEARD: &str = "unheard";
 
-const POLL: Duration = Duration::from_millis(100);
+pub(crate) const POLL: Duration = Duration::from_millis(100);
 
 /// A handle on the directory. It connects when it is used.
 #[derive(Clone)]
@@ -79,11 +79,14 @@ impl Directory {
             None => Ok(()),
         };
         refuse_if_taken()?;
-        let is_blank = |report: &&Report| report.belongs_to.is_none();
+        let has_world = |report: &Report| report.belongs_to.is_some();
         let live =
-            self.live_reports(wait, |live| live.values().filter(is_blank).count() >= servers)?;
+            self.live_reports(wait, |live| live.len() >= servers || live.values().any(has_world))?;
         refuse_if_taken()?;
-        let mut founders: Vec<_> = live.values().filter(is_blank).cloned().collect();
+        if let Some(report) = live.values().find(|report| has_world(report)) {
+            return Err(Error::LedgerLost { server: report.name().to_owned() });
+        }
+        let mut founders = Vec::from_iter(live.into_values());
         if founders.len() < servers.max(1) {
             return Err(Error::TooFewFounders { found: founders.len(), wanted: servers });
         }
@@ -118,6 +121,22 @@ impl Directory {
             }
         }
         Ok(live)
+    }
+
+    /// Where clients reach some servers that report to this directory. The ledger won't do, since a
+    /// drill's has the addresses of the live servers that the drill leaves out.
+    pub fn client_urls(&self) -> Result<Vec<String>, Error> {
+        let live = self.live_reports(WAIT, |live| {
+            live.values().any(|report| report.health.is_ready && !report.is_leaving)
+        })?;
+        let serving =
+            live.into_values().filter(|it| it.belongs_to.is_some() && it.halted.is_none());
+        let urls = Vec::from_iter(serving.map(|report| report.profile.client_url));
+        if urls.is_empty() {
+            self.ledger()?;
+            return Err(Error::NoServers);
+        }
+        Ok(urls)
     }
 
     /// Each server's last report, however old.
@@ -197,23 +216,5 @@ impl Directory {
         let key = format!("{REPORTS}{name}");
         let (guards, value) = (vec![(key.clone(), guard)], report.map(document::encode));
         self.store.commit(Commit { guards, key, value, is_durable: false })
-    }
-
-    /// The servers that haven't reported since the directory was found to have lost something.
-    /// Any of them may know of a forced recovery that the ledger doesn't.
-    pub(crate) fn read_unheard(&self) -> Result<(BTreeSet<ServerId>, Revision), Error> {
-        let Some(entry) = self.read_key(UNHEARD)? else { return Ok(Default::default()) };
-        Ok((document::decode("the directory's key `unheard`", &entry.value)?, entry.revision))
-    }
-
-    /// Writes that list, if it is at the revision `guard` or there is no guard.
-    pub(crate) fn write_unheard(
-        &self,
-        servers: &BTreeSet<ServerId>,
-        guard: Option<Revision>,
-    ) -> Result<(), Error> {
-        let (key, value) = (UNHEARD.to_owned(), Some(document::encode(servers)));
-        let guards = Vec::from_iter(guard.map(|revision| (key.clone(), revision)));
-        self.store.commit(Commit { guards, key, value, is_durable: true }).map(drop)
     }
 }

@@ -7,7 +7,7 @@ use serde_json::value::RawValue;
 use crate::Error;
 
 /// Rises with any change that an older release would misread.
-const FORMAT: Format = Format(4);
+const FORMAT: Format = Format(5);
 /// It had no checksum.
 const OLDEST_FORMAT: Format = Format(1);
 

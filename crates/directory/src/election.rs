@@ -4,13 +4,13 @@
 //! got. A rival that sees the key stand still takes it, after which the old guards all fail. So a
 //! wrong guess about a silence costs a change of coordinator, and nothing else.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
-use meridian_world::{Moment, ServerId};
+use meridian_world::Moment;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Directory, Error, Ledger,
+    Directory, Error,
     coordinator::{Coordinator, Restarts, Silences},
     directory::COORDINATOR,
     document,
@@ -70,9 +70,6 @@ impl Candidate {
             return Ok(());
         };
         let Some((ledger, read_at)) = self.directory.read_ledger()? else { return Ok(()) };
-        // Read after the ledger, since it is written before one is put back.
-        let unheard = self.directory.read_unheard()?;
-        coordinator.set_unheard(unheard.0.clone());
         if let Some(next) = coordinator.review(now, &ledger, &self.directory.read_reports()?)
             && self.directory.write_ledger(&next, read_at, Some(fence))?
         {
@@ -81,7 +78,6 @@ impl Candidate {
         for (name, revision) in coordinator.litter(now, &ledger) {
             self.directory.write_report(name, None, revision)?;
         }
-        review_unheard(&self.directory, coordinator, &ledger, unheard)?;
         if now - self.tidied_at >= TIDY_EVERY {
             self.tidied_at = now;
             self.directory.store.tidy()?;
@@ -129,29 +125,13 @@ impl Candidate {
     }
 }
 
-/// Strikes servers off the list of those that may know of a recovery which the ledger lacks.
-///
-/// That is settled once a server has reported. It is also settled once every region runs without
-/// the server, since the history then notes what they acknowledge, and no such recovery undoes that.
-fn review_unheard(
-    directory: &Directory,
-    coordinator: &Coordinator,
-    ledger: &Ledger,
-    (mut unheard, listed_at): (BTreeSet<ServerId>, Revision),
-) -> Result<(), Error> {
-    let count = unheard.len();
-    let all_regions_run = coordinator.has_seen_all_regions_run();
-    unheard.retain(|&id| !all_regions_run && !coordinator.has_just_heard(ledger, id));
-    if unheard.len() < count { directory.write_unheard(&unheard, Some(listed_at)) } else { Ok(()) }
-}
-
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;
 
     use super::*;
     use crate::{
-        Report,
+        Ledger, Report,
         coordinator::tests::{profile, town},
         store::Embedded,
     };

@@ -2,6 +2,7 @@
 
 use std::{io, path::PathBuf};
 
+use meridian_placement::Halt;
 use meridian_world::ServerId;
 
 /// Why a request to the directory failed, or why a server may not join.
@@ -22,11 +23,13 @@ pub enum Error {
     File { path: PathBuf, problem: io::Error },
     #[error("{0} is in use by another process; stop that one, or choose another folder")]
     FolderInUse(PathBuf),
-    #[error("{what} is damaged ({problem}); remove it, and the other servers will replace it")]
+    #[error("{what} is damaged ({problem}); remove it, and run `meridian restore-directory`")]
     Damaged { what: String, problem: String },
     #[error("{what} is in format {found}, but this program reads {known}; use a matching release")]
     UnknownFormat { what: String, found: u32, known: u32 },
-    #[error("the directory holds no world yet; make one with `meridian create`")]
+    #[error(
+        "the directory holds no world yet; make one with `meridian create`, or run `meridian restore-directory` if it has lost one"
+    )]
     NoWorld,
     #[error("the directory already holds the world `{0}`; use another directory for a new one")]
     WorldExists(String),
@@ -45,7 +48,7 @@ pub enum Error {
     #[error(
         "this data folder and the directory disagree about the config of the world {0}, so one of \
          them is damaged; if other servers run well, delete membership.json from this folder, and \
-         otherwise empty the directory and start this server first"
+         otherwise empty the directory and run `meridian restore-directory`"
     )]
     OtherConfig(String),
     #[error("a server named `{name}` is already running, as process {pid}; choose another name")]
@@ -61,24 +64,38 @@ pub enum Error {
          wait until `{other}` is ready. To accept the risk, delete membership.json from this folder"
     )]
     SecondOutdatedFolder { other: String },
+    #[error("this server has halted: {0}")]
+    Halted(Halt),
     #[error(
-        "this server's history contradicts that of others. Theirs stands, since no change was built \
-         on what sets this one apart, or since `recover --accept-loss` gave it up. It takes no part, \
-         and keeps all its copies. Once every region runs without it, move its data folder aside, and \
-         start it with an empty one. If regions stay stopped, it may have their only copies. To keep \
-         its side instead, stop every server, move the other side's folders aside, empty the \
-         directory, and start this side"
+        "the directory lacks the ledger that `{server}` goes by; if this is the right directory for \
+         that server, run `meridian restore-directory`"
     )]
-    Overruled,
+    LedgerLost { server: String },
     #[error(
-        "two groups of servers have each gone on without the other, so this server takes no part, \
-         and keeps all its copies, until it is restarted. `meridian status` says what to do first"
+        "the directory holds the world `{0}` and has lost nothing of it; see `meridian status`"
     )]
-    Disputed,
+    NotLost(String),
     #[error(
-        "the world's history can't be saved in {0}; check the disk, and start this server again"
+        "no server with a world in its data folder answers in this directory; start the servers \
+         with this --directory, and try again"
     )]
-    HistoryUnsaved(PathBuf),
+    NothingToRestore,
+    #[error(
+        "nothing was changed, since these servers don't report to this directory, and may know more \
+         than the others: {}. Start them, or repeat the command with --without-missing",
+        .0.join(", ")
+    )]
+    ServersMissing(Vec<String>),
+    #[error(
+        "nothing was changed, since these groups of servers have been through different restores or \
+         recoveries, the last through the most: {0:?}. Stop all but the group to go on from, and try \
+         again. Servers that had only fallen behind it can be started afterwards"
+    )]
+    SeveralClusters(Vec<Vec<String>>),
+    #[error("nothing was changed, since the directory was written to meanwhile; try again")]
+    RestoreOvertaken,
+    #[error("no server reports to the directory; see `meridian status`, or name one with --server")]
+    NoServers,
     #[error("no server has the name or id `{0}`; `meridian status` lists them")]
     UnknownServer(String),
     #[error(
@@ -91,11 +108,6 @@ pub enum Error {
 pub(crate) const IS_IT_RUNNING: &str = "is it running?";
 
 impl Error {
-    /// Whether a server that meets this should stay up, doing nothing, so that the status can show it.
-    pub fn is_halt(&self) -> bool {
-        matches!(self, Self::Overruled | Self::Disputed)
-    }
-
     pub(crate) fn file(path: impl Into<PathBuf>) -> impl FnOnce(io::Error) -> Self {
         move |problem| Self::File { path: path.into(), problem }
     }

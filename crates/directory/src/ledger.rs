@@ -6,15 +6,14 @@ use std::{
 };
 
 use meridian_placement::{
-    Admission, COPIES, Comparison, DataFolder, ForcedRecovery, History, Map, Member, Servers, Site,
-    Standing,
+    COPIES, Contact, DataFolder, History, Identity, Map, Member, Servers, Site, Standing,
 };
-use meridian_world::{RegionId, ServerId, Stamp, World};
+use meridian_world::{RegionId, ServerId, World};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Error, KeptCopy, Permit, Profile, Recovery, Report, Stopped, dispute::Dispute,
-    document::Format, format2, tenure::Tenure,
+    Error, KeptCopy, Permit, Profile, Recovery, Report, cache::Cache, document::Format,
+    old_history, tenure::Tenure,
 };
 
 /// More than any cluster has had, so that a damaged `next_id` can't use up the memory.
@@ -36,15 +35,13 @@ pub struct Ledger {
     pub listings: BTreeMap<ServerId, Listing>,
     /// What an operator has ordered with `meridian recover`, and no server has taken up yet.
     pub recoveries: Vec<Recovery>,
-    /// Every recovery that was ever forced, and the like.
-    #[serde(default, deserialize_with = "format2::read_history")]
+    /// The cluster's identity, and its forced recoveries.
+    #[serde(default, deserialize_with = "old_history::read")]
     pub history: History,
-    /// Whether the last recovery was ordered in this very directory, which has lost nothing since.
+    /// The servers that haven't reported since the directory lost its ledger. Any of them may know
+    /// of a forced recovery that this one doesn't.
     #[serde(default)]
-    has_last_order: bool,
-    /// If there is one, no server takes any part.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(crate) dispute: Option<Dispute>,
+    pub(crate) unheard: BTreeSet<ServerId>,
     /// Whether a recovery was forced since the old copies were last dropped.
     #[serde(default)]
     pub(crate) has_recovered: bool,
@@ -68,8 +65,17 @@ pub struct Ledger {
     /// The servers, and their domains, that the plan was made for.
     planned_for: BTreeMap<ServerId, String>,
     founders: BTreeMap<ServerId, u64>,
-    /// Above the id of any server that this ledger has listed. The history may have heard of more.
+    /// Above the id of any server that is known to have joined.
     next_id: ServerId,
+}
+
+/// How far a ledger has come. A world that was put back to when it had one server can run up any
+/// revision, so having seen more servers join counts before that.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Progress {
+    pub identity: Identity,
+    pub next_id: ServerId,
+    pub revision: u64,
 }
 
 /// One server's place in the cluster.
@@ -119,8 +125,7 @@ impl Ledger {
             listings: BTreeMap::new(),
             recoveries: Vec::new(),
             history: History::default(),
-            has_last_order: false,
-            dispute: None,
+            unheard: BTreeSet::new(),
             has_recovered: false,
             ordered_in_format_1: BTreeSet::new(),
             given_up: BTreeSet::new(),
@@ -135,7 +140,6 @@ impl Ledger {
         let listing =
             |founder: &Report| (ledger.admit(founder, Phase::Serving), founder.incarnation);
         let founders = founders.iter().map(listing).collect();
-        ledger.history.note_running();
         ledger.history.note_all_lineages();
         ledger.replan(&vec![1; ledger.world.land.region_count()]);
         Self { revision: 1, founders, ..ledger }
@@ -154,18 +158,13 @@ impl Ledger {
                 let problem = "it has given out too many server ids".to_owned();
                 return Err(Error::Damaged { what: what.to_owned(), problem });
             }
-            for _ in 0..self.next_id.0 {
-                let id = self
-                    .history
-                    .add_server(Admission { folder: FOLDER_OF_FORMAT_1.id, has_world_run: true });
+            for id in (0..self.next_id.0).map(ServerId) {
                 if self.listings.contains_key(&id) {
                     self.tenures.insert(id, Tenure::first(FOLDER_OF_FORMAT_1));
                 } else {
                     self.forgotten.insert(id);
                 }
             }
-        } else if format == Format(2) {
-            self.history.assume_changes(self.world.land.regions());
         }
         Ok(self)
     }
@@ -216,28 +215,28 @@ impl Ledger {
             founders,
             folders: self.tenures.iter().map(|(&id, tenure)| (id, tenure.folder)).collect(),
             history: self.history.clone(),
+            contact: Contact::Confirmed,
         }
     }
 
-    /// What the directory should hold, if it holds `theirs` and a server holds this ledger.
-    ///
-    /// Either may be old, and an old one may have been edited since, so the higher revision isn't
-    /// sure to know all that the other does. What safety rests on is therefore taken from both.
-    pub(crate) fn reconcile(&self, theirs: &Self) -> Result<Self, Error> {
-        self.check_same_world(theirs)?;
-        let mut both = match self.history.compare(&theirs.history) {
-            Comparison::Overruled => return Err(Error::Overruled),
-            Comparison::Disputed => return Err(Error::Disputed),
-            Comparison::Overruling => self.clone().put_back(),
-            _ if self.is_ahead_of(theirs) => self.merged_with(theirs).put_back(),
-            _ => theirs.merged_with(self),
-        };
-        // An order counts only in the directory that it was given to.
-        both.recoveries.retain(|order| theirs.recoveries.contains(order));
-        if both != *theirs && (both != *self || both.revision <= theirs.revision) {
-            both.revision = self.revision.max(theirs.revision) + 1;
+    pub(crate) fn progress(&self) -> Progress {
+        Progress {
+            identity: self.history.identity(),
+            next_id: self.next_id,
+            revision: self.revision,
         }
-        Ok(both)
+    }
+
+    /// Whether the two have given one id to different servers, so that neither led to the other.
+    pub(crate) fn differs_in_ids(&self, other: &Self) -> bool {
+        let is_other = |id, name| other.listings.get(id).is_some_and(|it| it.profile.name != name);
+        self.listings.iter().any(|(id, listing)| is_other(id, listing.profile.name.as_str()))
+    }
+
+    /// Passes the ids and revisions that a server has `seen`, which an old directory would give again.
+    pub(crate) fn skip_to(&mut self, seen: Progress) {
+        self.next_id = self.next_id.max(seen.next_id);
+        self.revision = self.revision.max(seen.revision);
     }
 
     pub(crate) fn check_same_world(&self, theirs: &Self) -> Result<(), Error> {
@@ -250,42 +249,43 @@ impl Ledger {
         Ok(())
     }
 
-    /// This ledger, once it has met a `rival` history that the operator has given up in advance.
-    ///
-    /// A recovery that is unknown to a directory was ordered before that directory was last lost,
-    /// and so before any order that it has taken since. If that order accepted the loss of just such
-    /// a recovery, the operator has chosen already. But if each side has such an order, this
-    /// directory may be an old one that has come back.
-    pub(crate) fn having_given_up(&self, rival: &History) -> Option<Self> {
-        let was_given_up = self.has_last_order
-            && self.history.was_forced_despite(rival)
-            && !rival.was_forced_despite(&self.history)
-            && rival.compare(&self.history) == Comparison::Disputed;
-        let mut next = was_given_up.then(|| self.clone())?;
-        next.history.give_up(rival);
-        Some(next).filter(|next| next != self)
-    }
-
-    /// This ledger, for a directory that had lost it.
-    pub(crate) fn put_back(mut self) -> Self {
-        self.history.add_setback();
-        Self { revision: self.revision + 1, has_last_order: false, ..self }
-    }
-
-    /// Whether this ledger has edits that `other` lacks. A world that was put back to when it had one
-    /// server can run up any revision, so having seen more servers join counts first.
-    pub(crate) fn is_ahead_of(&self, other: &Self) -> bool {
-        (self.next_id, self.revision) > (other.next_id, other.revision)
-    }
-
-    /// This ledger, with the history and the changes of folder that only `older` has.
-    fn merged_with(&self, older: &Self) -> Self {
-        let mut both = Self { history: self.history.merged_with(&older.history), ..self.clone() };
-        for (id, tenure) in &mut both.tenures {
-            let is_later = |it: &&Tenure| it.folder.since > tenure.folder.since;
-            *tenure = *older.tenures.get(id).filter(is_later).unwrap_or(tenure);
+    /// This ledger under a new identity, for a directory that the `live` servers report to.
+    pub(crate) fn restored(self, live: &[Report], random: u64) -> Self {
+        let mut next = self.put_back(0);
+        next.part_from_original(random);
+        for report in live {
+            let is_listed = |id: &ServerId| next.folder_of(*id) == Some(report.folder);
+            let Some(id) = next.id_of(report.name()).filter(is_listed) else { continue };
+            let profile = Profile { name: report.name().to_owned(), ..report.profile.clone() };
+            next.listings.entry(id).and_modify(|listing| listing.profile = profile);
+            next.unheard.remove(&id);
         }
-        both
+        next
+    }
+
+    /// Makes this a cluster of its own, in case the one that it was copied from still runs. Clients
+    /// are sent to no server until that has reported here.
+    pub(crate) fn part_from_original(&mut self, random: u64) {
+        self.history.renew(random);
+        self.forget_client_urls();
+    }
+
+    pub(crate) fn forget_client_urls(&mut self) {
+        self.listings.values_mut().for_each(|listing| listing.profile.client_url.clear());
+    }
+
+    /// The servers that should hold copies, and haven't reported since the directory was restored.
+    pub fn missing_servers(&self) -> Vec<String> {
+        let missing =
+            self.unheard.difference(&self.given_up).filter_map(|id| self.listings.get(id));
+        missing.filter(|it| it.phase.keeps_copies()).map(|it| it.profile.name.clone()).collect()
+    }
+
+    /// This ledger, for a directory that has lost it and holds one with this `revision`. An order
+    /// counts only in the directory that it was given to.
+    pub(crate) fn put_back(self, revision: u64) -> Self {
+        let unheard = self.listings.keys().copied().collect();
+        Self { revision: self.revision.max(revision) + 1, unheard, recoveries: Vec::new(), ..self }
     }
 
     /// The id of the data folder that server `id` runs on, if that is known.
@@ -293,10 +293,11 @@ impl Ledger {
         self.tenures.get(&id).map(|tenure| tenure.folder.id)
     }
 
-    /// Whether `report` is from this world, and not from a folder that has lost its name.
+    /// Whether `report` is from this cluster, and not from a folder that has lost its name.
     pub(crate) fn believes(&self, report: &Report) -> bool {
         let listed = self.id_of(&report.profile.name).and_then(|id| self.folder_of(id));
         report.belongs_to.is_none_or(|(cluster, _)| cluster == self.cluster)
+            && self.history.includes(report.seen.identity)
             && listed.is_none_or(|folder| folder == report.folder)
     }
 
@@ -305,65 +306,41 @@ impl Ledger {
         &mut self,
         id: ServerId,
         folder: u64,
-        former: Option<Tenure>,
+        former: Option<&Cache>,
     ) -> Result<(), Error> {
         let folder = DataFolder { id: folder, since: self.revision + 1 };
+        let last = self.tenures.get(&id).cloned();
         let tenure =
-            self.tenures.get(&id).map_or(Tenure::first(folder), |it| it.pass_to(folder, former));
+            last.map_or(Tenure::first(folder), |it| it.pass_to(folder, former.map(Cache::tenure)));
         // A region masks one disk that has lost some of its past, and no more.
-        let is_outdated =
-            |other: &ServerId| self.tenures.get(other).is_some_and(|it| it.is_outdated);
-        let other = self.listings.iter().find(|(other, _)| **other != id && is_outdated(other));
-        if let (true, Some((_, other))) = (tenure.is_outdated, other) {
-            return Err(Error::SecondOutdatedFolder { other: other.profile.name.clone() });
+        let plans = [Some(&self.plan), former.map(|it| &it.ledger.plan)].into_iter().flatten();
+        for (region, servers) in plans.flat_map(|plan| self.world.land.regions().zip(plan)) {
+            let is_outdated = |(other, it): &(&ServerId, &Tenure)| {
+                **other != id && it.is_outdated && servers.contains(other)
+            };
+            if servers.contains(&id)
+                && tenure.is_outdated_in(region)
+                && let Some((other, _)) = self.tenures.iter().find(is_outdated)
+            {
+                let other = self.listings[other].profile.name.clone();
+                return Err(Error::SecondOutdatedFolder { other });
+            }
         }
         self.tenures.insert(id, tenure);
-        self.history.add_setback();
         Ok(())
     }
 
-    /// Lists `orders` as carried out.
-    pub(crate) fn record_recovery(
-        &mut self,
-        orders: &[Recovery],
-        server: ServerId,
-        id: u64,
-        forced_at: Option<Stamp>,
-    ) -> Permit {
+    /// Lists `orders` as carried out, under a new identity.
+    pub(crate) fn record_recovery(&mut self, orders: &[Recovery], random: u64) -> Permit {
         let regions = Vec::from_iter(orders.iter().map(|order| order.stopped.region));
         self.recoveries.retain(|order| !regions.contains(&order.stopped.region));
         self.given_up.extend(orders.iter().flat_map(|order| &order.stopped.missing));
-        (self.has_recovered, self.has_last_order) = (true, true);
-        self.tenures.entry(server).and_modify(Tenure::confirm);
+        self.has_recovered = true;
         // Ledgers of format 1 have no list, so a copy may have been through more than this one knows.
         let earlier = orders.iter().map(|order| order.stopped.last_recovery);
         let number =
             earlier.fold(self.revision.try_into().unwrap_or(u32::MAX), u32::max).saturating_add(1);
-        let despite = BTreeSet::from_iter(orders.iter().flat_map(|order| &order.despite).copied());
-        let number = self.history.add_recovery(ForcedRecovery {
-            id,
-            number,
-            server,
-            folder: self.folder_of(server),
-            regions: regions.clone(),
-            despite: Vec::from_iter(despite),
-            forced_at,
-        });
-        Permit { number, regions }
-    }
-
-    /// Whether a region may restart from the copy that is `offered`, with no order, since the
-    /// recoveries that passed it over came to nothing. A power cut can do that.
-    ///
-    /// Each was forced on a folder that has just shown a copy from before it, and that would have
-    /// noted any change. So this is an ordinary restart, which only needs a higher number than theirs.
-    pub(crate) fn is_restart_harmless(&self, offered: &Stopped) -> bool {
-        let Some(heard) = &offered.could_restart_with else { return false };
-        let came_to_nothing = |it: &&ForcedRecovery| {
-            heard.contains(&it.server) && it.folder == self.folder_of(it.server)
-        };
-        let unused = self.history.unused_recoveries(offered.region, offered.run.lineage);
-        unused.is_some_and(|unused| !unused.is_empty() && unused.iter().all(came_to_nothing))
+        Permit { number: self.history.add_recovery(random, number, &regions), regions }
     }
 
     /// The next revision, if there are orders to recover that it can leave out.
@@ -401,12 +378,6 @@ impl Ledger {
         }
     }
 
-    pub(crate) fn has_new_drain_since(&self, old: &Self) -> bool {
-        let is_draining =
-            |it: &Self, id| it.listings.get(id).is_some_and(|it| it.phase == Phase::Draining);
-        self.listings.keys().any(|id| is_draining(self, id) && !is_draining(old, id))
-    }
-
     /// Lets a draining server take work again.
     pub fn undrain(&mut self, server: &str) -> Result<(), Error> {
         let listing = self.listings.get_mut(&self.find(server)?);
@@ -419,8 +390,7 @@ impl Ledger {
     /// Lists a server under the id that it had before, or under one that none ever had. One that
     /// was drained comes back draining, since its operator may stop it for good at any moment.
     pub(crate) fn admit(&mut self, report: &Report, phase: Phase) -> ServerId {
-        let admission = Admission { folder: report.folder, has_world_run: false };
-        let id = report.belongs_to.map_or_else(|| self.history.add_server(admission), |it| it.1);
+        let id = report.belongs_to.map_or(self.next_id, |(_, id)| id);
         self.next_id = self.next_id.max(ServerId(id.0.saturating_add(1)));
         if !self.listings.contains_key(&id) {
             let phase = if self.forgotten.remove(&id) { Phase::Draining } else { phase };
@@ -431,8 +401,8 @@ impl Ledger {
         id
     }
 
-    /// Whether most of the servers that keep copies `report`. A server compares ledgers before it
-    /// reports, so only then can this one be trusted to know which ids are in use.
+    /// Whether most of the servers that keep copies `report`. Only then can this ledger be trusted
+    /// to know which ids are in use.
     pub(crate) fn is_vouched_for(&self, reports: impl Fn(&str) -> bool) -> bool {
         let expected = self.available().filter(|(id, _)| !self.given_up.contains(id));
         let (heard, silent): (Vec<_>, Vec<_>) =
@@ -444,6 +414,7 @@ impl Ledger {
         self.listings.remove(&id);
         self.tenures.remove(&id);
         self.given_up.remove(&id);
+        self.unheard.remove(&id);
         self.forgotten.insert(id);
     }
 

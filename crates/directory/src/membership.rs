@@ -9,8 +9,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use meridian_placement::{History, Map};
-use meridian_world::{HashSet, Moment, RegionId, ServerId, Stamp};
+use meridian_placement::{Halt, Map};
+use meridian_world::{Moment, ServerId};
 use parking_lot::{Condvar, Mutex};
 
 use crate::{
@@ -25,31 +25,6 @@ const ROUND: Duration = Duration::from_millis(400);
 /// Keeps a server in the cluster until it is dropped.
 pub struct Membership {
     shared: Arc<Shared>,
-}
-
-/// The history in a server's data folder. It never waits for the directory.
-pub struct SavedHistory(Arc<Shared>);
-
-impl SavedHistory {
-    /// Saves all that is in `history`. Unless that succeeds, the server must stop.
-    pub fn record(&self, history: &History) -> Result<(), Error> {
-        self.0.member.record(history)
-    }
-
-    /// Takes in the history that another server has told of. An error means this one must stop.
-    pub fn hear(&self, history: &History) -> Result<(), Error> {
-        self.0.member.hear(history)
-    }
-
-    /// Whether `history` has a recovery of regions that this server has heard run on after it.
-    pub fn disproves(&self, history: &History) -> bool {
-        self.0.member.disproves(history)
-    }
-
-    /// Halts the world, since the copy of `region` on `server` has forked from this server's.
-    pub fn halt_for_fork(&self, region: RegionId, server: ServerId) -> Error {
-        self.0.member.halt_for_fork(region, server)
-    }
 }
 
 struct Shared {
@@ -81,7 +56,7 @@ impl Membership {
     }
 
     /// This server's id and a new map, if there is one within `wait`. An error means it must stop.
-    /// If the error [is a halt](Error::is_halt), this goes on reporting it, for an operator to see.
+    /// If the error [is a halt](Error::Halted), this goes on reporting it, for an operator to see.
     pub fn next_map(&self, wait: Duration) -> Result<Option<(ServerId, Arc<Map>)>, Error> {
         self.shared.member.next_map(wait)
     }
@@ -96,21 +71,21 @@ impl Membership {
         self.shared.member.set_health(self.shared.now(), health);
     }
 
-    /// Notes which regions the server hears, at this time of the cluster's day. Call it with
-    /// [`Self::set_health`], several times a second.
-    pub fn note_heard(&self, time_of_day: Stamp, regions: &HashSet<RegionId>) {
-        self.shared.member.note_heard(self.shared.now(), time_of_day, regions);
-    }
-
     /// Takes up the orders to recover those of the stopped regions in the last health that an
     /// operator has named. Each order is returned once at most, and only while it is fresh.
     pub fn claim_recoveries(&self) -> Option<Permit> {
         self.shared.member.claim_recoveries(self.shared.now(), rand::random())
     }
 
-    /// The way to the history for the server's own threads.
-    pub fn saved_history(&self) -> SavedHistory {
-        SavedHistory(self.shared.clone())
+    /// Reports from now on that the server has stopped for this reason.
+    pub fn halt(&self, why: Halt) {
+        self.shared.member.halt(why);
+    }
+
+    /// Why the server is halted. It is `None` again once the directory would let it in, and the
+    /// process should then start afresh.
+    pub fn halted(&self) -> Option<Halt> {
+        self.shared.member.halted()
     }
 
     /// Those of the kept copies in the last health that an operator has ordered deleted.
@@ -123,7 +98,7 @@ impl Membership {
         self.shared.member.leave();
     }
 
-    /// Whether the last report got through.
+    /// Whether the last report got through, to a directory that holds the ledger.
     pub fn is_directory_reachable(&self) -> bool {
         self.shared.member.is_directory_reachable()
     }

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use meridian_placement::{Run, Servers};
-use meridian_world::{Moment, ObjectId, RegionId, ServerId};
+use meridian_placement::Servers;
+use meridian_world::{Moment, ObjectId, RegionId};
 use serde::{Deserialize, Serialize};
 
 /// An order that hasn't been carried out so long after the report that it answers never is. By then
@@ -28,13 +28,6 @@ pub struct Stopped {
     /// The number of the region's last forced recovery, as far as this server knows, or 0.
     #[serde(default)]
     pub last_recovery: u32,
-    /// The run of the region in which this copy's log ends.
-    #[serde(default)]
-    pub run: Run,
-    /// If the region would restart from this copy by itself, had a recovery not passed it over:
-    /// the servers that have just shown their copies.
-    #[serde(default)]
-    pub could_restart_with: Option<Servers>,
 }
 
 /// Whether a forced recovery can lose acknowledged changes, and why.
@@ -69,9 +62,6 @@ pub struct Recovery {
     pub uptime_ms: u64,
     /// What it reported.
     pub stopped: Stopped,
-    /// The servers that the operator was warned of, as in [`Status::unheard`](crate::Status::unheard).
-    #[serde(default)]
-    pub despite: Vec<ServerId>,
 }
 
 impl Recovery {

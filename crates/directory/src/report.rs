@@ -1,10 +1,10 @@
 //! What a server says about itself.
 
-use meridian_placement::{HistoryEnd, Servers};
+use meridian_placement::Servers;
 use meridian_world::{RegionId, ServerId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Affected, KeptCopy, Stopped, sightings::Life};
+use crate::{Affected, KeptCopy, Stopped, ledger::Progress};
 
 /// What an operator gives a server, and the others need to know.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,12 +37,9 @@ pub struct Report {
     pub pid: u32,
     /// How long the process has run.
     pub uptime_ms: u64,
-    /// Where the history that it goes by ends.
+    /// How far the ledgers went that it has seen.
     #[serde(default)]
-    pub history: HistoryEnd,
-    /// When regions were heard to run, by servers that knew of no recovery beyond that history.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub(crate) sightings: Vec<Life>,
+    pub(crate) seen: Progress,
     /// For how long it has reported without a break.
     #[serde(default)]
     pub steady_ms: u64,
@@ -55,10 +52,14 @@ pub struct Report {
     pub health: Health,
 }
 
+/// A halted server reports under its name with this ending, and leaves the name itself to others.
+pub(crate) const HALTED: &str = "/halted";
+
 impl Report {
-    /// Under which a server says that it has halted, if another data folder has its own `name`.
-    pub(crate) fn name_when_displaced(name: &str) -> String {
-        format!("{name}/displaced")
+    /// Its server's name, also if that has halted.
+    pub(crate) fn name(&self) -> &str {
+        let name = &self.profile.name;
+        name.strip_suffix(HALTED).filter(|_| self.halted.is_some()).unwrap_or(name)
     }
 
     pub(crate) fn new(profile: Profile, incarnation: u64) -> Self {
@@ -69,8 +70,7 @@ impl Report {
             incarnation,
             pid: std::process::id(),
             uptime_ms: 0,
-            history: HistoryEnd::default(),
-            sightings: Vec::new(),
+            seen: Progress::default(),
             steady_ms: 0,
             halted: None,
             is_leaving: false,
@@ -95,6 +95,9 @@ pub struct Health {
     pub viewers: usize,
     /// How many regions it holds a copy of.
     pub copies: usize,
+    /// The regions that belong on it, and of which it has no copy yet.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lacking: Vec<RegionId>,
     /// The regions that it owns.
     pub owned: Vec<Owned>,
     /// The stopped regions of which it holds the best copy that is left.

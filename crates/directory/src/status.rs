@@ -11,11 +11,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Directory, Error, Health, KeptCopy, Ledger, Listing, Phase, Profile, Report, Risk, Stopped,
-    dispute::Dispute,
 };
 
 /// A server that hasn't reported for this long is shown as silent.
-const WAIT: Duration = Duration::from_millis(2500);
+pub(crate) const WAIT: Duration = Duration::from_millis(2500);
 
 const OUT_OF_STEP: &str = "the regions were put back to different moments, as from backups of their \
 disks: start every server, and run `meridian recover` to make them agree";
@@ -39,13 +38,6 @@ pub struct Status {
     /// Why no forced recovery can be called safe just now, whatever the copies say.
     #[serde(default)]
     pub doubts: Vec<String>,
-    /// The servers that have been silent since the directory lost its ledger. Each is a doubt.
-    #[serde(default)]
-    pub unheard: Vec<ServerId>,
-    /// Why all servers have halted, and what to do, if two histories contradict each other. It is
-    /// also the first problem.
-    #[serde(default)]
-    pub dispute: Option<String>,
     /// Every server in the ledger.
     pub servers: Vec<ServerStatus>,
     /// Every region, in order.
@@ -119,41 +111,23 @@ impl Directory {
         let live = self.live_reports(WAIT, |live| {
             listings.values().all(|listing| live.contains_key(&listing.profile.name))
         })?;
-        self.status_by(live.into_values().collect())
-    }
-
-    pub(crate) fn status_by(&self, live: Vec<Report>) -> Result<Status, Error> {
-        let mut status = Status::new(&self.ledger()?, live, self.coordinator()?);
-        let (unheard, _) = self.read_unheard()?;
-        let silent =
-            status.servers.iter().filter(|it| it.health.is_none() && unheard.contains(&it.id));
-        status.unheard = silent.clone().map(|server| server.id).collect();
-        status
-            .doubts
-            .extend(silent.map(|ServerStatus { profile: Profile { name, .. }, .. }| {
-            format!(
-                "{name} has been silent since the directory lost its ledger, and may have gone on \
-                 from a forced recovery that nobody else knows of"
-            )
-        }));
-        Ok(status)
+        Ok(Status::new(&self.ledger()?, live.into_values().collect(), self.coordinator()?))
     }
 }
 
 impl Status {
     /// The status by `reports`, which must come from processes that are alive.
     pub fn new(ledger: &Ledger, reports: Vec<Report>, coordinator: Option<String>) -> Self {
-        let mut live: BTreeMap<_, _> = reports
-            .into_iter()
-            .filter(|it| ledger.believes(it))
-            .map(|it| (it.profile.name.clone(), it))
-            .collect();
+        let (members, outsiders): (Vec<_>, Vec<_>) =
+            reports.into_iter().partition(|it| it.halted.is_none() && ledger.believes(it));
+        let mut live =
+            BTreeMap::from_iter(members.into_iter().map(|it| (it.name().to_owned(), it)));
         let map = ledger.map();
         let servers: Vec<_> = (ledger.listings.iter())
             .map(|(&id, listing)| {
                 let name = &listing.profile.name;
-                let displaced = live.remove(&Report::name_when_displaced(name));
-                ServerStatus::new(id, listing, live.remove(name).or(displaced))
+                let outsider = outsiders.iter().find(|it| it.name() == name);
+                ServerStatus::new(id, listing, live.remove(name), outsider)
             })
             .collect();
         let doubts = find_doubts(ledger, &servers);
@@ -168,17 +142,11 @@ impl Status {
             has_recovered,
             problems,
             doubts,
-            unheard: Vec::new(),
-            dispute: ledger.dispute.as_ref().map(Dispute::explain),
             servers,
             regions,
         };
-        if let Some(dispute) = &status.dispute {
-            // The usual advice for silent servers and stopped regions would mislead.
-            status.problems.push(dispute.clone());
-            return status;
-        }
-        status.problems = status.find_problems();
+        status.problems.extend(outsiders.iter().filter_map(|it| why_outside(ledger, it)));
+        status.problems.extend(status.find_problems());
         if status.regions.iter().any(|region| region.owner.is_none())
             && status.servers.iter().any(|server| server.health.is_none())
         {
@@ -250,9 +218,7 @@ impl Status {
             &self.servers
         {
             problems.extend(match (health, phase) {
-                _ if halted.is_some() => {
-                    halted.as_ref().map(|why| format!("{name} has halted: {why}"))
-                }
+                _ if halted.is_some() => None,
                 (None, Phase::Draining) => None,
                 (None, Phase::Lost) => Some(format!("{name} is lost: start it, or drain it")),
                 (None, _) => Some(format!("{name} is silent")),
@@ -303,12 +269,26 @@ impl Status {
     }
 }
 
+fn why_outside(ledger: &Ledger, report: &Report) -> Option<String> {
+    let server = report.name().to_owned();
+    match &report.halted {
+        Some(why) => Some(format!("{server} has halted: {why}")),
+        None if ledger.history.includes(report.seen.identity) => None,
+        None => Some(Error::LedgerLost { server }.to_string()),
+    }
+}
+
 /// What the ledger knows against the copies that these servers offer.
 fn find_doubts(ledger: &Ledger, servers: &[ServerStatus]) -> Vec<String> {
     let doubt = |server: &ServerStatus| {
         let is_passed_over =
             |it: &Stopped| it.last_recovery == 0 && ledger.ordered_in_format_1.contains(&it.region);
-        let reason = if server.health.as_ref()?.stopped.iter().any(is_passed_over) {
+        let reason = if server.halted.is_some() {
+            "has halted, and may hold changes that no other server has"
+        } else if server.health.is_none() && ledger.unheard.contains(&server.id) {
+            "has been silent since the directory lost its ledger, and may have gone on from a \
+             forced recovery that nobody else knows of"
+        } else if server.health.as_ref()?.stopped.iter().any(is_passed_over) {
             "has copies from before a recovery that was ordered under an earlier release"
         } else if ledger.tenures.get(&server.id)?.is_outdated {
             "runs on a data folder that had been replaced, and is out of date"
@@ -321,9 +301,16 @@ fn find_doubts(ledger: &Ledger, servers: &[ServerStatus]) -> Vec<String> {
 }
 
 impl ServerStatus {
-    fn new(id: ServerId, listing: &Listing, report: Option<Report>) -> Self {
-        let halted = report.as_ref().and_then(|report| report.halted.clone());
-        let report = report.filter(|_| halted.is_none());
+    fn new(
+        id: ServerId,
+        listing: &Listing,
+        report: Option<Report>,
+        outsider: Option<&Report>,
+    ) -> Self {
+        // A process that has halted leaves its last report behind.
+        let report =
+            report.filter(|own| outsider.is_none_or(|it| it.incarnation != own.incarnation));
+        let halted = outsider.filter(|_| report.is_none()).and_then(|it| it.halted.clone());
         Self {
             id,
             profile: listing.profile.clone(),

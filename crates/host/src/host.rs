@@ -16,7 +16,7 @@ use std::{
 use bytes::Bytes;
 use meridian_feed::{Bundle, Publisher, ToPublisher, Tree};
 use meridian_mesh::{Health, Load, Mesh, Outlier, Presence};
-use meridian_placement::{History, Map, Run};
+use meridian_placement::Map;
 use meridian_region::{Entry, Region};
 use meridian_replication::{Event, ForceError, KeptCopy, Replicas, Saved, Stored, Write};
 use meridian_trace::{Commit, Recent};
@@ -87,10 +87,6 @@ pub struct Host {
     /// How many ids each region's last snapshot has.
     snapshot_ids: HashMap<RegionId, usize>,
     owned: BTreeMap<RegionId, Ownership>,
-    /// Whether the history is known to have a note of the run of every region that is owned here.
-    are_runs_noted: bool,
-    /// The runs that it may have no note of, though changes in them have just been proposed.
-    runs_to_note: BTreeMap<RegionId, Run>,
     /// The number of the last forced recovery that it has heard of, or 0.
     last_recovery: u32,
     /// What that was when two regions were last found at odds, by any server.
@@ -185,8 +181,6 @@ impl Host {
             snapshotting: BTreeSet::new(),
             snapshot_ids: HashMap::default(),
             owned: BTreeMap::new(),
-            are_runs_noted: false,
-            runs_to_note: BTreeMap::new(),
             last_recovery: 0,
             out_of_step_since: None,
             handoff_window: Window::default(),
@@ -251,24 +245,22 @@ impl Host {
     /// The directory has a new map.
     pub fn handle_map(&mut self, now: Moment, map: Arc<Map>) {
         self.now = self.timeouts.advance(now);
-        self.handle_history(&map.history);
+        for (region, number) in map.history.recoveries() {
+            self.last_recovery = self.last_recovery.max(number);
+            self.replicas.set_last_recovery(region, number);
+        }
         self.map = map;
         self.follow_map();
     }
 
-    /// The map, or another server, tells of this history, and so of its forced recoveries.
-    pub fn handle_history(&mut self, history: &History) {
-        self.are_runs_noted = false;
-        for (region, number) in history.recoveries() {
-            self.last_recovery = self.last_recovery.max(number);
-            self.replicas.set_last_recovery(region, number);
-        }
+    /// A server that isn't in this one's map has dialled it, and goes by a map with this `revision`.
+    pub fn handle_unlisted(&mut self, server: ServerId, revision: u64) {
+        self.replicas.handle_unlisted(server, revision);
     }
 
-    /// The runs in which changes have been proposed, if the [`History`] may have no note of that.
-    /// Such notes must go out before the next write or packet.
-    pub fn take_runs_to_note(&mut self) -> BTreeMap<RegionId, Run> {
-        std::mem::take(&mut self.runs_to_note)
+    /// A copy elsewhere that has forked from one here, if any has been met since the last call.
+    pub fn poll_fork(&mut self) -> Option<meridian_replication::Fork> {
+        self.replicas.poll_fork()
     }
 
     /// A packet has come from another server.

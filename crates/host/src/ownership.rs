@@ -6,7 +6,6 @@ use std::{
 };
 
 use meridian_feed::Edition;
-use meridian_placement::Run;
 use meridian_region::{
     Admission, Affected, Answer, Command, Effects, Emitted, Emitter, Region, Transition,
 };
@@ -33,8 +32,6 @@ pub(crate) struct Ownership {
     pub is_open: bool,
     /// The forced recovery that the region had yet to hear of when this owner took over, or 0.
     pub lineage: u64,
-    /// The run of the region in which this server owns it.
-    pub run: Run,
     /// The commands for the next entry. `Some` of nothing asks for an entry that only has a stamp.
     pub slot: Option<Vec<u8>>,
     /// The commands for the entries after that, if it is full.
@@ -67,7 +64,6 @@ impl Ownership {
         Self {
             is_open: false,
             lineage: 0,
-            run: Run::default(),
             slot: Some(Vec::new()),
             later_slots: VecDeque::new(),
             proposed_at: VecDeque::new(),

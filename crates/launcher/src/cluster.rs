@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{bail, ensure};
-use meridian_directory::{Error, Ledger, Order, Phase, ServerStatus, Status};
+use meridian_directory::{Error, IfMissing, Ledger, Order, Phase, ServerStatus, Status};
 use meridian_placement::Map;
 use meridian_world::World;
 use rustix::process::Signal;
@@ -71,8 +71,19 @@ impl LocalCluster {
     fn create_if_new(&mut self, world: &World) -> anyhow::Result<()> {
         let deadline = Instant::now() + PATIENCE;
         loop {
-            match self.directory.client().create(world, self.len(), Duration::from_secs(2)) {
+            let directory = self.directory.client();
+            let outcome = match directory.create(world, self.len(), Duration::from_secs(2)) {
+                // These folders and this directory are one cluster, or they wouldn't lie together.
+                Err(Error::LedgerLost { .. }) => directory.restore(IfMissing::Refuse),
+                created => created,
+            };
+            match outcome {
                 Ok(_) | Err(Error::WorldExists(_)) => return Ok(()),
+                Err(Error::ServersMissing(names))
+                    if names.iter().any(|name| self.servers.iter().all(|it| it.name != *name)) =>
+                {
+                    bail!("the world is also stored on {}; start more servers", names.join(", "))
+                }
                 Err(error) if Instant::now() > deadline => return Err(error.into()),
                 Err(_) => thread::sleep(POLL),
             }

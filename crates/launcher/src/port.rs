@@ -47,6 +47,11 @@ impl Port {
         given.map_or_else(Self::reserve, |number| Ok(Self { number, _lock: None }))
     }
 
+    /// Whether nothing listens at `address`.
+    pub fn is_free(address: SocketAddr) -> bool {
+        probe(address).is_ok()
+    }
+
     /// The port on loopback.
     pub fn address(&self) -> SocketAddr {
         (Ipv4Addr::LOCALHOST, self.number).into()

@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use meridian_directory::{Error, Health, Membership, Profile};
+use meridian_directory::{Error, Health, IfMissing, Membership, Profile};
 use meridian_launcher::{DirectoryPlan, LocalDirectory};
 use meridian_placement::Map;
 use meridian_world::{ServerId, World};
@@ -124,12 +124,14 @@ fn a_server_restarts_with_the_directory_down() {
 }
 
 #[test]
-fn servers_refill_a_directory_that_lost_its_data() {
+fn a_directory_that_lost_its_data_is_restored_from_its_servers() {
     on_both(|stage, _servers| {
         let client = stage.directory.client();
         let before = client.ledger().unwrap();
         stage.start_empty_directory();
-        eventually(|| client.ledger().is_ok_and(|ledger| ledger.cluster == before.cluster));
+        assert!(matches!(client.create(&town(), 1, PATIENCE), Err(Error::LedgerLost { .. })));
+        eventually(|| client.restore(IfMissing::Refuse).is_ok());
+        assert_eq!(client.ledger().unwrap().listings, before.listings);
     });
 }
 
@@ -141,7 +143,7 @@ fn a_folder_from_another_server_world_or_format_is_refused() {
 
         let cache = stage.folder.path().join("b/membership.json");
         let text = fs::read_to_string(&cache).unwrap();
-        fs::write(&cache, text.replacen(r#""format":4"#, r#""format":9"#, 1)).unwrap();
+        fs::write(&cache, text.replacen(r#""format":5"#, r#""format":9"#, 1)).unwrap();
         assert!(matches!(stage.join("b", "b"), Err(Error::UnknownFormat { found: 9, .. })));
 
         stage.start_empty_directory();

@@ -7,10 +7,12 @@
 
 mod blocks;
 mod copies;
+mod halt;
 mod history;
 mod map;
 mod planner;
 
-pub use history::{Admission, Comparison, ForcedRecovery, History, HistoryEnd, Run};
-pub use map::{DataFolder, Map, Member, Servers, Standing};
+pub use halt::Halt;
+pub use history::{History, Identity};
+pub use map::{Contact, DataFolder, Map, Member, Servers, Standing};
 pub use planner::{COPIES, Site, plan};

@@ -33,9 +33,34 @@ pub struct Map {
     /// The data folder that each server runs on, as far as is known.
     #[serde(default)]
     pub folders: BTreeMap<ServerId, DataFolder>,
-    /// Every recovery that was ever forced, and the like.
+    /// The cluster's identity, and its forced recoveries.
     #[serde(default)]
     pub history: History,
+    /// Whether the directory of the server that holds this map stands behind it.
+    #[serde(default)]
+    pub contact: Contact,
+}
+
+/// What one process has heard from its directory.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Contact {
+    /// The directory lists it.
+    #[default]
+    Confirmed,
+    /// The directory has listed it, but is now down or has lost its ledger.
+    Lost,
+    /// Nothing yet, so it goes by its data folder, which may be of any age.
+    Unanswered,
+    /// Only that the directory is empty. It goes by its data folder too.
+    Empty,
+}
+
+impl Contact {
+    /// Whether the directory has ever listed this process.
+    pub fn was_confirmed(self) -> bool {
+        matches!(self, Self::Confirmed | Self::Lost)
+    }
 }
 
 /// Tells a server's data folder from those that had its name before, or have it afterwards.
@@ -44,7 +69,6 @@ pub struct DataFolder {
     /// Drawn at random when the folder was empty.
     pub id: u64,
     /// Higher for each successor, and at least the revision at which it was given the name.
-    /// It leaps when a recovery is forced on this folder.
     pub since: u64,
 }
 
@@ -53,7 +77,7 @@ pub struct DataFolder {
 pub struct Member {
     /// `host:port`, for other servers.
     pub peer_address: String,
-    /// `ws://…` or `wss://…`, for clients.
+    /// `ws://…` or `wss://…`, for clients. Empty if its last one may lead to another cluster.
     pub client_url: String,
     /// Servers that may fail together share a domain.
     pub domain: String,
@@ -83,8 +107,18 @@ impl Map {
             .map(|(&id, member)| Site { id, domain: &member.domain, is_available: true })
             .collect();
         let placement = plan(world.land, &sites, &vec![1; world.land.region_count()], &[]);
-        let (folders, history) = Default::default();
-        Self { revision: 1, cluster, world, members, placement, founders, folders, history }
+        let (folders, history, contact) = Default::default();
+        Self {
+            revision: 1,
+            cluster,
+            world,
+            members,
+            placement,
+            founders,
+            folders,
+            history,
+            contact,
+        }
     }
 
     /// Where `region`'s replicas belong.

@@ -4,7 +4,7 @@ use meridian_world::{Land, ObjectId, RegionId, ServerId, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AbsenceCheck, HolderCheck, Operation, Request, Roll, Shipment, Tally,
+    AbsenceCheck, HolderCheck, Request, Roll, Shipment, Tally,
     batch_reader::{BatchReader, Garbled},
     format::{MARK, Stored},
     format3,
@@ -140,29 +140,6 @@ impl Command {
             }
         }
         true
-    }
-
-    /// Whether any of the `encoded` commands has a writer's change, or objects from another region.
-    pub fn any_brings_changes(mut encoded: &[u8]) -> bool {
-        while let Ok((command, rest)) = postcard::take_from_bytes::<Self>(encoded) {
-            if command.brings_changes() {
-                return true;
-            }
-            encoded = rest;
-        }
-        !encoded.is_empty()
-    }
-
-    fn brings_changes(&self) -> bool {
-        match self {
-            Self::Serve(batch) | Self::Pursue { batch, .. } => {
-                batch.requests.iter().any(|it| matches!(it.operation, Operation::Change(_)))
-            }
-            Self::Admit(shipment) => {
-                shipment.handoffs.iter().any(|it| it.records().next().is_some())
-            }
-            _ => false,
-        }
     }
 
     fn fits(&self, land: &Land) -> bool {

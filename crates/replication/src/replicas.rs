@@ -6,7 +6,6 @@ use std::{
 };
 
 use bytes::Bytes;
-use meridian_placement::Run;
 use meridian_world::{Moment, RegionId, ServerId};
 
 use crate::{
@@ -316,10 +315,10 @@ impl Replicas {
         self.context.kept.discard(&mut self.context.writes, copy);
     }
 
-    /// A copy elsewhere that has forked from one here, if any has been met. Neither has harmed the
-    /// other, but the shell should stop: only an operator can say which is the world's.
-    pub fn fork(&self) -> Option<Fork> {
-        self.context.fork
+    /// A copy elsewhere that has forked from one here, if any has been met since the last call.
+    /// Neither harms the other, but the shell should have one of the two servers stop.
+    pub fn poll_fork(&mut self) -> Option<Fork> {
+        self.context.fork.take()
     }
 
     /// Takes a message from the server `from`.
@@ -420,9 +419,9 @@ impl Replicas {
         self.replicas.values().filter_map(|replica| replica.status(&self.context))
     }
 
-    /// The run of `region` in which this server's log ends. A leader's ends in the present one.
-    pub fn run(&self, region: RegionId) -> Run {
-        self.replicas.get(&region).map(Replica::run).unwrap_or_default()
+    /// The number of the last forced recovery that this server's log of `region` has been through, or 0.
+    pub fn lineage_number(&self, region: RegionId) -> u32 {
+        self.replicas.get(&region).map_or(0, Replica::lineage_number)
     }
 
     /// How often the rare paths were taken.

@@ -1,6 +1,5 @@
 //! What an operator is told.
 
-use meridian_placement::Run;
 use meridian_world::{RegionId, ServerId};
 use serde::{Deserialize, Serialize};
 
@@ -34,11 +33,6 @@ pub struct Status {
     pub risk: Option<Risk>,
     /// The number of the last forced recovery that `risk` allows for, or 0.
     pub last_recovery: u32,
-    /// The run of the region in which this copy's log ends.
-    pub run: Run,
-    /// If only [`Obstacle::PassedOver`] is in the way of a restart from here: the servers that
-    /// have shown their copies, this one among them.
-    pub could_restart_with: Option<Vec<ServerId>>,
 }
 
 /// Whether restarting a stopped region from one copy can lose committed entries, and why.

@@ -92,7 +92,7 @@ impl Context<'_> {
 
     /// Where clients reach `server`.
     pub(crate) fn url_of(&self, server: ServerId) -> Option<&str> {
-        self.map.members.get(&server).map(|member| member.client_url.as_str())
+        Some(self.map.members.get(&server)?.client_url.as_str()).filter(|url| !url.is_empty())
     }
 
     /// The different addresses of `servers`.

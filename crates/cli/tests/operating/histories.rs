@@ -1,13 +1,13 @@
 //! Two groups of servers each acknowledge changes while the other is off, and then meet.
 
-use std::{fs, path::PathBuf, process::Command, time::UNIX_EPOCH};
+use std::{fs, path::PathBuf, process::Command};
 
 use meridian_directory::{RegionStatus, Status};
 use meridian_launcher::ServerPlan;
 use meridian_world::{ObjectId, Place, Pose, RegionId, ServerId, Version};
-use serde_json::Value;
 
 use crate::{
+    monitoring::{get, scrape},
     recovery::preview,
     stage::{Stage, Traffic, assert_says, eventually, output_of},
 };
@@ -19,12 +19,12 @@ fn path(stage: &Stage, folder: &str) -> PathBuf {
     stage.folder.path().join(folder)
 }
 
-fn create(stage: &Stage, id: u64) {
+pub fn create(stage: &Stage, id: u64) {
     let (client, id) = (stage.connect(), ObjectId(id));
     stage.runtime.block_on(client.create(id, Traffic::pose(id, Version(1)), b"")).unwrap();
 }
 
-fn objects(stage: &Stage) -> Vec<u64> {
+pub fn objects(stage: &Stage) -> Vec<u64> {
     let client = stage.connect();
     (1..4).filter(|&id| stage.runtime.block_on(client.read(ObjectId(id))).is_ok()).collect()
 }
@@ -39,10 +39,17 @@ fn start(stage: &mut Stage, servers: &[usize]) {
     servers.iter().for_each(|&server| stage.cluster.restart(server).unwrap());
 }
 
+fn await_reports(stage: &mut Stage, count: usize) {
+    let directory = stage.cluster.directory().client();
+    eventually("their reports", || directory.last_reports().is_ok_and(|it| it.len() >= count));
+}
+
 fn start_with_empty_directory(stage: &mut Stage, servers: &[usize]) {
     cut_power(stage);
     fs::remove_dir_all(path(stage, DIRECTORY)).unwrap();
     start(stage, servers);
+    await_reports(stage, servers.len());
+    stage.run("restore-directory --without-missing").unwrap();
 }
 
 /// Copies the first server's folder and the directory's, and leaves all off.
@@ -81,17 +88,16 @@ fn add_servers(stage: &mut Stage, count: usize) {
     stage.settle();
 }
 
-/// Waits until every server has halted, and the status names those two on different sides.
-fn await_dispute(stage: &mut Stage, servers: [&str; 2]) {
-    eventually("a dispute", || {
-        let Ok(status) = stage.cluster.status() else { return false };
-        let said = status.dispute.unwrap_or_default();
-        let sides =
-            servers.map(|it| said.lines().position(|side| side.contains(&format!("{it} at"))));
-        matches!(sides, [Some(one), Some(other)] if one != other)
-            && status.servers.iter().all(|server| server.health.is_none())
+/// Waits until the status and the metrics say that a server has halted.
+fn await_halt(stage: &mut Stage, server: usize, words: &str) {
+    let line = format!("server-{server} has halted");
+    eventually(&line, || {
+        let status = stage.run("status").unwrap();
+        status.lines().any(|it| it.contains(&line) && it.contains(words))
     });
-    assert_says(&stage.run("recover --accept-loss").unwrap_err(), "empty the directory");
+    eventually("its metrics to say so", || scrape(stage, server)["halted"] == 1.0);
+    assert_eq!(scrape(stage, server)["ready"], 0.0);
+    assert!(get(stage, server, "/health").is_ok(), "a restart would not help it");
 }
 
 /// Does as the status says, to keep the side of servers 1 and 2.
@@ -103,7 +109,8 @@ fn give_up_the_first_server(stage: &mut Stage) {
 }
 
 #[test]
-fn a_backup_that_has_outgrown_the_world_stops_with_it_until_the_operator_chooses() {
+fn a_backup_that_has_outgrown_the_world_keeps_the_first_servers_out_until_the_operator_chooses_them()
+ {
     let mut stage = Stage::new(1);
     create(&stage, 1);
     back_up(&mut stage);
@@ -116,14 +123,15 @@ fn a_backup_that_has_outgrown_the_world_stops_with_it_until_the_operator_chooses
     add_servers(&mut stage, 3);
     create(&stage, 3);
     (1..3).for_each(|server| stage.cluster.restart(server).unwrap());
-    await_dispute(&mut stage, ["server-1", "server-3"]);
+    (1..3).for_each(|server| await_halt(&mut stage, server, "doesn't list"));
+    assert_eq!(objects(&stage), [1, 3]);
 
     give_up_the_first_server(&mut stage);
     assert_eq!(objects(&stage), [1, 2]);
 }
 
 #[test]
-fn changes_on_copies_that_a_forgotten_recovery_passed_over_stay_until_the_operator_chooses() {
+fn changes_on_copies_that_a_forgotten_recovery_passed_over_stay_and_so_do_its_own() {
     let mut stage = Stage::new(3);
     create(&stage, 1);
     back_up(&mut stage);
@@ -138,7 +146,7 @@ fn changes_on_copies_that_a_forgotten_recovery_passed_over_stay_until_the_operat
     cut_power(&mut stage);
     swap(&stage, FIRST_SERVER);
     start(&mut stage, &[0, 1, 2]);
-    await_dispute(&mut stage, ["server-0", "server-1"]);
+    await_halt(&mut stage, 0, "doesn't list");
 
     give_up_the_first_server(&mut stage);
     assert_eq!(objects(&stage), [1, 3]);
@@ -148,7 +156,7 @@ fn changes_on_copies_that_a_forgotten_recovery_passed_over_stay_until_the_operat
 }
 
 #[test]
-fn a_restored_site_that_meets_a_later_server_stops_until_the_operator_chooses() {
+fn a_server_whose_log_has_forked_from_the_running_worlds_halts_alone_and_keeps_its_data() {
     const SITE: [&str; 4] = [DIRECTORY, FIRST_SERVER, "server-1", "server-2"];
     let mut stage = Stage::new(3);
     create(&stage, 1);
@@ -163,36 +171,22 @@ fn a_restored_site_that_meets_a_later_server_stops_until_the_operator_chooses() 
     start(&mut stage, &[0, 1, 2]);
     create(&stage, 3);
     stage.cluster.restart(3).unwrap();
-    eventually("a dispute", || {
-        let Ok(status) = stage.cluster.status() else { return false };
-        status.dispute.is_some_and(|said| said.contains("server-3"))
-            && status.servers.iter().all(|server| server.health.is_none())
-    });
+    await_halt(&mut stage, 3, "has forked");
+    assert!((0..3).all(|server| scrape(&stage, server)["halted"] == 0.0));
+    assert_eq!(objects(&stage), [1, 3]);
 
-    cut_power(&mut stage);
+    stage.cluster.kill(3);
     fs::rename(path(&stage, "server-3"), path(&stage, "aside")).unwrap();
-    start_with_empty_directory(&mut stage, &[0, 1, 2, 3]);
+    stage.run("salvage --all aside given-up.jsonl").unwrap();
+    stage.cluster.restart(3).unwrap();
     stage.settle();
     assert_eq!(objects(&stage), [1, 3]);
-}
-
-/// Waits until servers 1 and 2 have each noted once more that they hear regions run.
-fn await_sightings(stage: &Stage) {
-    let now_us = UNIX_EPOCH.elapsed().unwrap().as_micros() as u64;
-    for server in 1..3 {
-        eventually("a sighting", || {
-            let text = fs::read(stage.cluster.data_dir(server).join("sightings.json"));
-            let file: Value = serde_json::from_slice(&text.unwrap_or_default()).unwrap_or_default();
-            file["body"][0]["until"].as_u64() > Some(now_us)
-        });
-    }
 }
 
 /// Recovery is forced on server 0 with a directory of its own, while the real world takes object 2.
 fn test_a_backup() -> Stage {
     let mut stage = Stage::new(3);
     create(&stage, 1);
-    await_sightings(&stage);
     // The other two are out of the test's reach, and never restart.
     (1..3).for_each(|server| stage.cluster.pause(server));
     stage.cluster.kill(0);
@@ -207,19 +201,14 @@ fn test_a_backup() -> Stage {
     start(&mut stage, &[]);
     (1..3).for_each(|server| stage.cluster.resume(server));
     create(&stage, 2);
-    await_sightings(&stage);
     stage
-}
-
-fn await_halt_of_the_first(stage: &mut Stage) {
-    eventually("it to halt", || stage.run("status").unwrap().contains("server-0 has halted"));
 }
 
 #[test]
 fn a_recovery_from_a_test_of_a_backup_does_not_pass_over_the_world_that_ran_on() {
     let mut stage = test_a_backup();
     stage.cluster.restart(0).unwrap();
-    await_halt_of_the_first(&mut stage);
+    await_halt(&mut stage, 0, "doesn't list");
     assert_eq!(objects(&stage), [1, 2]);
 }
 
@@ -228,14 +217,11 @@ fn nor_if_it_comes_in_a_power_cut_and_the_directory_is_the_last_to_start() {
     let mut stage = test_a_backup();
     cut_power(&mut stage);
     (0..3).for_each(|server| stage.cluster.restart(server).unwrap());
-    let ledger = stage.cluster.data_dir(1).join("membership.json");
     eventually("the two sides to meet", || {
-        let file: Value = serde_json::from_slice(&fs::read(&ledger).unwrap()).unwrap();
-        let history = &file["body"]["ledger"]["history"];
-        history["note_ids"][0].is_u64() || history["recoveries"][0].is_object()
+        get(&stage, 1, "/metrics").is_ok_and(|page| page.contains("meridian_halted 1"))
     });
     start(&mut stage, &[]);
-    await_halt_of_the_first(&mut stage);
+    await_halt(&mut stage, 0, "doesn't list");
 
     stage.cluster.kill(0);
     fs::rename(path(&stage, FIRST_SERVER), path(&stage, "aside")).unwrap();
@@ -312,18 +298,21 @@ fn recover_twice() -> Stage {
 }
 
 #[test]
-fn of_two_recoveries_the_one_that_was_ordered_despite_the_other_stands() {
+fn of_two_recoveries_the_one_that_the_directory_lists_stands() {
     let mut stage = recover_twice();
     stage.cluster.restart(0).unwrap();
-    eventually("it to halt", || stage.run("status").unwrap().contains("server-0 has halted"));
+    await_halt(&mut stage, 0, "doesn't list");
     assert_eq!(objects(&stage), [2]);
 }
 
 #[test]
-fn if_that_order_was_lost_with_its_directory_the_operator_chooses() {
+fn if_that_directory_is_lost_too_the_operator_chooses() {
     let mut stage = recover_twice();
-    start_with_empty_directory(&mut stage, &[0, 1, 2]);
-    await_dispute(&mut stage, ["server-0", "server-1"]);
+    cut_power(&mut stage);
+    fs::remove_dir_all(path(&stage, DIRECTORY)).unwrap();
+    start(&mut stage, &[0, 1, 2]);
+    await_reports(&mut stage, 3);
+    assert_says(&stage.run("restore-directory").unwrap_err(), r#"["server-1", "server-2"]"#);
     start_with_empty_directory(&mut stage, &[0]);
     force_recovery(&mut stage);
     assert_eq!(objects(&stage), [1]);

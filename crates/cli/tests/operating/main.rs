@@ -1,6 +1,7 @@
 //! An operator's stories, with real processes.
 
 mod backup;
+mod drill;
 mod durability;
 mod failing_disk;
 mod histories;

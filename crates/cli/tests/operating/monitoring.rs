@@ -9,11 +9,11 @@ use crate::stage::{Stage, Traffic, eventually};
 
 const ALERTS: &str = include_str!("../../../../deploy/alerts.yml");
 
-fn get(stage: &Stage, server: usize, path: &str) -> Result<String, ureq::Error> {
+pub fn get(stage: &Stage, server: usize, path: &str) -> Result<String, ureq::Error> {
     ureq::get(stage.cluster.admin_url(server) + path).call()?.body_mut().read_to_string()
 }
 
-fn scrape(stage: &Stage, server: usize) -> BTreeMap<String, f64> {
+pub fn scrape(stage: &Stage, server: usize) -> BTreeMap<String, f64> {
     let page = get(stage, server, "/metrics").unwrap();
     let samples = page.lines().filter_map(|line| line.strip_prefix("meridian_")?.split_once(' '));
     samples.map(|(series, value)| (series.to_owned(), value.parse().unwrap())).collect()

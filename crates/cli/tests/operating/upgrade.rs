@@ -8,7 +8,7 @@ use std::{
 
 use meridian_backup::Backup;
 use meridian_launcher::{ClusterPlan, LocalCluster};
-use meridian_world::{ObjectId, RegionId, Version, World};
+use meridian_world::{ObjectId, Version, World};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
@@ -80,8 +80,7 @@ fn a_recovery_that_such_a_release_forced_in_a_test_does_not_pass_over_the_upgrad
     // It takes no change, and is found out by having run.
     let mut stage = Fixture::new(3, "plain").open(4).stage;
     eventually("the ledger to know every region's lineage", || {
-        let history = stage.cluster.ledger().unwrap().history;
-        (0..4).all(|region| !history.may_lack_lineage(RegionId(region), u32::MAX))
+        stage.cluster.ledger().unwrap().history.has_all_lineages()
     });
     stage.destroy(0);
     fs::rename(tested, stage.cluster.data_dir(0)).unwrap();

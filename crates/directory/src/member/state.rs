@@ -2,12 +2,11 @@
 
 use std::{sync::Arc, time::Duration};
 
-use meridian_placement::{Comparison, ForcedRecovery, History, Map};
-use meridian_world::{Moment, RegionId, ServerId};
+use meridian_placement::{Contact, Halt, Map};
+use meridian_world::{Moment, ServerId};
 
 use crate::{
-    Error, Ledger, Phase, Recovery, Report, Stopped, cache::Cache, dispute::Dispute,
-    sightings::Sightings,
+    Error, Health, Ledger, Phase, Recovery, Report, Stopped, cache::Cache, report::HALTED,
 };
 
 /// A server that hasn't given its health for this long falls silent, and is replaced like a dead one.
@@ -20,27 +19,33 @@ pub(super) struct State {
     /// When the server last gave its health.
     pub examined_at: Option<Moment>,
     pub cache: Option<Cache>,
-    pub sightings: Sightings,
-    /// Whether it has yet to read the others' sightings, since it started or a drain began.
-    pub is_to_inherit: bool,
     pub standing: Standing,
-    /// Whether the directory has ever told this process that it has the name.
-    pub was_listed: bool,
-    /// Whether the server has been given a map.
-    pub is_running: bool,
+    pub contact: Contact,
+    pub life: Life,
     /// Whether the map has changed since the server last asked.
     pub is_news: bool,
-    /// Whether the cache's history has grown, so that the directory may lack some of it.
-    pub has_more_history: bool,
     /// Whether the next report should go out at once.
     pub is_urgent: bool,
-    /// One that has halted this process, and that the directory has yet to be told of.
-    pub dispute: Option<Dispute>,
     pub is_saved: bool,
+    /// Whether a server that has moved has seen the reports under its name stand still.
+    pub is_old_address_silent: bool,
     pub refusal: Option<Error>,
     pub unreachable_since: Option<Moment>,
     /// Whether the directory has been down since the ledger came.
     pub has_been_down: bool,
+}
+
+/// What the server is doing.
+#[derive(Clone, PartialEq)]
+pub(super) enum Life {
+    /// It waits for its first map.
+    Starting,
+    Running,
+    Halted(Halt),
+    /// It has halted, but the directory would now let it in. Its report has yet to be withdrawn.
+    Cleared(Halt),
+    /// That is done, and the process should start afresh.
+    Over,
 }
 
 /// What the directory last said of this server's name.
@@ -48,38 +53,60 @@ pub(super) struct State {
 pub(super) enum Standing {
     /// It hasn't been reached.
     Unknown,
+    /// It is empty, or has been put back to an earlier identity.
+    NoLedger,
     /// No server has the name.
     Unlisted,
     /// This folder has it.
     Listed,
+    /// This folder has it, but at another address, where the original of a copy may still run.
+    Moved,
     /// Another folder has it.
     Displaced,
 }
 
 impl State {
-    pub fn new(report: Report, cache: Option<Cache>, sightings: Sightings) -> Self {
+    pub fn new(report: Report) -> Self {
         Self {
             report,
             examined_at: None,
-            cache,
-            sightings,
-            is_to_inherit: true,
+            cache: None,
             standing: Standing::Unknown,
-            was_listed: false,
-            is_running: false,
+            contact: Contact::Unanswered,
+            life: Life::Starting,
             is_news: false,
-            has_more_history: false,
             is_urgent: false,
-            dispute: None,
             is_saved: true,
+            is_old_address_silent: false,
             refusal: None,
             unreachable_since: None,
             has_been_down: false,
         }
     }
 
+    pub fn set_cache(&mut self, cache: Cache) {
+        let (seen, now) = (&mut self.report.seen, cache.ledger.progress());
+        seen.identity = now.identity;
+        seen.next_id = seen.next_id.max(now.next_id);
+        seen.revision = seen.revision.max(now.revision);
+        self.report.belongs_to = Some((cache.ledger.cluster, cache.id));
+        self.cache = Some(cache);
+    }
+
+    pub fn set_contact(&mut self, contact: Contact) {
+        self.is_news |= std::mem::replace(&mut self.contact, contact) != contact;
+    }
+
+    pub fn is_halted(&self) -> bool {
+        !matches!(self.life, Life::Starting | Life::Running)
+    }
+
     pub fn map(&self) -> Option<(ServerId, Arc<Map>)> {
         let Cache { id, mut ledger } = self.cache.clone()?;
+        if ledger.listings[&id].profile.peer_address != self.report.profile.peer_address {
+            // This may be a copy, whose clients must not be sent to the live servers.
+            ledger.forget_client_urls();
+        }
         if self.has_been_down {
             // Only the coordinator can note that a server has restarted, and they all may have.
             // One that hasn't is like one that has crashed, which the others notice by themselves.
@@ -91,72 +118,41 @@ impl State {
                 }
             }
         }
-        Some((id, Arc::new(ledger.map())))
+        Some((id, Arc::new(Map { contact: self.contact, ..ledger.map() })))
     }
 
     pub fn go_without_directory(&mut self) {
-        if !std::mem::replace(&mut self.has_been_down, true) {
-            self.is_news |= self.is_running || self.standing == Standing::Unknown;
+        let may_start = matches!(self.standing, Standing::Unknown | Standing::NoLedger);
+        self.is_news |= match self.life {
+            Life::Starting => may_start,
+            _ => !self.has_been_down,
+        };
+        self.has_been_down = true;
+        if self.contact.was_confirmed() {
+            self.set_contact(Contact::Lost);
+        } else if self.standing == Standing::NoLedger {
+            self.set_contact(Contact::Empty);
         }
     }
 
     pub fn current_report(&self, now: Moment) -> Option<Report> {
-        let is_hung = self.examined_at.is_some_and(|then| now - then >= HUNG_AFTER);
-        (!is_hung || self.report.halted.is_some()).then(|| Report {
-            belongs_to: self.cache.as_ref().map(|cache| (cache.ledger.cluster, cache.id)),
-            history: self
-                .cache
-                .as_ref()
-                .map(|cache| cache.ledger.history.end())
-                .unwrap_or_default(),
-            sightings: self.sightings.summary(),
-            uptime_ms: (now - Moment(0)).as_millis() as u64,
-            ..self.report.clone()
-        })
+        let uptime_ms = (now - Moment(0)).as_millis() as u64;
+        let mut report = Report { uptime_ms, ..self.report.clone() };
+        match &self.life {
+            Life::Halted(why) | Life::Cleared(why) => {
+                report.profile.name.push_str(HALTED);
+                Some(Report { halted: Some(why.to_string()), health: Health::default(), ..report })
+            }
+            Life::Over => None,
+            _ if self.examined_at.is_some_and(|then| now - then >= HUNG_AFTER) => None,
+            Life::Starting | Life::Running => Some(report),
+        }
     }
 
-    pub fn has_saved(&self, history: &History) -> bool {
-        let has_it = |it: &Cache| history.compare(&it.ledger.history) == Comparison::NothingNew;
-        self.is_saved && self.cache.as_ref().is_some_and(has_it)
-    }
-
-    /// The recoveries that only `history` has and that this server disproves, with the regions that ran on.
-    pub fn disproved_recoveries<'a>(
-        &self,
-        history: &'a History,
-    ) -> Vec<(&'a ForcedRecovery, Vec<RegionId>)> {
-        let Some(Cache { ledger, .. }) = &self.cache else { return Vec::new() };
-        let unknown = history.recoveries_unknown_to(&ledger.history).iter();
-        let with_regions = unknown.map(|it| (it, self.sightings.regions_that_ran_on(it)));
-        with_regions.filter(|(_, regions)| !regions.is_empty()).collect()
-    }
-
-    pub fn wants_sightings(&self) -> bool {
-        self.is_to_inherit && self.was_listed && self.is_saved
-    }
-
-    /// Takes in the sightings of the `reports` that know of no recovery which this folder lacks.
-    pub fn inherit_sightings(&mut self, reports: Vec<Report>) {
-        let (Some(Cache { ledger, .. }), true) = (&self.cache, self.is_saved) else { return };
-        let witnesses = reports.into_iter().filter(|report| {
-            report.halted.is_none()
-                && report.belongs_to.is_some_and(|(cluster, _)| cluster == ledger.cluster)
-                && ledger.history.includes(report.history)
-        });
-        self.sightings.inherit(witnesses.flat_map(|report| report.sightings));
-        self.is_to_inherit = false;
-    }
-
-    pub fn needs_levelling(&self) -> bool {
-        self.has_more_history
-            || self.report.halted.is_some()
-            || self.standing != Standing::Listed
+    pub fn needs_ledger(&self) -> bool {
+        self.is_halted()
+            || (self.standing, self.contact) != (Standing::Listed, Contact::Confirmed)
             || self.cache.as_ref().is_some_and(|cache| self.contradicts_orders(&cache.ledger))
-    }
-
-    /// Whether the directory has lost edits that this server has seen.
-    pub fn is_ahead_of(&self, theirs: Option<&Ledger>) -> bool {
-        self.cache.as_ref().is_some_and(|ours| theirs.is_none_or(|it| ours.ledger.is_ahead_of(it)))
     }
 
     /// An order to recover rests on the missing servers' being off. So it ends when a server comes
@@ -173,11 +169,11 @@ impl State {
         self.cache.as_ref().is_some_and(|cache| !self.due_orders(now, &cache.ledger).is_empty())
     }
 
-    /// The operator's orders for this process, and its own for restarts that can lose nothing.
+    /// The operator's orders for this process.
     pub fn due_orders(&self, now: Moment, ledger: &Ledger) -> Vec<Recovery> {
-        let Report { incarnation, halted, health, .. } = &self.report;
+        let Report { incarnation, health, .. } = &self.report;
         let is_current = |stopped: &Stopped| {
-            halted.is_none()
+            !self.is_halted()
                 && health.stopped.contains(stopped)
                 && stopped.last_recovery >= ledger.history.last_recovery_of(stopped.region)
         };
@@ -185,15 +181,7 @@ impl State {
             .recoveries
             .iter()
             .filter(|order| order.incarnation == *incarnation && now < order.lapses_at());
-        let harmless = health.stopped.iter().filter(|it| ledger.is_restart_harmless(it));
-        let own = harmless.cloned().map(|stopped| Recovery {
-            incarnation: *incarnation,
-            uptime_ms: 0,
-            stopped,
-            despite: Vec::new(),
-        });
-        let mut due =
-            Vec::from_iter(given.cloned().chain(own).filter(|it| is_current(&it.stopped)));
+        let mut due = Vec::from_iter(given.filter(|it| is_current(&it.stopped)).cloned());
         due.sort_by_key(|order| order.stopped.region);
         due.dedup_by_key(|order| order.stopped.region);
         due

@@ -77,7 +77,7 @@ impl Host {
 
     /// Whether a region that this server leads must wait for a forced recovery. It then offers its copy.
     pub(super) fn halt_if_out_of_step(&mut self, region: RegionId) -> bool {
-        let is_out_of_step = Some(self.replicas.run(region).lineage) <= self.out_of_step_since;
+        let is_out_of_step = Some(self.replicas.lineage_number(region)) <= self.out_of_step_since;
         if is_out_of_step {
             self.replicas.halt(region);
         }

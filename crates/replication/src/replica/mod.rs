@@ -211,8 +211,6 @@ impl Replica {
             unheard: self.unheard(cx),
             risk: self.risk(cx),
             last_recovery: self.last_recovery(cx).max(self.lineage_number()),
-            run: self.run(),
-            could_restart_with: self.could_restart_with(cx),
         })
     }
 
@@ -231,7 +229,7 @@ impl Replica {
     }
 
     /// The number of the last forced recovery that this copy has been through.
-    fn lineage_number(&self) -> u32 {
+    pub fn lineage_number(&self) -> u32 {
         (self.header.lineage >> 32) as u32
     }
 

@@ -10,7 +10,6 @@
 //! A fault at any step leaves only replicas that have no vote, and the survey starts again.
 
 use bytes::Bytes;
-use meridian_placement::Run;
 use meridian_world::{LOSSES_IN_LINEAGE, Moment, ServerId};
 use raft::eraftpb;
 use rand::RngExt;
@@ -19,7 +18,7 @@ use super::{Replica, set_voters};
 use crate::{
     ForceError, Obstacle, Risk,
     context::Context,
-    entry::{Entry, MIN_LEAP, Payload, Position, Snapshot},
+    entry::{Entry, Payload, Position, Snapshot},
     log::Log,
     message::Body,
     record::{Base, Header},
@@ -276,19 +275,6 @@ impl Replica {
             Obstacle::RolledBack(_) => Some(Risk::MajorityAbsent),
             Obstacle::Unheard(_) | Obstacle::Emptied(_) => Some(self.survey(cx).risk()),
         }
-    }
-
-    /// The run of the region in which this log ends. Each restart leaps, and so begins another.
-    pub fn run(&self) -> Run {
-        Run { lineage: self.lineage_number(), restarts: self.log().last().term / MIN_LEAP }
-    }
-
-    /// The servers that have been heard, if this copy would restart but for having been passed over.
-    pub(super) fn could_restart_with(&self, cx: &Context) -> Option<Vec<ServerId>> {
-        self.obstacle(cx).filter(|obstacle| *obstacle == Obstacle::PassedOver)?;
-        let survey = Survey { is_passed_over: false, ..self.survey(cx) };
-        let heard = survey.to_ask().into_iter().filter(|server| survey.has_heard(*server));
-        survey.obstacle().is_none().then(|| heard.collect())
     }
 
     pub fn halt(&mut self) {

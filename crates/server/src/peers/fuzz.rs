@@ -1,5 +1,5 @@
 use meridian_fuzz::{Grammar, fuzz_decoder};
-use meridian_placement::{DataFolder, History};
+use meridian_placement::{Contact, DataFolder, Identity};
 use meridian_world::{ServerId, World};
 
 use super::{
@@ -16,9 +16,12 @@ fn links_and_greetings() {
         world: World::from_toml(world).unwrap(),
         from: ServerId(0),
         lane: Lane::Hosts,
-        folders: [(ServerId(1), DataFolder { id: 9, since: 1 })].into(),
-        history: History::default(),
-        offered: None,
+        incarnation: 5,
+        address: "10.0.0.1:6400".to_owned(),
+        folder: Some(DataFolder { id: 9, since: 1 }),
+        identity: Identity::default(),
+        revision: 1,
+        contact: Contact::Confirmed,
     };
     let mut batch = Batch::default();
     batch.push(Greeting { from: ServerId(1), ..ours.clone() }.encode().into());

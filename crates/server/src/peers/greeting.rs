@@ -1,16 +1,19 @@
-//! The first packet each way on a link. It is sent again when the history grows.
+//! What the ends of a link say about the link itself.
+//!
+//! Each begins with a [`Greeting`]. The end that was dialled then sends a welcome or a refusal, and
+//! no other packet passes before a welcome.
 
-use std::collections::BTreeMap;
-
-use meridian_placement::{DataFolder, History};
+use meridian_placement::{Contact, DataFolder, Identity, Map};
 use meridian_world::{ServerId, World};
 use serde::{Deserialize, Serialize};
 
-use super::inlet::Lane;
+use super::{gate::Refusal, inlet::Lane};
+use crate::forks::ForkNotice;
 
 /// The version of everything that servers say to each other. Raise it when a message changes.
-const FORMAT: u32 = 16;
+pub const FORMAT: u32 = 17;
 
+/// Its size doesn't depend on that of the cluster.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Greeting {
     pub cluster: u64,
@@ -18,12 +21,25 @@ pub struct Greeting {
     pub from: ServerId,
     /// What the link is for. Only the word of the end that dialled counts.
     pub lane: Lane,
-    /// The data folder that each server runs on, by its map. That includes its own.
-    pub folders: BTreeMap<ServerId, DataFolder>,
-    /// All that it has heard of the world's history.
-    pub history: History,
-    /// The same with its notes of changes that it has proposed, and that no other server has yet.
-    pub offered: Option<History>,
+    /// Drawn at random when its process started, so that no copy of its folder has it.
+    pub incarnation: u64,
+    /// Where it says that it listens.
+    pub address: String,
+    pub folder: Option<DataFolder>,
+    pub identity: Identity,
+    /// That of its map.
+    pub revision: u64,
+    pub contact: Contact,
+}
+
+/// Follows an empty packet.
+#[derive(Serialize, Deserialize)]
+pub enum Control {
+    Welcome,
+    Refusal(Refusal),
+    /// These parts of the sender's greeting have changed.
+    Update(Identity, Contact),
+    Fork(ForkNotice),
 }
 
 /// Why a server that holds the cluster's secret is turned away all the same.
@@ -39,13 +55,33 @@ pub enum Mismatch {
     World,
     #[error("it says that it is server {0}; give each server its own id and address")]
     Server(ServerId),
-    #[error("it runs on a data folder that has been replaced by another; stop it")]
-    Replaced,
-    #[error("its history contradicts this server's; see `meridian status`")]
-    History,
+    #[error(transparent)]
+    Refused(#[from] Refusal),
 }
 
 impl Greeting {
+    /// The greeting of one process. Unless it has an `address` of its own, it goes by the map's.
+    pub fn new(from: ServerId, incarnation: u64, address: Option<String>, map: &Map) -> Self {
+        let listed = || map.members.get(&from).map(|member| member.peer_address.clone());
+        Self {
+            cluster: map.cluster,
+            world: map.world.clone(),
+            from,
+            lane: Lane::Hosts,
+            incarnation,
+            address: address.or_else(listed).unwrap_or_default(),
+            folder: map.folders.get(&from).copied(),
+            identity: map.history.identity(),
+            revision: map.revision,
+            contact: map.contact,
+        }
+    }
+
+    pub fn follow(&mut self, map: &Map) {
+        let address = Some(self.address.clone());
+        *self = Self { lane: self.lane, ..Self::new(self.from, self.incarnation, address, map) };
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         postcard::to_stdvec(&(FORMAT, self)).expect("a greeting is plain data")
     }

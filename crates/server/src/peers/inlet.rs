@@ -6,7 +6,6 @@
 
 use std::sync::mpsc::{Receiver, SyncSender};
 
-use bytes::Bytes;
 use meridian_world::ServerId;
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +21,8 @@ pub enum Lane {
     Fronts,
     /// Signs of life and votes, while the hosts' lane is congested. It is dialled only then.
     Express,
+    /// Nothing. The end that dialled only wants to know which process listens at this address.
+    Probe,
 }
 
 impl Lane {
@@ -32,8 +33,8 @@ impl Lane {
     }
 }
 
-/// An open link, its peer, and the packets that came in the same read as the greeting.
-pub type Handover = (Link, ServerId, Vec<Bytes>);
+/// A link that has just been welcomed, and its peer.
+pub type Handover = (Link, ServerId);
 
 pub enum Inlet {
     /// That of the hosts' lane, with the ways to the others.

@@ -3,11 +3,11 @@
 use std::io::{self, IoSlice};
 
 use bytes::Bytes;
-use meridian_placement::DataFolder;
 use meridian_socket::{Buffer, Ended, Stream};
 use meridian_world::{Moment, ServerId, timing};
 use mio::net::TcpStream;
 
+use super::greeting::{Control, Greeting};
 use crate::listener::give_up_after;
 
 /// Far above the snapshot of the fullest region.
@@ -22,10 +22,12 @@ pub struct Link {
     pub stage: Stage,
     /// Whether the other machine has answered at all.
     pub is_connected: bool,
-    /// The data folder that the other end runs on, once it has said.
-    pub folder: Option<DataFolder>,
-    /// Whether the last packet was empty, which announces another greeting.
-    pub expects_greeting: bool,
+    /// What the other end has said of itself.
+    pub greeting: Option<Greeting>,
+    /// Since when the two ends have had different identities.
+    pub at_odds_since: Option<Moment>,
+    /// Whether the last packet was empty, which announces a [`Control`].
+    pub expects_control: bool,
     /// The start of a packet whose end has yet to arrive.
     partial: Vec<u8>,
 }
@@ -35,6 +37,11 @@ pub enum Stage {
     /// The other end has yet to prove who it is.
     Opening {
         dialled: Option<ServerId>,
+        deadline: Moment,
+    },
+    /// It was dialled only to learn which process listens at this peer's address.
+    Probing {
+        peer: ServerId,
         deadline: Moment,
     },
     Open(ServerId),
@@ -52,15 +59,33 @@ impl Link {
         let mut first = Batch::default();
         first.push(Bytes::copy_from_slice(greeting));
         stream.send(&first.parts());
-        let (folder, partial) = (None, Vec::new());
-        Ok(Self { stream, stage, is_connected: false, folder, expects_greeting: false, partial })
+        Ok(Self {
+            stream,
+            stage,
+            is_connected: false,
+            greeting: None,
+            at_odds_since: None,
+            expects_control: false,
+            partial: Vec::new(),
+        })
     }
 
-    pub fn greet_again(&mut self, greeting: &[u8]) {
+    pub fn send_control(&mut self, control: &Control) {
         let mut batch = Batch::default();
         batch.push(Bytes::new());
-        batch.push(Bytes::copy_from_slice(greeting));
+        batch.push(postcard::to_stdvec(control).expect("it is plain data").into());
         self.stream.send(&batch.parts());
+    }
+
+    /// The greeting of a peer that has dialled this link, and waits to be welcomed.
+    pub fn caller(&self) -> Option<&Greeting> {
+        self.greeting
+            .as_ref()
+            .filter(|_| matches!(self.stage, Stage::Opening { dialled: None, .. }))
+    }
+
+    pub fn is_probe_of(&self, id: ServerId) -> bool {
+        matches!(self.stage, Stage::Probing { peer, .. } if peer == id)
     }
 
     pub fn is_dial_to(&self, id: ServerId) -> bool {

@@ -1,6 +1,9 @@
-use std::thread;
+use std::{
+    hash::{BuildHasher, RandomState},
+    thread,
+};
 
-use meridian_placement::{ForcedRecovery, Member, Run, Standing};
+use meridian_placement::{Contact, DataFolder, History, Member, Standing};
 use meridian_world::RegionId;
 use meridian_world::World;
 use mio::{Events, Poll};
@@ -36,6 +39,7 @@ fn cluster(host: &str) -> ([TcpListener; 2], Map) {
             founders: BTreeMap::new(),
             folders: BTreeMap::new(),
             history: History::default(),
+            contact: Contact::Confirmed,
         },
     )
 }
@@ -52,7 +56,8 @@ impl End {
     fn new(me: usize, secret: [u8; 32], listeners: &[TcpListener; 2], map: &Map) -> Self {
         let (poll, listener) = (Poll::new().unwrap(), listeners[me].try_clone().unwrap());
         let [me, other] = [me, 1 - me].map(|id| ServerId(id as _));
-        let peers = Peers::new(me, &secret, listener, BTreeMap::new(), map, poll.registry());
+        let greeting = Greeting::new(me, RandomState::new().hash_one(()), None, map);
+        let peers = Peers::new(greeting, &secret, listener, BTreeMap::new(), map, poll.registry());
         Self { poll, peers: peers.unwrap(), clock: Clock::start(), other, received: Vec::new() }
     }
 
@@ -69,6 +74,15 @@ impl End {
 
     fn send(&mut self, packet: &[u8]) {
         self.peers.send(self.clock.now(), self.other, packet.to_vec().into());
+    }
+
+    /// Why it would halt, now or after waiting for its directory.
+    fn halt(&mut self) -> Option<Halt> {
+        self.peers.poll_halt(self.clock.now() + gate::CATCH_UP_TIME)
+    }
+
+    fn is_refused(&self) -> bool {
+        self.peers.peers[&self.other].next_dial - self.clock.now() > SLOWEST_REDIAL
     }
 
     fn turn(&mut self) {
@@ -126,6 +140,7 @@ fn fronts_get_a_link_of_their_own_which_works_while_the_hosts_are_stuck() {
     exchange(&mut a, &mut b, b"heartbeat");
     run(&mut a_front, &mut b_front, |a_front, b_front| {
         a_front.send(b"open");
+        a.turn();
         b.turn();
         !b_front.received.is_empty()
     });
@@ -144,14 +159,14 @@ fn no_packet_is_lost_as_a_link_is_handed_to_the_front() {
     let (listeners, map) = cluster("127.0.0.1");
     let [mut a, mut b] = [0, 1].map(|me| End::new(me, SECRET, &listeners, &map));
     let (mut a_front, mut b_front) = (a.front(&map), b.front(&map));
-    // Written behind the greeting, so that the host's first read ends in the middle of a packet.
     let packets: Vec<Bytes> = (0..100).map(|number| vec![number; 10_000].into()).collect();
-    let mut batch = Batch::default();
-    packets.iter().for_each(|packet| batch.push(packet.clone()));
-    run(&mut a_front, &mut b_front, |a_front, _| {
-        a_front.peers.dial(a_front.clock.now(), a_front.other).is_ok()
+    // Written behind the welcome, before the other front has taken the link.
+    run(&mut a_front, &mut b, |a_front, _| {
+        a.turn();
+        let is_open = !a_front.peers.peers[&a_front.other].links.is_empty();
+        is_open || a_front.peers.dial(a_front.clock.now(), a_front.other).is_err()
     });
-    a_front.peers.links[0].stream.send(&batch.parts());
+    packets.iter().for_each(|packet| a_front.send(packet));
     run(&mut a_front, &mut b_front, |_, b_front| {
         b.turn();
         b_front.received.len() >= packets.len()
@@ -195,7 +210,7 @@ fn a_stranger_or_a_server_of_another_cluster_is_neither_heard_nor_told_anything(
         run(&mut member, &mut stranger, |member, stranger| {
             [member, stranger].map(|end| {
                 end.send(b"let me in");
-                end.peers.peers[&end.other].next_dial - end.clock.now() > SLOWEST_REDIAL
+                end.is_refused()
             }) == [true; 2]
         });
         assert!(member.received.is_empty() && stranger.received.is_empty());
@@ -204,9 +219,7 @@ fn a_stranger_or_a_server_of_another_cluster_is_neither_heard_nor_told_anything(
 
 #[test]
 fn a_greeting_that_differs_is_refused_with_the_difference() {
-    let (folders, history, offered) = Default::default();
-    let (from, lane) = (ServerId(0), Lane::Hosts);
-    let ours = Greeting { cluster: 7, world: world(), from, lane, folders, history, offered };
+    let ours = Greeting::new(ServerId(0), 1, None, &cluster("127.0.0.1").1);
     let theirs = Greeting { from: ServerId(1), ..ours.clone() };
     let other_world = World { avatar_grace_ms: 1234, ..world() };
     for (packet, dialled, outcome) in [
@@ -242,13 +255,14 @@ fn a_server_whose_folder_was_replaced_loses_its_links_and_is_told_why() {
     let later = with_replacement(&mut map);
     let [mut a, mut b] = [0, 1].map(|me| End::new(me, SECRET, &listeners, &map));
     exchange(&mut a, &mut b, b"before");
-    a.peers.handle_map(&later);
+    a.peers.handle_map(&Map { contact: Contact::Lost, ..later });
+    b.peers.handle_map(&Map { contact: Contact::Lost, ..map });
     run(&mut a, &mut b, |_, b| {
         b.send(b"after");
-        b.peers.is_replaced()
+        b.halt().is_some()
     });
     a.turn();
-    assert!(!a.received.contains(&"after".into()) && !a.peers.is_replaced());
+    assert!(!a.received.contains(&"after".into()) && a.halt().is_none());
 }
 
 #[test]
@@ -258,152 +272,104 @@ fn its_replacement_is_linked_even_by_a_server_that_has_not_heard_of_it() {
     let [mut a, mut b] =
         [(0, &map), (1, &later)].map(|(me, it)| End::new(me, SECRET, &listeners, it));
     exchange(&mut a, &mut b, b"hello");
-    assert!(!a.peers.is_replaced() && !b.peers.is_replaced());
+    assert!(a.halt().is_none() && b.halt().is_none());
 }
 
-fn with_recovery(map: &Map, id: u64) -> Map {
-    let mut map = map.clone();
-    map.history.add_recovery(ForcedRecovery {
-        id,
-        regions: vec![RegionId(0)],
-        ..ForcedRecovery::default()
-    });
+#[test]
+fn a_copy_of_a_running_server_gets_no_link_even_if_it_claims_the_same_address() {
+    for is_address_claimed in [false, true] {
+        let ((listeners, map), (elsewhere, drill)) = (cluster("127.0.0.1"), cluster("127.0.0.1"));
+        let mut copied = map.clone();
+        if !is_address_claimed {
+            copied.members.insert(ServerId(1), drill.members[&ServerId(1)].clone());
+        }
+        let [mut a, mut b] = [0, 1].map(|me| End::new(me, SECRET, &listeners, &map));
+        let mut copy = End::new(1, SECRET, &elsewhere, &copied);
+        let mut a_front = a.front(&map);
+        for mut end in [copy.front(&copied), copy] {
+            run(&mut a, &mut b, |a, _| {
+                end.send(b"delete");
+                end.turn();
+                a_front.turn();
+                assert!(a.received.is_empty() && a_front.received.is_empty());
+                end.is_refused()
+            });
+        }
+        exchange(&mut a, &mut b, b"hello");
+    }
+}
+
+fn with_recovery(map: &Map, contact: Contact) -> Map {
+    let mut map = Map { contact, ..map.clone() };
+    map.history.add_recovery(9, 1, &[RegionId(0)]);
     map
 }
 
 #[test]
-fn a_forced_recovery_is_told_on_links_that_are_open_already() {
-    let (listeners, map) = cluster("127.0.0.1");
-    let [mut a, mut b] = [0, 1].map(|me| End::new(me, SECRET, &listeners, &map));
-    exchange(&mut a, &mut b, b"before");
-    let later = with_recovery(&map, 1);
-    a.peers.handle_map(&later);
-    exchange(&mut a, &mut b, b"after");
-    assert_eq!([a.peers.poll_history(), b.peers.poll_history()], [None, Some(later.history)]);
-    assert!(b.received.iter().all(|packet| packet == "before" || packet == "after"));
-}
-
-#[test]
-fn servers_that_went_through_different_recoveries_are_not_linked_and_the_one_that_gives_way_is_told()
- {
-    let (listeners, map) = cluster("127.0.0.1");
-    let maps = [1, 2].map(|id| with_recovery(&map, id));
-    let [mut a, mut b] = [0, 1].map(|me| End::new(me, SECRET, &listeners, &maps[me]));
-    run(&mut a, &mut b, |a, b| {
-        [a, b].map(|end| {
-            end.send(b"follow me");
-            end.peers.peers[&end.other].next_dial - end.clock.now() > SLOWEST_REDIAL
-        }) == [true; 2]
-    });
-    assert!(a.received.is_empty() && b.received.is_empty());
-    assert_eq!(
-        [a.peers.poll_history(), b.peers.poll_history()],
-        [Some(maps[1].history.clone()), None]
-    );
-}
-
-/// Disproves every recovery.
-struct Witness;
-
-impl HistoryKeeper for Witness {
-    fn record(&self, _: &History) -> anyhow::Result<()> {
-        Ok(())
-    }
-    fn hear(&self, _: &History) -> anyhow::Result<()> {
-        Ok(())
-    }
-    fn disproves(&self, history: &History) -> bool {
-        history.recoveries().next().is_some()
-    }
-    fn halt_for_fork(&self, region: RegionId, server: ServerId) -> anyhow::Error {
-        NoKeeper.halt_for_fork(region, server)
-    }
-}
-
-#[test]
-fn a_peer_from_another_past_is_not_believed_that_this_server_was_replaced() {
-    for is_disproved in [true, false] {
-        let (listeners, mut map) = cluster("127.0.0.1");
-        let tested = with_recovery(&with_replacement(&mut map), 1);
-        if !is_disproved {
-            map = with_recovery(&map, 0);
-        }
-        let [mut a, mut b] =
-            [(0, &tested), (1, &map)].map(|(me, it)| End::new(me, SECRET, &listeners, it));
-        if is_disproved {
-            b.peers.set_keeper(Arc::new(Witness));
-        }
+fn a_later_identity_gets_no_link_and_halts_only_a_server_that_is_no_surer_of_its_own() {
+    use Contact::{Confirmed, Lost, Unanswered};
+    for (own, theirs, halts) in [
+        (Confirmed, Confirmed, [false, false]),
+        (Confirmed, Unanswered, [false, true]),
+        (Lost, Unanswered, [false, true]),
+        (Lost, Lost, [true, false]),
+        (Unanswered, Lost, [true, false]),
+        (Unanswered, Unanswered, [true, false]),
+    ] {
+        let (listeners, map) = cluster("127.0.0.1");
+        let maps = [Map { contact: own, ..map.clone() }, with_recovery(&map, theirs)];
+        let [mut a, mut b] = [0, 1].map(|me| End::new(me, SECRET, &listeners, &maps[me]));
         run(&mut a, &mut b, |a, b| {
-            a.send(b"you were replaced");
-            b.peers.rival.is_some()
+            [a, b].map(|end| {
+                end.send(b"follow me");
+                end.is_refused()
+            }) == [true; 2]
         });
-        assert!(!b.peers.is_replaced());
+        assert!(a.received.is_empty() && b.received.is_empty());
+        assert_eq!([a.halt().is_some(), b.halt().is_some()], halts, "{own:?}, {theirs:?}");
     }
 }
 
 #[test]
-fn nor_is_a_recovery_taken_in_on_any_lane_if_the_keeper_disproves_it() {
-    let (listeners, map) = cluster("127.0.0.1");
-    let forced = with_recovery(&map, 1);
-    let [mut a, mut b] =
-        [(0, &map), (1, &forced)].map(|(me, it)| End::new(me, SECRET, &listeners, it));
-    a.peers.set_keeper(Arc::new(Witness));
-    let mut fronts = [a.front(&map), b.front(&forced)];
-    run(&mut a, &mut b, |a, b| {
-        b.send(b"follow me");
-        for front in &mut fronts {
-            front.send(b"follow me");
-            front.turn();
+fn a_link_outlasts_a_new_identity_only_if_both_ends_take_it() {
+    for do_both in [true, false] {
+        let (listeners, map) = cluster("127.0.0.1");
+        let [mut a, mut b] = [0, 1].map(|me| End::new(me, SECRET, &listeners, &map));
+        run(&mut a, &mut b, |a, b| {
+            a.send(b"before");
+            !b.received.is_empty()
+        });
+        let later = with_recovery(&map, Contact::Confirmed);
+        a.peers.handle_map(&later);
+        if do_both {
+            b.peers.handle_map(&later);
         }
-        a.peers.rival.is_some() && fronts[0].peers.rival.is_some()
-    });
-    for end in [&mut a, &mut fronts[0]] {
-        assert!(end.received.is_empty() && *end.peers.history() == map.history);
-        assert_eq!(end.peers.poll_history().as_ref(), Some(&forced.history));
+        exchange(&mut a, &mut b, b"meanwhile");
+        a.peers.sweep(a.clock.now() + gate::CATCH_UP_TIME);
+        assert_eq!(!a.peers.peers[&a.other].links.is_empty(), do_both);
     }
 }
 
-fn with_change(map: &Map) -> History {
-    let mut history = map.history.clone();
-    history.note_change(RegionId(0), Run { lineage: 0, restarts: 1 }, 9);
-    history
-}
-
 #[test]
-fn a_note_of_a_change_becomes_a_servers_own_once_a_peer_has_it() {
+fn a_server_that_finds_its_directory_empty_halts_if_its_peers_have_theirs() {
     let (listeners, map) = cluster("127.0.0.1");
-    let [mut a, mut b] = [0, 1].map(|me| End::new(me, SECRET, &listeners, &map));
-    a.peers.offer_history(with_change(&map));
-    assert_eq!(*a.peers.history(), map.history);
-    exchange(&mut a, &mut b, b"the change");
-    exchange(&mut a, &mut b, b"saved");
-    assert_eq!(
-        [&mut a, &mut b].map(|it| it.peers.poll_history()),
-        [0; 2].map(|_| Some(with_change(&map)))
-    );
+    let maps = [Map { contact: Contact::Empty, ..map.clone() }, map];
+    let [mut a, mut b] = [0, 1].map(|me| End::new(me, SECRET, &listeners, &maps[me]));
+    exchange(&mut a, &mut b, b"hello");
+    run(&mut a, &mut b, |a, _| a.halt() == Some(Halt::OtherDirectory));
+    assert_eq!(b.halt(), None);
 }
 
 #[test]
-fn a_peer_of_its_own_failure_domain_does_not_count() {
-    let (listeners, mut map) = cluster("127.0.0.1");
-    map.members.values_mut().for_each(|member| member.domain = "rack".into());
-    let [mut a, mut b] = [0, 1].map(|me| End::new(me, SECRET, &listeners, &map));
-    a.peers.offer_history(with_change(&map));
-    exchange(&mut a, &mut b, b"the change");
-    exchange(&mut a, &mut b, b"again");
-    assert_eq!([a.peers.poll_history(), b.peers.poll_history()], [None, None]);
-}
-
-#[test]
-fn nor_one_that_knows_that_a_recovery_has_passed_the_region_over() {
-    let (listeners, map) = cluster("127.0.0.1");
-    let later = with_recovery(&map, 1);
-    let [mut a, mut b] =
-        [(0, &map), (1, &later)].map(|(me, it)| End::new(me, SECRET, &listeners, it));
-    a.peers.offer_history(with_change(&map));
-    exchange(&mut a, &mut b, b"the change");
-    exchange(&mut a, &mut b, b"again");
-    assert_eq!([a.peers.poll_history(), b.peers.poll_history()], [Some(later.history), None]);
+fn a_greeting_does_not_grow_with_the_cluster_and_a_new_disk_makes_nobody_repeat_it() {
+    let (_, mut map) = cluster("127.0.0.1");
+    let mut gate = Gate::new(Greeting::new(ServerId(0), u64::MAX, None, &map));
+    map.folders.extend((0..1000).map(|id| (ServerId(id), DataFolder { id: u64::MAX, since: 9 })));
+    assert!(!gate.handle_map(&map));
+    for region in 0..1000 {
+        map.history.add_recovery(u64::MAX, 1, &[RegionId(region)]);
+    }
+    assert!(gate.handle_map(&map) && gate.own().encode().len() < 128);
 }
 
 #[test]

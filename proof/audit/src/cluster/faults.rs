@@ -146,7 +146,11 @@ impl Cluster {
             self.faults.push(Fault { start_us, end_us, what, victims, is_drain, has_recovery });
         }
         outcome?;
-        self.await_ready().await
+        self.await_ready().await?;
+        if mishap == Mishap::LostDirectory {
+            self.call("restore-directory").await?;
+        }
+        Ok(())
     }
 
     /// Returns when the fault is over, leaving dead servers to be started.

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 
-use meridian_placement::{ForcedRecovery, Map};
+use meridian_placement::Map;
 use meridian_replication::{MemoryDisk, Risk, Role, Status};
 use meridian_world::{Moment, Object, ObjectId, RegionId, ServerId};
 
@@ -44,13 +44,7 @@ impl Simulation<'_> {
     fn force_recovery(&mut self, region: RegionId, server: usize, risk: Risk) {
         let Some(process) = &mut self.servers[server].process else { return };
         let mut map = Map::clone(&self.map);
-        let number = map.history.add_recovery(ForcedRecovery {
-            id: map.revision,
-            number: map.revision as u32 + 1,
-            server: ServerId(server as u32),
-            regions: vec![region],
-            ..ForcedRecovery::default()
-        });
+        let number = map.history.add_recovery(map.revision, map.revision as u32 + 1, &[region]);
         if process.host.force_recovery(region, number.into()).is_ok() {
             tracing::debug!(%region, server, ?risk, "recovery is forced");
             self.operator.chosen.insert(region, process.incarnation);

@@ -2,16 +2,16 @@
 
 use std::{collections::BTreeMap, fs, path::PathBuf, sync::Arc, time::Duration};
 
-use meridian_placement::{Map, Run};
-use meridian_world::{HashSet, Moment, RegionId, ServerId, Stamp};
+use meridian_placement::Map;
+use meridian_world::{Moment, RegionId, ServerId};
 use rand::{RngExt, SeedableRng, rngs::SmallRng, seq::SliceRandom};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use super::store::Memory;
 use crate::{
-    Directory, Error, Health, Ledger, Order, Owned, Permit, Recovery, Report, Risk, Status,
-    Stopped,
+    Directory, Error, Health, IfMissing, Ledger, Order, Owned, Permit, Profile, Recovery, Report,
+    Risk, Status, Stopped,
     coordinator::tests::{profile, town},
     directory::LEDGER,
     document,
@@ -22,7 +22,6 @@ use crate::{
 };
 
 const STEP: Duration = Duration::from_millis(500);
-const NOON: Stamp = Stamp(1 << 50);
 pub const REGION: RegionId = RegionId(0);
 
 pub struct Cluster {
@@ -36,6 +35,8 @@ pub struct Cluster {
     /// Every recovery that a machine has been let carry out.
     pub permits: Vec<(usize, Permit)>,
     pub rng: SmallRng,
+    /// Part of the addresses of the processes that start from now on.
+    pub site: &'static str,
     folder: TempDir,
 }
 
@@ -47,20 +48,18 @@ pub struct Process {
     pub is_paused: bool,
     /// What it says of itself once it has a map.
     pub health: Health,
-    /// The regions that it hears then.
-    pub heard: HashSet<RegionId>,
-    pub clock_error_s: i64,
     pub started: Moment,
+    has_halted: bool,
     reporter: Reporter,
     candidate: Candidate,
     ledger_seen: Revision,
 }
 
 impl Cluster {
-    /// A new world, in which machine `n` runs server `n`.
-    pub fn found(seed: u64, servers: usize) -> Self {
+    pub fn new(seed: u64) -> Self {
         let store = Arc::new(Memory::default());
-        let mut cluster = Self {
+        Self {
+            site: "live",
             now: Moment(0),
             directory: Directory { store: store.clone() },
             store,
@@ -70,7 +69,12 @@ impl Cluster {
             rng: SmallRng::seed_from_u64(seed),
             // Every new ledger is synced to every folder, which is quicker in memory.
             folder: TempDir::new_in("/dev/shm").or_else(|_| TempDir::new()).unwrap(),
-        };
+        }
+    }
+
+    /// A new world, in which machine `n` runs server `n`.
+    pub fn found(seed: u64, servers: usize) -> Self {
+        let mut cluster = Self::new(seed);
         (0..servers).for_each(|server| cluster.start(server));
         cluster.run(1);
         let ledger = Ledger::found(7, town(), &cluster.directory.last_reports().unwrap());
@@ -98,7 +102,9 @@ impl Cluster {
         fs::create_dir_all(self.data(machine)).unwrap();
         let (directory, (incarnation, folder)) = (self.directory.clone(), self.rng.random());
         let data = self.data(machine);
-        match Member::join(directory.clone(), &data, profile(server), incarnation, folder) {
+        let [peer_address, client_url] = [(); 2].map(|()| format!("{}-{server}", self.site));
+        let own = Profile { peer_address, client_url, ..profile(server) };
+        match Member::join(directory.clone(), &data, own, incarnation, folder) {
             Err(refusal) => _ = self.exits.insert(machine, refusal),
             Ok(member) => {
                 let process = Process {
@@ -107,9 +113,8 @@ impl Cluster {
                     map: None,
                     is_paused: false,
                     health: Health { is_ready: true, copies: 1, ..Health::default() },
-                    heard: HashSet::default(),
-                    clock_error_s: 0,
                     started: self.now,
+                    has_halted: false,
                     reporter: Reporter::new(directory.clone()),
                     candidate: Candidate::new(directory, profile(server).name),
                     ledger_seen: Revision::ABSENT,
@@ -185,8 +190,14 @@ impl Cluster {
             machines.shuffle(&mut self.rng);
             for machine in machines {
                 let process = self.processes.get_mut(&machine).unwrap();
+                if process.has_halted && process.member.halted().is_none() {
+                    let server = process.server;
+                    self.start_as(machine, server);
+                    continue;
+                }
                 match process.take_turn(self.now, &*self.store, &mut self.rng) {
                     Ok(permit) => self.permits.extend(permit.map(|permit| (machine, permit))),
+                    Err(Error::Halted(_)) => (process.map, process.has_halted) = (None, true),
                     Err(refusal) => {
                         self.processes.remove(&machine);
                         self.exits.insert(machine, refusal);
@@ -196,13 +207,28 @@ impl Cluster {
         }
     }
 
-    /// What `meridian status` would show, which takes a second.
-    pub fn status(&mut self) -> Result<Status, Error> {
+    fn live_reports(&mut self) -> Result<Vec<Report>, Error> {
         let before = self.directory.read_reports()?;
         self.run(1);
         let is_new = |(_, revision): &(Report, _)| before.iter().all(|(_, old)| old != revision);
         let live = self.directory.read_reports()?.into_iter().filter(is_new);
-        self.directory.status_by(live.map(|(report, _)| report).collect())
+        Ok(live.map(|(report, _)| report).collect())
+    }
+
+    /// What `meridian status` would show, which takes a second.
+    pub fn status(&mut self) -> Result<Status, Error> {
+        let live = self.live_reports()?;
+        Ok(Status::new(&self.directory.ledger()?, live, None))
+    }
+
+    /// Does as `meridian restore-directory` does, and gives the servers time to follow.
+    pub fn restore(&mut self, if_missing: IfMissing) -> Result<Ledger, Error> {
+        let live = self.live_reports()?;
+        let read_at = self.directory.ask_for_ledger(&live)?;
+        self.run(1);
+        let ledger = self.directory.take_offer(&live, read_at, if_missing, self.rng.random())?;
+        self.run(3);
+        ledger.ok_or(Error::NothingToRestore)
     }
 
     /// Has the machine's server offer its copy of [`REGION`], and returns the order that accepts that.
@@ -216,23 +242,12 @@ impl Cluster {
             unheard: Default::default(),
             risk: Risk::MajorityAbsent,
             last_recovery: map.history.last_recovery_of(REGION),
-            run: Run::default(),
-            could_restart_with: None,
         };
         process.health.stopped = vec![stopped.clone()];
-        let Status { servers, unheard: despite, .. } = self.status().ok()?;
+        let Status { servers, .. } = self.status().ok()?;
         let server = servers.into_iter().find(|server| server.id == id)?;
         let (incarnation, uptime_ms) = (server.incarnation?, server.uptime_ms);
-        Some(Order::Recover(vec![Recovery { incarnation, uptime_ms, stopped, despite }]))
-    }
-
-    /// Has the machine's server acknowledge a change in [`REGION`], which has restarted so often.
-    /// It tells all the others that run.
-    pub fn acknowledge(&mut self, machine: usize, restarts: u64) {
-        let mut history = self.process(machine).map.as_ref().unwrap().1.history.clone();
-        let run = Run { lineage: history.last_recovery_of(REGION), restarts };
-        history.note_change(REGION, run, self.rng.random());
-        self.processes.values().for_each(|process| process.member.record(&history).unwrap());
+        Some(Order::Recover(vec![Recovery { incarnation, uptime_ms, stopped }]))
     }
 
     /// Ends every process, puts this into the directory, and starts these servers.
@@ -275,8 +290,7 @@ impl Process {
                 Thread::Watch => {}
                 Thread::Coordinate => _ = self.candidate.take_turn(uptime),
                 Thread::Serve => {
-                    let error_us = self.clock_error_s * 1_000_000;
-                    self.serve(uptime, Stamp((NOON.0 + now.0).saturating_add_signed(error_us)))?;
+                    self.serve(uptime)?;
                     permit = self.member.claim_recoveries(uptime, rng.random());
                 }
             }
@@ -284,15 +298,12 @@ impl Process {
         Ok(permit)
     }
 
-    fn serve(&mut self, uptime: Moment, time_of_day: Stamp) -> Result<(), Error> {
-        match self.member.next_map(Duration::ZERO) {
-            Err(why) if why.is_halt() => self.map = None,
-            news if !self.member.is_halted() => self.map = news?.or(self.map.take()),
-            _ => {}
+    fn serve(&mut self, uptime: Moment) -> Result<(), Error> {
+        if !self.has_halted {
+            self.map = self.member.next_map(Duration::ZERO)?.or(self.map.take());
         }
         if self.map.is_some() {
             self.member.set_health(uptime, self.health.clone());
-            self.member.note_heard(uptime, time_of_day, &self.heard);
         }
         Ok(())
     }

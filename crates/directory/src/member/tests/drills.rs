@@ -1,402 +1,209 @@
-//! A recovery is forced in a test of a backup, and its folder then meets the world that ran on.
+//! Restores of the directory, and copies of folders that meet the live world.
 
-use std::{collections::BTreeMap, fs, time::Duration};
+use std::{collections::BTreeMap, fs};
 
-use meridian_placement::History;
+use meridian_placement::{Contact, Halt};
+use rand::{RngExt, seq::IndexedRandom};
 
-use super::{
-    cluster::{Cluster, REGION, in_any_order},
-    disputes::{check_dispute, serving},
-};
-use crate::{Error, Order, directory::LEDGER};
+use super::cluster::{Cluster, REGION, in_any_order};
+use crate::{Error, IfMissing};
 
-fn hear_region(cluster: &mut Cluster, machines: &[usize], seconds: u64) {
-    machines.iter().for_each(|&machine| _ = cluster.process(machine).heard.insert(REGION));
-    cluster.run(seconds);
+const ALL: [usize; 3] = [0, 1, 2];
+
+fn contacts(cluster: &mut Cluster) -> [Option<Contact>; 3] {
+    ALL.map(|machine| cluster.process(machine).map.as_ref().map(|(_, map)| map.contact))
 }
 
-fn set_paused(cluster: &mut Cluster, is_paused: bool) {
-    (1..3).for_each(|machine| cluster.process(machine).is_paused = is_paused);
+fn folder(cluster: &Cluster, machine: usize) -> Vec<u8> {
+    fs::read(cluster.cache_file(machine)).unwrap()
 }
 
-/// Recovery is forced on server 0 with a copy of the directory. The others never hear of it.
-fn drill(cluster: &mut Cluster, takes_change: bool) {
-    drill_with_clock(cluster, takes_change, 0);
+fn put_folder(cluster: &Cluster, machine: usize, folder: &[u8]) {
+    fs::create_dir_all(cluster.data(machine)).unwrap();
+    fs::write(cluster.cache_file(machine), folder).unwrap();
 }
 
-fn drill_with_clock(cluster: &mut Cluster, takes_change: bool, clock_error_s: i64) {
-    hear_region(cluster, &[0, 1, 2], 5);
-    let live = cluster.back_directory_up();
-    set_paused(cluster, true);
-    cluster.start(0);
-    cluster.process(0).clock_error_s = clock_error_s;
-    cluster.run(5);
-    cluster.force_recovery(0, &[1, 2]);
-    if takes_change {
-        let live = [1, 2].map(|it| (it, cluster.processes.remove(&it).unwrap()));
-        cluster.acknowledge(0, 1);
-        cluster.processes.extend(live);
+/// Starts copies of these servers at other addresses, with an empty directory or a copy of the live one.
+fn drill_of(live: &mut Cluster, servers: &[usize], has_directory: bool) -> Cluster {
+    let mut drill = Cluster::new(live.rng.random());
+    drill.site = "drill";
+    if has_directory {
+        drill.restore_directory(live.back_directory_up());
     }
-    cluster.kill(&[0]);
-    cluster.restore_directory(live);
-    set_paused(cluster, false);
-}
-
-fn check_only_the_first_halts(cluster: &mut Cluster) {
-    cluster.run(5);
-    assert_eq!(serving(cluster, [0, 1, 2]), [false, true, true]);
-    assert_eq!(cluster.ledger().history.last_recovery_of(REGION), 0);
-}
-
-fn check_recovery_stands(cluster: &mut Cluster) {
-    cluster.run(5);
-    assert_eq!(serving(cluster, [0, 1, 2]), [true; 3]);
-    assert_eq!(cluster.ledger().history.last_recovery_of(REGION), cluster.permits[0].1.number);
-}
-
-#[test]
-fn it_halts_alone_if_it_took_no_change() {
-    in_any_order(|cluster| {
-        drill(cluster, false);
-        cluster.run(5);
-        cluster.start(0);
-        check_only_the_first_halts(cluster);
-    });
-}
-
-#[test]
-fn also_if_the_world_has_restarted_since_and_lost_its_directory() {
-    in_any_order(|cluster| {
-        drill(cluster, false);
-        cluster.run(5);
-        cluster.start_over(BTreeMap::new(), &[1, 2]);
-        hear_region(cluster, &[1, 2], 5);
-        cluster.start_over(BTreeMap::new(), &[0, 1, 2]);
-        check_only_the_first_halts(cluster);
-    });
-}
-
-#[test]
-fn also_if_they_meet_while_the_directory_is_down() {
-    let cluster = &mut Cluster::found(1, 3);
-    drill(cluster, false);
-    cluster.run(5);
-    cluster.set_directory_down(true);
-    cluster.start(0);
-    cluster.run(5);
-    let history = |it: &mut Cluster, of| it.process(of).map.as_ref().unwrap().1.history.clone();
-    let forced = history(cluster, 0);
-    assert!(cluster.process(1).member.disproves(&forced));
-    cluster.process(1).member.hear(&forced).unwrap();
-    cluster.run(1);
-    let live = history(cluster, 1);
-    assert!(matches!(cluster.process(0).member.hear(&live), Err(Error::Overruled)));
-    cluster.set_directory_down(false);
-    check_only_the_first_halts(cluster);
-}
-
-#[test]
-fn if_it_took_a_change_the_operator_chooses() {
-    in_any_order(|cluster| {
-        drill(cluster, true);
-        cluster.run(5);
-        cluster.start(0);
-        check_dispute(cluster);
-    });
-}
-
-#[test]
-fn the_evidence_outlasts_the_disks_of_those_who_saw_it() {
-    let cluster = &mut Cluster::found(1, 3);
-    drill(cluster, false);
-    cluster.run(5);
-    for server in 1..3 {
-        cluster.kill(&[server]);
-        fs::remove_dir_all(cluster.data(server)).unwrap();
-        cluster.start(server);
-        hear_region(cluster, &[server], 15);
+    for &server in servers {
+        put_folder(&drill, server, &folder(live, server));
+        drill.start(server);
     }
-    assert_eq!(serving(cluster, [1, 2]), [true; 2]);
-    cluster.start(0);
-    cluster.run(5);
-    assert_eq!(cluster.ledger().history.last_recovery_of(REGION), 0);
-}
-
-fn replace_disk(cluster: &mut Cluster, server: usize) {
-    cluster.kill(&[server]);
-    fs::remove_dir_all(cluster.data(server)).unwrap();
-    cluster.start(server);
-    hear_region(cluster, &[server], 15);
+    drill.run(10);
+    drill
 }
 
 #[test]
-fn and_those_of_their_heirs_and_the_directory() {
+fn servers_run_on_without_a_lost_directory_and_fill_it_only_on_command() {
     in_any_order(|cluster| {
-        drill(cluster, false);
+        let before = cluster.ledger();
+        cluster.restore_directory(BTreeMap::new());
         cluster.run(5);
-        [1, 2, 1, 2].into_iter().for_each(|server| replace_disk(cluster, server));
-        cluster.start_over(BTreeMap::new(), &[0, 1, 2]);
-        check_only_the_first_halts(cluster);
+        cluster.start(2);
+        cluster.run(20);
+        assert!(matches!(cluster.directory.ledger(), Err(Error::NoWorld)));
+        assert_eq!(contacts(cluster), [Contact::Lost, Contact::Lost, Contact::Empty].map(Some));
+        assert!(!cluster.process(0).member.is_directory_reachable());
+
+        let after = cluster.restore(IfMissing::Refuse).unwrap();
+        assert_eq!(contacts(cluster), [Some(Contact::Confirmed); 3]);
+        assert_eq!(after.listings, before.listings);
+        assert_ne!(after.history.identity(), before.history.identity());
+        assert!(matches!(cluster.restore(IfMissing::Refuse), Err(Error::NotLost(_))));
     });
 }
 
 #[test]
-fn a_server_that_is_drained_leaves_its_evidence_to_those_that_run() {
-    let cluster = &mut Cluster::found(1, 7);
-    let bystanders = [3, 4, 5, 6];
-    let set_paused = |cluster: &mut Cluster, is_paused| {
-        bystanders.into_iter().for_each(|it| cluster.process(it).is_paused = is_paused);
-    };
-    set_paused(cluster, true);
-    drill(cluster, false);
-    set_paused(cluster, false);
-    cluster.run(5);
-    cluster.directory.give(&Order::Drain(vec!["1".to_owned()])).unwrap();
-    cluster.run(5);
-    cluster.kill(&[1, 2]);
-    cluster.start(0);
-    cluster.run(5);
-    assert_eq!(serving(cluster, [0, 3, 4]), [false, true, true]);
-}
-
-/// Server 0 runs through a true recovery, and so hears the region both before and after it.
-fn recover_truly(cluster: &mut Cluster) {
-    hear_region(cluster, &[0, 1, 2], 10);
-    cluster.kill(&[1, 2]);
-    cluster.process(0).heard.clear();
-    cluster.run(5);
-    cluster.force_recovery(0, &[1, 2]);
-    cluster.acknowledge(0, 1);
-    hear_region(cluster, &[0], 10);
+fn the_command_picks_no_side_and_leaves_no_server_out_unasked() {
+    let live = &mut Cluster::found(1, 3);
+    let mut drill = drill_of(live, &[0], false);
+    drill.restore(IfMissing::Proceed).unwrap();
+    put_folder(live, 0, &folder(&drill, 0));
+    live.start_over(BTreeMap::new(), &ALL);
+    assert!(matches!(live.restore(IfMissing::Proceed), Err(Error::SeveralClusters(_))));
+    live.kill(&[0]);
+    assert!(
+        matches!(live.restore(IfMissing::Refuse), Err(Error::ServersMissing(it)) if it == ["s0"])
+    );
+    live.restore(IfMissing::Proceed).unwrap();
+    live.start(0);
+    live.run(2);
+    assert_eq!(live.process(0).member.halted(), Some(Halt::Stray));
+    assert!(live.status().unwrap().problems[0].starts_with("s0 has halted"));
+    assert!(matches!(live.restore(IfMissing::Proceed), Err(Error::SeveralClusters(_))));
 }
 
 #[test]
-fn a_true_recovery_stands_whether_the_missing_return_with_empty_disks_or_their_own() {
-    for emptied in [&[][..], &[1], &[1, 2]] {
+fn a_directory_from_before_a_recovery_counts_as_lost() {
+    for is_power_cut in [false, true] {
         in_any_order(|cluster| {
-            recover_truly(cluster);
-            emptied.iter().for_each(|&it| fs::remove_dir_all(cluster.data(it)).unwrap());
-            (1..3).for_each(|server| cluster.start(server));
-            hear_region(cluster, &[1, 2], 10);
-            check_recovery_stands(cluster);
-            cluster.start_over(BTreeMap::new(), &[0, 1, 2]);
-            check_recovery_stands(cluster);
+            let backup = cluster.back_directory_up();
+            cluster.force_recovery(0, &[]);
+            cluster.restore_directory(backup.clone());
+            if is_power_cut {
+                cluster.start_over(backup, &ALL);
+            }
+            cluster.run(10);
+            assert_eq!(contacts(cluster), [(!is_power_cut).then_some(Contact::Lost); 3]);
+            assert!(cluster.status().unwrap().problems[0].contains("restore-directory"));
+
+            let restored = cluster.restore(IfMissing::Refuse).unwrap();
+            assert_eq!(restored.history.last_recovery_of(REGION), cluster.permits[0].1.number);
+            assert_eq!(contacts(cluster), [Some(Contact::Confirmed); 3]);
         });
     }
 }
 
 #[test]
-fn nothing_is_inherited_from_a_server_that_knows_of_more_recoveries() {
+fn a_copy_that_is_pointed_at_the_live_directory_takes_no_running_servers_name() {
     in_any_order(|cluster| {
-        let old = cluster.back_directory_up();
-        recover_truly(cluster);
-        let mut mixed = cluster.back_directory_up();
-        mixed.insert(LEDGER.to_owned(), old[LEDGER].clone());
-        cluster.start_over(mixed, &[1, 2]);
-        cluster.start(0);
-        check_recovery_stands(cluster);
+        let before = cluster.ledger();
+        put_folder(cluster, 11, &folder(cluster, 1));
+        cluster.site = "drill";
+        cluster.start_as(11, 1);
+        assert!(cluster.process(11).member.next_map(Default::default()).unwrap().is_none());
+        cluster.run(10);
+        assert!(matches!(cluster.exits[&11], Error::NameTaken { .. }));
+        assert_eq!(cluster.ledger(), before);
     });
 }
 
 #[test]
-fn inherited_lives_do_not_bridge_the_time_when_all_were_off() {
-    in_any_order(|cluster| {
-        drill(cluster, true);
-        cluster.start_over(cluster.back_directory_up(), &[1, 2]);
-        hear_region(cluster, &[1, 2], 10);
-        (1..3).for_each(|server| replace_disk(cluster, server));
-        cluster.start(0);
-        check_recovery_stands(cluster);
-    });
-}
-
-#[test]
-fn servers_that_have_just_woken_disprove_nothing_by_what_they_still_seem_to_hear() {
-    in_any_order(|cluster| {
-        drill(cluster, true);
-        cluster.run(2);
-        (1..3).for_each(|machine| cluster.process(machine).heard.clear());
-        cluster.run(5);
-        cluster.start(0);
-        check_recovery_stands(cluster);
-    });
-}
-
-#[test]
-fn nor_do_those_whose_steady_clocks_stood_still_meanwhile() {
-    let cluster = &mut Cluster::found(1, 3);
-    let paused_at = cluster.now + Duration::from_secs(5);
-    drill(cluster, true);
-    let pause = cluster.now - paused_at;
-    for machine in 1..3 {
-        let process = cluster.process(machine);
-        process.started = process.started + pause;
-    }
-    cluster.run(2);
-    (1..3).for_each(|machine| cluster.process(machine).heard.clear());
-    cluster.run(5);
-    cluster.start(0);
-    check_recovery_stands(cluster);
-}
-
-#[test]
-fn nor_do_those_that_were_off_and_have_run_idle_since() {
-    in_any_order(|cluster| {
-        drill(cluster, true);
-        cluster.start_over(BTreeMap::new(), &[1, 2]);
-        hear_region(cluster, &[1, 2], 10);
-        cluster.start(0);
-        check_recovery_stands(cluster);
-    });
-}
-
-#[test]
-fn nor_does_a_damaged_record() {
-    let cluster = &mut Cluster::found(1, 3);
-    drill(cluster, true);
-    cluster.run(5);
-    (1..3).for_each(|it| fs::write(cluster.data(it).join("sightings.json"), "{").unwrap());
-    cluster.start_over(BTreeMap::new(), &[0, 1, 2]);
-    check_recovery_stands(cluster);
-}
-
-#[test]
-fn a_true_recovery_stands_whatever_the_clock_of_its_server_says() {
-    for clock_error_s in (-80..=10).step_by(2).chain([-86_400, 86_400]) {
-        let cluster = &mut Cluster::found(1, 3);
-        hear_region(cluster, &[0, 1, 2], 60);
-        cluster.kill(&[1, 2]);
-        cluster.start(0);
-        cluster.process(0).clock_error_s = clock_error_s;
-        cluster.run(5);
-        cluster.force_recovery(0, &[1, 2]);
-        (1..3).for_each(|server| cluster.start(server));
-        check_recovery_stands(cluster);
+fn a_drill_has_its_own_identity_and_sends_no_client_to_a_live_server() {
+    for has_directory in [false, true] {
+        in_any_order(|live| {
+            let drill = &mut drill_of(live, &[0, 1], has_directory);
+            let check_urls = |drill: &mut Cluster| {
+                let members = drill.process(0).map.as_ref().unwrap().1.members.values();
+                assert!(members.into_iter().all(|it| !it.client_url.contains("live")));
+            };
+            check_urls(drill);
+            assert_eq!(drill.restore(IfMissing::Proceed).is_err(), has_directory);
+            check_urls(drill);
+            assert!(!live.ledger().history.includes(drill.ledger().history.identity()));
+        });
     }
 }
 
-fn set_clocks(cluster: &mut Cluster, error_s: i64) {
-    cluster.processes.values_mut().for_each(|it| it.clock_error_s = error_s);
-}
-
-#[test]
-fn clocks_that_were_ahead_when_the_servers_started_hide_no_later_test() {
-    for is_restarted in [false, true] {
-        let cluster = &mut Cluster::found(1, 3);
-        set_clocks(cluster, 86_400);
-        hear_region(cluster, &[0, 1, 2], 10);
-        if is_restarted {
-            cluster.start_over(cluster.back_directory_up(), &[0, 1, 2]);
+/// The live world goes through recoveries and lost directories, while drills of it do the same, and
+/// folders from either are started in it. Only the play knows where each folder has been.
+fn play(seed: u64) {
+    let live = &mut Cluster::found(seed, 3);
+    let mut backups = vec![BTreeMap::new()];
+    // Each with its server, and whether it has been part of another cluster.
+    let mut shelf = Vec::<(usize, Vec<u8>, bool)>::new();
+    for _ in 0..12 {
+        let server = live.rng.random_range(0..3);
+        match live.rng.random_range(0..7) {
+            0 => {
+                backups.push(live.back_directory_up());
+                shelf.push((server, folder(live, server), false));
+            }
+            1 => live.force_recovery(server, &[]),
+            2 => {
+                let backup = backups.choose(&mut live.rng).unwrap().clone();
+                live.restore_directory(backup.clone());
+                if live.rng.random() {
+                    live.start_over(backup, &ALL);
+                }
+                live.run(5);
+                let outcome = live.restore(IfMissing::Refuse);
+                assert!(
+                    matches!(outcome, Ok(_) | Err(Error::NotLost(_))),
+                    "seed {seed}: {outcome:?}"
+                );
+            }
+            3 | 4 => {
+                let has_directory = live.rng.random();
+                let mut drill = drill_of(live, &ALL[..=server], has_directory);
+                _ = drill.restore(IfMissing::Proceed);
+                for _ in 0..live.rng.random_range(0..3) {
+                    drill.force_recovery(server, &[]);
+                }
+                shelf.push((server, folder(&drill, server), true));
+            }
+            _ => {
+                let Some((server, old, is_stray)) = shelf.choose(&mut live.rng) else { continue };
+                start_and_take_out(live, *server, old, *is_stray);
+            }
         }
-        set_clocks(cluster, 0);
-        drill(cluster, false);
-        cluster.run(5);
-        cluster.start(0);
-        check_only_the_first_halts(cluster);
+        assert_eq!(contacts(live), [Some(Contact::Confirmed); 3], "seed {seed}");
+        let last = live.permits.last().map_or(0, |(_, permit)| permit.number);
+        for machine in ALL {
+            let history = &live.process(machine).map.as_ref().unwrap().1.history;
+            assert_eq!(history.last_recovery_of(REGION), last, "seed {seed}");
+        }
     }
 }
 
-/// Server 0 is off, and the others' time of day leaps by a minute just before they go off too.
-/// Recovery is forced on server 0 within that minute, and then all three meet.
-///
-/// If their `clocks_are_wrong`, that is a true recovery. If not, their machines were suspended for
-/// that minute, and ran on after a test. It also returns what each folder then knew of the time.
-fn recover_within_a_leap(clocks_are_wrong: bool) -> (Cluster, Vec<Vec<u8>>) {
-    let mut cluster = Cluster::found(1, 3);
-    hear_region(&mut cluster, &[0, 1, 2], 10);
-    cluster.kill(&[0]);
-    let (left_at, directory) = (cluster.now, cluster.back_directory_up());
-    if clocks_are_wrong {
-        set_clocks(&mut cluster, 60);
-    } else {
-        let minute = Duration::from_secs(60);
-        cluster.now = cluster.now + minute;
-        cluster.processes.values_mut().for_each(|it| it.started = it.started + minute);
+fn start_and_take_out(live: &mut Cluster, server: usize, old: &[u8], is_stray: bool) {
+    let (own, history) = (folder(live, server), live.ledger().history);
+    put_folder(live, server, old);
+    let (is_down, is_power_cut) = live.rng.random();
+    live.set_directory_down(is_down);
+    for machine in ALL.into_iter().filter(|&it| is_power_cut || it == server) {
+        live.start(machine);
     }
-    cluster.run(5);
-    // The two groups never meet, so the test's part can be played last.
-    cluster.now = left_at + Duration::from_secs(20);
-    cluster.start_over(directory, &[0]);
-    cluster.force_recovery(0, &[1, 2]);
-    cluster.acknowledge(0, 1);
-
-    let read = |it| fs::read(cluster.data(it).join("sightings.json")).unwrap();
-    let mut known = Vec::from_iter((0..3).map(read));
-    let history = cluster.ledger().history;
-    let forced_at = history.recoveries_unknown_to(&History::default())[0].forced_at;
-    known.push(forced_at.unwrap().0.to_le_bytes().into());
-    cluster.now = left_at + Duration::from_secs(120);
-    (1..3).for_each(|server| cluster.start(server));
-    cluster.run(5);
-    (cluster, known)
+    live.run(5);
+    live.set_directory_down(false);
+    live.run(5);
+    let halts = ALL.map(|machine| live.process(machine).member.halted().is_some());
+    assert_eq!(halts, ALL.map(|machine| is_stray && machine == server));
+    assert!(!is_stray || folder(live, server) == old, "a stray folder was written to");
+    assert_eq!(live.ledger().history, history);
+    put_folder(live, server, &own);
+    live.start(server);
+    live.run(2);
 }
 
+/// `SEEDS=10000` plays more of them.
 #[test]
-fn a_true_recovery_after_most_clocks_were_ahead_looks_just_like_a_test_beside_a_suspended_world() {
-    let (mut suspended, known) = recover_within_a_leap(false);
-    assert_eq!(known, recover_within_a_leap(true).1);
-    check_dispute(&mut suspended);
-}
-
-#[test]
-#[should_panic(expected = "known issue L22")]
-fn a_true_recovery_stands_after_most_clocks_were_ahead() {
-    let (mut cluster, _) = recover_within_a_leap(true);
-    assert_eq!(serving(&mut cluster, [0, 1, 2]), [true; 3], "known issue L22");
-}
-
-#[test]
-fn a_test_does_not_give_up_a_recovery_of_the_world_that_ran_on_even_in_its_own_directory() {
-    in_any_order(|cluster| {
-        hear_region(cluster, &[0, 1, 2], 5);
-        cluster.kill(&[0]);
-        cluster.force_recovery(1, &[0]);
-        cluster.acknowledge(1, 1);
-        cluster.run(2);
-
-        // The test begins with an empty directory, so its order warns of servers 1 and 2.
-        let live = std::mem::take(&mut cluster.processes);
-        cluster.start_over(BTreeMap::new(), &[0]);
-        cluster.force_recovery(0, &[1, 2]);
-        cluster.acknowledge(0, 1);
-        cluster.run(2);
-        cluster.set_directory_down(true);
-        cluster.processes.extend(live);
-        cluster.run(5);
-        cluster.set_directory_down(false);
-        check_dispute(cluster);
-    });
-}
-
-#[test]
-fn the_status_says_that_it_has_halted_even_if_its_name_has_gone_to_another_folder() {
-    in_any_order(|cluster| {
-        drill(cluster, false);
-        cluster.start_as(10, 0);
-        cluster.run(10);
-        cluster.kill(&[10]);
-        cluster.start(0);
-        check_only_the_first_halts(cluster);
-        let problems = cluster.status().unwrap().problems;
-        assert!(problems[0].starts_with("s0 has halted"), "{problems:?}");
-        assert!(problems.iter().all(|it| !it.contains("admitted")), "{problems:?}");
-
-        // It keeps no other folder from the name.
-        cluster.start_as(11, 0);
-        cluster.run(10);
-        assert_eq!(serving(cluster, [0, 11]), [false, true]);
-        assert!(cluster.status().unwrap().servers[0].health.is_some());
-    });
-}
-
-#[test]
-fn a_world_that_is_running_does_not_give_way_to_a_test_whose_clock_is_behind() {
-    for clock_error_s in [-40, -86_400] {
-        let cluster = &mut Cluster::found(1, 3);
-        hear_region(cluster, &[0, 1, 2], 60);
-        drill_with_clock(cluster, false, clock_error_s);
-        cluster.run(5);
-        cluster.start(0);
-        check_only_the_first_halts(cluster);
-    }
+fn whatever_drills_do_only_their_folders_halt_and_only_the_live_recoveries_count() {
+    let seeds = std::env::var("SEEDS").map_or(100, |seeds| seeds.parse().unwrap());
+    (0..seeds).for_each(play);
 }

@@ -4,7 +4,8 @@ use std::{collections::BTreeSet, fs};
 
 use rand::{RngExt, seq::IndexedRandom};
 
-use super::cluster::{Cluster, REGION};
+use super::cluster::{Cluster, Process, REGION};
+use crate::{Error, IfMissing};
 
 /// Machine `n` runs server `n % NAMES`, so there are two machines for each name.
 const NAMES: usize = 5;
@@ -14,7 +15,7 @@ fn play(seed: u64) {
     let (mut backups, mut folders, mut orders) = (vec![Default::default()], Vec::new(), Vec::new());
     for _ in 0..40 {
         let machine = cluster.rng.random_range(0..2 * NAMES);
-        match cluster.rng.random_range(0..16) {
+        match cluster.rng.random_range(0..18) {
             0..4 => cluster.start_as(machine, machine % NAMES),
             4 => cluster.kill(&[machine]),
             5 | 6 => {
@@ -46,6 +47,7 @@ fn play(seed: u64) {
                 .choose(&mut cluster.rng)
                 .into_iter()
                 .for_each(|it| drop(cluster.directory.give(it))),
+            14 | 15 => _ = cluster.restore(IfMissing::Proceed),
             _ => {
                 let Some(order) = cluster.offer(machine, &[]) else { continue };
                 _ = cluster.directory.give(&order);
@@ -61,6 +63,16 @@ fn play(seed: u64) {
     }
     cluster.set_directory_down(false);
     cluster.processes.values_mut().for_each(|process| process.is_paused = false);
+    cluster.run(5);
+    // The operator does as the command says, and keeps the last group.
+    if let Err(Error::SeveralClusters(groups)) = cluster.restore(IfMissing::Proceed) {
+        let identity = |it: &Process| it.member.state.lock().report.seen.identity;
+        let last = cluster.processes.values().map(identity).max();
+        cluster.processes.retain(|_, it| Some(identity(it)) == last);
+        cluster.run(5);
+        let outcome = cluster.restore(IfMissing::Proceed);
+        assert!(matches!(outcome, Ok(_) | Err(Error::NotLost(_))), "seed {seed}: {groups:?}");
+    }
     // Newcomers may have to wait for the dead to be declared lost.
     cluster.run(45);
     check_the_end(seed, &mut cluster);

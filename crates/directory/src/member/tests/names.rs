@@ -6,7 +6,7 @@ use meridian_placement::Standing;
 use meridian_world::ServerId;
 
 use super::cluster::{Cluster, in_any_order};
-use crate::{Error, Health, Order, Phase, document, store::Store};
+use crate::{Error, Health, IfMissing, Order, Phase, document, store::Store};
 
 /// Starts `server` afresh on another `machine`, while its own hangs.
 fn replace_hung(cluster: &mut Cluster, server: usize, machine: usize) {
@@ -37,8 +37,9 @@ fn a_hung_server_that_wakes_gives_way_to_its_replacement() {
 #[test]
 fn so_it_does_if_the_directory_has_forgotten_the_replacement() {
     in_any_order(|cluster| {
+        let backup = cluster.back_directory_up();
         replace_hung(cluster, 1, 11);
-        cluster.restore_directory(Default::default());
+        cluster.restore_directory(backup);
         cluster.process(1).is_paused = false;
         cluster.run(10);
         assert!(matches!(cluster.exits[&1], Error::Replaced { .. }));
@@ -103,6 +104,32 @@ fn folders_that_were_only_left_unmounted_all_take_their_names_back() {
 }
 
 #[test]
+fn so_do_two_whose_successors_got_copies_unless_both_got_the_same_region() {
+    for is_shared_region_held in [false, true] {
+        let cluster = &mut Cluster::found(1, 6);
+        let map = cluster.ledger().map();
+        let pair = [0, 1].map(|it| map.placement[0][it]);
+        let is_shared = |it: &_| pair.iter().all(|id| map.servers_of(*it).contains(id));
+        let shared = map.world.land.regions().filter(is_shared);
+        let lacking = Vec::from_iter(shared.skip(is_shared_region_held.into()));
+        let servers = pair.map(|id| id.0 as usize);
+        cluster.kill(&servers);
+        for server in servers {
+            cluster.start_as(10 + server, server);
+            cluster.process(10 + server).health.lacking.clone_from(&lacking);
+        }
+        cluster.run(15);
+        cluster.kill(&servers.map(|server| 10 + server));
+        for server in servers {
+            cluster.start(server);
+            cluster.process(server).health.is_ready = false;
+        }
+        cluster.run(10);
+        assert_eq!(cluster.exits.len(), usize::from(is_shared_region_held));
+    }
+}
+
+#[test]
 fn a_dead_predecessors_late_report_turns_nobody_out() {
     // An earlier release wrote some of its reports without a guard.
     for (delay, is_guarded) in [(0, true), (1, true), (0, false), (1, false), (2, false)] {
@@ -133,6 +160,7 @@ fn an_old_ledger_gives_no_newcomer_the_id_of_a_server_that_is_off() {
             cluster.processes.clear();
             cluster.restore_directory(backup.unwrap_or_default());
             [2, 4].into_iter().for_each(|server| cluster.start(server));
+            assert_eq!(cluster.restore(IfMissing::Proceed).is_err(), is_restored);
             cluster.run(20);
             let problems = cluster.status().unwrap().problems;
             assert!(problems.iter().any(|it| it.starts_with("s4 waits to be admitted")));
@@ -210,6 +238,7 @@ fn a_flipped_bit_in_one_servers_ledger_changes_nobodys_world() {
         let text = fs::read_to_string(cluster.cache_file(0)).unwrap();
         fs::write(cluster.cache_file(0), text.replace("\"0.02\"", "\"0.03\"")).unwrap();
         (0..3).for_each(|server| cluster.start(server));
+        cluster.restore(IfMissing::Proceed).unwrap();
         cluster.run(10);
         assert!(cluster.processes.values().all(|it| it.map.as_ref().unwrap().1.world == world));
     });
@@ -258,12 +287,13 @@ fn a_world_that_was_put_back_to_one_server_gives_way_however_often_it_was_edited
     while cluster.ledger().revision <= grown.revision {
         cluster.directory.give(&Order::Undrain(Vec::new())).unwrap();
     }
-    (0..2).for_each(|server| cluster.start(server));
-    assert_eq!(cluster.ledger().map().placement, grown.map().placement);
+    (0..3).for_each(|server| cluster.start(server));
+    cluster.run(5);
+    assert_eq!((cluster.ledger().map().copies(), cluster.ledger().listings), (3, grown.listings));
 }
 
 #[test]
-fn one_that_has_grown_again_halts_when_the_true_servers_return_and_either_can_be_kept() {
+fn one_that_has_grown_again_gives_no_id_twice_and_either_side_can_be_kept() {
     for is_of_format_1 in [false, true] {
         let mut cluster = Cluster::found(1, 1);
         is_of_format_1.then(|| cluster.upgrade_from_format_1());
@@ -280,9 +310,10 @@ fn one_that_has_grown_again_halts_when_the_true_servers_return_and_either_can_be
             cluster.own_all_regions(0);
             cluster.run(10);
         }
-        assert_eq!([0, 1, 2, 3].map(|it| cluster.id_on(it)), [None; 4]);
+        assert_eq!([0, 1, 2, 3].map(|it| cluster.id_on(it)), [Some(0), None, None, Some(1)]);
         for (servers, ids) in [([1, 2], [1, 2]), ([0, 3], [0, 1])] {
             cluster.start_over(Default::default(), &servers);
+            cluster.restore(IfMissing::Proceed).unwrap();
             assert_eq!(servers.map(|it| cluster.id_on(it)), ids.map(Some));
         }
     }
@@ -315,6 +346,7 @@ fn a_stale_majority_that_runs_no_region_halts_none_of_the_true_servers() {
         cluster.restore_directory(backup.unwrap_or_default());
         for servers in [&[2, 3, 4, 6][..], &[0, 1, 5]] {
             servers.iter().for_each(|&server| cluster.start(server));
+            _ = cluster.restore(IfMissing::Proceed);
             cluster.run(10);
         }
         assert_eq!([0, 1, 5].map(|it| cluster.id_on(it)), [0, 1, 5].map(Some));

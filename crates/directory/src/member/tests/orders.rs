@@ -1,10 +1,9 @@
 //! Orders to recover, and the list of those that were carried out.
 
-use meridian_placement::Run;
-use meridian_world::{Moment, ServerId};
+use meridian_world::Moment;
 
 use super::cluster::{Cluster, REGION, in_any_order};
-use crate::{Error, Owned, coordinator::Coordinator};
+use crate::{Error, IfMissing, Owned, coordinator::Coordinator};
 
 #[test]
 fn an_order_is_carried_out_once_however_often_it_comes() {
@@ -85,24 +84,6 @@ fn a_recovery_stays_in_the_map_after_its_old_copies_are_dropped() {
     });
 }
 
-#[test]
-fn a_recovery_that_is_heard_of_from_another_server_is_kept_and_told_to_the_directory() {
-    in_any_order(|cluster| {
-        let backup = cluster.back_directory_up();
-        cluster.kill(&[1, 2]);
-        cluster.force_recovery(0, &[1, 2]);
-        let forced = cluster.ledger().history;
-        cluster.set_directory_down(true);
-        cluster.start(1);
-        cluster.process(1).member.hear(&forced).unwrap();
-        cluster.kill(&[0, 1]);
-        cluster.restore_directory(backup);
-        cluster.set_directory_down(false);
-        cluster.start(1);
-        assert_eq!(cluster.ledger().history, forced);
-    });
-}
-
 /// Recovery is forced on server 0. That and the directory are then lost, and it is forced on server 1.
 fn force_twice(cluster: &mut Cluster) {
     cluster.kill(&[1, 2]);
@@ -110,7 +91,7 @@ fn force_twice(cluster: &mut Cluster) {
     cluster.kill(&[0]);
     cluster.restore_directory(Default::default());
     [1, 2].into_iter().for_each(|server| cluster.start(server));
-    cluster.run(5);
+    cluster.restore(IfMissing::Proceed).unwrap();
     let doubts = cluster.status().unwrap().doubts;
     assert!(doubts.len() == 1 && doubts[0].starts_with("s0 has been silent since"), "{doubts:?}");
     cluster.force_recovery(1, &[0]);
@@ -124,31 +105,22 @@ fn of_two_recoveries_that_knew_nothing_of_each_other_the_later_stands() {
             let later = cluster.ledger().history;
             if is_directory_lost_again {
                 cluster.restore_directory(Default::default());
+                cluster.restore(IfMissing::Refuse).unwrap();
             }
             cluster.start(0);
             cluster.run(5);
             assert_eq!([0, 1, 2].map(|machine| cluster.id_on(machine)), [None, Some(1), Some(2)]);
-            assert_eq!(cluster.ledger().history.end(), later.end());
+            assert!(cluster.ledger().history.recoveries().eq(later.recoveries()));
             assert!(cluster.status().unwrap().problems[0].starts_with("s0 has halted"));
         });
     }
 }
 
 #[test]
-fn with_the_directory_down_the_earlier_side_halts_on_another_servers_word() {
-    let cluster = &mut Cluster::found(1, 3);
-    force_twice(cluster);
-    let later = cluster.ledger().history;
-    cluster.set_directory_down(true);
-    cluster.start(0);
-    assert!(matches!(cluster.process(0).member.hear(&later), Err(Error::Overruled)));
-}
-
-#[test]
 fn a_lost_directory_is_in_doubt_only_until_every_server_has_reported() {
     in_any_order(|cluster| {
         cluster.restore_directory(Default::default());
-        cluster.run(5);
+        cluster.restore(IfMissing::Refuse).unwrap();
         cluster.kill(&[0]);
         assert_eq!(cluster.status().unwrap().doubts, [""; 0]);
     });
@@ -187,7 +159,7 @@ fn a_recovery_that_only_a_regions_own_log_knows_of_gets_into_the_history() {
     assert_eq!(cluster.process(2).map.as_ref().unwrap().1.history.last_recovery_of(REGION), 9);
 }
 
-/// Recovery is forced on server 0, which is then lost with the directory. The others `go_on` with no order, and take a change.
+/// Recovery is forced on server 0, which is then lost with the directory. The others `go_on` with no order.
 fn check_that_it_is_void(go_on: fn(&mut Cluster)) {
     in_any_order(|cluster| {
         cluster.kill(&[1, 2]);
@@ -195,13 +167,13 @@ fn check_that_it_is_void(go_on: fn(&mut Cluster)) {
         cluster.kill(&[0]);
         cluster.restore_directory(Default::default());
         [1, 2].into_iter().for_each(|server| cluster.start(server));
+        cluster.restore(IfMissing::Proceed).unwrap();
         go_on(cluster);
         cluster.run(10);
-        cluster.acknowledge(1, 0);
         cluster.kill(&[10]);
         cluster.start(0);
         cluster.run(10);
-        assert!(cluster.process(0).member.is_halted());
+        assert!(cluster.process(0).member.halted().is_some());
         assert_eq!(cluster.ledger().history.last_recovery_of(REGION), 0);
     });
 }
@@ -225,7 +197,10 @@ fn but_not_one_that_the_others_have_merely_waited_for() {
         cluster.restore_directory(Default::default());
         [1, 2].into_iter().for_each(|server| cluster.start(server));
         cluster.run(60);
+        cluster.restore(IfMissing::Refuse).unwrap_err();
+        cluster.kill(&[1, 2]);
         cluster.start(0);
+        cluster.restore(IfMissing::Refuse).unwrap();
         assert_eq!(cluster.ledger().history.last_recovery_of(REGION), cluster.permits[0].1.number);
     });
 }
@@ -240,7 +215,7 @@ fn nor_one_that_was_ordered_after_they_had_gone_on() {
         cluster.kill(&[1, 2]);
         cluster.restore_directory(Default::default());
         cluster.start(0);
-        cluster.run(5);
+        cluster.restore(IfMissing::Proceed).unwrap();
         cluster.force_recovery(0, &[1, 2]);
         cluster.start(1);
         cluster.run(5);
@@ -277,7 +252,7 @@ fn a_folder_keeps_its_name_if_recovery_was_forced_on_it_after_it_was_replaced() 
         cluster.processes.clear();
         cluster.restore_directory(Default::default());
         cluster.start(0);
-        cluster.run(5);
+        cluster.restore(IfMissing::Proceed).unwrap();
         cluster.force_recovery(0, &[1, 2]);
         cluster.start(1);
         cluster.start_as(10, 0);
@@ -292,41 +267,4 @@ fn a_folder_keeps_its_name_if_recovery_was_forced_on_it_after_it_was_replaced() 
         cluster.run(10);
         assert_eq!(cluster.id_on(20), Some(0));
     });
-}
-
-/// Recovery is forced on server 0, and the power fails before its log shows that. `meanwhile` comes
-/// next. Returns whether server 1 then restarts the region unasked, having `heard` these servers.
-fn restarts_unasked(heard: Option<&[u32]>, meanwhile: fn(&mut Cluster)) -> bool {
-    let cluster = &mut Cluster::found(1, 3);
-    cluster.kill(&[1, 2]);
-    cluster.force_recovery(0, &[1, 2]);
-    meanwhile(cluster);
-    cluster.start_over(cluster.back_directory_up(), &[0, 1, 2]);
-    cluster.run(5);
-    cluster.offer(1, &[]);
-    let offered = &mut cluster.process(1).health.stopped[0];
-    offered.run = Run::default();
-    offered.could_restart_with = heard.map(|it| it.iter().copied().map(ServerId).collect());
-    cluster.run(5);
-    assert!(cluster.permits.len() <= 2);
-    cluster.permits.len() == 2
-}
-
-#[test]
-fn a_recovery_that_came_to_nothing_holds_no_restart_up() {
-    assert!(restarts_unasked(Some(&[0, 1, 2]), |_| ()));
-}
-
-#[test]
-fn but_it_does_while_a_copy_or_its_server_is_unheard() {
-    assert!(!restarts_unasked(None, |_| ()));
-    assert!(!restarts_unasked(Some(&[1, 2]), |_| ()));
-}
-
-#[test]
-fn or_if_it_may_have_taken_a_change() {
-    assert!(!restarts_unasked(Some(&[0, 1, 2]), |cluster| cluster.acknowledge(0, 1)));
-    let replace_its_folder =
-        |cluster: &mut Cluster| std::fs::remove_dir_all(cluster.data(0)).unwrap();
-    assert!(!restarts_unasked(Some(&[0, 1, 2]), replace_its_folder));
 }

@@ -1,0 +1,129 @@
+//! Giving a directory back the ledger that it has lost, which only an operator may ask for.
+//!
+//! An empty directory may be a lost one, a drill's, or a misspelt one, and a server can't tell. So
+//! servers only report to it. The command asks the one with the latest ledger for a copy, and writes
+//! that under a new identity. From then on, only the servers of this directory link with each other.
+
+use std::{
+    collections::BTreeMap,
+    thread,
+    time::{Duration, Instant},
+};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Directory, Error, Ledger, Report,
+    directory::POLL,
+    document,
+    status::WAIT,
+    store::{Commit, Revision},
+};
+
+const KEY: &str = "restore";
+/// A server looks for the request with each report.
+const OFFER_PATIENCE: Duration = Duration::from_secs(10);
+
+#[derive(Serialize, Deserialize)]
+enum Step {
+    Wanted { incarnation: u64 },
+    Offered(Box<Ledger>),
+}
+
+/// What to do if the ledger counts on servers that don't report.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum IfMissing {
+    /// Change nothing, since they may know of more than the others do.
+    Refuse,
+    /// Go on without them.
+    Proceed,
+}
+
+impl Directory {
+    /// Fills this directory from the servers that report to it, and gives them a new identity.
+    pub fn restore(&self, if_missing: IfMissing) -> Result<Ledger, Error> {
+        let live = Vec::from_iter(self.live_reports(WAIT, |_| false)?.into_values());
+        let read_at = self.ask_for_ledger(&live)?;
+        let deadline = Instant::now() + OFFER_PATIENCE;
+        while Instant::now() < deadline {
+            thread::sleep(POLL);
+            if let Some(ledger) = self.take_offer(&live, read_at, if_missing, rand::random())? {
+                return Ok(ledger);
+            }
+        }
+        Err(Error::NothingToRestore)
+    }
+
+    /// Asks the best of the `live` servers for its ledger. Returns the revision of the key to replace.
+    pub(crate) fn ask_for_ledger(&self, live: &[Report]) -> Result<Revision, Error> {
+        let mut groups = BTreeMap::<_, Vec<&Report>>::new();
+        for report in live {
+            if let Some((cluster, _)) = report.belongs_to {
+                groups.entry((report.seen.identity, cluster)).or_default().push(report);
+            }
+        }
+        let found = self.read_ledger()?;
+        if let Some((ledger, _)) = &found
+            && groups.keys().all(|&(identity, cluster)| {
+                cluster != ledger.cluster || ledger.history.includes(identity)
+            })
+        {
+            return Err(Error::NotLost(ledger.world.name.clone()));
+        }
+        if groups.len() > 1 {
+            let names = |group: Vec<&Report>| group.iter().map(|it| it.name().to_owned()).collect();
+            return Err(Error::SeveralClusters(groups.into_values().map(names).collect()));
+        }
+        let latest = groups.into_values().flatten().max_by_key(|report| report.seen);
+        let incarnation = latest.ok_or(Error::NothingToRestore)?.incarnation;
+        self.write_step(Some(&Step::Wanted { incarnation }), None)?;
+        Ok(found.map_or(Revision::ABSENT, |(_, revision)| revision))
+    }
+
+    /// Hands over a server's ledger, if the command has asked this very process for it.
+    pub(crate) fn offer_if_wanted(
+        &self,
+        own: u64,
+        ledger: impl FnOnce() -> Option<Ledger>,
+    ) -> Result<(), Error> {
+        if let Some((Step::Wanted { incarnation }, asked_at)) = self.read_step()?
+            && incarnation == own
+            && let Some(ledger) = ledger()
+        {
+            self.write_step(Some(&Step::Offered(ledger.into())), Some(asked_at))?;
+        }
+        Ok(())
+    }
+
+    /// Finishes the restore, once the ledger has been offered.
+    pub(crate) fn take_offer(
+        &self,
+        live: &[Report],
+        read_at: Revision,
+        if_missing: IfMissing,
+        random: u64,
+    ) -> Result<Option<Ledger>, Error> {
+        let Some((Step::Offered(offered), _)) = self.read_step()? else { return Ok(None) };
+        self.write_step(None, None)?;
+        let ledger = offered.restored(live, random);
+        let missing = ledger.missing_servers();
+        if if_missing == IfMissing::Refuse && !missing.is_empty() {
+            return Err(Error::ServersMissing(missing));
+        }
+        if !self.write_ledger(&ledger, read_at, None)? {
+            return Err(Error::RestoreOvertaken);
+        }
+        Ok(Some(ledger))
+    }
+
+    fn read_step(&self) -> Result<Option<(Step, Revision)>, Error> {
+        let entry = self.read_key(KEY)?;
+        Ok(entry.and_then(|it| Some((document::decode("", &it.value).ok()?, it.revision))))
+    }
+
+    fn write_step(&self, step: Option<&Step>, guard: Option<Revision>) -> Result<(), Error> {
+        let (key, value) = (KEY.to_owned(), step.map(document::encode));
+        let guards = Vec::from_iter(guard.map(|revision| (key.clone(), revision)));
+        self.store.commit(Commit { guards, key, value, is_durable: false }).map(drop)
+    }
+}

@@ -1,0 +1,35 @@
+//! Why a server takes no part in its cluster.
+
+use meridian_world::{RegionId, ServerId};
+
+/// A halted server keeps its data and stays up, so that the status and the metrics can say why.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message is its own documentation")]
+pub enum Halt {
+    #[error(
+        "its data folder knows of a restore, a move, a forced recovery or a server that this directory \
+         doesn't list. If the folder is from a drill or was given up, {START_EMPTY}. If it is the \
+         directory that was put back to an earlier state, run `meridian restore-directory`"
+    )]
+    Stray,
+    #[error(
+        "its copy of region {region} has forked from that of server {server}, so one of them has run \
+         from a backup. To keep the world that runs, {START_EMPTY}. To keep this side instead, stop \
+         every server, move the other side's folders aside, and start them all again"
+    )]
+    Forked { region: RegionId, server: ServerId },
+    #[error(
+        "other servers say that its data folder is replaced, out of date or of another cluster, and \
+         only the directory can tell. Start the directory, or run `meridian restore-directory` if \
+         that is lost"
+    )]
+    Unconfirmed,
+    #[error(
+        "its directory is empty, while that of the other servers holds the world. Start it with \
+         the same --directory as they have"
+    )]
+    OtherDirectory,
+}
+
+const START_EMPTY: &str = "move this folder aside and start the server with an empty one \
+    (`meridian salvage --all` reads the old one)";

@@ -1,0 +1,142 @@
+//! Who gets a link. It has no sockets and no clock.
+//!
+//! A copy of a data folder has all that the original has, and may be started with the same name,
+//! secret and even `--host`. Only one thing tells them apart: **a server is the process that answers
+//! at the address which the receiver's own map lists.** So a greeting names its process, and a link
+//! that another server has dialled waits until a dial to that address has found the same process.
+//!
+//! A peer's word never changes a map. At most it makes a server that lacks its directory wait for it.
+
+use std::time::Duration;
+
+use meridian_placement::{Contact, DataFolder, Halt, Map};
+use meridian_world::{HashMap, Moment, ServerId};
+use serde::{Deserialize, Serialize};
+
+use super::greeting::Greeting;
+
+/// Servers read a new identity from their directory at slightly different times.
+pub const CATCH_UP_TIME: Duration = Duration::from_secs(5);
+
+/// Why a server of the same world gets no link.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("one end isn't in the other's map")]
+    Unlisted,
+    #[error("one end runs on a data folder that has been replaced by another")]
+    Replaced,
+    #[error("one end isn't the process at the address in the other's map, as in a restore drill")]
+    Elsewhere,
+    #[error("they have been through different restores or recoveries; see `meridian status`")]
+    OtherIdentity,
+}
+
+pub struct Gate {
+    own: Greeting,
+    /// Never forgotten: a server that has left the map may still hold a replica.
+    listed: HashMap<ServerId, Listed>,
+    /// Why this server must halt, and when, unless its directory speaks first.
+    doubt: Option<(Moment, Halt)>,
+}
+
+#[derive(Default)]
+struct Listed {
+    address: String,
+    folder: Option<DataFolder>,
+    /// The process that last answered at that address.
+    incarnation: Option<u64>,
+}
+
+impl Gate {
+    pub fn new(own: Greeting) -> Self {
+        Self { own, listed: HashMap::default(), doubt: None }
+    }
+
+    pub fn own(&self) -> &Greeting {
+        &self.own
+    }
+
+    /// Goes by `map`, and says whether the peers must be greeted again.
+    pub fn handle_map(&mut self, map: &Map) -> bool {
+        for (id, member) in &map.members {
+            let listed = self.listed.entry(*id).or_default();
+            listed.address.clone_from(&member.peer_address);
+            listed.folder = map.folders.get(id).copied();
+        }
+        let is_news =
+            (self.own.identity, self.own.contact) != (map.history.identity(), map.contact);
+        self.own.follow(map);
+        self.doubt.take_if(|_| is_news);
+        is_news
+    }
+
+    /// Whether what a peer says of itself fits the map.
+    pub fn admit(&self, theirs: &Greeting) -> Result<(), Refusal> {
+        if theirs.identity != self.own.identity {
+            return Err(Refusal::OtherIdentity);
+        }
+        let listed = self.listed.get(&theirs.from).ok_or(Refusal::Unlisted)?;
+        // This server's map may be the old one, so a folder that is too new for it is believed.
+        if let (Some(folder), Some(known)) = (theirs.folder, listed.folder)
+            && folder.id != known.id
+            && folder.since <= known.since.max(self.own.revision)
+        {
+            return Err(Refusal::Replaced);
+        }
+        if theirs.address == listed.address { Ok(()) } else { Err(Refusal::Elsewhere) }
+    }
+
+    /// Notes that this process has answered at its server's address.
+    pub fn note_found(&mut self, theirs: &Greeting) {
+        if let Some(listed) = self.listed.get_mut(&theirs.from) {
+            listed.incarnation = Some(theirs.incarnation);
+        }
+    }
+
+    pub fn was_found(&self, theirs: &Greeting) -> bool {
+        self.listed.get(&theirs.from).is_some_and(|it| it.incarnation == Some(theirs.incarnation))
+    }
+
+    /// Whether a peer may know better than this server does.
+    fn heeds(&self, theirs: &Greeting) -> bool {
+        match self.own.contact {
+            Contact::Confirmed => false,
+            Contact::Lost => theirs.contact.was_confirmed(),
+            Contact::Unanswered | Contact::Empty => true,
+        }
+    }
+
+    /// Weighs the greeting of a peer that was found at its address. This server may have missed a
+    /// recovery, and would then serve copies that were given up.
+    pub fn compare_identities(&mut self, now: Moment, theirs: &Greeting) {
+        let own = &self.own;
+        let is_ahead = theirs.identity.renewals >= own.identity.renewals;
+        let is_surer = theirs.contact.was_confirmed() && !own.contact.was_confirmed();
+        if theirs.identity != own.identity && (is_ahead || is_surer) {
+            self.doubt_own_folder(now, theirs);
+        }
+    }
+
+    /// Weighs the greeting of a peer that has let this server in.
+    pub fn compare_directories(&mut self, now: Moment, theirs: &Greeting) {
+        if (self.own.contact, theirs.contact) == (Contact::Empty, Contact::Confirmed)
+            && theirs.identity == self.own.identity
+        {
+            self.doubt = Some((now, Halt::OtherDirectory));
+        }
+    }
+
+    /// Takes a peer's word that this server's folder is out of date.
+    pub fn doubt_own_folder(&mut self, now: Moment, theirs: &Greeting) {
+        if self.heeds(theirs) {
+            let is_restore_near = matches!(self.own.contact, Contact::Lost | Contact::Empty)
+                && theirs.contact == Contact::Confirmed;
+            let wait = if is_restore_near { CATCH_UP_TIME } else { Duration::ZERO };
+            self.doubt.get_or_insert((now + wait, Halt::Unconfirmed));
+        }
+    }
+
+    pub fn poll_halt(&mut self, now: Moment) -> Option<Halt> {
+        self.doubt.take_if(|(due, _)| *due <= now).map(|(_, halt)| halt)
+    }
+}
