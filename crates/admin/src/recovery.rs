@@ -29,6 +29,8 @@ pub(crate) fn stopped(replica: &Status) -> Option<Stopped> {
         unheard: replica.unheard[..].into(),
         risk,
         last_recovery: replica.last_recovery,
+        lineage: replica.lineage,
+        could_restart_with: replica.could_restart_with.as_deref().map(Into::into),
     })
 }
 

@@ -12,7 +12,7 @@ use std::{
 
 use balance::Balance;
 use meridian_placement::Servers;
-use meridian_world::{Moment, ServerId};
+use meridian_world::{Moment, RegionId, ServerId};
 pub(crate) use restarts::Restarts;
 
 use crate::{Ledger, Listing, Phase, Report, store::Revision};
@@ -188,6 +188,8 @@ impl Coordinator {
             ledger.given_up.remove(&id);
             ledger.unheard.remove(&id);
         }
+        let is_running = |it: RegionId| survey.voters.get(it.index()).is_some_and(Option::is_some);
+        ledger.unused_recoveries.strike_regions(is_running);
         // Where every region runs, the servers that are silent can't have had a cluster of their own.
         if survey.all_regions_run() {
             ledger.history.note_all_lineages();

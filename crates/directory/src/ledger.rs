@@ -12,8 +12,12 @@ use meridian_world::{RegionId, ServerId, World};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Error, KeptCopy, Permit, Profile, Recovery, Report, cache::Cache, document::Format,
-    old_history, tenure::Tenure,
+    Error, KeptCopy, Permit, Profile, Recovery, Report,
+    cache::Cache,
+    document::Format,
+    old_history,
+    tenure::Tenure,
+    unused_recoveries::{Unused, UnusedRecoveries},
 };
 
 /// More than any cluster has had, so that a damaged `next_id` can't use up the memory.
@@ -38,6 +42,8 @@ pub struct Ledger {
     /// The cluster's identity, and its forced recoveries.
     #[serde(default, deserialize_with = "old_history::read")]
     pub history: History,
+    #[serde(default)]
+    pub(crate) unused_recoveries: UnusedRecoveries,
     /// The servers that haven't reported since the directory lost its ledger. Any of them may know
     /// of a forced recovery that this one doesn't.
     #[serde(default)]
@@ -125,6 +131,7 @@ impl Ledger {
             listings: BTreeMap::new(),
             recoveries: Vec::new(),
             history: History::default(),
+            unused_recoveries: UnusedRecoveries::default(),
             unheard: BTreeSet::new(),
             has_recovered: false,
             ordered_in_format_1: BTreeSet::new(),
@@ -227,12 +234,6 @@ impl Ledger {
         }
     }
 
-    /// Whether the two have given one id to different servers, so that neither led to the other.
-    pub(crate) fn differs_in_ids(&self, other: &Self) -> bool {
-        let is_other = |id, name| other.listings.get(id).is_some_and(|it| it.profile.name != name);
-        self.listings.iter().any(|(id, listing)| is_other(id, listing.profile.name.as_str()))
-    }
-
     /// Passes the ids and revisions that a server has `seen`, which an old directory would give again.
     pub(crate) fn skip_to(&mut self, seen: Progress) {
         self.next_id = self.next_id.max(seen.next_id);
@@ -331,7 +332,12 @@ impl Ledger {
     }
 
     /// Lists `orders` as carried out, under a new identity.
-    pub(crate) fn record_recovery(&mut self, orders: &[Recovery], random: u64) -> Permit {
+    pub(crate) fn record_recovery(
+        &mut self,
+        orders: &[Recovery],
+        server: ServerId,
+        random: u64,
+    ) -> Permit {
         let regions = Vec::from_iter(orders.iter().map(|order| order.stopped.region));
         self.recoveries.retain(|order| !regions.contains(&order.stopped.region));
         self.given_up.extend(orders.iter().flat_map(|order| &order.stopped.missing));
@@ -340,7 +346,11 @@ impl Ledger {
         let earlier = orders.iter().map(|order| order.stopped.last_recovery);
         let number =
             earlier.fold(self.revision.try_into().unwrap_or(u32::MAX), u32::max).saturating_add(1);
-        Permit { number: self.history.add_recovery(random, number, &regions), regions }
+        let before = regions.iter().map(|&it| (it, self.history.last_recovery_of(it))).collect();
+        let number = self.history.add_recovery(random, number, &regions);
+        let identity = self.history.identity();
+        self.unused_recoveries.add(number, Unused { server, identity, regions: before });
+        Permit { number, regions }
     }
 
     /// The next revision, if there are orders to recover that it can leave out.

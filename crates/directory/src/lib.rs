@@ -25,6 +25,7 @@ mod restore;
 mod status;
 mod store;
 mod tenure;
+mod unused_recoveries;
 
 pub use cache::world_of_folder;
 pub use directory::Directory;

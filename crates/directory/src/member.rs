@@ -159,7 +159,7 @@ impl Member {
             if orders.is_empty() || self.state.lock().standing != Standing::Listed {
                 return Ok(None);
             }
-            let permit = ledger.record_recovery(&orders, random);
+            let permit = ledger.record_recovery(&orders, ledger.find(&self.name)?, random);
             ledger.revision += 1;
             if self.directory.write_ledger(&ledger, read_at, None)? {
                 self.adopt(&ledger)?;
@@ -291,8 +291,9 @@ impl Member {
         let state = self.state.lock();
         // Only then is its ledger known to have come from this very directory.
         let is_witness = state.contact.was_confirmed() && !state.is_halted();
+        let cache = state.cache.clone();
         drop(state);
-        if let Some(ours) = self.own_ledger() {
+        if let Some(Cache { id, ledger: ours }) = cache {
             ours.check_same_world(theirs)?;
             if !theirs.history.includes(ours.history.identity()) {
                 if is_witness && ours.history.includes(theirs.history.identity()) {
@@ -302,13 +303,13 @@ impl Member {
                 }
                 return Ok(None);
             }
-            if ours.differs_in_ids(theirs) {
-                self.halt(Halt::Stray);
-                return Ok(None);
-            }
             if is_witness && ours.progress() > theirs.progress() {
                 tracing::warn!(ours.revision, "the directory has lost edits; putting them back");
                 return Ok(Some(ours.put_back(theirs.revision)));
+            }
+            if theirs.id_of(&self.name) != theirs.listings.contains_key(&id).then_some(id) {
+                self.halt(Halt::IdTaken);
+                return Ok(None);
             }
         }
         let mut state = self.state.lock();
@@ -322,6 +323,14 @@ impl Member {
                 return Ok(Some(theirs.clone().without_orders()));
             }
             Life::Starting | Life::Running => {
+                let mut next = theirs.clone();
+                let known = state.cache.as_ref().map(|it| &it.ledger.history);
+                if let Some(id) = next.id_of(&self.name)
+                    && next.unused_recoveries.strike_unknown_to(id, known)
+                {
+                    next.revision += 1;
+                    return Ok(Some(next));
+                }
                 drop(state);
                 self.adopt(theirs)?;
             }
@@ -349,12 +358,10 @@ impl Member {
             Some(id) if ledger.listings[&id].profile.peer_address != *address => Standing::Moved,
             Some(_) => Standing::Listed,
         };
-        if let Some(&Cache { id, .. }) = state.cache.as_ref() {
-            let has_lost_id = listed_id != ledger.listings.contains_key(&id).then_some(id);
-            let is_taken = matches!(standing, Standing::Displaced | Standing::Moved);
-            if has_lost_id || (is_taken && state.contact.was_confirmed()) {
-                return Err(Error::Replaced { id, name: self.name.clone() });
-            }
+        if let (Standing::Displaced | Standing::Moved, Some(id)) = (standing, listed_id)
+            && state.contact.was_confirmed()
+        {
+            return Err(Error::Replaced { id, name: self.name.clone() });
         }
         state.standing = standing;
         let (Standing::Listed, Some(id)) = (standing, listed_id) else { return Ok(()) };

@@ -28,6 +28,13 @@ pub struct Stopped {
     /// The number of the region's last forced recovery, as far as this server knows, or 0.
     #[serde(default)]
     pub last_recovery: u32,
+    /// The number of the last forced recovery that this copy's log has been through, or 0.
+    #[serde(default)]
+    pub lineage: u32,
+    /// If the region would restart from this copy by itself, had a recovery not passed it over:
+    /// the servers that have just shown their copies.
+    #[serde(default)]
+    pub could_restart_with: Option<Servers>,
 }
 
 /// Whether a forced recovery can lose acknowledged changes, and why.

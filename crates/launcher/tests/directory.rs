@@ -129,7 +129,7 @@ fn a_directory_that_lost_its_data_is_restored_from_its_servers() {
         let client = stage.directory.client();
         let before = client.ledger().unwrap();
         stage.start_empty_directory();
-        assert!(matches!(client.create(&town(), 1, PATIENCE), Err(Error::LedgerLost { .. })));
+        eventually(|| matches!(client.create(&town(), 1, PATIENCE), Err(Error::LedgerLost { .. })));
         eventually(|| client.restore(IfMissing::Refuse).is_ok());
         assert_eq!(client.ledger().unwrap().listings, before.listings);
     });

@@ -7,11 +7,18 @@ use meridian_world::{RegionId, ServerId};
 #[allow(missing_docs, reason = "each message is its own documentation")]
 pub enum Halt {
     #[error(
-        "its data folder knows of a restore, a move, a forced recovery or a server that this directory \
+        "its data folder has been through a restore, a move or a forced recovery that this directory \
          doesn't list. If the folder is from a drill or was given up, {START_EMPTY}. If it is the \
          directory that was put back to an earlier state, run `meridian restore-directory`"
     )]
     Stray,
+    #[error(
+        "its name or its id belongs to another server in this directory, so one of the two joined a \
+         backup of the world. To keep the world that runs, {START_EMPTY}. To keep this side instead, \
+         stop every server, empty the directory, start this one, run `meridian restore-directory \
+         --without-missing`, and then start the rest of its side"
+    )]
+    IdTaken,
     #[error(
         "its copy of region {region} has forked from that of server {server}, so one of them has run \
          from a backup. To keep the world that runs, {START_EMPTY}. To keep this side instead, stop \

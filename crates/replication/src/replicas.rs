@@ -315,8 +315,13 @@ impl Replicas {
         self.context.kept.discard(&mut self.context.writes, copy);
     }
 
-    /// A copy elsewhere that has forked from one here, if any has been met since the last call.
-    /// Neither harms the other, but the shell should have one of the two servers stop.
+    /// A copy elsewhere that has forked from one here, if any has been met. Neither harms the
+    /// other, but the shell should have one of the two servers stop.
+    pub fn fork(&self) -> Option<Fork> {
+        self.context.fork
+    }
+
+    /// Takes that fork, so that the next can be seen.
     pub fn poll_fork(&mut self) -> Option<Fork> {
         self.context.fork.take()
     }

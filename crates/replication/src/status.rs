@@ -33,6 +33,11 @@ pub struct Status {
     pub risk: Option<Risk>,
     /// The number of the last forced recovery that `risk` allows for, or 0.
     pub last_recovery: u32,
+    /// The number of the last forced recovery that this copy's log has been through, or 0.
+    pub lineage: u32,
+    /// If only [`Obstacle::PassedOver`] is in the way of a restart from here: the servers that
+    /// have shown their copies, this one among them.
+    pub could_restart_with: Option<Vec<ServerId>>,
 }
 
 /// Whether restarting a stopped region from one copy can lose committed entries, and why.

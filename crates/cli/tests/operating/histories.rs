@@ -123,7 +123,7 @@ fn a_backup_that_has_outgrown_the_world_keeps_the_first_servers_out_until_the_op
     add_servers(&mut stage, 3);
     create(&stage, 3);
     (1..3).for_each(|server| stage.cluster.restart(server).unwrap());
-    (1..3).for_each(|server| await_halt(&mut stage, server, "doesn't list"));
+    (1..3).for_each(|server| await_halt(&mut stage, server, "its id belongs"));
     assert_eq!(objects(&stage), [1, 3]);
 
     give_up_the_first_server(&mut stage);

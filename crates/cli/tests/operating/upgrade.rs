@@ -66,8 +66,6 @@ fn a_world_in_format_3_that_was_recovered_by_force_opens_with_nothing_lost_and_g
 fn a_recovery_that_such_a_release_forced_in_a_test_does_not_pass_over_the_upgraded_world() {
     let mut test = Fixture::new(3, "plain").open(4).stage;
     let tested = test.cluster.data_dir(0).to_owned();
-    // With this ledger put back afterwards, the recovery is in no list, as that release left it.
-    let ledger = fs::read(tested.join("membership.json")).unwrap();
     (1..4).for_each(|server| test.cluster.kill(server));
     eventually("it to offer all its copies", || {
         let health = test.cluster.status().ok().and_then(|mut it| it.servers.remove(0).health);
@@ -75,13 +73,15 @@ fn a_recovery_that_such_a_release_forced_in_a_test_does_not_pass_over_the_upgrad
     });
     test.run("recover --accept-loss").unwrap();
     test.cluster.kill(0);
-    fs::write(tested.join("membership.json"), ledger).unwrap();
 
     // It takes no change, and is found out by having run.
     let mut stage = Fixture::new(3, "plain").open(4).stage;
     eventually("the ledger to know every region's lineage", || {
         stage.cluster.ledger().unwrap().history.has_all_lineages()
     });
+    // With this ledger the recovery is in no list, as that release left it.
+    let ledger = stage.cluster.data_dir(0).join("membership.json");
+    fs::copy(ledger, tested.join("membership.json")).unwrap();
     stage.destroy(0);
     fs::rename(tested, stage.cluster.data_dir(0)).unwrap();
     stage.cluster.restart(0).unwrap();

@@ -169,7 +169,7 @@ impl State {
         self.cache.as_ref().is_some_and(|cache| !self.due_orders(now, &cache.ledger).is_empty())
     }
 
-    /// The operator's orders for this process.
+    /// The operator's orders for this process, and its own for restarts that can lose nothing.
     pub fn due_orders(&self, now: Moment, ledger: &Ledger) -> Vec<Recovery> {
         let Report { incarnation, health, .. } = &self.report;
         let is_current = |stopped: &Stopped| {
@@ -181,7 +181,15 @@ impl State {
             .recoveries
             .iter()
             .filter(|order| order.incarnation == *incarnation && now < order.lapses_at());
-        let mut due = Vec::from_iter(given.filter(|it| is_current(&it.stopped)).cloned());
+        let harmless =
+            health.stopped.iter().filter(|it| ledger.unused_recoveries.allow_restart(it));
+        let own = harmless.cloned().map(|stopped| Recovery {
+            incarnation: *incarnation,
+            uptime_ms: 0,
+            stopped,
+        });
+        let mut due =
+            Vec::from_iter(given.cloned().chain(own).filter(|it| is_current(&it.stopped)));
         due.sort_by_key(|order| order.stopped.region);
         due.dedup_by_key(|order| order.stopped.region);
         due

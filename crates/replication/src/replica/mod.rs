@@ -211,6 +211,8 @@ impl Replica {
             unheard: self.unheard(cx),
             risk: self.risk(cx),
             last_recovery: self.last_recovery(cx).max(self.lineage_number()),
+            lineage: self.lineage_number(),
+            could_restart_with: self.could_restart_with(cx),
         })
     }
 

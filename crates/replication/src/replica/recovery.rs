@@ -277,6 +277,14 @@ impl Replica {
         }
     }
 
+    /// The servers that have been heard, if this copy would restart but for having been passed over.
+    pub(super) fn could_restart_with(&self, cx: &Context) -> Option<Vec<ServerId>> {
+        self.obstacle(cx).filter(|obstacle| *obstacle == Obstacle::PassedOver)?;
+        let survey = Survey { is_passed_over: false, ..self.survey(cx) };
+        let heard = survey.to_ask().into_iter().filter(|server| survey.has_heard(*server));
+        survey.obstacle().is_none().then(|| heard.collect())
+    }
+
     pub fn halt(&mut self) {
         self.leader_state.iter_mut().for_each(|it| it.is_halted = true);
     }

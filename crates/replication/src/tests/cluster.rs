@@ -470,7 +470,7 @@ impl Cluster {
                 |write| (write, self.now_ms + self.rng.random_range(fsync_ms / 2..=fsync_ms));
             process.writing = process.replicas.poll_write().map(timed);
         }
-        let is_true = self.tree.is_some() || process.replicas.poll_fork().is_none();
+        let is_true = self.tree.is_some() || process.replicas.fork().is_none();
         assert!(is_true, "a committed entry was lost or forked, or so a server says");
         while let Some((to, message)) = process.replicas.poll_message() {
             if let (Body::Dismissal(_), Some(dismissed)) =

@@ -27,7 +27,7 @@ fn disks(cluster: &Cluster) -> Vec<MemoryDisk> {
 }
 
 fn is_fork_reported(cluster: &Cluster) -> bool {
-    cluster.processes().any(|process| process.replicas.poll_fork().is_some())
+    cluster.processes().any(|process| process.replicas.fork().is_some())
 }
 
 /// Whether two running servers have forked copies of the first region.

@@ -455,6 +455,22 @@ fn copies_that_hear_that_they_were_passed_over_stop_and_stay_stopped_until_force
 }
 
 #[test]
+fn the_best_of_them_says_whether_it_could_otherwise_restart() {
+    let mut cluster = running(&[0, 1, 2]);
+    (0..3).for_each(|server| cluster.restart(server));
+    cluster.converge(5_000);
+
+    (0..3).for_each(|server| cluster.replicas(server).set_last_recovery(REGION, 5));
+    let offers = |cluster: &mut Cluster| {
+        cluster.run(3_000);
+        Vec::from_iter((0..2).filter_map(|it| cluster.status(it, 0)?.could_restart_with))
+    };
+    assert_eq!(offers(&mut cluster), [[0, 1, 2].map(ServerId)]);
+    cluster.kill(2);
+    assert!(offers(&mut cluster).is_empty());
+}
+
+#[test]
 fn a_copy_that_was_passed_over_is_kept_whole_through_restarts_until_it_is_dropped() {
     let mut cluster = running(&[0, 1, 2]);
     cluster.kill(2);

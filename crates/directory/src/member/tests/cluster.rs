@@ -242,6 +242,8 @@ impl Cluster {
             unheard: Default::default(),
             risk: Risk::MajorityAbsent,
             last_recovery: map.history.last_recovery_of(REGION),
+            lineage: 0,
+            could_restart_with: None,
         };
         process.health.stopped = vec![stopped.clone()];
         let Status { servers, .. } = self.status().ok()?;

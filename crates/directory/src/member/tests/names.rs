@@ -310,10 +310,12 @@ fn one_that_has_grown_again_gives_no_id_twice_and_either_side_can_be_kept() {
             cluster.own_all_regions(0);
             cluster.run(10);
         }
-        assert_eq!([0, 1, 2, 3].map(|it| cluster.id_on(it)), [Some(0), None, None, Some(1)]);
+        assert_eq!([0, 1, 3].map(|it| cluster.id_on(it)), [Some(0), None, Some(1)]);
         for (servers, ids) in [([1, 2], [1, 2]), ([0, 3], [0, 1])] {
-            cluster.start_over(Default::default(), &servers);
+            cluster.start_over(Default::default(), &servers[..1]);
             cluster.restore(IfMissing::Proceed).unwrap();
+            cluster.start(servers[1]);
+            cluster.run(5);
             assert_eq!(servers.map(|it| cluster.id_on(it)), ids.map(Some));
         }
     }
@@ -334,7 +336,7 @@ fn a_backup_from_before_folders_had_ids_is_the_same_folder() {
 /// Servers 0 and 1 have taken in server 5 while 2, 3 and 4 were off. After a power cut those three
 /// start first, with a newcomer, and with a directory that is empty or as old as they are.
 #[test]
-fn a_stale_majority_that_runs_no_region_halts_none_of_the_true_servers() {
+fn a_stale_majority_that_runs_no_region_can_cost_a_server_its_id_only_with_a_directory_as_old() {
     for is_restored in [false, true] {
         let mut cluster = Cluster::found(1, 5);
         let backup = is_restored.then(|| cluster.back_directory_up());
@@ -349,7 +351,8 @@ fn a_stale_majority_that_runs_no_region_halts_none_of_the_true_servers() {
             _ = cluster.restore(IfMissing::Proceed);
             cluster.run(10);
         }
-        assert_eq!([0, 1, 5].map(|it| cluster.id_on(it)), [0, 1, 5].map(Some));
-        assert_eq!(cluster.id_on(6), (!is_restored).then_some(6));
+        assert_eq!([0, 1].map(|it| cluster.id_on(it)), [0, 1].map(Some));
+        assert_eq!(cluster.id_on(5), (!is_restored).then_some(5));
+        assert_eq!(cluster.id_on(6), Some(if is_restored { 5 } else { 6 }));
     }
 }

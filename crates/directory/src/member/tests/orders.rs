@@ -1,6 +1,6 @@
 //! Orders to recover, and the list of those that were carried out.
 
-use meridian_world::Moment;
+use meridian_world::{Moment, ServerId};
 
 use super::cluster::{Cluster, REGION, in_any_order};
 use crate::{Error, IfMissing, Owned, coordinator::Coordinator};
@@ -16,6 +16,7 @@ fn an_order_is_carried_out_once_however_often_it_comes() {
         cluster.directory.give(&order).unwrap();
         cluster.run(2);
         cluster.restore_directory(backup);
+        cluster.restore(IfMissing::Proceed).unwrap();
         cluster.run(60);
         assert_eq!(cluster.permits.len(), 1);
         assert_eq!(cluster.ledger().history.last_recovery_of(REGION), cluster.permits[0].1.number);
@@ -200,7 +201,7 @@ fn but_not_one_that_the_others_have_merely_waited_for() {
         cluster.restore(IfMissing::Refuse).unwrap_err();
         cluster.kill(&[1, 2]);
         cluster.start(0);
-        cluster.restore(IfMissing::Refuse).unwrap();
+        cluster.restore(IfMissing::Proceed).unwrap();
         assert_eq!(cluster.ledger().history.last_recovery_of(REGION), cluster.permits[0].1.number);
     });
 }
@@ -267,4 +268,47 @@ fn a_folder_keeps_its_name_if_recovery_was_forced_on_it_after_it_was_replaced() 
         cluster.run(10);
         assert_eq!(cluster.id_on(20), Some(0));
     });
+}
+
+/// Recovery is forced on server 0, and the power fails before its log shows that. `meanwhile` comes
+/// next. Returns whether server 1 then restarts the region unasked, having `heard` these servers.
+fn restarts_unasked(heard: Option<&[u32]>, meanwhile: fn(&mut Cluster)) -> bool {
+    let cluster = &mut Cluster::found(1, 3);
+    cluster.kill(&[1, 2]);
+    std::fs::copy(cluster.cache_file(0), cluster.data(0).join("backup")).unwrap();
+    cluster.force_recovery(0, &[1, 2]);
+    meanwhile(cluster);
+    cluster.start_over(cluster.back_directory_up(), &[0, 1, 2]);
+    cluster.run(5);
+    cluster.offer(1, &[]);
+    let offered = &mut cluster.process(1).health.stopped[0];
+    offered.could_restart_with = heard.map(|it| it.iter().copied().map(ServerId).collect());
+    cluster.run(5);
+    assert!(cluster.permits.len() <= 2);
+    cluster.permits.len() == 2
+}
+
+#[test]
+fn a_recovery_that_came_to_nothing_holds_no_restart_up() {
+    assert!(restarts_unasked(Some(&[0, 1, 2]), |_| ()));
+}
+
+#[test]
+fn but_it_does_while_a_copy_or_its_server_is_unheard() {
+    assert!(!restarts_unasked(None, |_| ()));
+    assert!(!restarts_unasked(Some(&[1, 2]), |_| ()));
+}
+
+#[test]
+fn or_if_it_may_have_taken_a_change() {
+    assert!(!restarts_unasked(Some(&[0, 1, 2]), |cluster| {
+        cluster.own_all_regions(0);
+        cluster.run(5);
+    }));
+    assert!(!restarts_unasked(Some(&[0, 1, 2]), |cluster| {
+        std::fs::rename(cluster.data(0).join("backup"), cluster.cache_file(0)).unwrap();
+    }));
+    let replace_its_folder =
+        |cluster: &mut Cluster| std::fs::remove_dir_all(cluster.data(0)).unwrap();
+    assert!(!restarts_unasked(Some(&[0, 1, 2]), replace_its_folder));
 }

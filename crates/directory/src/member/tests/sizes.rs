@@ -2,10 +2,13 @@
 
 use std::sync::Arc;
 
-use meridian_world::{Moment, World};
+use meridian_world::{Moment, ServerId, World};
 
 use super::store::Memory;
-use crate::{Directory, Ledger, Profile, Report, election::Candidate, store::Revision};
+use crate::{
+    Directory, Ledger, Profile, Report, election::Candidate, store::Revision,
+    unused_recoveries::Unused,
+};
 
 /// etcd's default for `--max-request-bytes`.
 const MAX_VALUE_BYTES: usize = 3 << 19;
@@ -30,7 +33,10 @@ fn each_fits_etcd_with_1000_silent_servers_after_five_recoveries_of_every_region
     println!("a new ledger: {} bytes", crate::document::encode(&ledger).len());
     let regions = Vec::from_iter(ledger.world.land.regions());
     for regions in regions.chunks(16).cycle().take(5 * 1024) {
-        ledger.history.add_recovery(u64::MAX, 1_000_000, regions);
+        let number = ledger.history.add_recovery(u64::MAX, 1_000_000, regions);
+        let (server, identity) = (ServerId(999), ledger.history.identity());
+        let regions = regions.iter().map(|&region| (region, 999_999)).collect();
+        ledger.unused_recoveries.add(number, Unused { server, identity, regions });
     }
     let store = Arc::new(Memory::default());
     let directory = Directory { store: store.clone() };
