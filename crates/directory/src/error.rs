@@ -28,7 +28,13 @@ pub enum Error {
     #[error("{what} is in format {found}, but this program reads {known}; use a matching release")]
     UnknownFormat { what: String, found: u32, known: u32 },
     #[error(
-        "the directory holds no world yet; make one with `meridian create`, or run `meridian restore-directory` if it has lost one"
+        "the cluster runs an older release, which couldn't read what this program would write; use \
+         that release's command, or upgrade the servers first"
+    )]
+    NotUpgraded,
+    #[error(
+        "the directory holds no world yet; make one with `meridian create`, or run \
+         `meridian restore-directory` if it has lost one"
     )]
     NoWorld,
     #[error("the directory already holds the world `{0}`; use another directory for a new one")]

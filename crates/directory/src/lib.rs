@@ -26,6 +26,7 @@ mod status;
 mod store;
 mod tenure;
 mod unused_recoveries;
+mod upgrade;
 
 pub use cache::world_of_folder;
 pub use directory::Directory;
@@ -39,3 +40,7 @@ pub use report::{Health, Owned, Profile, Report};
 pub use restore::IfMissing;
 pub use status::{RegionStatus, Remainder, ServerStatus, Status};
 pub use store::{EmbeddedService, EtcdTls};
+pub use upgrade::await_upgrade;
+
+/// The format of the directory's records.
+pub const FORMAT: u32 = document::FORMAT.0;

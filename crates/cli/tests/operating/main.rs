@@ -1,6 +1,7 @@
 //! An operator's stories, with real processes.
 
 mod backup;
+mod damage;
 mod drill;
 mod durability;
 mod failing_disk;
