@@ -72,8 +72,9 @@ impl Monitor {
         if self.finds_disk_stuck(server) {
             return None;
         }
+        let servers = map.members.len();
         let (replicas, work, counts, (conditions, kept, affected)) =
-            server.probe().with_host(|host| {
+            server.probe().with_host(move |host| {
                 let in_flight = host.owned_regions().map(|region| region.departed().count()).sum();
                 let counts = (host.counters(), host.replicas().counters(), in_flight);
                 let work = HashMap::from_iter(host.work_by_region());
@@ -82,7 +83,8 @@ impl Monitor {
                     let (epoch, duplicates) = (region.epoch(), region.duplicates().count());
                     (region.id(), Condition { epoch, is_reconciling, duplicates })
                 }));
-                let recovered = (conditions, recovery::kept_copies(host), recovery::affected(host));
+                let recovered =
+                    (conditions, recovery::kept_copies(host), recovery::affected(host, servers));
                 (Vec::from_iter(host.replicas().status()), work, counts, recovered)
             })?;
         let (host, replication, handoffs_in_flight) = counts;

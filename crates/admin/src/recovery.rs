@@ -1,12 +1,9 @@
 //! Puts what a host knows of forced recovery into the directory's words.
 
-use meridian_directory::{Affected, Ids, KeptCopy, Risk, Stopped};
+use meridian_directory::{Affected, Ids, KeptCopy, Risk, Stopped, max_listed_ids};
 use meridian_node::Host;
 use meridian_replication::{self as replication, Obstacle, Status};
 use meridian_world::ObjectId;
-
-/// For each kind, in one server's report. That is written every second, so it must stay small.
-const MAX_REPORTED_IDS: usize = 2048;
 
 /// A stopped region, if this is the copy that it could be restarted from.
 pub(crate) fn stopped(replica: &Status) -> Option<Stopped> {
@@ -44,8 +41,8 @@ pub(crate) fn kept_copies(host: &Host) -> Vec<KeptCopy> {
     copies.map(reword).collect()
 }
 
-pub(crate) fn affected(host: &Host) -> Vec<Affected> {
-    let mut room = [MAX_REPORTED_IDS; 3];
+pub(crate) fn affected(host: &Host, servers: usize) -> Vec<Affected> {
+    let mut room = [max_listed_ids(servers); 3];
     let cut = |ids: &[ObjectId], room: &mut usize| {
         let first = Vec::from(&ids[..ids.len().min(*room)]);
         *room -= first.len();

@@ -72,5 +72,6 @@ fn read<T: DeserializeOwned>(url: &str, sent: Result<Response<Body>, ureq::Error
     if !response.status().is_success() {
         bail!("{url} says: {}", response.body_mut().read_to_string()?);
     }
-    response.body_mut().read_json().with_context(|| format!("can't read the answer of {url}"))
+    let answer = response.body_mut().with_config().limit(meridian_directory::MAX_ANSWER_BYTES);
+    answer.read_json().with_context(|| format!("can't read the answer of {url}"))
 }

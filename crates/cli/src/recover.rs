@@ -6,7 +6,7 @@ mod plan;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use meridian_directory::{Order, Status};
+use meridian_directory::{Order, Recovery, Status};
 use meridian_world::{RegionId, ServerId};
 
 use self::plan::Plan;
@@ -76,7 +76,7 @@ fn status_without_objection(
 }
 
 fn carry_out(console: &Console, plan: &Plan, old_epoch: u64) -> Result<()> {
-    console.give(&Order::Recover(plan.orders().into()))?;
+    console.give(&Order::Recover(plan.orders().iter().map(Recovery::abridged).collect()))?;
     // The census may show that the regions which were running are out of step too.
     let was_out_of_step = plan.is_for_regions_out_of_step();
     let wait_for = |console, problem, is_done: &dyn Fn(&Status) -> bool| {

@@ -144,7 +144,8 @@ impl Directory {
 
     /// Each server's last report, however old.
     pub fn last_reports(&self) -> Result<Vec<Report>, Error> {
-        Ok(self.read_reports()?.into_iter().map(|(report, _)| report).collect())
+        let by_name = |(report, _): (Report, _)| (report.profile.name.clone(), report);
+        self.with_aftermaths(self.read_reports()?.into_iter().map(by_name).collect())
     }
 
     /// The name of the server that was last elected coordinator.

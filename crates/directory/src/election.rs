@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Directory, Error,
+    compaction::Compaction,
     coordinator::{Coordinator, Restarts, Silences},
     directory::COORDINATOR,
     document,
@@ -18,7 +19,6 @@ use crate::{
 };
 
 const TAKEOVER_AFTER: Duration = Duration::from_secs(3);
-const TIDY_EVERY: Duration = Duration::from_secs(300);
 
 /// What the coordinator's key holds.
 #[derive(Default, Serialize, Deserialize)]
@@ -46,7 +46,7 @@ pub(crate) struct Candidate {
     /// The key's revision, and since when it has been that.
     seen: (Revision, Moment),
     office: Option<Coordinator>,
-    tidied_at: Moment,
+    compaction: Compaction,
 }
 
 impl Candidate {
@@ -56,7 +56,7 @@ impl Candidate {
             name,
             seen: Default::default(),
             office: None,
-            tidied_at: Moment::default(),
+            compaction: Compaction::default(),
         }
     }
 
@@ -69,6 +69,10 @@ impl Candidate {
         let (Some(fence), Some(coordinator)) = (self.stand(now)?, &mut self.office) else {
             return Ok(());
         };
+        if let Some(before) = self.compaction.take_due() {
+            // It fails if a predecessor, or another user of the store, has gone further already.
+            _ = self.directory.store.compact(before);
+        }
         let Some((ledger, read_at)) = self.directory.read_ledger()? else { return Ok(()) };
         if let Some(next) = coordinator.review(now, &ledger, &self.directory.read_reports()?)
             && self.directory.write_ledger(&next, read_at, Some(fence))?
@@ -76,11 +80,8 @@ impl Candidate {
             tracing::info!(next.revision, "{}", next.changes_since(&ledger));
         }
         for (name, revision) in coordinator.litter(now, &ledger) {
+            self.directory.delete_aftermath(name, revision)?;
             self.directory.write_report(name, None, revision)?;
-        }
-        if now - self.tidied_at >= TIDY_EVERY {
-            self.tidied_at = now;
-            self.directory.store.tidy()?;
         }
         Ok(())
     }
@@ -91,6 +92,7 @@ impl Candidate {
         if self.seen.0 != revision {
             self.seen = (revision, now);
         }
+        self.compaction.note(now, revision);
         let is_mine = holder.as_ref() == Some(&self.name);
         let office = self.office.take().filter(|_| is_mine);
         if holder.is_some() && !is_mine && now - self.seen.1 < TAKEOVER_AFTER {

@@ -4,7 +4,11 @@
 //! them is elected coordinator, reads the reports, and edits the ledger when something has changed.
 //! Nothing on the way of a change asks the directory, so the world goes on while it is down.
 
+mod aftermath;
 mod cache;
+#[cfg(test)]
+mod capacity;
+mod compaction;
 mod coordinator;
 mod directory;
 mod document;
@@ -28,6 +32,7 @@ mod tenure;
 mod unused_recoveries;
 mod upgrade;
 
+pub use aftermath::max_listed_ids;
 pub use cache::world_of_folder;
 pub use directory::Directory;
 pub use error::Error;
@@ -39,7 +44,7 @@ pub use recovery::{Affected, Ids, KeptCopy, ORDERS_LAPSE_AFTER, Permit, Recovery
 pub use report::{Health, Owned, Profile, Report};
 pub use restore::IfMissing;
 pub use status::{RegionStatus, Remainder, ServerStatus, Status};
-pub use store::{EmbeddedService, EtcdTls};
+pub use store::{EmbeddedService, EtcdTls, MAX_ANSWER_BYTES};
 pub use upgrade::await_upgrade;
 
 /// The format of the directory's records.

@@ -26,7 +26,8 @@ impl Directory {
             Order::Drain(servers) => servers.iter().try_for_each(|server| ledger.drain(server)),
             Order::Undrain(servers) => servers.iter().try_for_each(|server| ledger.undrain(server)),
             Order::Recover(recoveries) => {
-                (ledger.recoveries, ledger.dropped_copies) = (recoveries.clone(), Vec::new());
+                ledger.recoveries = recoveries.iter().map(Recovery::abridged).collect();
+                ledger.dropped_copies.clear();
                 Ok(())
             }
             Order::DropCopies(copies) => {

@@ -37,6 +37,12 @@ pub struct Stopped {
     pub could_restart_with: Option<Servers>,
 }
 
+impl Stopped {
+    fn checksum(&self) -> u32 {
+        crc32fast::hash(&serde_json::to_vec(self).expect("it has no maps"))
+    }
+}
+
 /// Whether a forced recovery can lose acknowledged changes, and why.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -67,11 +73,31 @@ pub struct Recovery {
     /// How long that had run when it reported.
     #[serde(default)]
     pub uptime_ms: u64,
-    /// What it reported.
+    /// What it reported. In the ledger this has no lists of servers, each of which may name them all.
     pub stopped: Stopped,
+    /// Of all that it reported, with those lists.
+    #[serde(default)]
+    checksum: u32,
 }
 
 impl Recovery {
+    /// The order for a process that reported `stopped` at that uptime.
+    pub fn new(incarnation: u64, uptime_ms: u64, stopped: &Stopped) -> Self {
+        Self { incarnation, uptime_ms, stopped: stopped.clone(), checksum: stopped.checksum() }
+    }
+
+    /// Without the lists of servers.
+    pub fn abridged(&self) -> Self {
+        let (missing, unheard, could_restart_with) = Default::default();
+        Self { stopped: Stopped { missing, unheard, could_restart_with, ..self.stopped }, ..*self }
+    }
+
+    /// The whole order, if the region is among `stopped`, just as it was reported.
+    pub(crate) fn completed_from(&self, stopped: &[Stopped]) -> Option<Self> {
+        let stopped = stopped.iter().find(|it| it.region == self.stopped.region)?;
+        (stopped.checksum() == self.checksum).then(|| Self { stopped: stopped.clone(), ..*self })
+    }
+
     /// By the survivor's uptime.
     pub(crate) fn lapses_at(&self) -> Moment {
         Moment(self.uptime_ms.saturating_mul(1000).min(u64::MAX / 2)) + ORDERS_LAPSE_AFTER

@@ -48,6 +48,9 @@ pub struct Report {
     pub halted: Option<String>,
     /// Whether it was asked to stop, and waits for others to take its work.
     pub is_leaving: bool,
+    /// Whether the lists of its health that a recovery has left are under a key of their own.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) has_aftermath: bool,
     /// How it is doing.
     pub health: Health,
 }
@@ -74,6 +77,7 @@ impl Report {
             steady_ms: 0,
             halted: None,
             is_leaving: false,
+            has_aftermath: false,
             health: Health::default(),
         }
     }

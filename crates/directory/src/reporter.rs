@@ -8,7 +8,13 @@ use std::time::Duration;
 
 use meridian_world::Moment;
 
-use crate::{Directory, Error, Report, store::Revision};
+use crate::{
+    Directory, Error, Report,
+    aftermath::Aftermath,
+    directory::REPORTS,
+    document,
+    store::{Commit, Revision},
+};
 
 /// A process that hasn't reported for this long has lost its right to the name.
 const SILENT_AFTER: Duration = Duration::from_secs(3);
@@ -22,6 +28,8 @@ pub(crate) struct Reporter {
     /// When the present run of reports began, and when the last of them was written.
     run: Option<(Moment, Moment)>,
     rival: Option<Rival>,
+    /// The one that went with that report, and its revision, if this process has ever had one.
+    aftermath: Option<(Aftermath, Revision)>,
 }
 
 /// What has been seen of another process's reports.
@@ -34,7 +42,7 @@ struct Rival {
 
 impl Reporter {
     pub fn new(directory: Directory) -> Self {
-        Self { directory, guard: None, run: None, rival: None }
+        Self { directory, guard: None, run: None, rival: None, aftermath: None }
     }
 
     /// Writes `report` if the last one still lies there, and says whether it did.
@@ -107,11 +115,40 @@ impl Reporter {
     fn write(&mut self, now: Moment, report: &Report, guard: Revision) -> Result<bool, Error> {
         let steady = self.steady_for(now);
         let report = Report { steady_ms: steady.as_millis() as u64, ..report.clone() };
-        self.guard = self.directory.write_report(&report.profile.name, Some(&report), guard)?;
+        self.guard = self.commit(report, guard)?;
         if self.guard.is_some() {
             let began = self.run.filter(|_| !steady.is_zero()).map_or(now, |(began, _)| began);
             (self.run, self.rival) = (Some((began, now)), None);
         }
         Ok(self.guard.is_some())
+    }
+
+    /// A report is written only while its aftermath lies in the store, so no reader finds it without.
+    fn commit(&mut self, mut report: Report, guard: Revision) -> Result<Option<Revision>, Error> {
+        let aftermath = Aftermath::take_from(&mut report);
+        let name = &report.profile.name;
+        let (key, aftermath_key) = (format!("{REPORTS}{name}"), Aftermath::key(name));
+        let put = |guards, key, value| {
+            self.directory.store.commit(Commit {
+                guards,
+                key,
+                value: Some(value),
+                is_durable: false,
+            })
+        };
+        let mut guards = vec![(key.clone(), guard)];
+        let aftermath_at = match self.aftermath.take() {
+            None if aftermath.is_empty() => None,
+            Some((written, revision)) if written == aftermath => Some(revision),
+            _ => match put(guards.clone(), aftermath_key.clone(), document::encode(&aftermath))? {
+                None => return Ok(None),
+                written => written,
+            },
+        };
+        guards.extend(aftermath_at.map(|revision| (aftermath_key, revision)));
+        report.has_aftermath = !aftermath.is_empty();
+        let written = put(guards, key, document::encode(&report))?;
+        self.aftermath = written.and(aftermath_at).map(|revision| (aftermath, revision));
+        Ok(written)
     }
 }

@@ -111,7 +111,7 @@ impl Directory {
         let live = self.live_reports(WAIT, |live| {
             listings.values().all(|listing| live.contains_key(&listing.profile.name))
         })?;
-        Ok(Status::new(&self.ledger()?, live.into_values().collect(), self.coordinator()?))
+        Ok(Status::new(&self.ledger()?, self.with_aftermaths(live)?, self.coordinator()?))
     }
 }
 

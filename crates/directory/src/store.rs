@@ -26,6 +26,9 @@ const PATIENCE: Duration = Duration::from_secs(2);
 /// How long [`Store::wait`] waits.
 const WAIT: Duration = Duration::from_secs(5);
 
+/// The most that is read in one answer, such as all the reports of a thousand servers.
+pub const MAX_ANSWER_BYTES: u64 = 64 << 20;
+
 /// Names one write of one key.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Revision(pub u64);
@@ -64,8 +67,8 @@ pub(crate) trait Store: Send + Sync {
     /// Waits a few seconds at most for `key` to leave the revision `seen`, and says whether it did.
     fn wait(&self, key: &str, seen: Revision) -> Result<bool, Error>;
 
-    /// Called every few minutes by the coordinator, for a store that keeps history to drop it.
-    fn tidy(&self) -> Result<(), Error> {
+    /// Lets a store that keeps old revisions drop those `before` this one.
+    fn compact(&self, _before: Revision) -> Result<(), Error> {
         Ok(())
     }
 }

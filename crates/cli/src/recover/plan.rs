@@ -120,7 +120,7 @@ fn best_copy(status: &Status, region: RegionId) -> Option<(ServerId, Recovery)> 
     let copy_on = |server: &ServerStatus| {
         let stopped = server.health.as_ref()?.stopped.iter().find(|copy| copy.region == region)?;
         let (incarnation, uptime_ms) = (server.incarnation?, server.uptime_ms);
-        Some((server.id, Recovery { incarnation, uptime_ms, stopped: stopped.clone() }))
+        Some((server.id, Recovery::new(incarnation, uptime_ms, stopped)))
     };
     // A copy that was passed over may have the longer log, but it is of a past that was given up.
     let rank = |it: &Stopped| (it.risk != Risk::NoCopy, it.risk != Risk::PassedOver, it.last_entry);

@@ -174,22 +174,17 @@ impl State {
         let Report { incarnation, health, .. } = &self.report;
         let is_current = |stopped: &Stopped| {
             !self.is_halted()
-                && health.stopped.contains(stopped)
                 && stopped.last_recovery >= ledger.history.last_recovery_of(stopped.region)
         };
         let given = ledger
             .recoveries
             .iter()
-            .filter(|order| order.incarnation == *incarnation && now < order.lapses_at());
+            .filter(|order| order.incarnation == *incarnation && now < order.lapses_at())
+            .filter_map(|order| order.completed_from(&health.stopped));
         let harmless =
             health.stopped.iter().filter(|it| ledger.unused_recoveries.allow_restart(it));
-        let own = harmless.cloned().map(|stopped| Recovery {
-            incarnation: *incarnation,
-            uptime_ms: 0,
-            stopped,
-        });
-        let mut due =
-            Vec::from_iter(given.cloned().chain(own).filter(|it| is_current(&it.stopped)));
+        let own = harmless.map(|stopped| Recovery::new(*incarnation, 0, stopped));
+        let mut due = Vec::from_iter(given.chain(own).filter(|it| is_current(&it.stopped)));
         due.sort_by_key(|order| order.stopped.region);
         due.dedup_by_key(|order| order.stopped.region);
         due

@@ -3,7 +3,7 @@
 use std::{
     io::{BufRead, BufReader, ErrorKind},
     path::PathBuf,
-    sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
     time::Duration,
 };
 
@@ -14,11 +14,14 @@ use ureq::{
     tls::{Certificate, ClientCert, PemItem, PrivateKey, RootCerts, TlsConfig},
 };
 
-use super::{Commit, Entry, PATIENCE, Revision, Store, WAIT};
+use super::{Commit, Entry, MAX_ANSWER_BYTES, PATIENCE, Revision, Store, WAIT};
 use crate::{Error, error::IS_IT_RUNNING};
 
 const CHECK_CERTIFICATES: &str = "it accepts connections, so check the certificates: an etcd with \
     TLS needs --etcd-authority, and one that asks clients for a certificate --etcd-identity too";
+const OUT_OF_RESOURCES: u16 = 429;
+const CHECK_SPACE: &str = "it is full or overloaded; if `etcdctl alarm list` shows NOSPACE, compact \
+    and defragment it, and disarm the alarm";
 
 /// The PEM files for an etcd that is reached over TLS.
 #[derive(Clone, Debug)]
@@ -36,8 +39,6 @@ pub(crate) struct Etcd {
     turn: AtomicUsize,
     /// Keeps this cluster's keys apart from others' in the same etcd.
     namespace: String,
-    /// etcd's revision at the last [`Store::tidy`].
-    tidied: AtomicU64,
 }
 
 impl Etcd {
@@ -53,7 +54,6 @@ impl Etcd {
             urls: members.split(',').map(|member| format!("{scheme}://{member}/v3")).collect(),
             turn: AtomicUsize::new(rand::random::<u16>().into()),
             namespace: format!("/meridian/{name}/"),
-            tidied: AtomicU64::new(0),
         })
     }
 
@@ -77,6 +77,9 @@ impl Etcd {
                 Err(error) if is_turned_away(&error) => {
                     (problem, advice) = (error.to_string(), CHECK_CERTIFICATES);
                 }
+                Err(error @ ureq::Error::StatusCode(OUT_OF_RESOURCES)) => {
+                    (problem, advice) = (error.to_string(), CHECK_SPACE);
+                }
                 Err(error) if advice == IS_IT_RUNNING => problem = error.to_string(),
                 Err(_) => {}
             }
@@ -86,7 +89,8 @@ impl Etcd {
     }
 
     fn ask(&self, path: &str, request: &Value) -> Result<Value, Error> {
-        self.post(path, request, PATIENCE)?.read_json().map_err(|error| self.unreachable(error))
+        let answer = self.post(path, request, PATIENCE)?.into_with_config();
+        answer.limit(MAX_ANSWER_BYTES).read_json().map_err(|error| self.unreachable(error))
     }
 
     fn unreachable(&self, problem: impl ToString) -> Error {
@@ -132,13 +136,8 @@ impl Store for Etcd {
         Ok(messages.any(|message| message["result"]["events"].is_array()))
     }
 
-    /// Reports would fill etcd's quota within days, since by default it keeps every revision.
-    fn tidy(&self) -> Result<(), Error> {
-        let now = revision(&self.ask("kv/txn", &json!({}))?);
-        match self.tidied.swap(now, Relaxed) {
-            0 => Ok(()),
-            earlier => self.ask("kv/compaction", &json!({"revision": earlier})).map(drop),
-        }
+    fn compact(&self, before: Revision) -> Result<(), Error> {
+        self.ask("kv/compaction", &json!({"revision": before.0})).map(drop)
     }
 }
 

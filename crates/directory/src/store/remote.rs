@@ -19,14 +19,13 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{
-    Commit, Embedded, Entry, PATIENCE, Revision, Store, WAIT,
+    Commit, Embedded, Entry, MAX_ANSWER_BYTES, PATIENCE, Revision, Store, WAIT,
     channel::{Channel, tls_for},
 };
 use crate::{Error, document, lock_folder};
 
 /// The first byte of what a directory with a secret says to a plain request.
 const TLS_ALERT: u8 = 21;
-const MAX_LINE_BYTES: u64 = 16 << 20;
 /// A server keeps three open.
 const MAX_CONNECTIONS: usize = 4096;
 /// How many of those may have yet to show that they hold the secret, and for how long.
@@ -52,7 +51,7 @@ impl Connection {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "it speaks only TLS"));
         }
         let mut line = String::new();
-        match self.0.by_ref().take(MAX_LINE_BYTES).read_line(&mut line)? {
+        match self.0.by_ref().take(MAX_ANSWER_BYTES).read_line(&mut line)? {
             0 => Err(io::ErrorKind::UnexpectedEof.into()),
             _ => document::decode("its answer", &line).map_err(io::Error::other),
         }

@@ -249,7 +249,7 @@ impl Cluster {
         let Status { servers, .. } = self.status().ok()?;
         let server = servers.into_iter().find(|server| server.id == id)?;
         let (incarnation, uptime_ms) = (server.incarnation?, server.uptime_ms);
-        Some(Order::Recover(vec![Recovery { incarnation, uptime_ms, stopped }]))
+        Some(Order::Recover(vec![Recovery::new(incarnation, uptime_ms, &stopped)]))
     }
 
     /// Ends every process, puts this into the directory, and starts these servers.
