@@ -15,7 +15,8 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{Backup, Item};
 
-const FORMAT: u32 = 1;
+/// The format of an export.
+pub const FORMAT: u32 = 1;
 /// The longest object takes under 10 KiB.
 const MAX_LINE_BYTES: u64 = 64 << 10;
 

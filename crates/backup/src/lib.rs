@@ -9,7 +9,7 @@ mod import;
 use std::{collections::BTreeMap, time::Duration};
 
 pub use export::export;
-pub use file::FileError;
+pub use file::{FORMAT, FileError};
 pub use import::{ImportError, Imported, import};
 use meridian_client::Error;
 use meridian_world::{

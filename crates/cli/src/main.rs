@@ -26,6 +26,7 @@ mod signals;
 mod status;
 mod token;
 mod up;
+mod version;
 
 use std::{io::IsTerminal, process::ExitCode};
 
@@ -38,7 +39,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Tells every user of a shared 3D world what they can see, and streams its changes.
 #[derive(Parser)]
-#[command(name = "meridian", version)]
+#[command(name = "meridian", version = version::TEXT.as_str())]
 struct Cli {
     #[command(subcommand)]
     command: Command,

@@ -9,6 +9,7 @@ use std::{
 use meridian_backup::Backup;
 use meridian_directory::EmbeddedService;
 use meridian_launcher::{ClusterPlan, Keys, LocalCluster};
+use meridian_replication::{Disk, OnDamage};
 use meridian_world::{ObjectId, Version, World};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
@@ -17,6 +18,8 @@ use crate::{
     histories::await_refusal,
     stage::{MERIDIAN, Stage, Traffic, eventually, output_of},
 };
+
+const GUIDE: &str = include_str!("../../../../docs/operating/upgrades.md");
 
 #[test]
 fn a_world_in_format_1_opens_with_nothing_lost_and_goes_on() {
@@ -118,6 +121,42 @@ fn one_upgraded_server_changes_neither_its_folder_nor_the_ledger() {
     assert!(
         stored.starts_with(r#"{"format":4,"#) && stored.contains(r#""ledger":"{\"format\":4,"#)
     );
+}
+
+#[test]
+fn the_version_names_the_formats_just_as_the_guide_does() {
+    let said = output_of(Command::new(MERIDIAN).arg("--version")).unwrap();
+    assert!(
+        said.contains("data folder") && said.lines().all(|line| GUIDE.contains(line)),
+        "{said}"
+    );
+}
+
+#[test]
+fn the_guides_copy_saves_the_data_though_systemd_makes_the_folder_a_link() {
+    let folder = Fixture::new(7, "plain").unpack();
+    std::os::unix::fs::symlink("server-0", folder.path().join("meridian")).unwrap();
+    let copy = GUIDE.lines().find(|line| line.trim().starts_with("cp ")).unwrap();
+    let mut shell = Command::new("sh");
+    output_of(shell.arg("-c").arg(copy.replace("/var/lib/", "")).current_dir(&folder)).unwrap();
+    fs::remove_dir_all(folder.path().join("server-0")).unwrap();
+    assert!(folder.path().join("meridian-before/log").is_dir());
+}
+
+#[test]
+fn an_older_log_gets_a_checksum_for_each_record_so_that_a_flipped_bit_is_mended() {
+    let folder = Fixture::new(7, "recovered").unpack();
+    let data = folder.path().join("server-2");
+    let copies = Disk::open(&data, OnDamage::Refuse).unwrap().1.copies().count();
+    drop(Disk::open(&data, OnDamage::Refuse).unwrap());
+    let files = fs::read_dir(data.join("log")).unwrap().map(|file| file.unwrap().path());
+    let file = files.filter(|it| it.extension().is_some_and(|it| it == "raftlog")).max().unwrap();
+    let mut bytes = fs::read(&file).unwrap();
+    let at = bytes.len() - 10_000;
+    bytes[at] ^= 1;
+    fs::write(file, bytes).unwrap();
+    assert_eq!(Disk::open(&data, OnDamage::Refuse).unwrap().1.copies().count(), copies);
+    assert!(data.join("log.damaged").exists());
 }
 
 /// The files that an old release left. Their folder's README says what they are.
@@ -246,6 +285,7 @@ impl OldWorld {
         servers.for_each(|server| stage.cluster.restart(server).unwrap());
         stage.cluster.wait_until_ready().unwrap();
         assert_eq!(export(stage), before);
+        assert!(!stage.cluster.data_dir(0).join("log.damaged").exists());
         let label = fs::read_to_string(stage.cluster.data_dir(0).join("identity.toml")).unwrap();
         assert!(
             !label.contains(&format!("format = {}\n", fixture.format)),
