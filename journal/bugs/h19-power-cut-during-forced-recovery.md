@@ -2,6 +2,8 @@
 
 State: fixed.
 
+[One identity for a cluster](../identity.md) has since replaced the rules about histories, notes and clocks that this entry describes.
+
 **How it showed.** `meridian recover` was under way. The chosen server had listed the recovery in the ledger, but had not yet saved it in its log, which takes a few milliseconds. The power failed. Every server
 then returned with its disk, but the region stayed stopped until the operator ran `meridian recover --accept-loss` again. Emulated power cuts found it, in a run of five servers that are drained and recovered. Nothing was lost.
 

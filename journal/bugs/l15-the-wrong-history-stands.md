@@ -2,6 +2,8 @@
 
 State: fixed.
 
+[One identity for a cluster](../identity.md) has since replaced the rules about histories, notes and clocks that this entry describes.
+
 ## How it showed
 
 Two groups of servers each acknowledged changes while the other was off. When they met, the servers guessed which group was right. We ran each of three cases on real processes.
@@ -23,7 +25,7 @@ There is now one rule, in `placement/src/history.rs`: **a history gives way only
   So every disk that has the change has the note, and a side with no note has built nothing since it restarted. The owner keeps the note once a peer of another failure domain tells it back, and in any case before it acknowledges anything.
 - The first change after a forced recovery is noted in the same way. So is the first after the directory was lost or a folder was replaced, since a recovery may have been forgotten then.
 - Two histories contradict each other if each has a recovery that the other lacks, or if they gave one server id to different folders. They now also do if one has recovered a region, and the other has a note for that region which the first lacks. That is case 2.
-- If only one side has something to lose, the other halts. If both have, they are in *dispute*. That is written into the directory, and every server halts with all its copies. The status names both sides, and [says how to keep either](../../docs/operating/recovery.md#two-histories-that-knew-nothing-of-each-other).
+- If only one side has something to lose, the other halts. If both have, they are in *dispute*. That is written into the directory, and every server halts with all its copies. The status names both sides, and [says how to keep either](../../docs/operating/drill.md#a-server-that-has-halted).
   No server saves the dispute, so emptying the directory ends it, and no new command is needed.
 - A side that has run with new servers of its own always has something to lose, even with no note. Those servers may hold changes from between the backup and their own arrival.
 

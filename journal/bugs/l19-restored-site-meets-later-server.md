@@ -2,6 +2,8 @@
 
 State: fixed.
 
+[One identity for a cluster](../identity.md) has since replaced the rules about histories, notes and clocks that this entry describes.
+
 ## How it showed
 
 Three servers and their directory were restored from a backup, and took changes. Then a fourth server was switched on, which had joined the first world after the backup. It was admitted.
@@ -21,7 +23,7 @@ The logs themselves now show it. The rule is in `replication/src/replica/fork.rs
 - A restart leaps by a random number of terms, so two groups never write in the same ones. A leader also leaps past a term that it hears of from a learner, which may have it from the other group.
 - A snapshot remembers the positions on either side of each leap that it covers.
 - Every message says how far its sender has committed. All committed positions of a region lie in one log, where terms rise with indexes. If the sender's can't lie in the receiver's log, the two have *forked*, and the message is ignored.
-- The server then opens a dispute, as for two histories. All servers halt with their copies untouched, and the status names the region and the two servers, and [says how to keep either side](../../docs/operating/recovery.md#two-histories-that-knew-nothing-of-each-other).
+- The server then opens a dispute, as for two histories. All servers halt with their copies untouched, and the status names the region and the two servers, and [says how to keep either side](../../docs/operating/drill.md#a-server-that-has-halted).
 
 The test can't fail in a healthy world, because it compares only what Raft has committed. Of two forked copies, the one that has committed more always notices, and it does so before it has sent anything that could change the other.
 

@@ -2,6 +2,8 @@
 
 State: fixed.
 
+[One identity for a cluster](../identity.md) has since replaced the rules about histories, notes and clocks that this entry describes.
+
 ## How it showed
 
 One server's backup was started apart from the live world, as a test, and needed `recover --accept-loss`. Later that folder replaced a dead disk of the live world.

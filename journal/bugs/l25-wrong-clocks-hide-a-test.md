@@ -2,6 +2,8 @@
 
 State: fixed.
 
+[One identity for a cluster](../identity.md) has since replaced the rules about histories, notes and clocks that this entry describes.
+
 **How it showed.** The live servers started with their clocks three hours ahead, and the clocks were then set right. Later, recovery was forced in a test of a backup, and that folder joined the live world.
 The true copies were set aside with all 100 later objects, just as before [L22](l22-recovery-from-a-test-of-a-backup.md) was fixed, though every clock was right by then.
 

@@ -2,6 +2,8 @@
 
 State: fixed.
 
+[One identity for a cluster](../identity.md) has since replaced the rules about histories, notes and clocks that this entry describes.
+
 **How it showed.** The live world had been recovered by force since its last backup. That backup was then tested with an empty directory, and took a change. Its folder joined the live world in a power cut, before the directory was up.
 The tested server wrote into its history that the operator had given the live world up. On real processes a live server reached the directory first, and all halted in a dispute.
 In virtual time, when the tested side's ledger came first, the live servers alone halted, and were told to move their folders aside.

@@ -2,6 +2,8 @@
 
 State: fixed.
 
+[One identity for a cluster](../identity.md) has since replaced the rules about histories, notes and clocks that this entry describes.
+
 ## How it showed
 
 1. Recovery was forced on one server of three, which then took changes and failed. The other two were repaired. `recover --if-safe` said that nothing could be lost, and undid those changes.

@@ -2,6 +2,8 @@
 
 State: fixed.
 
+[One identity for a cluster](../identity.md) has since replaced the rules about histories, notes and clocks that this entry describes.
+
 After a power cut the directory came back from a backup, or was filled by a server that had been off for a while. A new server started before the others, and was given the id of one that this ledger didn't know.
 Both ran under that id for good, and regions stayed stopped.
 
