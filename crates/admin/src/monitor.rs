@@ -78,13 +78,11 @@ impl Monitor {
                 let in_flight = host.owned_regions().map(|region| region.departed().count()).sum();
                 let counts = (host.counters(), host.replicas().counters(), in_flight);
                 let work = HashMap::from_iter(host.work_by_region());
-                let conditions = HashMap::from_iter(host.owned_regions().map(|region| {
-                    let is_reconciling = region.awaited_regions().next().is_some();
-                    let (epoch, duplicates) = (region.epoch(), region.duplicates().count());
-                    (region.id(), Condition { epoch, is_reconciling, duplicates })
-                }));
-                let recovered =
-                    (conditions, recovery::kept_copies(host), recovery::affected(host, servers));
+                let recovered = (
+                    conditions(host),
+                    recovery::kept_copies(host),
+                    recovery::affected(host, servers),
+                );
                 (Vec::from_iter(host.replicas().status()), work, counts, recovered)
             })?;
         let (host, replication, handoffs_in_flight) = counts;
@@ -187,4 +185,12 @@ impl Monitor {
         });
         owned.collect()
     }
+}
+
+fn conditions(host: &meridian_node::Host) -> HashMap<RegionId, Condition> {
+    HashMap::from_iter(host.owned_regions().map(|region| {
+        let is_reconciling = region.awaited_regions().next().is_some();
+        let (epoch, duplicates) = (region.epoch(), region.duplicates().count());
+        (region.id(), Condition { epoch, is_reconciling, duplicates })
+    }))
 }
