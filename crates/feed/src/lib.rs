@@ -23,6 +23,7 @@ mod fuzz;
 mod history;
 mod interest;
 mod large_objects;
+mod leases;
 mod merge;
 mod message;
 mod mirror;

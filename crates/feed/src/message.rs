@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use bytes::Bytes;
 use meridian_region::{Departure, Emitted, FormerChild, Transition, WriterId};
-use meridian_world::{Bounds, Data, Land, Layer, ObjectId, Pose, RegionId, Stamp, Version};
+use meridian_world::{Bounds, Data, Land, Layer, Moment, ObjectId, Pose, RegionId, Stamp, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::{Interest, Observation, plain_move};
@@ -37,6 +37,13 @@ pub enum ToPublisher {
     },
     /// Send a page of each of these regions, even an empty one.
     Ask(Vec<(RegionId, Ask)>),
+    /// Renew my lease on each of these regions that you are sure to own.
+    Renew {
+        /// The regions.
+        regions: Vec<RegionId>,
+        /// The time by my clock.
+        asked_at: Moment,
+    },
 }
 
 /// What a mirror needs to hear from one region.
@@ -123,9 +130,8 @@ pub(crate) enum PageKind {
     Continued(Takeover),
     /// What happened in an entry of an earlier owner. A mirror that has passed its stamp skips it.
     Replayed,
-    /// The sender has lost touch with the region's majority, so another owner may be committing by now.
-    /// It says so again at every step for as long as that lasts.
-    Unsure,
+    /// The answer to a [`ToPublisher::Renew`]. All that the region had acknowledged by then has been sent.
+    Lease { asked_at: Moment },
 }
 
 /// The part of a region's log that a new owner publishes again.

@@ -3,10 +3,11 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use meridian_region::{Found, WriterId};
-use meridian_world::{Land, Moment, ObjectId, RegionId, ServerId, Stamp, World, timing};
+use meridian_world::{Land, Moment, ObjectId, Place, RegionId, ServerId, Stamp, World, timing};
 
 use crate::{
     Ask, Delivery, Interest, Move, Orphan, Scene, Takeover, ToPublisher,
+    leases::Leases,
     merge::Merge,
     message::{Page, PageKind},
     stream::{Arrival, Stream},
@@ -21,6 +22,7 @@ pub struct Mirror<K> {
     streams: BTreeMap<ServerId, Stream>,
     feeds: Vec<Feed>,
     merge: Merge<K>,
+    leases: Leases,
     /// Stamps that viewers are waiting for regions to pass.
     awaited: BTreeMap<RegionId, Ask>,
     /// Revisions for which regions have told all, but of which something may still be withheld.
@@ -56,8 +58,6 @@ struct Feed {
     is_partial: bool,
     /// When an owner was last heard from, or else when one was first missed.
     heard_at: Option<Moment>,
-    /// The last owner to say that it may have been deposed, and when it did.
-    unsure_at: Option<(ServerId, Moment)>,
     /// Whether its owner's stream ended long ago.
     is_stopped: bool,
 }
@@ -80,6 +80,7 @@ impl<K: Copy> Mirror<K> {
             streams: BTreeMap::new(),
             feeds: vec![Feed::default(); world.land.region_count()],
             merge: Merge::new(world),
+            leases: Leases::default(),
             awaited: BTreeMap::new(),
             told: BTreeMap::new(),
             new_owners: Vec::new(),
@@ -97,6 +98,9 @@ impl<K: Copy> Mirror<K> {
                 feed.covered_since =
                     is_covered.then(|| feed.covered_since.unwrap_or(self.revision));
             }
+            let is_near =
+                |it: &RegionId| self.merge.interest.gap_squared(self.land.area_of(*it)) == 0;
+            self.leases.set_nearby(self.land.regions().filter(is_near).collect());
             self.request_again();
         }
         self.revision
@@ -234,8 +238,8 @@ impl<K: Copy> Mirror<K> {
                 feed.claimant = None;
                 return false;
             }
-            PageKind::Unsure if feed.owner == Some(sender) => {
-                feed.unsure_at = Some((sender.0, now));
+            PageKind::Lease { asked_at } if is_followed => {
+                self.leases.extend(page.region, asked_at);
                 return true;
             }
             PageKind::Resigned if feed.owner.is_some_and(|(owner, _)| owner == sender.0) => {
@@ -375,16 +379,24 @@ impl<K: Copy> Mirror<K> {
         self.merge.sessions.get(&avatar).copied()
     }
 
-    /// Whether the mirror would have heard of any change to an object, but for those of the last `silence`.
-    pub fn is_current(&self, id: ObjectId, now: Moment, silence: Duration) -> bool {
-        let feed = self.merge.next_teller(id).map(|region| &self.feeds[region.index()]);
-        let owner = feed.filter(|it| !it.needs_snapshot).and_then(|it| it.owner);
-        let unsure = feed.and_then(|it| it.unsure_at).filter(|&(_, at)| now - at <= silence);
-        let owner = owner.filter(|&(server, _)| unsure.is_none_or(|it| it.0 != server));
-        owner.is_some_and(|(server, subscription)| {
-            let stream = self.streams.get(&server).filter(|it| it.subscription == subscription);
-            stream.is_some_and(|it| now - it.heard_at <= silence)
-        })
+    /// Whether the mirror is sure to have every change to an object, but for those of the last
+    /// [`timing::FEED_LEASE`]. That takes a lease on the object's region, which is kept up from now on.
+    pub fn require_lease(&mut self, now: Moment, id: ObjectId) -> bool {
+        let region = self.merge.next_teller(id).filter(|it| !self.feeds[it.index()].needs_snapshot);
+        region.is_some_and(|region| self.leases.require(now, region))
+    }
+
+    /// Has a lease on the region under `place` asked for, ahead of the need.
+    pub fn prepare_lease(&mut self, now: Moment, place: Place) {
+        self.leases.require(now, self.land.region_at(place));
+    }
+
+    /// The requests for leases that are due. They must leave no earlier than `now`.
+    pub fn poll_renewals(&mut self, now: Moment) -> Vec<(ServerId, ToPublisher)> {
+        let owner_of =
+            |region: RegionId| self.feeds[region.index()].owner.map(|(server, _)| server);
+        let due = self.leases.poll_renewals(now, owner_of).into_iter();
+        due.map(|(owner, regions)| (owner, ToPublisher::Renew { regions, asked_at: now })).collect()
     }
 
     /// The regions that have had no owner for so long that nothing waits for them.

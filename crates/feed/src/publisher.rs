@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use meridian_region::{Entry, Region};
-use meridian_world::{HashMap, Land, RegionId, ServerId, World};
+use meridian_world::{HashMap, Land, Moment, RegionId, ServerId, World};
 
 use crate::{
     Ask, Bundle, Config, Delivery, Edition, Interest, Takeover, edition::Audience, interest::Ruler,
@@ -147,9 +147,13 @@ impl Publisher {
         self.tell_all(region, PageKind::Changes);
     }
 
-    /// Tells every mirror that this server's silence about `region` is no proof that nothing has changed.
-    pub fn disclaim(&mut self, region: &Region) {
-        self.tell_all(region, PageKind::Unsure);
+    /// Answers `server`'s [`Renew`](crate::ToPublisher::Renew) for an open region. The caller must be sure
+    /// that the region has had no other owner since the request came.
+    pub fn renew_lease(&mut self, server: ServerId, region: &Region, asked_at: Moment) {
+        if let Some(them) = find(&mut self.subscribers, server) {
+            them.send_events(region, PageKind::Lease { asked_at });
+            self.owed.insert(server);
+        }
     }
 
     /// This server is no longer `region`'s owner.

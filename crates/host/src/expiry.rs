@@ -65,9 +65,18 @@ impl RollCall {
 #[derive(Default)]
 pub(crate) struct Reach {
     /// When each was last in reach, with its front running.
-    pub running_at: BTreeMap<ServerId, Moment>,
+    running_at: BTreeMap<ServerId, Moment>,
+    /// When that was last noted, which is once a heartbeat.
+    noted_at: Moment,
     /// Whether those in reach now are most of the cluster.
     pub is_majority: bool,
+}
+
+impl Reach {
+    pub fn note_running(&mut self, now: Moment, servers: impl Iterator<Item = ServerId>) {
+        self.running_at.extend(servers.map(|server| (server, now)));
+        self.noted_at = now;
+    }
 }
 
 /// One region's roll calls.
@@ -155,9 +164,7 @@ impl Expiry {
         }
         let patience = self.longest_pause().max(timing::PEER_SILENCE);
         let round = self.current.as_mut()?;
-        // A very slow server is in reach only now and then.
-        let awaited = round.unanswered(reach).filter(|(_, then)| now - *then < patience);
-        let awaited = Vec::from_iter(awaited.map(|(server, _)| server));
+        let awaited = round.awaited(now, reach, patience);
         if round.silent.is_empty() || (awaited.is_empty() && reach.is_majority) {
             let round = self.current.take()?;
             return self.count(round, reach).map(Chore::Propose);
@@ -200,9 +207,33 @@ impl Expiry {
 }
 
 impl Round {
+    /// The servers that have yet to answer, and are in reach or lately were. A very slow server is in
+    /// reach only now and then.
+    fn awaited(&self, now: Moment, reach: &Reach, patience: Duration) -> Vec<ServerId> {
+        let is_awaited = |then| then == reach.noted_at || now - then < patience;
+        self.unanswered(reach).filter(|(_, then)| is_awaited(*then)).map(|(id, _)| id).collect()
+    }
+
     /// The servers that have yet to answer, each with when it was last in reach.
     fn unanswered(&self, reach: &Reach) -> impl Iterator<Item = (ServerId, Moment)> {
         let running = reach.running_at.iter().map(|(server, then)| (*server, *then));
         running.filter(|(server, _)| !self.answered.contains(server))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Its players would otherwise be found away.
+    #[test]
+    fn a_server_in_reach_is_waited_for_however_far_apart_heartbeats_are() {
+        let (mut reach, began) = (Reach::default(), Moment(0) + meridian_mesh::beat_interval(1000));
+        reach.note_running(Moment(0), [ServerId(1)].into_iter());
+        let (silent, answered) = Default::default();
+        let round = Round { began, silent, answered, witnessed: Duration::MAX, ask_at: began };
+        assert_eq!(round.awaited(began, &reach, timing::PEER_SILENCE), [ServerId(1)]);
+        reach.note_running(began, [].into_iter());
+        assert_eq!(round.awaited(began, &reach, timing::PEER_SILENCE), []);
     }
 }

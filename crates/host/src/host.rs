@@ -116,6 +116,8 @@ pub struct Host {
     paces: Paces,
     scans: Scans,
     to_front: VecDeque<ToFront>,
+    /// When the front was last shown that this host is not stuck.
+    told_front_at: Moment,
     commits: VecDeque<Event>,
     /// A shell that takes none loses the oldest.
     commit_times: Recent<Commit, 256>,
@@ -206,6 +208,7 @@ impl Host {
             paces: Paces::default(),
             scans: Scans::new(settings.incarnation),
             to_front: VecDeque::new(),
+            told_front_at: now,
             commits: VecDeque::new(),
             commit_times: Recent::default(),
             has_waiting: false,
@@ -485,7 +488,6 @@ impl Host {
         self.scans.tidy(self.now);
         let is_open = |id: &RegionId| self.owned.get(id).is_some_and(|owned| owned.is_open);
         self.publisher.handle_tick(|id| self.regions.get(&id).filter(|_| is_open(&id)));
-        self.disclaim_where_unsure();
         let (mut with_handoffs, mut roll_calls) = (Vec::new(), Vec::new());
         for (id, ownership) in self.owned.iter_mut().filter(|(_, it)| it.is_open) {
             let region = &self.regions[id];
@@ -508,6 +510,9 @@ impl Host {
             self.beat();
         } else if has_heard_of_teams {
             self.tell_front_of(self.peers());
+        } else if self.now - self.told_front_at >= timing::SIGN_OF_LIFE {
+            self.told_front_at = self.now;
+            self.to_front.push_back(ToFront { clock: self.clock, news: News::Running });
         }
     }
 
@@ -561,7 +566,7 @@ impl Host {
         let me = self.settings.me;
         let fronts = peers.iter().map(|(id, _, said)| (*id, said)).chain([(me, &self.presence)]);
         let running = fronts.filter(|(_, said)| said.health > Health::Stalled);
-        self.reach.running_at.extend(running.map(|(id, _)| (id, self.now)));
+        self.reach.note_running(self.now, running.map(|(id, _)| id));
         let is_in_reach = |id| id == me || reachable.binary_search(&id).is_ok();
         self.reach.is_majority = self.map.compare_to_half(is_in_reach).is_gt();
         self.replicas.handle_reachable(reachable.iter().copied());
@@ -620,6 +625,7 @@ impl Host {
     }
 
     fn tell_front_of(&mut self, reachable: Vec<(ServerId, ServerId, Presence)>) {
+        self.told_front_at = self.now;
         let news = News::Peers(Peers {
             reachable,
             host_load: self.lateness.own_load(),
@@ -719,15 +725,6 @@ impl Host {
         }
     }
 
-    /// An owner steps down well after its successor can first commit, and that may be a revocation.
-    fn disclaim_where_unsure(&mut self) {
-        for (&id, _) in self.owned.iter().filter(|(_, it)| it.is_open) {
-            if !self.replicas.holds_lease(id) {
-                self.publisher.disclaim(&self.regions[&id]);
-            }
-        }
-    }
-
     fn serve_mirror(&mut self, server: ServerId, request: ToPublisher) {
         match request {
             // The mirror asks again, and by then there may be no region left to send it.
@@ -736,7 +733,15 @@ impl Host {
             ToPublisher::Subscribe { subscription, revision, interest } => {
                 let regions = open_regions(&self.owned, &self.regions);
                 self.publisher.subscribe(server, (subscription, revision, interest), regions);
-                self.disclaim_where_unsure();
+            }
+            ToPublisher::Renew { regions, asked_at } => {
+                for region in regions {
+                    let is_open = self.owned.get(&region).is_some_and(|owned| owned.is_open);
+                    // An owner steps down well after its successor can first commit.
+                    if is_open && self.replicas.holds_lease(self.now, region) {
+                        self.publisher.renew_lease(server, &self.regions[&region], asked_at);
+                    }
+                }
             }
             ToPublisher::Rewind { stream, number, rewinds } => {
                 self.counters.feed_rewinds += 1;

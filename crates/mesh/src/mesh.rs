@@ -17,6 +17,9 @@ use crate::{Arrival, DuplicateFilter, Health, Load, Presence};
 
 /// A lost envelope is reported for this many heartbeats, since the report may be lost too.
 const LOSS_BEATS: u32 = 3;
+/// However far apart heartbeats are, a link must miss so many to count as silent, and a server so many.
+const LEAST_LINK_BEATS: u32 = 2;
+const LEAST_PEER_BEATS: u32 = 3;
 
 /// Room for an envelope, or for what a message has besides its bulk.
 const USUAL_BYTES: usize = 256;
@@ -195,6 +198,16 @@ impl<M: Payload> Mesh<M> {
         beat_interval(self.peers.len() + 1)
     }
 
+    /// A server that has died is out of reach after this long, at the latest.
+    pub fn time_to_notice_a_death(&self) -> Duration {
+        self.beat_interval() * (self.credit_for(timing::PEER_SILENCE, LEAST_PEER_BEATS) + 1)
+    }
+
+    /// How many of this server's heartbeats outlast a `silence`, or else the `least` number of them.
+    fn credit_for(&self, silence: Duration, least: u32) -> u32 {
+        (silence.div_duration_f32(self.beat_interval()).ceil() as u32).max(least) + 1
+    }
+
     /// Queues a message, which may be lost on the way.
     pub fn send(&mut self, to: ServerId, message: M) {
         if let Some(peer) = self.peers.get_mut(&to) {
@@ -282,10 +295,8 @@ impl<M: Payload> Mesh<M> {
         let packet: Packet<M> = postcard::from_bytes(packet)
             .inspect_err(|error| tracing::warn!(%neighbour, %error, "dropped a malformed packet"))
             .ok()?;
-        let beats =
-            |silence: Duration| silence.div_duration_f32(self.beat_interval()).ceil() as u32;
-        let (link_credit, credit) =
-            (beats(timing::LINK_SILENCE).max(2) + 1, beats(timing::PEER_SILENCE).max(3) + 1);
+        let link_credit = self.credit_for(timing::LINK_SILENCE, LEAST_LINK_BEATS);
+        let credit = self.credit_for(timing::PEER_SILENCE, LEAST_PEER_BEATS);
         let Some(link) = self.peers.get_mut(&neighbour) else {
             if let Packet::Direct(Envelope { beat: Some(beat), .. }) = packet {
                 self.unlisted = Some((neighbour, beat.revision));

@@ -302,6 +302,10 @@ impl Views {
         if self.server.has_questions() {
             self.ask_feeds();
         }
+        if self.to_host.is_empty() {
+            let renewals = self.server.poll_renewals(self.timeouts.now());
+            self.tell_feeds(renewals);
+        }
         self.to_host.pop_front()
     }
 

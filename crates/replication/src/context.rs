@@ -17,6 +17,8 @@ pub(crate) struct Context {
     pub config: Config,
     /// The time for which this process has been attentive, which leaves out its stalls.
     pub now: Moment,
+    /// The length of those stalls. A lease runs out during them too.
+    pub stalled: Duration,
     /// Every server in the cluster.
     pub servers: Vec<ServerId>,
     pub roster: Roster,
@@ -56,6 +58,7 @@ impl Context {
     pub fn new(config: Config) -> Self {
         Self {
             now: Moment(0),
+            stalled: Duration::ZERO,
             servers: Vec::new(),
             roster: Roster::default(),
             unready: Vec::new(),

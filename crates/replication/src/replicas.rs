@@ -405,9 +405,11 @@ impl Replicas {
         self.context.events.pop_front()
     }
 
-    /// Whether this server leads the region, and is sure that no other does.
-    pub fn holds_lease(&self, region: RegionId) -> bool {
-        self.replicas.get(&region).is_some_and(|it| it.holds_lease(&self.context))
+    /// Whether this server leads the region, and is sure that no other does `now`.
+    pub fn holds_lease(&self, now: Moment, region: RegionId) -> bool {
+        self.replicas
+            .get(&region)
+            .is_some_and(|it| it.holds_lease(&self.context, now - self.last_call))
     }
 
     /// The region's leader, if this server has a replica that heard from one lately.
@@ -439,6 +441,7 @@ impl Replicas {
     fn advance_clock(&mut self, now: Moment) {
         let elapsed = (now - self.last_call).min(self.context.config.heartbeat);
         self.context.now = self.context.now + elapsed;
+        self.context.stalled += (now - self.last_call) - elapsed;
         self.last_call = self.last_call.max(now);
     }
 

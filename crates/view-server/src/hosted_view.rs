@@ -79,6 +79,9 @@ impl HostedView {
         let held = if *held == HeldSet::default() { &fresh } else { held };
         // Asked now, so that the answers are here by the time that the avatar is.
         state.mirror.await_stamp_everywhere(held.floor);
+        if opening.clearance.as_ref().is_some_and(|it| !it.layers.is_empty()) {
+            state.mirror.prepare_lease(now, opening.place);
+        }
         Self {
             session,
             writer: opening.writer,
@@ -220,7 +223,7 @@ impl HostedView {
 
     /// Whether its client may be shown what the avatar sees.
     #[inline]
-    pub fn is_cleared(&self, now: Moment, state: &MirrorState) -> bool {
+    pub fn is_cleared(&self, now: Moment, state: &mut MirrorState) -> bool {
         let viewer = (self.viewer.avatar(), Some(&self.viewer));
         self.clearance.as_ref().is_none_or(|it| state.may_show(now, viewer, it))
     }

@@ -1,7 +1,5 @@
 //! The mirror, the index over it, and what keeps both fed.
 
-use std::time::Duration;
-
 use meridian_feed::{Delivery, Mirror, Observation};
 use meridian_region::{Answer, Found};
 use meridian_relay::Clearance;
@@ -28,10 +26,6 @@ pub(crate) struct MirrorState {
     last_step: (Moment, Stamp),
     /// The mirror may hold objects from before an outage that ended at about this stamp.
     outage_ended: Stamp,
-    /// When the first step after the last pause began.
-    woke: Option<Moment>,
-    /// A publisher that is well speaks at least this often.
-    pub feed_silence: Duration,
     /// Bookmarks count steps from here, so that those of an earlier process name none of this one's.
     first_bookmark: u32,
 }
@@ -52,8 +46,6 @@ impl MirrorState {
             has_changed: true,
             last_step: (now, Stamp(0)),
             outage_ended: Stamp(0),
-            woke: None,
-            feed_silence: timing::LINK_SILENCE,
             first_bookmark: seed as u32,
         }
     }
@@ -75,9 +67,6 @@ impl MirrorState {
             self.outage_ended = self.least_floor(now);
             self.mirror.request_again();
         }
-        if self.is_waking(now) {
-            self.woke = Some(now);
-        }
         if !is_healthy {
             self.outage_ended = self.outage_ended.max(clock);
         }
@@ -87,18 +76,6 @@ impl MirrorState {
     /// Whether the last step is still under way, so that a new view can join it.
     pub fn is_step_open(&self, now: Moment) -> bool {
         !self.has_changed && now - self.last_step.0 < timing::STEP
-    }
-
-    fn is_waking(&self, now: Moment) -> bool {
-        now - self.last_step.0 > 2 * self.feed_silence
-    }
-
-    /// Whether the mirror would have heard of a change to `avatar`. What it hears just after a pause is no
-    /// proof: that may have waited all along, or come from an owner here that has yet to learn of its successor.
-    fn is_current(&self, now: Moment, avatar: ObjectId) -> bool {
-        let has_just_woken = self.woke.is_some_and(|then| now - then <= self.feed_silence);
-        !(self.is_waking(now) || has_just_woken)
-            && self.mirror.is_current(avatar, now, self.feed_silence)
     }
 
     /// The floor for a client that brings none, so that it is shown nothing from before an outage.
@@ -127,10 +104,10 @@ impl MirrorState {
     /// Whether a player may see from its `avatar`, as the mirror has that `now`.
     ///
     /// A layer may have been revoked in a region that the mirror no longer hears from. So a player who
-    /// sees or rides anything private is shown nothing at all while its avatar's feed is silent.
+    /// sees or rides anything private is shown nothing at all without a lease on its avatar's region.
     #[inline]
     pub fn may_show(
-        &self,
+        &mut self,
         now: Moment,
         (avatar, viewer): (ObjectId, Option<&Viewer>),
         clearance: &Clearance,
@@ -138,7 +115,7 @@ impl MirrorState {
         self.view.layers_of(avatar, viewer).is_some_and(|(sees, is_on)| {
             let is_public = sees.is_empty() && !is_on.is_private();
             clearance.covers(sees.iter().chain([is_on]), || self.mirror.session_of(avatar))
-                && (is_public || self.is_current(now, avatar))
+                && (is_public || self.mirror.require_lease(now, avatar))
         })
     }
 

@@ -466,8 +466,12 @@ impl ViewServer {
         now: Moment,
         silence: Duration,
     ) -> Vec<(ServerId, ToPublisher)> {
-        self.state.feed_silence = silence;
         self.state.mirror.poll_requests(now, silence)
+    }
+
+    /// The requests for leases that are due.
+    pub fn poll_renewals(&mut self, now: Moment) -> Vec<(ServerId, ToPublisher)> {
+        self.state.mirror.poll_renewals(now)
     }
 
     /// The next read by id.

@@ -38,6 +38,10 @@ pub const TIME_INSIDE: Duration = ms(75);
 pub const HEARTBEAT: Duration = ms(100);
 /// A link this quiet is bypassed, well before Raft would call an election over it.
 pub const LINK_SILENCE: Duration = times(3, HEARTBEAT);
+/// A mirror that needs a lease on a region's feed asks for a new one this often, in a cluster of any size.
+pub const LEASE_RENEWAL: Duration = TICK;
+/// The lease ends this long after it was asked for. No fault keeps a revoked layer open for longer.
+pub const FEED_LEASE: Duration = ms(300);
 /// How long a leader may be silent before the first follower stands for election.
 pub const ELECTION_TIMEOUT: Duration = times(6, HEARTBEAT);
 /// Views wait this long for a late front, and then take one step without it.
@@ -173,6 +177,8 @@ const _: () = {
         FEED_STOPPED_AFTER,
         RECOVERY,
     ]);
+    // A lease outlasts one lost renewal, and the steps that the next takes to be answered.
+    rising(&[times(2, LEASE_RENEWAL).saturating_add(times(4, STEP)), FEED_LEASE]);
     // Views that wait for their front keep their mirror.
     rising(&[STEP, WAIT_FOR_FRONT, MIRROR_STALL]);
     // One lost sign of life doesn't move a client.

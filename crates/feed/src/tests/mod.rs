@@ -18,7 +18,7 @@ fn world() -> World {
     World::from_toml("name = 'row'\nregions = [3, 1]\nregion_side_m = 1\nthreshold = 0.5").unwrap()
 }
 
-fn at(ms: u64) -> Moment {
+pub fn at(ms: u64) -> Moment {
     Moment(ms * 1000)
 }
 

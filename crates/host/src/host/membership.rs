@@ -3,7 +3,7 @@
 use meridian_mesh::{Health, Load, Presence};
 use meridian_placement::Standing;
 use meridian_replication::{Role, Status};
-use meridian_world::{ServerId, timing};
+use meridian_world::ServerId;
 
 use super::Host;
 use crate::{ForHost, Message};
@@ -31,7 +31,7 @@ impl Host {
             _ => it.voters.iter().filter(is_silent).count() == 1,
         };
         // A server that died just before this one was asked to stop still seems to be in reach.
-        let has_listened = |since| self.now - since > timing::PEER_SILENCE + 2 * timing::HEARTBEAT;
+        let has_listened = |since| self.now - since > self.mesh.time_to_notice_a_death();
         self.stopping_since.is_some_and(has_listened) && !self.replicas.status().any(would_wait)
     }
 
@@ -133,7 +133,7 @@ mod tests {
 
     use meridian_placement::{Map, Member};
     use meridian_replication::MemoryDisk;
-    use meridian_world::{Moment, RegionId, Stamp, World};
+    use meridian_world::{Moment, RegionId, Stamp, World, timing};
 
     use super::*;
     use crate::{Config, ForFront, News};
@@ -192,6 +192,20 @@ mod tests {
         fn has_had_mail(&mut self) -> bool {
             let news = Vec::from_iter(std::iter::from_fn(|| self.host.poll_front()));
             news.iter().any(|it| matches!(it.news, News::Message(..)))
+        }
+    }
+
+    /// A front that hears nothing from its host for longer sends its clients away.
+    #[test]
+    fn a_host_speaks_to_its_front_as_often_in_a_cluster_of_any_size() {
+        let mut server = Server::start(0, 0, map(1200), MemoryDisk::default());
+        let mut spoke_at = server.host.now;
+        for _ in 0..200 {
+            server.step(None);
+            while server.host.poll_front().is_some() {
+                spoke_at = server.host.now;
+            }
+            assert!(server.host.now - spoke_at < timing::FRONT_SILENCE / 2);
         }
     }
 

@@ -95,20 +95,29 @@ fn a_layer_that_a_service_has_granted_is_seen_and_outlasts_a_reconnection() {
     assert!(sees(&town, guest, ObjectId(51)));
 }
 
+/// A place just outside the first server's region 0, in a region of the second's.
+fn over_the_border(town: &Town) -> [u64; 2] {
+    let owners = Vec::from_iter(town.fronts[0].owners().map(|(_, owner)| owner));
+    assert_eq!(owners[0], ServerId(0));
+    if owners[1] == owners[0] { [90, 105] } else { [105, 90] }
+}
+
+/// The next id whose home is region 0.
+fn at_home(town: &Town, first: u64) -> ObjectId {
+    let land = town.guests[SERVICE].session.world().unwrap().land;
+    (first..).map(ObjectId).find(|&id| land.home_of(id) == RegionId(0)).unwrap()
+}
+
 /// The avatar stands just over the border, in a region of the second server's. Everyone is connected to
 /// the first, which can't tell whether the layer is revoked while the two are apart.
 #[test]
 fn a_layer_is_neither_seen_nor_used_while_nothing_is_heard_from_the_avatars_region() {
     let mut town = Town::quiet();
-    let owners = Vec::from_iter(town.fronts[0].owners().map(|(_, owner)| owner));
-    assert_eq!(owners[0], ServerId(0));
-    let [x_m, y_m] = if owners[1] == owners[0] { [90, 105] } else { [105, 90] };
+    let [x_m, y_m] = over_the_border(&town);
     let guest = town.invite(with_the_room());
     town.submit(guest, EVE, Edit::Login(pose(x_m, y_m, 1800), Data::default()));
     town.run(20);
-    let land = town.guests[guest].session.world().unwrap().land;
-    let at_home = |first| (first..).map(ObjectId).find(|&id| land.home_of(id) == RegionId(0));
-    let [cup, secret] = [EVE.0 + 1, SECRET.0].map(|first| at_home(first).unwrap());
+    let [cup, secret] = [EVE.0 + 1, SECRET.0].map(|first| at_home(&town, first));
     town.submit(guest, cup, Edit::Create(pose(90, 90, 1500), Data::default()));
     town.run(20);
     leave(&mut town, guest);
@@ -124,22 +133,26 @@ fn a_layer_is_neither_seen_nor_used_while_nothing_is_heard_from_the_avatars_regi
     assert!(sees(&town, again, secret));
 }
 
-/// What a server hears as it wakes may have waited through the pause, or come from its own deposed region.
+/// What a server hears as it wakes may have waited through the pause, whenever in a tick that began.
 #[test]
 fn nor_is_it_seen_just_after_the_views_server_was_paused() {
-    let mut town = town_with_an_avatar(with_the_room(), Data::default());
-    let guest = town.invite(with_the_room());
-    town.submit(guest, EVE, Edit::Login(pose(90, 90, 1800), Data::default()));
-    town.run(30);
-    town.now = town.now + 7 * timing::HEARTBEAT;
-    let secret = ObjectId(SECRET.0 + 1);
-    town.submit(SERVICE, secret, Edit::Create(pose(90, 90, 500), on_layer(ROOM)));
-    let woke = town.now;
-    while !sees(&town, guest, secret) && town.now - woke < 10 * timing::HEARTBEAT {
+    for steps_before in 30..35 {
+        let mut town = Town::quiet();
+        let (guest, [x_m, y_m]) = (town.invite(with_the_room()), over_the_border(&town));
+        town.submit(guest, EVE, Edit::Login(pose(90, 90, 1800), Data::default()));
+        town.run(20);
+        // So short a walk leaves its view on the first server.
+        town.submit(guest, EVE, super::script::move_to(pose(x_m, y_m, 1).place));
+        town.run(steps_before);
+        let secret = at_home(&town, SECRET.0);
+        town.now = town.now + 7 * timing::HEARTBEAT;
+        town.submit(SERVICE, secret, Edit::Create(pose(90, 90, 1500), on_layer(ROOM)));
         town.step();
+        town.step_apart(25);
+        assert!(!sees(&town, guest, secret));
+        town.run(150);
+        assert!(sees(&town, guest, secret));
     }
-    assert!(sees(&town, guest, secret));
-    assert!(town.now - woke > timing::LINK_SILENCE);
 }
 
 #[test]

@@ -57,11 +57,11 @@ pub(super) struct Peer {
 }
 
 impl Peer {
-    pub fn new(id: ReplicaId, now: Moment, goal: Option<u64>) -> Self {
+    pub fn new(id: ReplicaId, cx: &Context, goal: Option<u64>) -> Self {
         Self {
             id,
-            heard_at: now,
-            reached_at: now,
+            heard_at: cx.now,
+            reached_at: lease::clock(cx),
             beats_kept_up: 0,
             has_answered_beat: false,
             has_had_snapshot: false,
@@ -182,7 +182,7 @@ impl Replica {
         for &voter in voters.iter().filter(|voter| **voter != me) {
             match leader_state.peers.iter_mut().find(|peer| peer.id == voter) {
                 Some(peer) => peer.goal = None,
-                None => leader_state.peers.push(Peer::new(voter, cx.now, None)),
+                None => leader_state.peers.push(Peer::new(voter, cx, None)),
             }
         }
         self.group_by_domain(cx);
@@ -306,7 +306,7 @@ impl Replica {
             self.transfer_when_due(cx);
             self.raft.ping();
             for peer in self.leader_state.iter().flat_map(|leader_state| &leader_state.peers) {
-                self.give_sign_of_life_if_congested(cx, peer.id, &lease::probe(cx.now));
+                self.give_sign_of_life_if_congested(cx, peer.id, &lease::probe(cx));
             }
             if let Some(since) = self.leader_state.as_ref().and_then(|it| it.awaits_second_voter) {
                 self.seek_second_voter(cx, since);

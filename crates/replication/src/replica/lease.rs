@@ -4,15 +4,22 @@
 //! come back, so that while must be counted from when the leader spoke. Each heartbeat and each sign of
 //! life therefore carries the leader's clock, which the answer echoes.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use meridian_world::Moment;
 
-use super::{Replica, leader::Peer};
+use super::{Replica, leader::Peer, transfer::Transfer};
 use crate::{context::Context, voters::is_majority};
 
-/// What a leader sends `now`, to be echoed.
-pub(super) fn probe(now: Moment) -> Bytes {
-    Bytes::copy_from_slice(&now.0.to_le_bytes())
+/// The time that leases go by. Followers don't wait for a leader that has stalled.
+pub(super) fn clock(cx: &Context) -> Moment {
+    cx.now + cx.stalled
+}
+
+/// What a leader sends now, to be echoed.
+pub(super) fn probe(cx: &Context) -> Bytes {
+    Bytes::copy_from_slice(&clock(cx).0.to_le_bytes())
 }
 
 impl Peer {
@@ -24,10 +31,16 @@ impl Peer {
 }
 
 impl Replica {
-    /// Whether it has reached a majority so lately that no other leader can have been elected.
-    pub fn holds_lease(&self, cx: &Context) -> bool {
+    /// Whether it has reached a majority so lately that no other leader can have been elected,
+    /// even so much `later` than the context's time.
+    pub fn holds_lease(&self, cx: &Context, later: Duration) -> bool {
         let Some(leader_state) = &self.leader_state else { return false };
-        let reached = leader_state.voters().filter(|it| cx.now - it.reached_at < cx.config.lease());
+        if let Transfer::Begun { .. } = leader_state.transfer {
+            // A successor that has been told to stand waits for nothing.
+            return false;
+        }
+        let now = clock(cx) + later;
+        let reached = leader_state.voters().filter(|it| now - it.reached_at < cx.config.lease());
         is_majority(1 + reached.count(), 1 + leader_state.voters().count())
     }
 }

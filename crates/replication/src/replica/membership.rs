@@ -55,7 +55,7 @@ impl Replica {
         self.drop_learners(|_, learner| learner.id.server() == server);
         self.leader_state
             .iter_mut()
-            .for_each(|leader_state| leader_state.peers.push(Peer::new(id, cx.now, Some(goal))));
+            .for_each(|leader_state| leader_state.peers.push(Peer::new(id, cx, Some(goal))));
         change_member(&mut self.raft, ConfChangeType::AddLearnerNode, id);
         self.group_by_domain(cx);
         self.raft.send_append(id.0);

@@ -213,7 +213,7 @@ impl Replica {
             if kind == MessageType::MsgSnapshot {
                 (message.commit, message.commit_term) = self.raft.raft_log.commit_info();
             } else if kind == MessageType::MsgHeartbeat {
-                message.context = lease::probe(cx.now);
+                message.context = lease::probe(cx);
             } else if kind == MessageType::MsgHeartbeatResponse {
                 message.commit = self.voters_saved_to();
             }

@@ -12,6 +12,7 @@ mod fuzz;
 mod impossible;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "a real disk")]
 mod large_snapshots;
+mod leases;
 mod ledger;
 mod log;
 mod map;

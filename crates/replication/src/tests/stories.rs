@@ -116,7 +116,7 @@ fn signs_of_life_keep_up_a_leaders_lease() {
         }
         for _ in 0..240 {
             cluster.run(10);
-            assert!(cluster.replicas(0).holds_lease(RegionId(0)));
+            assert!(cluster.holds_lease(0));
         }
     }
 }
@@ -134,7 +134,7 @@ fn but_answers_that_come_late_do_not() {
             |it: &Cluster| (1..3).any(|server| it.status(server, 0).unwrap().role == Role::Leader);
         assert!(cluster.run_until(2_000, has_successor));
         for _ in 0..100 {
-            assert!(!cluster.replicas(0).holds_lease(RegionId(0)), "{late_ms} ms late");
+            assert!(!cluster.holds_lease(0), "{late_ms} ms late");
             cluster.run(10);
         }
     }

@@ -102,3 +102,98 @@ fn an_owner_that_is_cut_off_does_not_vouch_for_a_layer_that_its_successor_has_re
     let exceeded = Vec::from_iter(splits_ms.map(rights_exceeded_beside_a_deposed_owner));
     assert!(exceeded.iter().all(|&it| it == 0), "{exceeded:?}");
 }
+
+/// A player on a private layer, whose avatar stands in a region of another server than its view's.
+/// A builder puts a new secret beside it at every step.
+struct Gallery {
+    scenario: Scenario,
+    /// Those of the avatar's region, the owner first.
+    replicas: Vec<usize>,
+    /// Each with when it is submitted.
+    secrets: Vec<(u64, ObjectId)>,
+}
+
+impl Gallery {
+    /// By then the largest cluster has had the heartbeats that it needs to open.
+    fn opens_ms(servers: usize) -> u64 {
+        5 * servers as u64
+    }
+
+    fn new(servers: usize) -> Self {
+        let mut scenario = Scenario::strip(7, servers, 1);
+        let placement = scenario.placement();
+        let is_apart =
+            |&at: &usize| !placement[at][..2].iter().any(|it| placement[at + 1].contains(it));
+        let first = (0..6).find(is_apart).expect("some neighbours share one server at most");
+        let [there, here] = [first, first + 1].map(|it| RegionId(it as u32));
+        let (view_server, mut ids) = (placement[first + 1][0], scenario.ids_of(here));
+        let (avatar, beside) = (ids.next().unwrap(), spot(there, SIDE_MM / 2 + 5000));
+        let opens_ms = Self::opens_ms(servers);
+
+        let mut player = Role::viewer(after_opening(opens_ms), avatar, beside);
+        player.move_to(after_opening(opens_ms + 1000), avatar, spot(there, SIDE_MM / 2 - 1000));
+        let grant = Grant::new("eve", meridian_access::Role::Player);
+        player.grant = Some(Grant { avatar: Some(avatar), layers: vec![ROOM].into(), ..grant });
+        player.entrance = Some(view_server);
+        let mut builder = Role { entrance: Some(view_server), ..Role::default() };
+        let secrets = Vec::from_iter((opens_ms + 500..opens_ms + 4500).step_by(20).zip(ids));
+        for &(ms, id) in &secrets {
+            let hidden = Data::default().with_extras(Extras { layer: ROOM, ..Extras::NONE });
+            builder.submit(after_opening(ms), id, Edit::Create(pose(beside, 1000), hidden));
+        }
+        scenario.roles = vec![player, builder];
+        Self { scenario, replicas: placement[first].clone(), secrets }
+    }
+
+    /// How long after `fault_ms` the player was last shown a new secret. Until then each must be in time.
+    fn stays_open_ms(&self, fault_ms: u64) -> u64 {
+        let mut simulation = Simulation::new(&self.scenario);
+        simulation.open();
+        let (mut shown, mut last_ms) = (0, 0);
+        for now_ms in (self.secrets[0].0..fault_ms + 2000).step_by(5) {
+            simulation.play_until(after_opening(now_ms));
+            let (held, lacked): (Vec<&(u64, ObjectId)>, Vec<_>) =
+                self.secrets.iter().partition(|(_, id)| simulation.clients.holds(0, *id));
+            let is_late = lacked.first().is_some_and(|(ms, _)| ms + 250 < now_ms);
+            assert!(
+                now_ms > fault_ms || !is_late,
+                "a secret is late at {now_ms} ms, with no fault"
+            );
+            if held.len() > std::mem::replace(&mut shown, held.len()) {
+                last_ms = now_ms;
+            }
+        }
+        last_ms.saturating_sub(fault_ms)
+    }
+}
+
+/// `SERVERS=1000` tries another size.
+#[test]
+fn a_split_closes_a_layer_as_soon_in_a_large_cluster_as_in_a_small_one() {
+    let large = std::env::var("SERVERS").map_or(128, |it| it.parse().unwrap());
+    for servers in [7, large] {
+        let (mut gallery, split_ms) =
+            (Gallery::new(servers), Gallery::opens_ms(servers) + SPLIT_MS);
+        let (small_side, from) = (&gallery.replicas[..2], after_opening(split_ms));
+        gallery.scenario.strike(Blow::Cut, small_side, from, Duration::from_secs(6));
+        let open_ms = gallery.stays_open_ms(split_ms);
+        println!("{servers} servers: open for {open_ms} ms");
+        assert!(open_ms <= 300, "{open_ms} ms on {servers} servers");
+    }
+}
+
+/// The owner speaks for 110 ms more, and all of that arrives 290 ms after the split.
+#[test]
+fn words_that_were_held_up_keep_a_layer_open_no_longer() {
+    let (mut gallery, from) = (Gallery::new(7), after_opening(SPLIT_MS));
+    let owner = gallery.replicas[0];
+    let (to, until) = ((0..7).filter(|it| *it != owner).collect(), after_opening(SPLIT_MS + 290));
+    let held = Fault::Cut { from: vec![owner], to, is_both_ways: false, is_held: true };
+    gallery.scenario.faults.push((from..until, held));
+    let pauses = after_opening(SPLIT_MS + 110);
+    gallery.scenario.strike(Blow::Pause, &[owner], pauses, Duration::from_secs(6));
+    // With one follower gone too, the region gets no new owner.
+    gallery.scenario.strike(Blow::Pause, &gallery.replicas[1..2], from, Duration::from_secs(6));
+    let open_ms = gallery.stays_open_ms(SPLIT_MS);
+    assert!(open_ms <= 110 + 300, "{open_ms} ms");
+}
