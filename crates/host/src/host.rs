@@ -25,7 +25,7 @@ use meridian_world::{
 };
 
 use crate::{
-    ForFront, ForHost, Instruction, Message, News, Peers, ToFront, ToHost,
+    ForFront, ForHost, Instruction, Message, News, Peers, StampClock, ToFront, ToHost,
     ceding::Ceding,
     courier::Window,
     disk_watch::DiskWatch,
@@ -74,8 +74,10 @@ pub struct Host {
     disk_watch: DiskWatch,
     /// Until then this server has only just been found slow, and puts off all the work that it can.
     handing_over_until: Moment,
-    /// The hybrid logical clock: at least the wall clock, and every stamp heard of.
+    /// The hybrid logical clock: at least every stamp heard of, and the time of day that most servers have.
     clock: Stamp,
+    /// What keeps that running.
+    stamp_clock: StampClock,
     wall_clocks: WallClocks,
     mesh: Mesh<Message>,
     replicas: Replicas,
@@ -179,6 +181,7 @@ impl Host {
             disk_watch: DiskWatch::default(),
             handing_over_until: now,
             clock: newest_stamp(&stored),
+            stamp_clock: StampClock::default(),
             wall_clocks: WallClocks::default(),
             mesh: Mesh::new(settings.me, settings.incarnation),
             replicas: Replicas::new(settings.replication.clone(), stored, now),
@@ -253,7 +256,7 @@ impl Host {
 
     /// The directory has a new map.
     pub fn handle_map(&mut self, now: Moment, map: Arc<Map>) {
-        self.now = self.timeouts.advance(now);
+        self.advance(now);
         self.handle_history(&map.history);
         self.map = map;
         self.follow_map();
@@ -276,7 +279,7 @@ impl Host {
 
     /// A packet has come from another server.
     pub fn handle_packet(&mut self, now: Moment, from: ServerId, packet: Bytes) {
-        self.now = self.timeouts.advance(now);
+        self.advance(now);
         let mail = self.mesh.handle_packet(from, &packet);
         if let Some((server, revision)) = self.mesh.take_unlisted() {
             self.replicas.handle_unlisted(server, revision);
@@ -296,7 +299,7 @@ impl Host {
 
     /// This write and all earlier ones are safely on disk.
     pub fn handle_saved(&mut self, now: Moment, saved: Saved) {
-        self.now = self.timeouts.advance(now);
+        self.advance(now);
         self.lateness.note_saved(now);
         self.disk_watch.note_saved();
         self.replicas.handle_saved(saved);
@@ -310,7 +313,7 @@ impl Host {
 
     /// This server's front or its views have something to say.
     pub fn handle_front(&mut self, now: Moment, ToHost { clock, instruction }: ToHost) {
-        self.now = self.timeouts.advance(now);
+        self.advance(now);
         self.clock = self.clock.max(clock);
         match instruction {
             Instruction::Send(to, message) => self.send(to, Message::Host(message)),
@@ -354,8 +357,11 @@ impl Host {
 
     /// Does what is due. The wall clock may be wrong, and may jump.
     pub fn handle_timeout(&mut self, now: Moment, wall_clock: Stamp) {
-        self.now = self.timeouts.advance(now);
-        self.clock = self.clock.max(wall_clock);
+        self.advance(now);
+        if let Some(agreed) = self.wall_clocks.agreed() {
+            self.stamp_clock.catch_up(agreed.correct(wall_clock, now), now);
+            self.clock = self.clock.max(self.stamp_clock.at(now));
+        }
         self.wall_clocks.note_own(now, wall_clock);
         self.applied_bytes = 0;
         if now >= self.next_tick {
@@ -460,6 +466,15 @@ impl Host {
             clock_error_s: self.wall_clocks.error_s(),
             ..self.counters
         }
+    }
+
+    fn advance(&mut self, now: Moment) {
+        // A shell reads the time once for all the input of a turn, some of which may come later.
+        if now > self.timeouts.real_now() {
+            self.stamp_clock.catch_up(self.clock, now);
+            self.clock = self.stamp_clock.at(now);
+        }
+        self.now = self.timeouts.advance(now);
     }
 
     fn is_handing_over(&self) -> bool {
@@ -632,6 +647,7 @@ impl Host {
             host_busy: self.lateness.busy(),
             median_load: self.mesh.median_load(self.lateness.load(self.timeouts.real_now())),
             time_of_day: self.wall_clocks.agreed(),
+            stamp_clock: self.stamp_clock,
             is_slow: self.outlier.is_slow(),
             is_starved: self.lateness.is_starved(),
         });

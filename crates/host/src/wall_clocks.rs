@@ -38,6 +38,11 @@ impl TimeOfDay {
         if self.agrees_with(Self::of(own, now)) {
             return own;
         }
+        self.at(now)
+    }
+
+    /// What it reads `now`.
+    pub fn at(self, now: Moment) -> Stamp {
         Stamp(now.0.saturating_add_signed(self.lead_us))
     }
 }
@@ -48,8 +53,8 @@ pub(crate) struct WallClocks {
     own: TimeOfDay,
     /// When it last jumped, or was first read.
     steady_since: Moment,
-    /// What was heard of each other server in this period, and in the one before.
-    heard: [BTreeMap<ServerId, TimeOfDay>; 2],
+    /// What was heard of each other server in this period, and in the one before, and when.
+    heard: [BTreeMap<ServerId, (TimeOfDay, Moment)>; 2],
     period_ends: Moment,
     agreed: Option<TimeOfDay>,
 }
@@ -64,7 +69,7 @@ impl WallClocks {
 
     /// What to tell the others.
     pub fn reading(&self, now: Moment) -> WallClock {
-        let reading = Stamp(now.0.saturating_add_signed(self.own.lead_us));
+        let reading = self.own.at(now);
         let steady_s = (now - self.steady_since).as_secs() as u32;
         WallClock { reading, steady_s, is_wrong: self.error_s() != 0 }
     }
@@ -82,12 +87,21 @@ impl WallClocks {
             self.heard = [BTreeMap::new(), std::mem::take(&mut self.heard[0])];
         }
         let mut clocks = vec![(self.own, self.reading(now))];
-        for (server, said) in peers {
-            let theirs = TimeOfDay::of(said.reading, now);
+        // A server may be in reach before its first heartbeat has come.
+        for (server, said) in peers.filter(|(_, said)| *said != WallClock::default()) {
+            let theirs = (TimeOfDay::of(said.reading, now), now);
+            // What a clock read before it last jumped says nothing of it now.
+            let steady = Duration::from_secs(said.steady_s.into());
+            for heard in &mut self.heard {
+                if heard.get(&server).is_some_and(|&(_, then)| now - then > steady) {
+                    heard.remove(&server);
+                }
+            }
             let best = self.heard[0].entry(server).or_insert(theirs);
             *best = theirs.max(*best);
             let best = *best;
-            clocks.push((self.heard[1].get(&server).map_or(best, |&it| it.max(best)), said));
+            let (time, _) = self.heard[1].get(&server).map_or(best, |&it| it.max(best));
+            clocks.push((time, said));
         }
         if clocks.len() > 1 || is_alone {
             self.agreed = Some(middle(clocks));
@@ -101,7 +115,7 @@ impl WallClocks {
 
     /// What that reads `now`, or else this server's own clock.
     pub fn time_of_day(&self, now: Moment) -> Stamp {
-        Stamp(now.0.saturating_add_signed(self.agreed.unwrap_or(self.own).lead_us))
+        self.agreed.unwrap_or(self.own).at(now)
     }
 
     /// By how many seconds this server's own clock is ahead of that, or 0 if it is right.

@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use meridian_balancer::{Busy, Routes, Weight};
 use meridian_feed::Move;
+use meridian_host::StampClock;
 use meridian_mesh::{Health, Load};
 use meridian_region::Answer;
 use meridian_relay::{FromView, ToView, ViewId};
@@ -25,6 +26,7 @@ pub(crate) enum Request {
     Peers {
         servers: Vec<ServerId>,
         members: usize,
+        stamp_clock: StampClock,
     },
     /// The answer to a read by id, or `None` if the object's region has stopped. The read was served
     /// no later than this stamp.

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use meridian_balancer::{Busy, Routes};
 use meridian_feed::ToPublisher;
-use meridian_host::{ForFront, ForHost, Instruction, News, ToFront, ToHost};
+use meridian_host::{ForFront, ForHost, Instruction, News, StampClock, ToFront, ToHost};
 use meridian_mesh::{BusyMeter, Health, Load, LoadMeter, OverrunMeter, beat_interval};
 use meridian_placement::Map;
 use meridian_relay::ToView;
@@ -29,7 +29,9 @@ pub struct Views {
     timeouts: TimeoutClock,
     /// The highest stamp heard of.
     clock: Stamp,
-    wall_clock: Stamp,
+    stamp_clock: StampClock,
+    /// When each of the deliveries that wait for [`Views::take_feeds`] left its publisher.
+    deliveries_sent: Vec<Stamp>,
     /// The front's last word.
     cue: Cue,
     peers: Vec<ServerId>,
@@ -93,7 +95,8 @@ impl Views {
             config,
             timeouts: TimeoutClock::new(now),
             clock: Stamp(0),
-            wall_clock: Stamp(0),
+            stamp_clock: StampClock::default(),
+            deliveries_sent: Vec::new(),
             cue: Cue {
                 began: now,
                 clock: Stamp(0),
@@ -124,17 +127,11 @@ impl Views {
         }
     }
 
-    /// What the wall clock reads, which matters only to a metric.
-    pub fn handle_wall_clock(&mut self, wall_clock: Stamp) {
-        self.wall_clock = wall_clock;
-    }
-
     /// This server's host has a delivery of a feed. It is kept for [`Views::take_feeds`].
     pub fn handle_host(&mut self, ToFront { clock, news }: ToFront) {
         self.clock = self.clock.max(clock);
         if let News::Message(from, sent, ForFront::Feed(delivery)) = news {
-            let lag_us = self.clock.max(self.wall_clock).0.saturating_sub(sent.0);
-            self.feed_lag.record(Duration::from_micros(lag_us));
+            self.deliveries_sent.push(sent);
             self.server.handle_delivery(from, delivery);
         }
     }
@@ -155,8 +152,8 @@ impl Views {
                 (self.clock, self.cue) = (self.clock.max(cue.clock), cue);
             }
             Request::Assign(regions) => self.server.assign(now, &regions),
-            Request::Peers { servers, members } => {
-                self.members = members;
+            Request::Peers { servers, members, stamp_clock } => {
+                (self.members, self.stamp_clock) = (members, stamp_clock);
                 self.handle_peers(now, servers);
             }
             Request::Reading(query, answer, clock) => {
@@ -203,6 +200,10 @@ impl Views {
 
     /// Takes in the deliveries that have come. It may be called at any time between two steps too.
     pub fn take_feeds(&mut self, now: Moment) {
+        let taken = self.clock.max(self.stamp_clock.at(now));
+        for sent in self.deliveries_sent.drain(..) {
+            self.feed_lag.record(Duration::from_micros(taken.0.saturating_sub(sent.0)));
+        }
         let now = self.timeouts.advance(now);
         self.server.take_feeds(now);
     }

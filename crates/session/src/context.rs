@@ -39,6 +39,8 @@ pub struct Context<'a> {
     pub real_now: Moment,
     /// The highest stamp heard of. A stamp that a client brings raises it.
     pub clock: &'a mut Stamp,
+    /// How far stamps must have come by now, even if this server has been paused.
+    pub running_stamp: Stamp,
     /// The time of day, as most servers have it. It matters only to tokens and caps, and may jump.
     pub wall_clock: Stamp,
     /// Whether that has been compared with another server's clock yet, if there is another.
@@ -84,10 +86,10 @@ impl Context<'_> {
     }
 
     /// The stamp to give a client for its coming changes.
-    pub(crate) fn timestamp(&mut self) -> Stamp {
-        // A server that has just woken may not have heard any other's clock yet.
-        *self.clock = self.wall_clock.max(*self.clock);
-        *self.clock
+    pub(crate) fn timestamp(&self) -> Stamp {
+        // A server that has just started or woken may not have heard any other's clock yet. Its wall clock
+        // may be wrong, so stamps rise to that only if a client brings it back.
+        self.wall_clock.max(self.running_stamp).max(*self.clock)
     }
 
     /// Where clients reach `server`.

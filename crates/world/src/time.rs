@@ -84,7 +84,8 @@ impl TimeoutClock {
 }
 
 number! {
-    /// A reading of the cluster's hybrid logical clock: about microseconds since 1970.
+    /// A reading of the cluster's hybrid logical clock. It counts microseconds, usually since 1970, but
+    /// may be any distance ahead of the time of day.
     ///
     /// An object's later version always has a higher stamp or the same, whatever the machines'
     /// clocks say. That is all that safety asks of it.

@@ -83,6 +83,7 @@ impl<O: Outlet> Parts<O> {
             now,
             real_now: self.timeouts.real_now(),
             clock: &mut self.clock,
+            running_stamp: self.time.stamps.at(self.timeouts.real_now()),
             wall_clock: self.time.wall_clock(self.timeouts.real_now()),
             is_wall_clock_checked: self.time.agreed.is_some() || self.map.members.len() == 1,
             held_up: self.time.held_up(self.timeouts.real_now()),

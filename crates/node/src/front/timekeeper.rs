@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use meridian_host::TimeOfDay;
+use meridian_host::{StampClock, TimeOfDay};
 use meridian_world::{Moment, Stamp, timing};
 
 /// A shorter gap between two steps is well within what an avatar may save up.
@@ -14,6 +14,8 @@ pub(super) struct Timekeeper {
     pub own: Stamp,
     /// What most servers' clocks say.
     pub agreed: Option<TimeOfDay>,
+    /// What the host's stamps go by.
+    pub stamps: StampClock,
     stepped_at: Moment,
     /// When the last stall ended, and how long it was.
     stall: (Moment, Duration),
@@ -21,7 +23,13 @@ pub(super) struct Timekeeper {
 
 impl Timekeeper {
     pub fn new(now: Moment) -> Self {
-        Self { own: Stamp(0), agreed: None, stepped_at: now, stall: (now, Duration::ZERO) }
+        Self {
+            own: Stamp(0),
+            agreed: None,
+            stamps: StampClock::default(),
+            stepped_at: now,
+            stall: (now, Duration::ZERO),
+        }
     }
 
     pub fn wall_clock(&self, now: Moment) -> Stamp {

@@ -4,6 +4,7 @@ mod attachments;
 mod avatars;
 mod budgets;
 mod bystanders;
+mod clocks;
 mod crowds;
 mod distance;
 mod drafts;
