@@ -152,6 +152,8 @@ pub enum FromView {
     /// To a connection whose view was adopted: this next view of the session has written its first frame, on the
     /// server that says so.
     Reopened(Heir),
+    /// By the view's mirror, which may be behind, another session is logged in as the avatar.
+    OtherLogin,
     /// There is no such view here.
     Unknown,
 }

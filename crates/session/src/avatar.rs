@@ -62,6 +62,11 @@ enum Login {
         why: Refusal,
         since: Moment,
     },
+    /// Another session has it, and no login was on its way to take it back. This session takes no
+    /// more requests, and ends once it has its last answers.
+    Ousted {
+        since: Moment,
+    },
 }
 
 /// Where to open a view.
@@ -135,7 +140,12 @@ impl Avatar {
 
     /// Whether a region has said that there is no such avatar, or that it is another session's.
     pub fn is_absent(&self) -> bool {
-        matches!(self.login, Login::Awaited { absent_since: Some(_), .. } | Login::Lost { .. })
+        !matches!(self.login, Login::Awaited { absent_since: None, .. } | Login::Owned)
+    }
+
+    /// Whether the session is about to end because another has the avatar.
+    pub fn is_ousted(&self) -> bool {
+        matches!(self.login, Login::Ousted { .. })
     }
 
     /// Whether it is absent, and no login is on its way.
@@ -252,6 +262,7 @@ impl Avatar {
 
     fn note_verdict(&mut self, now: Moment, refusal: Option<Refusal>) {
         self.login = match (refusal, self.login) {
+            (_, Login::Ousted { .. }) => return,
             (None, _) => Login::Owned,
             (Some(why @ (Refusal::UnknownId | Refusal::Superseded)), Login::Lost { since, .. }) => {
                 Login::Lost { why, since }
@@ -266,13 +277,17 @@ impl Avatar {
     /// Fails once the session should end for want of its avatar. Of its requests that have no
     /// answer yet, `waiting` gives the count of all, and of those about the avatar.
     pub fn check(
-        &self,
+        &mut self,
         now: Moment,
         waiting: impl FnOnce() -> (usize, usize),
     ) -> Result<(), Farewell> {
         let (why, since) = match self.login {
             // A login that is on its way may yet be made, and would leave an avatar with no client.
             _ if self.unanswered_logins > 0 => return Ok(()),
+            Login::Lost { why: Refusal::Superseded, since } | Login::Ousted { since } => {
+                self.login = Login::Ousted { since };
+                (Refusal::Superseded, since)
+            }
             Login::Lost { why, since } => (why, since),
             Login::Awaited { absent_since: Some(since), .. } if now - since > self.login_time => {
                 (Refusal::UnknownId, since + self.login_time)
@@ -309,6 +324,13 @@ impl Avatar {
     pub fn note_touch_sent(&mut self, now: Moment) {
         (self.touched_at, self.touched_version) = (Some(now), self.version);
         self.is_touch_awaited = true;
+    }
+
+    /// Its view has seen another session's login. Only the region can say whether that is the newer.
+    pub fn doubt_ownership(&mut self) {
+        if matches!(self.login, Login::Owned) && !self.is_touch_awaited {
+            self.hasten_touch();
+        }
     }
 
     /// Its view has lost sight of it, so the next touch can't wait.

@@ -228,6 +228,11 @@ impl HostedView {
         self.clearance.as_ref().is_none_or(|it| state.may_show(now, viewer, it))
     }
 
+    /// Whether the mirror has another session as logged in as its avatar.
+    pub fn sees_other_login(&self, state: &MirrorState) -> bool {
+        state.mirror.session_of(self.viewer.avatar()).is_some_and(|it| it != self.writer)
+    }
+
     pub fn is_abandoned(&self, now: Moment) -> bool {
         now - self.polled.0 > timing::VIEW_ABANDONED_AFTER
     }

@@ -149,6 +149,9 @@ impl ViewServer {
             (_, None) => Some(FromView::Unknown),
             (ToView::Poll { credit, terms }, Some(view)) => {
                 let is_idle = view.handle_poll(now, (credit, terms), config, is_overloaded);
+                if view.sees_other_login(&self.state) {
+                    self.outbox.push_back((session, FromView::OtherLogin));
+                }
                 is_idle.then_some(FromView::Status { frames: view.frames() })
             }
             (ToView::Stop, Some(view)) => return view.stop(),
