@@ -4,7 +4,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use meridian_world::Moment;
 
-use crate::{Action, ConnectionId, Error, roster::Roster};
+use crate::{Action, ConnectionId, Error, pulse::STALE_AFTER, roster::Roster};
 
 /// So many servers are dialled at once. No timer could tell a dead server from a distant one in
 /// time for a login, and a cluster has at least this many failure domains.
@@ -13,6 +13,11 @@ const RACERS: usize = 3;
 const ANOTHER_AFTER: Duration = Duration::from_secs(1);
 /// An attempt that has taken this long has failed.
 pub(crate) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(4);
+/// A very slow link needs longer. So each time that the oldest attempt of a search runs out, the next
+/// gets twice as long, up to this. The others don't, so that they can't crowd that link.
+const LONGEST_ATTEMPT: Duration = Duration::from_secs(16);
+/// A session that has no server is never so long between two looks, unless its device sleeps.
+const LONGEST_PAUSE: Duration = Duration::from_secs(15);
 
 /// Opens connections until one is greeted.
 #[derive(Debug)]
@@ -26,7 +31,10 @@ pub(crate) struct Dialer {
     search: Option<Search>,
     /// Since when no server has welcomed the session.
     unserved_since: Option<Moment>,
+    /// When a search last looked at the roster.
+    looked_at: Moment,
     patience: Duration,
+    oldest_attempt_timeout: Duration,
     last_id: u32,
     last_problem: String,
 }
@@ -54,7 +62,9 @@ impl Dialer {
             attempts: Vec::new(),
             search: None,
             unserved_since: None,
+            looked_at: Moment(0),
             patience,
+            oldest_attempt_timeout: ATTEMPT_TIMEOUT,
             last_id: 0,
             last_problem: "none was given".to_owned(),
         }
@@ -96,8 +106,9 @@ impl Dialer {
         self.search = None;
     }
 
-    /// Ends the race, and returns the winner's address.
-    pub fn handle_greeting(&mut self, id: ConnectionId) -> Option<String> {
+    /// Ends the race and returns the winner's address, unless its Greeting has lain unread through a sleep.
+    pub fn accept_greeting(&mut self, now: Moment, id: ConnectionId) -> Option<String> {
+        self.attempts.iter().find(|it| it.id == id && now - it.began <= STALE_AFTER)?;
         let winner = self.take(id)?;
         self.stop();
         Some(winner.url)
@@ -106,7 +117,14 @@ impl Dialer {
     /// The server at `url` is serving the session.
     pub fn handle_served(&mut self, url: &str) {
         self.roster.forgive(url);
-        self.unserved_since = None;
+        (self.unserved_since, self.oldest_attempt_timeout) = (None, ATTEMPT_TIMEOUT);
+    }
+
+    /// Notes that an attempt has met a certificate that is not trusted. It is an error once all have.
+    pub fn distrust(&mut self, id: ConnectionId, problem: &str) -> Option<Error> {
+        let Attempt { url, .. } = self.attempts.iter().find(|attempt| attempt.id == id)?;
+        let last_problem = format!("{url}: {problem}");
+        self.roster.distrust(url).then_some(Error::Unreachable { last_problem })
     }
 
     /// Gives an attempt up.
@@ -128,18 +146,23 @@ impl Dialer {
     }
 
     pub fn next_timeout(&self) -> Option<Moment> {
-        let expiry = self.attempts.first().map(|oldest| oldest.began + ATTEMPT_TIMEOUT);
+        let expiry = self.next_expiry().map(|(at, _)| at);
         expiry.into_iter().chain(self.search.as_ref().map(|search| search.next_look)).min()
     }
 
     pub fn handle_timeout(&mut self, now: Moment) -> Result<(), Error> {
-        while let Some(oldest) = self.attempts.first()
-            && now - oldest.began >= ATTEMPT_TIMEOUT
-        {
-            self.fail(now, oldest.id, "it did not answer");
+        while let Some((_, id)) = self.next_expiry().filter(|(at, _)| *at <= now) {
+            if self.is_searching() && id == self.attempts[0].id {
+                self.oldest_attempt_timeout = LONGEST_ATTEMPT.min(2 * self.oldest_attempt_timeout);
+            }
+            self.fail(now, id, "it did not answer");
         }
         if self.search.as_ref().is_none_or(|search| now < search.next_look) {
             return Ok(());
+        }
+        if now - std::mem::replace(&mut self.looked_at, now) > LONGEST_PAUSE {
+            // A device that wakes needs time to find its network again.
+            self.unserved_since = Some(now);
         }
         if self.unserved_since.is_some_and(|then| now - then > self.patience) {
             let unanswered = self.attempts.first().map(|it| format!("{}: no answer", it.url));
@@ -154,6 +177,14 @@ impl Dialer {
         let next_look = next_look.filter(|&at| at > now).min().unwrap_or(now + ANOTHER_AFTER);
         self.search.iter_mut().for_each(|search| search.next_look = next_look);
         Ok(())
+    }
+
+    /// When the next attempt runs out of time, and which that is.
+    fn next_expiry(&self) -> Option<(Moment, ConnectionId)> {
+        let oldest =
+            if self.is_searching() { self.oldest_attempt_timeout } else { ATTEMPT_TIMEOUT };
+        let timeouts = self.attempts.iter().zip([oldest, ATTEMPT_TIMEOUT]);
+        timeouts.map(|(attempt, timeout)| (attempt.began + timeout, attempt.id)).min()
     }
 
     /// An address is dialled twice only if there is no other: it may be a load balancer's.

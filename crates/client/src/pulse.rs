@@ -7,6 +7,10 @@ use meridian_world::{Moment, timing::CLIENT_SILENCE};
 /// As long as the most overloaded cluster asks its clients to wait.
 const LONGEST_WAIT_FOR_A_WELCOME: Duration = Duration::from_secs(12);
 
+/// What a server said this long ago is out of date. A change that carried a timestamp from then would
+/// have lost that much of its ten minutes for retries, or all of them.
+pub(crate) const STALE_AFTER: Duration = Duration::from_secs(60);
+
 /// When one connection was heard from.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Pulse {
@@ -37,6 +41,11 @@ impl Pulse {
         if ms > 0 {
             self.max_silence = Duration::from_millis(ms.into());
         }
+    }
+
+    /// Whether it has gone unread for so long that its timestamps can't be used.
+    pub fn is_stale(&self, now: Moment) -> bool {
+        now - self.heard > STALE_AFTER
     }
 
     /// When it will count as silent, unless it speaks.

@@ -17,6 +17,8 @@ const MAX_REMEMBERED: usize = 64;
 pub(crate) struct Roster {
     configured: Vec<String>,
     learned: Vec<String>,
+    /// Those of the configured whose certificates are not trusted.
+    untrusted: Vec<String>,
     /// Oldest first.
     failures: Vec<Failure>,
     random: SmallRng,
@@ -33,7 +35,16 @@ struct Failure {
 impl Roster {
     pub fn new(configured: Vec<String>, seed: u64) -> Self {
         let random = SmallRng::seed_from_u64(seed);
-        Self { configured, learned: Vec::new(), failures: Vec::new(), random }
+        let (learned, untrusted, failures) = Default::default();
+        Self { configured, learned, untrusted, failures, random }
+    }
+
+    /// Notes a certificate that is not trusted. Returns whether every configured server has one.
+    pub fn distrust(&mut self, url: &String) -> bool {
+        if self.configured.contains(url) && !self.untrusted.contains(url) {
+            self.untrusted.push(url.clone());
+        }
+        self.configured.iter().all(|it| self.untrusted.contains(it))
     }
 
     /// Takes a server's list of others, shuffled so that its clients scatter if it dies.

@@ -41,6 +41,9 @@ async fn only_a_trusted_server_is_spoken_to() {
     let url = doorman(&ours);
     let answer = knock(&url, &ours, 60).await;
     assert!(matches!(answer, Error::Closed { reason: CloseReason::TokenExpired, .. }), "{answer}");
-    let answer = knock(&url, &theirs, 1).await;
+    // No wait would mend a certificate, so this doesn't take the day.
+    let answer = tokio::time::timeout(Duration::from_secs(20), knock(&url, &theirs, 86_400));
+    let answer = answer.await.unwrap();
+    assert!(answer.to_string().contains("certificate"), "{answer}");
     assert!(matches!(answer, Error::Unreachable { .. }), "{answer}");
 }

@@ -8,7 +8,9 @@ use std::{
 };
 
 use futures_util::{
-    FutureExt, StreamExt, TryFutureExt, future::LocalBoxFuture, stream::FuturesUnordered,
+    FutureExt, StreamExt, TryFutureExt,
+    future::LocalBoxFuture,
+    stream::{self, FuturesUnordered},
 };
 use meridian_client::{Change, Client, Config, Edit, Error, ObjectId, Place, RegionId, Rotation};
 use tokio::{
@@ -103,10 +105,18 @@ async fn serve(
 ) -> Error {
     let (end, mut ended) = oneshot::channel();
     let gatherer = Gatherer::new(outlet.clone(), end);
-    let client = match Client::connect_renewing(config, gatherer, tokens).await {
+    let (avatar, mut early) = (config.avatar.map(|(avatar, _)| avatar), Vec::new());
+    let connected = tokio::select! {
+        biased;
+        // The login has not been sent, and could only take the avatar from a newer client.
+        () = gather_until_logout(&mut commands, avatar, &mut early) => Err(Error::Stopped),
+        connected = Client::connect_renewing(config, gatherer, tokens) => connected,
+    };
+    let client = match connected {
         Ok(connected) => client.insert(connected),
         Err(error) => return error,
     };
+    let mut commands = stream::iter(early).chain(stream::poll_fn(|cx| commands.poll_recv(cx)));
     let mut answers = FuturesUnordered::new();
     let pass_on = |(number, answer): (u64, Result<Answer, Error>)| {
         // Any other error is the session's, and leaves it open whether the change was made.
@@ -118,7 +128,7 @@ async fn serve(
         tokio::select! {
             error = &mut ended => break error.unwrap_or(Error::Panicked),
             Some(answer) = answers.next() => pass_on(answer),
-            Some(command) = commands.recv() => match command {
+            Some(command) = commands.next() => match command {
                 Command::Ask(number, request) => {
                     answers.push(ask(client, request).map(move |answer| (number, answer)));
                 }
@@ -131,6 +141,24 @@ async fn serve(
     // A logout's answer comes together with the end, and must not be lost behind it.
     answers.for_each(async |answer| pass_on(answer)).await;
     error
+}
+
+/// Keeps the commands that come, and returns only if one of them deletes the `avatar`.
+async fn gather_until_logout(
+    commands: &mut mpsc::Receiver<Command>,
+    avatar: Option<ObjectId>,
+    gathered: &mut Vec<Command>,
+) {
+    while let Some(command) = commands.recv().await {
+        if let Command::Ask(_, Request::Write(change)) = &command
+            && change.edit.is_deletion()
+            && Some(change.id) == avatar
+        {
+            return;
+        }
+        gathered.push(command);
+    }
+    std::future::pending().await
 }
 
 fn ask(client: &Client, request: Request) -> LocalBoxFuture<'static, Result<Answer, Error>> {

@@ -78,6 +78,17 @@ static void silent_server(void) {
   close_game(game);
 }
 
+// The login is never sent, since it could take the avatar from a newer client. So no server is needed.
+static void logout_before_connecting(void) {
+  const char *server = getenv("SILENT_SERVER");
+  MeridianChange login = {.id = 1, .fields = PLACED, .size_mm = 1800};
+  Game *game = open_with((MeridianOptions){.servers = &server, .login = &login}, "NO_TOKEN");
+  OK(meridian_submit(game->client, &(MeridianChange){.id = 1, .verb = MERIDIAN_VERB_DELETE}, NULL));
+  UNTIL(game, game->end);
+  CHECK(game->end == MERIDIAN_STATUS_ENDED);
+  close_game(game);
+}
+
 static void bug(bool on_its_thread) {
   Game *game = log_in("NO_TOKEN", 1, (MeridianPlace){0});
   MeridianStatus status = meridian_test_panic(game->client, on_its_thread);
@@ -103,6 +114,7 @@ int main(int argc, char **argv) {
   if (argc > 1 && !strcmp(argv[1], "stale")) read_after_the_loan();
   wrong_calls();
   silent_server();
+  logout_before_connecting();
   bug(false);
   bug(true);
   meridian_prepare_to_unload();

@@ -36,6 +36,8 @@ export class Client {
   #session: Session;
   #moves = new Moves((move) => this.#submit(move));
   #login?: Promise<number>;
+  /** The number of that change, once there is one. */
+  #loginNumber = Infinity;
   #connected?: Promise<void>;
   /** A subscriber logs in only once it knows how large the regions are. */
   #firstArea?: Area;
@@ -54,6 +56,7 @@ export class Client {
     this.#session = new Session(options);
     if (login) {
       this.#login = this.#write(login);
+      this.#loginNumber = this.#session.changes.lastNumber;
       // Its failure is reported by `connect`.
       this.#login.catch(() => {});
     }
@@ -217,11 +220,16 @@ export class Client {
     this.#session.setToken(check.string("the token", token));
   }
 
-  /** Deletes the avatar, if there is one, and disconnects. */
+  /**
+   * Deletes the avatar, if there is one, and disconnects.
+   *
+   * A login that has not been sent yet never is, since it could take the avatar from a newer client.
+   */
   async logOut(): Promise<void> {
     this.#session.isLoggingOut = true;
     try {
-      if (this.#session.avatar) await this.delete(this.#session.avatar);
+      const { avatar, changes } = this.#session;
+      if (changes.hasSent(this.#loginNumber)) await this.delete(avatar);
     } finally {
       this.close();
     }
@@ -236,7 +244,10 @@ export class Client {
     try {
       await Promise.all([this.#session.start(), this.#login]);
       const camera = { verb: "login", sizeMm: 1, layer: CAMERA_LAYER } as const;
-      if (this.#firstArea) await this.#writeArea(camera, this.#firstArea);
+      if (!this.#firstArea) return;
+      this.#login = this.#writeArea(camera, this.#firstArea);
+      this.#loginNumber = this.#session.changes.lastNumber;
+      await this.#login;
     } catch (error) {
       this.close();
       throw error;

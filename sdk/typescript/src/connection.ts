@@ -13,6 +13,9 @@ export interface Socket {
 /** How sockets are opened unless a client says otherwise. Node's entry point replaces it. */
 export const platform = { openSocket: (url: string): Socket => new WebSocket(url) };
 
+/** The codes by which Node says that it doesn't trust a certificate. A browser never says why. */
+const DISTRUST = /CERT|^UNABLE_TO_VERIFY_LEAF_SIGNATURE$/;
+
 export interface ConnectionEvents {
   message(connection: Connection, message: Uint8Array): void;
   broke(connection: Connection, problem: string): void;
@@ -20,6 +23,8 @@ export interface ConnectionEvents {
 
 /** One WebSocket. Once it is closed, nothing more is heard from it. */
 export class Connection {
+  /** Whether it has failed for the server's certificate. */
+  isUntrusted = false;
   #socket?: Socket;
   #isClosed = false;
 
@@ -39,7 +44,10 @@ export class Connection {
     this.#socket.addEventListener("message", ({ data }: { data: ArrayBuffer }) => {
       if (!this.#isClosed) events.message(this, new Uint8Array(data));
     });
-    this.#socket.addEventListener("error", (event) => broke(event.message ?? "it failed"));
+    this.#socket.addEventListener("error", (event) => {
+      this.isUntrusted = DISTRUST.test(event.error?.code ?? "");
+      broke(event.message ?? "it failed");
+    });
     this.#socket.addEventListener("close", () => broke("it closed the connection"));
   }
 

@@ -1,3 +1,4 @@
+import { type Clock, STALE_AFTER_MS } from "./clock.js";
 import type { Connection } from "./connection.js";
 import { UnreachableError } from "./errors.js";
 import { jittered, type Roster } from "./roster.js";
@@ -8,6 +9,13 @@ const RACERS = 3;
 const ANOTHER_AFTER_MS = 1000;
 /** An attempt that has taken this long has failed. */
 export const ATTEMPT_TIMEOUT_MS = 4000;
+/**
+ * A very slow link needs longer. So each time that the oldest attempt of a search runs out, the
+ * next gets twice as long, up to this. The others don't, so that they can't crowd that link.
+ */
+const LONGEST_ATTEMPT_MS = 16_000;
+/** A session that has no server is never so long between two looks, unless its device sleeps. */
+const LONGEST_PAUSE_MS = 15_000;
 /** How often a search looks for an address that is worth trying. */
 const LOOK_EVERY_MS = 50;
 
@@ -15,6 +23,7 @@ type Timer = ReturnType<typeof setTimeout>;
 
 interface DialerOptions {
   roster: Roster;
+  clock: Clock;
   patienceMs: number;
   open(url: string): Connection;
   giveUp(error: UnreachableError): void;
@@ -29,6 +38,9 @@ export class Dialer {
   #search?: Timer;
   /** Since when no server has welcomed the session. */
   #unservedSince?: number;
+  #wasEverServed = false;
+  #lookedAt = -Infinity;
+  #oldestAttemptMs = ATTEMPT_TIMEOUT_MS;
 
   constructor(options: DialerOptions) {
     this.#options = options;
@@ -50,7 +62,7 @@ export class Dialer {
   /** Starts to look for any server, after a pause and some jitter. */
   search(pauseMs = 0): void {
     this.stop();
-    this.#unservedSince ??= performance.now();
+    this.#unservedSince ??= this.#options.clock.now();
     if (pauseMs > 0) this.#lookAfter(jittered(pauseMs));
     else this.#look();
   }
@@ -68,28 +80,45 @@ export class Dialer {
     this.#search = undefined;
   }
 
-  /** Ends the race. The winner stays open. */
-  handleGreeting(winner: Connection): void {
+  /** Ends the race, unless the Greeting has lain unread through a sleep. The winner stays open. */
+  acceptGreeting(winner: Connection): boolean {
+    if (this.#ageOf(winner) > STALE_AFTER_MS) {
+      this.fail(winner, "its Greeting is out of date");
+      return false;
+    }
     this.#forget(winner);
     this.stop();
+    return true;
   }
 
   /** The server at `url` is serving the session. */
   handleServed(url: string): void {
     this.#options.roster.forgive(url);
     this.#unservedSince = undefined;
+    this.#wasEverServed = true;
+    this.#oldestAttemptMs = ATTEMPT_TIMEOUT_MS;
   }
 
   /** Gives an attempt up. */
   fail(connection: Connection, problem: string): void {
+    const { roster, giveUp } = this.#options;
     this.#drop(connection);
-    this.#options.roster.blame(connection.url, problem);
-    if (this.isSearching) this.#look();
+    roster.blame(connection.url, problem);
+    // Later on, a strange certificate is more likely a captive portal's, which passes.
+    if (connection.isUntrusted && !this.#wasEverServed && roster.distrust(connection.url)) {
+      giveUp(new UnreachableError(`no server's certificate is trusted (${roster.lastProblem})`));
+    } else if (this.isSearching) {
+      this.#look();
+    }
   }
 
   #look(): void {
-    const { roster, patienceMs, giveUp } = this.#options;
-    if (performance.now() - this.#unservedSince! > patienceMs) {
+    const { roster, clock, patienceMs, giveUp } = this.#options;
+    const now = clock.now();
+    // A device that wakes needs time to find its network again.
+    if (now - this.#lookedAt > LONGEST_PAUSE_MS) this.#unservedSince = now;
+    this.#lookedAt = now;
+    if (now - this.#unservedSince! > patienceMs) {
       const [unanswered] = this.#attempts.keys();
       const problem = unanswered ? `${unanswered.url}: no answer` : roster.lastProblem;
       const advice = "no server could be reached, so check the address and the cluster";
@@ -109,16 +138,37 @@ export class Dialer {
     const { roster } = this.#options;
     const dialled = [...this.#attempts.keys()].map(({ url }) => url);
     const fresh = roster.choose(dialled);
-    const newest = [...this.#attempts.values()].at(-1);
-    const isStuck = newest && performance.now() - newest.began >= ANOTHER_AFTER_MS;
+    const newest = [...this.#attempts.keys()].at(-1);
+    const isStuck = newest && this.#ageOf(newest) >= ANOTHER_AFTER_MS;
     if (isStuck) return fresh ?? roster.choose([]);
     return dialled.length < RACERS ? fresh : undefined;
   }
 
   #open(url: string): void {
     const connection = this.#options.open(url);
-    const timeout = setTimeout(() => this.fail(connection, "no answer"), ATTEMPT_TIMEOUT_MS);
-    this.#attempts.set(connection, { began: performance.now(), timeout });
+    const timeout = setTimeout(
+      () => this.#expire(connection, ATTEMPT_TIMEOUT_MS),
+      ATTEMPT_TIMEOUT_MS,
+    );
+    this.#attempts.set(connection, { began: this.#options.clock.now(), timeout });
+  }
+
+  #expire(connection: Connection, waitedMs: number): void {
+    const [oldest] = this.#attempts.keys();
+    if (connection === oldest && this.isSearching) {
+      const allowedMs = this.#oldestAttemptMs;
+      if (waitedMs < allowedMs) {
+        const expire = () => this.#expire(connection, allowedMs);
+        this.#attempts.get(connection)!.timeout = setTimeout(expire, allowedMs - waitedMs);
+        return;
+      }
+      this.#oldestAttemptMs = Math.min(2 * allowedMs, LONGEST_ATTEMPT_MS);
+    }
+    this.fail(connection, "no answer");
+  }
+
+  #ageOf(connection: Connection): number {
+    return this.#options.clock.now() - this.#attempts.get(connection)!.began;
   }
 
   #drop(connection: Connection): void {

@@ -18,11 +18,22 @@ export class Outbox<T> {
   /** The last timestamp that a server sent. */
   timestamp?: Uint8Array;
   #lastNumber = 0;
+  #lastNumberSent = 0;
   #inFlight = new Map<number, Waiting<T>>();
   #unsent = new Map<number, Waiting<T>>();
 
   get size(): number {
     return this.#inFlight.size + this.#unsent.size;
+  }
+
+  /** The number of the newest request. */
+  get lastNumber(): number {
+    return this.#lastNumber;
+  }
+
+  /** Whether a request has ever been put on a connection. */
+  hasSent(number: number): boolean {
+    return number <= this.#lastNumberSent;
   }
 
   /** Keeps what `encode` makes from the next number. `subject` names it in a refusal. */
@@ -40,6 +51,7 @@ export class Outbox<T> {
       if (this.#inFlight.size >= window) return;
       this.#unsent.delete(number);
       this.#inFlight.set(number, waiting);
+      this.#lastNumberSent = Math.max(this.#lastNumberSent, number);
       waiting.timestamp ??= this.timestamp;
       yield waiting;
     }

@@ -1,6 +1,5 @@
 import { MalformedError } from "./errors.js";
-
-const utf8 = new TextDecoder();
+import * as utf8 from "./utf8.js";
 
 /** The signed number that a varint stands for, whose sign is in its lowest bit. */
 export function signed(varint: number): number {

@@ -1,6 +1,7 @@
 // What a client sends. The field numbers are those of meridian.proto.
 
 import type { Area } from "./areas.js";
+import * as utf8 from "./utf8.js";
 import type { Change, Place } from "./world.js";
 
 const PROTOCOL = 2;
@@ -10,7 +11,6 @@ const CONTROL_VERBS = { set: 0, claim: 1, use: 2, release: 3 };
 const [EXTRAS, EVENTS, PARTS] = [0x01, 0x20, 0x40];
 /** The optional parts of the protocol that this SDK understands. */
 export const FEATURES = EXTRAS | EVENTS | PARTS;
-const utf8 = new TextEncoder();
 
 /** Encoded bytes. Messages are small, so plain arrays are quick enough. */
 export type Encoded = number[];

@@ -14,11 +14,20 @@ export class Roster {
   lastProblem = "none was given";
   #configured: readonly string[];
   #learned: string[] = [];
+  /** Those of the configured whose certificates have not been refused. */
+  #hopeful: Set<string>;
   /** Oldest first. */
   #failures = new Map<string, Failure>();
 
   constructor(configured: readonly string[]) {
     this.#configured = configured;
+    this.#hopeful = new Set(configured);
+  }
+
+  /** Notes a certificate that is not trusted. Returns whether every configured server has one. */
+  distrust(url: string): boolean {
+    this.#hopeful.delete(url);
+    return this.#hopeful.size === 0;
   }
 
   /** Takes a server's list of others, shuffled so that its clients scatter if it dies. */

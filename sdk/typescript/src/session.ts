@@ -1,3 +1,4 @@
+import { Clock, STALE_AFTER_MS } from "./clock.js";
 import { Connection, platform } from "./connection.js";
 import { Dialer } from "./dialer.js";
 import {
@@ -31,6 +32,12 @@ interface Current {
   pieces: Pieces;
   /** The one that its Hello had. */
   token: string;
+  heardAt: number;
+  /**
+   * Whether it has gone unread for so long, as in a sleep, that its timestamps can't be used. It is
+   * still read for its answers, but is sent no requests, and is replaced even if it speaks.
+   */
+  isStale: boolean;
 }
 
 /** One writer and its set, carried from connection to connection. */
@@ -60,6 +67,7 @@ export class Session {
   #ticket?: Uint8Array;
   #floor = NO_BYTES;
   #flags = { throttled: false, pushedBack: false };
+  #clock = new Clock();
   #roster: Roster;
   #dialer: Dialer;
   #current?: Current;
@@ -75,6 +83,7 @@ export class Session {
     this.#roster = new Roster(options.servers);
     this.#dialer = new Dialer({
       roster: this.#roster,
+      clock: this.#clock,
       patienceMs: options.patienceMs ?? 30_000,
       giveUp: (error) => this.finish(error),
       open: (url) =>
@@ -162,7 +171,7 @@ export class Session {
   /** Takes the first message on a connection that was being dialled. */
   #takeGreeting(connection: Connection, { greeting, timestamp, close }: Notice): void {
     if (!greeting) return this.#dialer.fail(connection, close?.message ?? "it sent no Greeting");
-    this.#dialer.handleGreeting(connection);
+    if (!this.#dialer.acceptGreeting(connection)) return;
     this.changes.timestamp = timestamp;
     const [token, ticket] = [this.#token, (this.#ticket ??= greeting.ticket)];
     const { avatar, near } = this;
@@ -189,7 +198,8 @@ export class Session {
     const pulse = new Pulse(this.#current?.pulse, () => this.#lose(connection, "it fell silent"));
     const sender = new Sender(connection, this.changes, this.queries);
     this.#hangUp();
-    this.#current = { connection, pulse, sender, pieces: new Pieces(), token };
+    const [pieces, heardAt] = [new Pieces(), this.#clock.now()];
+    this.#current = { connection, pulse, sender, pieces, token, heardAt, isStale: false };
     if (this.#budgetBytesPerS > 0 || this.#spendsBudget) this.setBudget(this.#budgetBytesPerS);
     this.#takeFlags({ throttled: false, pushedBack: false });
   }
@@ -197,7 +207,9 @@ export class Session {
   /** Takes a message on the current connection. */
   #take(current: Current, notice: Notice, frame: Reader): void {
     const { connection, pulse, sender, pieces } = current;
-    const wasSilent = this.#dialer.isSearching;
+    const isStale = this.#checkStale(current);
+    const wasSilent = this.#dialer.isSearching && !isStale;
+    current.heardAt = this.#clock.now();
     pulse.hear(notice.maxSilenceMs);
     if (wasSilent) this.#dialer.stop();
     if (notice.welcome) {
@@ -213,7 +225,8 @@ export class Session {
     this.#floor = notice.floor ?? this.#floor;
     if (notice.renumber) this.set.renumber();
 
-    if (notice.welcome || (wasSilent && !notice.close)) this.#tellConnected(connection.url);
+    const isServed = notice.welcome ? !isStale : wasSilent && !notice.close;
+    if (isServed) this.#tellConnected(connection.url);
     if (notice.stoppedRegions) this.listeners.tell("regionsStopped", notice.stoppedRegions);
     this.#takeFlags(notice);
     if (notice.part) {
@@ -227,7 +240,7 @@ export class Session {
     if (this.#end) return;
     if (notice.close) this.#takeClose(connection, notice.close);
     else if (notice.moved) this.#completeTransfer(connection);
-    else if (notice.redirect) this.#follow(notice.redirect);
+    else if (notice.redirect && !isStale) this.#follow(notice.redirect);
   }
 
   #tellConnected(url: string): void {
@@ -310,6 +323,15 @@ export class Session {
 
   #flush(): void {
     this.#isFlushDue = false;
-    this.#current?.sender.flush();
+    const current = this.#current;
+    if (current && !this.#checkStale(current)) current.sender.flush();
+  }
+
+  #checkStale(current: Current): boolean {
+    if (!current.isStale && this.#clock.now() - current.heardAt > STALE_AFTER_MS) {
+      current.isStale = true;
+      this.#lose(current.connection, "it fell silent");
+    }
+    return current.isStale;
   }
 }

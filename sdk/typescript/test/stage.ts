@@ -121,6 +121,11 @@ class End extends EventTarget implements Socket {
     this.heard();
   }
 
+  /** Fails as a socket of Node's does. */
+  fail(code: string): void {
+    this.dispatchEvent(Object.assign(new Event("error"), { message: code, error: { code } }));
+  }
+
   hangUp(): void {
     this.dispatchEvent(new Event("close"));
   }
@@ -129,7 +134,8 @@ class End extends EventTarget implements Socket {
 /** A client that has begun to dial the servers `a` and `b`, unless the options name others. */
 export function stage(t: TestContext, options: Partial<Options> = {}) {
   t.mock.timers.enable({ apis: ["setTimeout", "Date"] });
-  t.mock.method(performance, "now", () => Date.now());
+  let unseenMs = 0;
+  t.mock.method(performance, "now", () => Date.now() - unseenMs);
   const ends: End[] = [];
   const openSocket = (url: string) => ends[ends.push(new End(url)) - 1]!;
   const client = new Client({ servers: ["a", "b"], openSocket, ...options });
@@ -140,6 +146,13 @@ export function stage(t: TestContext, options: Partial<Options> = {}) {
     client,
     news,
     connected: client.connect(),
+    ends,
+    /** Lets time pass in which no timer fires. */
+    sleep(ms: number, stopsSteadyClock: boolean) {
+      const { now } = Date;
+      t.mock.method(Date, "now", () => now() + ms);
+      if (stopsSteadyClock) unseenMs += ms;
+    },
     /** The newest connection to this address. */
     end: (url: string) => ends.filter((end) => end.url === url).at(-1)!,
     open: () => ends.filter((end) => end.isOpen).map((end) => end.url),

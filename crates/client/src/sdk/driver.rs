@@ -3,7 +3,6 @@
 use std::{
     panic::AssertUnwindSafe,
     sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError},
-    time::Duration,
 };
 
 use futures_util::FutureExt;
@@ -11,18 +10,18 @@ use meridian_world::{HashMap, Layers, Moment, Object, Refusal, Version};
 use tokio::{
     sync::{Notify, mpsc, oneshot, watch},
     task::JoinHandle,
-    time::{Instant, timeout_at},
+    time::timeout,
 };
 use tokio_tungstenite::Connector;
 
-use super::{News, Observer, moves::Moves, news::Audience, socket};
+use super::{News, Observer, clock::Clock, moves::Moves, news::Audience, socket};
 use crate::{Action, Config, ConnectionId, Error, Event, Scan, Session, Status};
 
 /// What the client, the driver and the sockets' tasks have in common.
 pub(super) struct Shared {
     state: Mutex<State>,
     changed: Notify,
-    epoch: Instant,
+    clock: Mutex<Clock>,
     pub trusted_pem: Option<String>,
     /// Made once: reading the system's certificates would slow every change of server.
     pub tls: OnceLock<Result<Connector, rustls::Error>>,
@@ -60,14 +59,14 @@ impl Shared {
         Self {
             state: state.into(),
             changed: Notify::new(),
-            epoch: Instant::now(),
+            clock: Clock::start().into(),
             trusted_pem,
             tls: OnceLock::new(),
         }
     }
 
     pub fn now(&self) -> Moment {
-        Moment(0) + self.epoch.elapsed()
+        self.clock.lock().unwrap_or_else(PoisonError::into_inner).now()
     }
 
     /// Runs one of the client's tasks. If it panics the session ends, since the set may hold half
@@ -162,8 +161,8 @@ type Socket = (JoinHandle<()>, mpsc::UnboundedSender<Vec<u8>>);
 /// Runs until the session ends.
 pub(super) async fn run(shared: Arc<Shared>) {
     let mut sockets = HashMap::default();
-    while let Some(Moment(due)) = turn(&shared, &mut sockets) {
-        _ = timeout_at(shared.epoch + Duration::from_micros(due), shared.changed.notified()).await;
+    while let Some(due) = turn(&shared, &mut sockets) {
+        _ = timeout(due - shared.now(), shared.changed.notified()).await;
     }
 }
 

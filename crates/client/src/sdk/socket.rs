@@ -10,17 +10,14 @@ use rustls::{
 };
 use tokio::sync::mpsc;
 use tokio_tungstenite::{
-    Connector, connect_async_tls_with_config,
-    tungstenite::{Message, protocol::WebSocketConfig},
+    Connector, client_async_tls_with_config,
+    tungstenite::{self, Message, client::uri_mode, http::Uri, stream::Mode},
 };
 
-use super::driver::Shared;
-use crate::ConnectionId;
+use super::{driver::Shared, tcp};
+use crate::{ConnectionId, Session};
 
 type Problem = Box<dyn Error + Send + Sync>;
-
-/// A server of an older release sends the scan of a full region as one message.
-const MAX_MESSAGE_BYTES: usize = 256 << 20;
 
 /// Carries messages between the session and `url`, until the connection breaks.
 pub(super) async fn run(
@@ -29,11 +26,20 @@ pub(super) async fn run(
     url: String,
     outgoing: mpsc::UnboundedReceiver<Vec<u8>>,
 ) {
-    let problem = match carry(&shared, id, &url, outgoing).await {
-        Ok(()) => "it closed the connection".to_owned(),
-        Err(problem) => problem.to_string(),
+    let problem = carry(&shared, id, &url, outgoing).await.err();
+    let problem = problem.unwrap_or_else(|| "it closed the connection".into());
+    let report =
+        if is_distrust(&problem) { Session::handle_untrusted } else { Session::handle_closed };
+    shared.act(|state| report(&mut state.session, shared.now(), id, &problem.to_string()));
+}
+
+/// Whether the server's certificate was refused, or there is none to trust.
+fn is_distrust(problem: &Problem) -> bool {
+    let Some(tungstenite::Error::Io(error)) = problem.downcast_ref() else {
+        return problem.is::<rustls::Error>();
     };
-    shared.act(|state| state.session.handle_closed(shared.now(), id, &problem));
+    let cause = error.get_ref().and_then(|it| it.downcast_ref());
+    matches!(cause, Some(rustls::Error::InvalidCertificate(_)))
 }
 
 async fn carry(
@@ -42,11 +48,15 @@ async fn carry(
     url: &str,
     mut outgoing: mpsc::UnboundedReceiver<Vec<u8>>,
 ) -> Result<(), Problem> {
-    let limit = Some(MAX_MESSAGE_BYTES);
-    let limits = WebSocketConfig::default().max_message_size(limit).max_frame_size(limit);
     let connector = || shared.tls.get_or_init(|| trusting(shared.trusted_pem.as_deref())).clone();
-    let tls = url.starts_with("wss:").then(connector).transpose()?;
-    let (socket, _) = connect_async_tls_with_config(url, Some(limits), true, tls).await?;
+    let uri: Uri = url.parse()?;
+    let (tls, usual_port) = match uri_mode(&uri)? {
+        Mode::Plain => (None, 80),
+        Mode::Tls => (Some(connector()?), 443),
+    };
+    let host = uri.host().unwrap_or_default().trim_matches(['[', ']']);
+    let tcp = tcp::connect(host, uri.port_u16().unwrap_or(usual_port)).await?;
+    let (socket, _) = client_async_tls_with_config(uri, tcp, None, tls).await?;
 
     let (mut sink, mut stream) = socket.split();
     // A failed write ends nothing by itself: the server's last word may still be waiting unread.

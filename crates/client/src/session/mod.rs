@@ -23,6 +23,9 @@ use crate::{
 /// [`poll_action`](Self::poll_action) and [`poll_event`](Self::poll_event). Changes that were
 /// submitted since the last drain share a message.
 ///
+/// The shell's clock must count the time for which the device sleeps, and the session must be told
+/// the time after a sleep before it is drained.
+///
 /// A viewer logs in by submitting an [`Edit::Login`](meridian_world::Edit) of its avatar, which it
 /// may do at once, and logs out by deleting it.
 pub struct Session<S = Set> {
@@ -51,6 +54,9 @@ struct Current {
     pieces: Pieces,
     /// Whether the token has been replaced since its Hello.
     is_renewed: bool,
+    /// Whether it has ever been [stale](Pulse::is_stale), as after a sleep. All that it says may then be
+    /// as old. It is still read for its answers, but is sent no requests, and is replaced even if it speaks.
+    is_stale: bool,
 }
 
 impl<S: Holder> Session<S> {
@@ -181,6 +187,15 @@ impl<S: Holder> Session<S> {
         self.handle_timeout(now);
     }
 
+    /// The same, if the reason is that the server's certificate is not trusted.
+    pub fn handle_untrusted(&mut self, now: Moment, id: ConnectionId, problem: &str) {
+        // Later on, a strange certificate is more likely a captive portal's, which passes.
+        match self.dialer.distrust(id, problem).filter(|_| self.world.is_none()) {
+            Some(error) => self.finish(error),
+            None => self.handle_closed(now, id, problem),
+        }
+    }
+
     /// Takes one message from a server. For each frame that now belongs in the set, `on_frame` must
     /// apply it, as in `|set, frame| set.apply(frame, on_event).map(drop)`.
     pub fn handle_message(
@@ -208,6 +223,7 @@ impl<S: Holder> Session<S> {
 
     /// Lets time pass. It is cheap, and may be called early.
     pub fn handle_timeout(&mut self, now: Moment) {
+        self.check_staleness(now);
         if self.transfer.as_ref().is_some_and(|transfer| transfer.deadline() <= now) {
             self.abandon_transfer();
         }
@@ -225,7 +241,8 @@ impl<S: Holder> Session<S> {
     /// The next thing to do to a socket.
     pub fn poll_action(&mut self) -> Option<Action> {
         let action = self.dialer.poll_action().or_else(|| self.actions.pop_front());
-        action.or_else(|| Some(request(self.current_id()?, self.outbox.poll_request()?)))
+        let id = self.current_id().filter(|_| !self.is_stale());
+        action.or_else(|| Some(request(id?, self.outbox.poll_request()?)))
     }
 
     /// The next piece of news.
@@ -236,6 +253,20 @@ impl<S: Holder> Session<S> {
     /// Sends a request on the current connection, if there is one.
     fn send(&mut self, kind: Kind) {
         self.actions.extend(self.current_id().map(|id| request(id, kind)));
+    }
+
+    fn check_staleness(&mut self, now: Moment) {
+        if let Some(current) =
+            self.current.as_mut().filter(|it| !it.is_stale && it.pulse.is_stale(now))
+        {
+            current.is_stale = true;
+            self.dialer.blame(now, &current.url, "it fell silent");
+            self.search(now, Duration::ZERO);
+        }
+    }
+
+    fn is_stale(&self) -> bool {
+        self.current.as_ref().is_some_and(|current| current.is_stale)
     }
 
     fn lose_connection(&mut self, now: Moment, problem: &str, pause: Duration) {

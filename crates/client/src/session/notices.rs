@@ -31,7 +31,10 @@ impl<S: Holder> Session<S> {
             self.handle_closed(now, id, close.as_deref().unwrap_or("it sent no Greeting"));
             return Ok(());
         };
-        let url = self.dialer.handle_greeting(id).expect("it was being dialled");
+        let Some(url) = self.dialer.accept_greeting(now, id) else {
+            self.handle_closed(now, id, "its Greeting is out of date");
+            return Ok(());
+        };
         self.outbox.set_timestamp(notice.timestamp);
         if self.ticket.is_empty() {
             self.ticket = greeting.ticket;
@@ -69,6 +72,7 @@ impl<S: Holder> Session<S> {
             pulse,
             pieces: Pieces::default(),
             is_renewed: false,
+            is_stale: false,
         });
         self.actions.extend(old.map(|old| Action::Close(old.id)));
         self.outbox.rewind();
@@ -120,7 +124,7 @@ impl<S: Holder> Session<S> {
             self.take_close(now, close);
         } else if has_moved {
             self.complete_transfer(now, on_frame)?;
-        } else if let Some(redirect) = redirect {
+        } else if let Some(redirect) = redirect.filter(|_| !self.is_stale()) {
             self.follow(now, redirect);
         }
         Ok(())
@@ -145,15 +149,18 @@ impl<S: Holder> Session<S> {
 
     /// Notes a sign of life. A server that had fallen silent is kept after all.
     fn hear(&mut self, now: Moment) {
+        self.check_staleness(now);
         self.current.iter_mut().for_each(|current| current.pulse.hear(now));
-        if self.dialer.is_searching() {
+        if self.dialer.is_searching() && !self.is_stale() {
             self.dialer.stop();
             self.tell_connected();
         }
     }
 
     fn tell_connected(&mut self) {
-        if let Some(Current { url, .. }) = self.current.as_ref().filter(|_| self.world.is_some()) {
+        if let Some(Current { url, is_stale: false, .. }) =
+            self.current.as_ref().filter(|_| self.world.is_some())
+        {
             self.dialer.handle_served(url);
             self.tell(Status::Connected { url: url.clone() });
         }

@@ -55,7 +55,7 @@ fn slow_attempts_get_another_rival_each_second_and_may_still_win() {
 fn a_lone_address_is_dialled_again_each_second_since_it_may_be_a_load_balancer() {
     let mut stage = Stage::new(&["balancer"]);
     stage.wait(500);
-    for attempts in [1, 2, 3, 4, 4, 4] {
+    for attempts in [1, 2, 3, 4, 4, 5] {
         assert_eq!(stage.open().len(), attempts);
         stage.wait(1000);
     }
@@ -168,5 +168,20 @@ fn a_server_that_stalls_after_its_welcome_is_left_as_soon_as_ever() {
         stage.welcome(url);
         stage.wait(1500);
         assert_eq!(stage.open().len(), 2);
+    }
+}
+
+#[test]
+fn a_link_on_which_a_greeting_takes_ten_seconds_is_waited_for_in_the_end() {
+    let mut stage = Stage::new(&["a"]);
+    let mut ages_ms = Vec::new();
+    while ages_ms.iter().all(|&it| it < 10_000) {
+        stage.wait(100);
+        assert!(stage.open().len() <= 5);
+        assert_eq!(stage.session.end(), None);
+        ages_ms.resize(stage.ends.len(), 0);
+        for (age_ms, end) in ages_ms.iter_mut().zip(&stage.ends) {
+            *age_ms += if end.is_open { 100 } else { 0 };
+        }
     }
 }

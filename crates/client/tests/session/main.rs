@@ -3,4 +3,5 @@
 mod dialling;
 mod moving;
 mod requests;
+mod sleeping;
 mod stage;
