@@ -43,6 +43,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Lost letters](lost-letters.md) | Retries back off for silence, but not for a known loss. | simulated |
 | **Serving viewers** | | |
 | [Ordering](ordering.md) | A client carries a floor from server to server. | argued; each rule was taken out in turn |
+| [Running stamps](running-stamps.md) | Stamps run on at the steady clock's pace, and follow only the agreed time of day. | simulated; two rivals argued |
 | [Held objects](held-objects.md) | A new server drops what a viewer holds only once every region has spoken. | measured; three rivals argued |
 | [The edge index](edge-index.md) | Large cells, with parties of viewers inside them. | measured |
 | [Frame encoding](frame-encoding.md) | Updates carry low bits, so one record serves every viewer. | measured |
@@ -63,6 +64,8 @@ Not every rival was built, so the last column says what each choice rests on.
 | [The socket floor](socket-floor.md) | One thread on epoll, woken every 20 ms. | measured |
 | [Sockets](sockets.md) | The kernel gives up on a link after 800 ms. | measured for links, argued for clients |
 | [Finding a server](finding-a-server.md) | A client races its attempts. | simulated |
+| [Sleeps and remounts](sleeps-and-remounts.md) | An SDK replaces a connection that it has not heard for a minute, and never sends a login that was cancelled. | argued; each fault has a test |
+| [Takeovers](takeovers.md) | A view tells its session of a newer login, and that session takes no more requests. | argued; the choice is simulated |
 | [Engines](engines.md) | The C library runs the Rust SDK on a thread, and the game polls its own copy of the set. | measured for decoding, argued for the rest |
 | [Three seconds](three-seconds.md) | A deaf leader is ignored, and a crowd is hurried after a failure. | argued; the choice is measured |
 | [Sessions and views](sessions-and-views.md) | Any server holds a client's connection, and its view runs where the land is mirrored. | measured against the old design; two rivals argued |
@@ -77,6 +80,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Properties](properties.md) | The view finds what changed, by comparing. | argued; the choice is measured |
 | [Events](events.md) | An event is a change that takes no version, and a handoff repeats the last few. | two rivals simulated, the rest argued |
 | [Layers](layers.md) | A viewer's threshold and layers are saved on its avatar, and a camera is an avatar that nobody sees. | measured for the index, argued for the rest |
+| [Feed leases](feed-leases.md) | A mirror asks a region whether it has missed anything, and trusts the answer for 300 ms from the asking. | simulated; three rivals argued |
 | [Control](control.md) | A holder names its term, and regions check that it is still logged in. | argued; the choice is model checked |
 | [When an avatar expires](avatar-expiry.md) | A region's owner asks every server about a silent session, and counts only what they answer. | argued; the choice is simulated and measured |
 | [Hidden objects](hidden-objects.md) | Each attached state carries its own layer, and a resumed set drops what is hidden and what is gone at one time. | argued; the choice is tested |

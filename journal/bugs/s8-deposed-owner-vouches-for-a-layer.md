@@ -1,6 +1,6 @@
 # S8. An owner that was cut off kept a revoked layer open
 
-State: fixed.
+State: fixed. [Feed leases](../feed-leases.md) have since replaced the word that an owner is unsure.
 
 **How it showed.** In `simulate 46000337 --hostile`, a split cut a region's owner off from both its followers. They elected another, which committed a revocation. 685 ms later the player, on the old owner's side, put an object on that layer.
 A revocation must take effect within 250 ms.

@@ -1,0 +1,59 @@
+# A mirror holds a lease on a region's feed
+
+## Problem
+
+A revoked layer must close within 300 ms, whatever fails. A view trusted its avatar's region for three heartbeats after it last heard the owner. Heartbeats are 100 ms apart up to 66 servers, and 1.5 ms for each
+server beyond that. So on 256 servers the trust lasted up to 1,152 ms. No test had more than a dozen servers.
+
+The story `a_split_closes_a_layer_as_soon_in_a_large_cluster_as_in_a_small_one` makes a hidden object beside a player every 20 ms, cuts the avatar's region off, and notes when the last one is shown.
+It also holds each object before the split to 250 ms. `SERVERS=1000` gives it another size.
+
+| simulated servers | before | with leases |
+| --- | --- | --- |
+| 7 | 170 ms | 170 ms |
+| 256 | 1,025 ms | 125 ms |
+| 1,000 | OLD1000 | NEW1000 |
+
+Each figure is one split, and depends on where in a tick that falls.
+
+## Options
+
+Only the last was built.
+
+1. **Trust for a fixed 300 ms.** A quiet region speaks only at heartbeats, so a healthy cluster of over 200 servers would lose its private layers for part of each.
+2. **Also have every publisher speak to every mirror ten times a second.** Every mirror subscribes to every server, so that is a faster heartbeat under another name.
+3. **Speak that often only to nearby mirrors.** That is cheap. But trust would still run from when a word arrives, so a word that was held up would prolong it. It would also still need the page by which an owner says that it is unsure, and the wait after a pause.
+4. **The mirror asks.** It names the time by its own clock. An owner that holds its Raft lease sends that time back in the feed, behind all that it has committed. The lease ends 300 ms after the asking.
+
+The fourth compares no clocks and counts no heartbeats. It removed the page `Unsure`, and the view's guess at whether it had just woken. A lease stays true when its region changes owner, so a planned change closes nothing.
+A mirror asks only while it has, or has had in the last 10 s, a player with something private. It then leases all the regions that its interest touches, so that a step over a border waits for nothing.
+That costs one request and one answer each 100 ms for each of their owners, whatever the cluster's size.
+
+The price is that the round trip counts. With over about 150 ms between two servers, leases have gaps, where the old rule put up with any steady delay. It was wrong to: a revocation is as late as the feed.
+
+## What the owner's lease lacked
+
+The answer is only as good as the Raft lease behind it, and reading that showed two holes. Each has a test in `replication/src/tests/leases.rs`.
+
+- It went by a clock that leaves out the process's own stalls. So a leader that was paused for 3 s woke with most of its lease, beside a successor.
+- A successor that is told to stand waits for no timeout, and the old leader kept its lease meanwhile. It has none now once a transfer has begun.
+
+One hole is left. A transfer that is given up after 500 ms restores the lease, though the word to stand may still arrive. The old leader would also have to be cut off just then.
+
+## Whatever else was counted in heartbeats
+
+| what | in a large cluster | now |
+| --- | --- | --- |
+| A front takes its host for stuck after 1.5 s with no list of peers | From 1,000 servers, every healthy server would send its clients away | The host gives a sign of life each 500 ms |
+| A roll call waits for servers that were in reach in the last eighth of the grace period, or 700 ms | With 1,000 servers and a grace under 12 s, it could find a connected player away | It always waits for those in reach at the last heartbeat |
+| A server that is told to stop listens for 900 ms, to learn whether another has just died | From about 130 servers, a death takes longer to notice | It listens for as long as that takes |
+| A failover, and so the 5 s for recovery | 6.7 s at the heartbeat of 1,000 servers | Unchanged. It costs time and no right answer, and needs deaths to be noticed by neighbours |
+
+## A wrong guess
+
+The first test of words that are held up delayed them by 600 ms, and hardly failed on the old rule. By then the mirror has given the owner up, and drops them. The test now delays them by 290 ms, and fails if a lease is counted from the answer.
+
+## A test that changed
+
+`nor_is_it_seen_just_after_the_views_server_was_paused` asked that nothing private be shown for 300 ms after a pause, though the region was well. A fresh lease now comes sooner, rightly. The test instead delivers what was on its way
+at the pause and nothing more, at each step of a tick, and asks that nothing be shown at all. It fails if a lease is counted from the answer.
