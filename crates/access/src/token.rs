@@ -3,7 +3,7 @@
 use std::{fmt, time::Duration};
 
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation, errors::ErrorKind};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::{Grant, signature};
 
@@ -18,11 +18,16 @@ pub struct Claims {
     #[serde(flatten)]
     pub grant: Grant,
     /// When it stops working, in seconds since 1970.
-    #[serde(rename = "exp")]
+    #[serde(rename = "exp", deserialize_with = "whole_seconds")]
     pub expires_s: u64,
     /// When it starts to work.
-    #[serde(rename = "nbf", default)]
+    #[serde(rename = "nbf", default, deserialize_with = "whole_seconds")]
     pub starts_s: u64,
+}
+
+/// RFC 7519 lets a time have a fraction, and many a login service writes one.
+fn whole_seconds<'de, D: Deserializer<'de>>(time: D) -> Result<u64, D::Error> {
+    f64::deserialize(time).map(|seconds| seconds as u64)
 }
 
 /// Why a token lets nobody in.

@@ -114,3 +114,12 @@ fn a_weak_secret_or_a_private_key_is_no_key() {
         assert!(TokenKey::parse(file).is_err());
     }
 }
+
+#[test]
+fn times_may_have_fractions_as_the_standard_allows() {
+    let with = |times| verify(&hs256(SECRET, &ADA.replace(r#""exp":2000"#, times)), &[SECRET]);
+    assert_eq!(with(r#""exp":2000.5,"nbf":0.5,"iat":0.5"#), Ok(ada()));
+    assert_eq!(with(r#""exp":2e3"#), Ok(ada()));
+    assert_eq!(with(r#""exp":999.5"#), Err(Rejection::Expired));
+    assert!(matches!(with(r#""exp":"2000""#), Err(Rejection::Malformed(_))));
+}

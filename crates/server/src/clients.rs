@@ -13,7 +13,7 @@ use meridian_protocol::{
     join_notice,
     wire::{Close, Notice, close::Reason},
 };
-use meridian_socket::{Ended, Origins, ServerTls, Socket};
+use meridian_socket::{CloseCode, Ended, Origins, ServerTls, Socket};
 use meridian_world::{Moment, limits};
 use mio::{Events, Poll, Registry, Token, event::Event, net::TcpStream};
 use slab::Slab;
@@ -48,6 +48,7 @@ pub struct Client {
     outbox: Outbox,
     backlog_bytes: usize,
     unread_bytes: usize,
+    close_code: CloseCode,
 }
 
 impl Outlet for Client {
@@ -61,6 +62,16 @@ impl Outlet for Client {
 
     fn unread_bytes(&self) -> usize {
         self.unread_bytes
+    }
+
+    /// A proxy's log and a browser's tools show only this code.
+    fn note_close(&mut self, reason: Reason) {
+        self.close_code = match reason {
+            Reason::AvatarGone | Reason::Superseded => CloseCode::Normal,
+            Reason::Malformed | Reason::WrongProtocol => CloseCode::Protocol,
+            Reason::Busy | Reason::Unavailable => CloseCode::Again,
+            _ => CloseCode::Policy,
+        };
     }
 }
 
@@ -187,6 +198,9 @@ impl Clients {
     pub fn flush(&mut self, now: Moment, front: &mut Front<Client>, pool: &Pool) {
         self.sockets.flush(pool).into_iter().for_each(|key| self.report_backlog(front, key));
         while let Some(client) = front.poll_closed() {
+            if let Some(socket) = self.sockets.get_mut(client.key) {
+                socket.set_close_code(client.close_code);
+            }
             self.linger(now, client.key);
         }
         mem::take(&mut self.ended).into_iter().for_each(|(key, ended)| self.end(now, key, &ended));
@@ -305,8 +319,13 @@ impl Clients {
         if let Slot::Served { id, .. } = self.slots[key] {
             return id;
         }
-        let client =
-            Client { key, outbox: self.sockets.outbox.clone(), backlog_bytes: 0, unread_bytes: 0 };
+        let client = Client {
+            key,
+            outbox: self.sockets.outbox.clone(),
+            backlog_bytes: 0,
+            unread_bytes: 0,
+            close_code: CloseCode::Normal,
+        };
         let id = front.handle_connect(now, client);
         self.replace(key, Slot::Served { id, stranger_since: Some(now), has_backlog: false });
         id
@@ -335,7 +354,7 @@ impl Clients {
     fn end(&mut self, now: Moment, key: usize, ended: &Ended) {
         tracing::trace!(%ended, "a client's connection ended");
         let reason = match ended {
-            Ended::Malformed(_) => Reason::Malformed,
+            Ended::Malformed(_) | Ended::Text => Reason::Malformed,
             Ended::TooLong { .. } => Reason::OverLimit,
             Ended::Closed | Ended::Io(_) | Ended::Tls(_) => return self.remove(key),
         };

@@ -188,6 +188,7 @@ impl<O: Outlet> Connection<O> {
         if let Some(farewell) = farewell {
             tracing::debug!(?farewell, "closed a connection");
             shared.counters.count_close(farewell.0);
+            self.line.outlet_mut().note_close(farewell.0);
             self.line.notice.close = Some(farewell.into());
             self.line.speak(cx.now);
         }

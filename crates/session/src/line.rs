@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use meridian_protocol::{
     join_notice,
-    wire::{Notice, Part},
+    wire::{Notice, Part, close::Reason},
 };
 use meridian_view::prefetch;
 use meridian_world::{Moment, limits, timing};
@@ -26,6 +26,8 @@ pub trait Outlet: Send {
     fn unread_bytes(&self) -> usize {
         self.backlog_bytes()
     }
+    /// The connection is about to be closed for this reason.
+    fn note_close(&mut self, _reason: Reason) {}
 }
 
 pub(crate) struct Line<O> {

@@ -155,7 +155,7 @@ impl Decoder {
             _ if header.mask.is_some() != self.expects_masks => "clients mask, and servers don't",
             OpCode::Control(_) if header.is_final && length <= MAX_CONTROL_BYTES => return Ok(()),
             OpCode::Control(_) => "a control message is one fragment of at most 125 bytes",
-            OpCode::Data(Data::Text) => "messages must be binary, not text",
+            OpCode::Data(Data::Text) => return Err(Ended::Text),
             OpCode::Data(kind) if (kind == Data::Continue) != so_far.is_some() => {
                 "a message's fragments are out of order"
             }

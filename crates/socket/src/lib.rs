@@ -19,6 +19,7 @@ pub use origins::Origins;
 pub use socket::Socket;
 pub use stream::{Buffer, Stream};
 pub use tls::{Authority, ClientTls, ServerTls, TlsError};
+pub use tungstenite::protocol::frame::coding::CloseCode;
 
 /// Why a connection is over.
 #[derive(Debug, thiserror::Error)]
@@ -35,6 +36,9 @@ pub enum Ended {
     /// The other end broke the rules of WebSocket.
     #[error("not a valid WebSocket: {0}")]
     Malformed(String),
+    /// The other end sent text.
+    #[error("messages must be binary, not text")]
+    Text,
     /// The other end began a message that is too long.
     #[error("a message may have at most {limit_bytes} bytes; send less at a time")]
     TooLong {
@@ -44,6 +48,15 @@ pub enum Ended {
 }
 
 impl Ended {
+    fn close_code(&self) -> CloseCode {
+        match self {
+            Self::Closed => CloseCode::Normal,
+            Self::Io(_) | Self::Tls(_) | Self::Malformed(_) => CloseCode::Protocol,
+            Self::Text => CloseCode::Unsupported,
+            Self::TooLong { .. } => CloseCode::Size,
+        }
+    }
+
     fn malformed(problem: impl ToString) -> Self {
         Self::Malformed(problem.to_string())
     }

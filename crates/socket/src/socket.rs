@@ -36,6 +36,7 @@ pub struct Socket {
     upgrade: Option<Box<Upgrade>>,
     decoder: Decoder,
     is_closed: bool,
+    close_code: CloseCode,
     leaves_pings: bool,
 }
 
@@ -71,6 +72,7 @@ impl Socket {
             upgrade: Some(Box::new(upgrade)),
             decoder,
             is_closed: false,
+            close_code: CloseCode::Normal,
             leaves_pings: false,
         }
     }
@@ -123,6 +125,9 @@ impl Socket {
         inbox.messages.clear();
         let unfinished_bytes = self.decoder.unfinished_bytes();
         let received = self.read_messages(inbox);
+        if let Err(ended) = &received {
+            self.close_code = ended.close_code();
+        }
         inbox.has_a_part = self.decoder.unfinished_bytes() > unfinished_bytes;
         // A client may put each fragment's header in a record of its own.
         let messages = inbox.messages.len() + self.decoder.idle_fragments;
@@ -205,13 +210,18 @@ impl Socket {
         self.stream.backlog_bytes() + self.stream.unacknowledged_bytes()
     }
 
+    /// Sets the code of the goodbye. Otherwise that tells what was wrong with the input, if anything was.
+    pub fn set_close_code(&mut self, code: CloseCode) {
+        self.close_code = code;
+    }
+
     /// Says goodbye, after all that was sent before. Whatever is received from now on is discarded.
     ///
     /// Go on receiving until that fails: to drop a socket with bytes unread resets the connection,
     /// and the other end may then lose the last messages.
     pub fn close(&mut self) {
         if self.is_open() {
-            let code = u16::from(CloseCode::Normal).to_be_bytes();
+            let code = u16::from(self.close_code).to_be_bytes();
             self.send_fragment(OpCode::Control(Control::Close), &code);
         }
         self.is_closed = true;

@@ -76,7 +76,13 @@ pub(crate) fn answer_request(
     received: &[u8],
     origins: &Origins,
 ) -> Result<Option<(usize, Vec<u8>)>, Refusal> {
-    let Some((length, request)) = server::Request::try_parse(received)? else { return Ok(None) };
+    let parsed = server::Request::try_parse(received)?;
+    if parsed.as_ref().map_or(received.len(), |(length, _)| *length) > MAX_HEAD_BYTES {
+        let why =
+            format!("A request may have {MAX_HEAD_BYTES} bytes of headers. Send fewer cookies.");
+        return Err(Refusal(StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE, why));
+    }
+    let Some((length, request)) = parsed else { return Ok(None) };
     let mut named = request.headers().get_all(ORIGIN).iter();
     if let Some(origin) = named.find(|origin| !origins.admits(origin.as_bytes())) {
         let why = format!(

@@ -9,7 +9,7 @@ use std::{
 
 use meridian_socket::{Authority, ClientTls, Ended, Inbox, ServerTls, Socket};
 use mio::{Events, Poll, Token};
-use tungstenite::Message;
+use tungstenite::{Message, client::IntoClientRequest};
 
 /// Hands each message to `react`, until the connection ends.
 fn drive(mut socket: Socket, mut react: impl FnMut(&mut Socket, &[u8])) -> Ended {
@@ -105,6 +105,29 @@ fn a_plain_web_request_is_told_what_the_port_is_for() {
     let mut answer = String::new();
     tcp.read_to_string(&mut answer).unwrap();
     assert!(answer.starts_with("HTTP/1.1 400") && answer.contains("only WebSocket"), "{answer}");
+}
+
+#[test]
+fn a_request_with_too_many_cookies_is_told_so() {
+    let mut request = format!("ws://{}", echo(None)).into_client_request().unwrap();
+    request.headers_mut().insert("Cookie", "a".repeat(16_300).parse().unwrap());
+    let error = tungstenite::connect(request).map(drop).unwrap_err();
+    assert!(matches!(&error, tungstenite::Error::Http(it) if it.status() == 431), "{error}");
+}
+
+#[test]
+fn a_goodbye_has_the_code_of_what_was_wrong() {
+    let reserved_bit = [0xC2, 0x80, 0, 0, 0, 0];
+    let text = [0x81, 0x81, 0, 0, 0, 0, b'a'];
+    let too_long = [0x82, 0xFF, 0, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0, 0];
+    for (fragment, code) in [(&reserved_bit[..], 1002), (&text, 1003), (&too_long, 1009)] {
+        let address = echo(None);
+        let tcp = TcpStream::connect(&address).unwrap();
+        let (mut client, _) = tungstenite::client(format!("ws://{address}"), tcp).unwrap();
+        client.get_mut().write_all(fragment).unwrap();
+        let Message::Close(Some(goodbye)) = client.read().unwrap() else { panic!("no goodbye") };
+        assert_eq!(u16::from(goodbye.code), code);
+    }
 }
 
 #[test]
