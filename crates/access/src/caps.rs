@@ -51,18 +51,6 @@ impl Caps {
     pub(crate) fn is_giant(&self, size_mm: u32) -> bool {
         self.giant_size_mm.is_some_and(|most| size_mm > most)
     }
-
-    /// Whether a player may give this size to its avatar.
-    pub(crate) fn allows_avatar(&self, size_mm: u32) -> bool {
-        self.least_avatar_size_mm.is_none_or(|least| size_mm >= least)
-            && self.allows_object(u64::MAX, size_mm)
-    }
-
-    /// Whether a player may give this size to the object that has `rank` of its ids before it.
-    pub(crate) fn allows_object(&self, rank: u64, size_mm: u32) -> bool {
-        self.size_mm.is_none_or(|most| size_mm <= most)
-            && (rank < self.giants || !self.is_giant(size_mm))
-    }
 }
 
 impl Default for Caps {

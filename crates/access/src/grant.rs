@@ -1,6 +1,6 @@
 //! What each role may do.
 
-use meridian_world::{Change, ControlChange, Edit, Layer, Layers, ObjectId, Properties, Refusal};
+use meridian_world::{Change, ControlChange, Edit, Layer, Layers, ObjectId, Refusal};
 use serde::{Deserialize, Serialize};
 
 use crate::Caps;
@@ -107,31 +107,22 @@ impl Grant {
         {
             return Err(Refusal::Forbidden);
         }
-        let is_within_caps = if let Some(control) = control {
+        if let Some(control) = control {
             // The region knows whether it has control. A holder moves an object, but can't hide
             // or delete it.
             let is_own = control.tenure().is_some_and(|it| Some(it.avatar) == avatar);
             if !is_own || size_mm.is_some() || layer.is_some() || change.edit.is_deletion() {
                 return Err(Refusal::Forbidden);
             }
-            true
         } else if self.avatar == Some(change.id) {
             // As anything but this session's avatar, it would escape the caps on speed.
             if is_creation || avatar != self.avatar {
                 return Err(Refusal::Forbidden);
             }
-            size_mm.is_none_or(|size_mm| caps.allows_avatar(size_mm) || (is_camera && size_mm == 1))
-        } else {
-            let rank = self.rank_of(change.id).ok_or(Refusal::Forbidden)?;
-            if matches!(change.edit, Edit::Login(..)) {
-                return Err(Refusal::Forbidden);
-            }
-            (!is_creation || caps.objects.is_none_or(|most| rank < most))
-                && size_mm.is_none_or(|size_mm| caps.allows_object(rank, size_mm))
-        };
-        let property_bytes = change.edit.properties().map_or(0, Properties::bytes);
-        let has_room = caps.property_bytes.is_none_or(|most| property_bytes <= most as usize);
-        if is_within_caps && has_room { Ok(()) } else { Err(Refusal::OverLimit) }
+        } else if self.rank_of(change.id).is_none() || matches!(change.edit, Edit::Login(..)) {
+            return Err(Refusal::Forbidden);
+        }
+        caps.exceeded_by(change, self).map_or(Ok(()), |_| Err(Refusal::OverLimit))
     }
 
     /// What to ask a player's view before a change that [`Self::permit`] allows is sent on.
@@ -165,7 +156,7 @@ impl Grant {
     }
 
     /// How many of the player's ids come before `id`, if it is one of them.
-    fn rank_of(&self, id: ObjectId) -> Option<u64> {
+    pub(crate) fn rank_of(&self, id: ObjectId) -> Option<u64> {
         let (first, last) = self.objects?;
         (first..=last).contains(&id).then(|| id.0 - first.0)
     }

@@ -8,6 +8,7 @@
 
 mod accounts;
 mod authenticator;
+mod cap;
 mod caps;
 mod denial;
 #[cfg(test)]

@@ -80,6 +80,13 @@ pub enum Status {
     PushedBack(bool),
     /// These regions have lost their majority. Changes wait for them.
     RegionsStopped(Vec<RegionId>),
+    /// Comes just before each answer that is [`Refusal::OverLimit`].
+    OverLimit {
+        /// The object that the change was for.
+        id: ObjectId,
+        /// The cap, its value and the flag that sets it, for a person.
+        cap: String,
+    },
 }
 
 /// All that one region stores.

@@ -127,7 +127,7 @@ impl<O: Outlet> Sessions<O> {
         let Some((session, line)) = self.table.get_mut(to).and_then(Connection::session_mut) else {
             return u64::MAX;
         };
-        let ordinal = session.reply(at, reply, &mut line.notice, &mut self.shared.counters);
+        let ordinal = session.reply(at, reply, &mut line.notice, &mut self.shared);
         if session.viewing().is_some_and(|viewing| viewing.needs_attention()) {
             self.unplaced.insert(to);
         }

@@ -291,7 +291,7 @@ pub enum Refusal {
     Unavailable,
     #[error("this login may not do that")]
     Forbidden,
-    #[error("the change is beyond a limit that the operator has set for players")]
+    #[error("the change is over a cap on players' speed, sizes, objects, loads or properties")]
     OverLimit,
     #[error("the retry is too old to recognise, and may have taken effect; read the object")]
     Forgotten,

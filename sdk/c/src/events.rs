@@ -2,6 +2,7 @@
 
 use std::{
     any::Any,
+    collections::VecDeque,
     ffi::{CString, c_char},
     mem, ptr,
 };
@@ -98,6 +99,8 @@ pub struct Scan {
 /// One poll's events. It keeps alive whatever they point to and the scene doesn't hold.
 #[derive(Default)]
 pub struct Events {
+    /// The texts for answers that are still to come. Unlike the rest, they outlast a poll.
+    caps: VecDeque<String>,
     list: Vec<Event>,
     /// Apart from the rest, so that an update allocates nothing.
     replaced: Vec<Data>,
@@ -164,6 +167,7 @@ impl Events {
             sdk::Status::RegionsStopped(regions) => {
                 self.add_numbers(EventKind::RegionsStopped, regions.iter().map(|it| it.0));
             }
+            sdk::Status::OverLimit { cap, .. } => self.caps.push_back(cap),
         }
     }
 
@@ -183,7 +187,8 @@ impl Events {
     }
 
     pub fn add_error(&mut self, kind: EventKind, error: &Error) {
-        let text = self.text(error.to_string());
+        let cap = self.caps.pop_front_if(|_| *error == sdk::Refusal::OverLimit.into());
+        let text = self.text(cap.unwrap_or_else(|| error.to_string()));
         let event = self.add(kind);
         (event.status, event.text) = (error.into(), text);
     }

@@ -70,6 +70,8 @@ static void objects_and_properties(Game *ada) {
         MERIDIAN_STATUS_OFF_LAND);
   CHECK(CREATE(ada, .id = DOOR, .fields = PLACED, .place = HERE, .size_mm = 1).status ==
         MERIDIAN_STATUS_FORBIDDEN);
+  CHECK(UPDATE(ada, .id = CUP, .fields = MERIDIAN_FIELD_SIZE, .size_mm = 20001).status ==
+        MERIDIAN_STATUS_OVER_LIMIT);
   OK(read_object(ada, CUP).status);
   CHECK(last.read_version == 2 && read_object(ada, CUP + 1).status == MERIDIAN_STATUS_UNKNOWN_ID);
 }

@@ -77,6 +77,7 @@ static inline void take_event(Game *game, const MeridianEvent *event) {
     break;
   case MERIDIAN_EVENT_KIND_ANSWER:
     CHECK(!game->answers[event->request].is_answered);
+    CHECK(event->status != MERIDIAN_STATUS_OVER_LIMIT || strstr(event->text, "(--"));
     game->answers[event->request] = (Answer){true, event->status, event->value};
     break;
   case MERIDIAN_EVENT_KIND_CONNECTED:

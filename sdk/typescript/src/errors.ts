@@ -13,7 +13,10 @@ const REFUSALS = {
     "the object's region has no majority of its replicas; try again once they are back",
   ],
   FORBIDDEN: [10, "this login may not do that"],
-  OVER_LIMIT: [11, "the change is beyond a limit that the operator has set for players"],
+  OVER_LIMIT: [
+    11,
+    "the change is over a cap on players' speed, sizes, objects, loads or properties",
+  ],
   FORGOTTEN: [12, "the retry is too old to recognise, and may have taken effect; read the object"],
   UNKNOWN_PARENT: [13, "there is no such parent; create it first"],
   WRONG_PARENT: [14, "an object with a parent takes an offset, and one without takes a place"],
@@ -82,8 +85,9 @@ export class RefusedError extends MeridianError {
   constructor(
     readonly refusal: Refusal,
     subject: string,
+    explanation: string = REFUSALS[refusal][1],
   ) {
-    super(`${subject}: ${REFUSALS[refusal][1]}`);
+    super(`${subject}: ${explanation}`);
   }
 }
 

@@ -43,6 +43,8 @@ export interface Notice {
 export interface Answer<T> {
   number: number;
   outcome: T | Refusal;
+  /** What the server has to add to a refusal. */
+  explanation?: string;
 }
 
 export interface ScanPage extends Answer<Scan> {
@@ -77,6 +79,7 @@ export function readNotice(message: Reader): Notice {
   const notice: Notice = { answers: [], readings: [], scans: [], servers: [] };
   let sequences: number[] = [];
   let outcomes: number[] = [];
+  const explanations = new Map<number, { explanation: string }>();
   message.fields({
     1: (field) => (notice.floor = field.bytes()),
     2: (field) => (sequences = field.varints()),
@@ -97,13 +100,24 @@ export function readNotice(message: Reader): Notice {
     16: (field) => (notice.greeting = readGreeting(field)),
     17: (field) => (notice.moved = field.varint() !== 0),
     18: (field) => (notice.part = { isLast: field.varint() === LAST_PART }),
+    19: (field) => explanations.set(...readExplanation(field)),
   });
   notice.answers = sequences.map((number, index) => {
     const zigzag = outcomes[index];
     if (!zigzag) throw new MalformedError("an answer has no outcome");
-    return { number, outcome: zigzag % 2 === 0 ? zigzag / 2 : refusalOf((zigzag + 1) / 2) };
+    const outcome = zigzag % 2 === 0 ? zigzag / 2 : refusalOf((zigzag + 1) / 2);
+    return { number, outcome, ...explanations.get(number) };
   });
   return notice;
+}
+
+function readExplanation(message: Reader): [sequence: number, { explanation: string }] {
+  let [sequence, explanation] = [0, ""];
+  message.fields({
+    1: (field) => (sequence = field.varint()),
+    2: (field) => (explanation = field.string()),
+  });
+  return [sequence, { explanation }];
 }
 
 function readGreeting(message: Reader): Greeting {

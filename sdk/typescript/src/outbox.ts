@@ -64,11 +64,11 @@ export class Outbox<T> {
     this.#inFlight.clear();
   }
 
-  answer({ number, outcome }: Answer<T>): void {
+  answer({ number, outcome, explanation }: Answer<T>): void {
     const waiting = this.#inFlight.get(number);
     if (!waiting) throw new MalformedError("an answer names a request that is not waiting for one");
     this.#inFlight.delete(number);
-    if (isRefusal(outcome)) waiting.reject(new RefusedError(outcome, waiting.subject));
+    if (isRefusal(outcome)) waiting.reject(new RefusedError(outcome, waiting.subject, explanation));
     else waiting.resolve(outcome);
   }
 

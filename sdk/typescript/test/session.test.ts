@@ -12,6 +12,7 @@ import {
   floor,
   leaving,
   MOVED,
+  overLimit,
   page,
   part,
   ping,
@@ -335,6 +336,14 @@ test("a scan of a region that is not on the land is refused, even before the lan
   for (const scan of [early, client.scan(2 ** 32)])
     await assert.rejects(scan, { refusal: "OFF_LAND" });
   assert.deepEqual(end("a").heard(), []);
+});
+
+test("a change that is over a cap is told which", async (t) => {
+  const { client, end } = stage(t);
+  const write = client.update(5, { sizeMm: 9 });
+  end("a").admit();
+  end("a").say(overLimit(1, "too large"));
+  await assert.rejects(write, { refusal: "OVER_LIMIT", message: "object 5: too large" });
 });
 
 test("a budget of Infinity is the largest that can be sent", (t) => {

@@ -24,6 +24,11 @@ export const answer = (sequence: number, version: number) => [
   ...field(2, [sequence]),
   ...field(3, [2 * version]),
 ];
+export const overLimit = (sequence: number, cap: string) => [
+  ...field(2, [sequence]),
+  ...field(3, [21]),
+  ...field(19, [...number(1, sequence), ...field(2, [...Buffer.from(cap)])]),
+];
 export const redirect = (urls: string[], transfer?: number) =>
   field(5, [
     ...urls.flatMap((url) => field(1, [...Buffer.from(url)])),

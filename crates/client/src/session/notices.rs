@@ -203,9 +203,13 @@ impl<S: Holder> Session<S> {
     }
 
     fn take_news(&mut self, notice: wire::Notice) -> Result<(), Malformed> {
+        let mut explanations = notice.explanations.iter().peekable();
         for answer in notice.answers() {
             let (sequence, outcome) = answer?;
             let id = self.outbox.answer_change(sequence)?;
+            if let Some(explanation) = explanations.next_if(|it| it.sequence == sequence) {
+                self.tell(Status::OverLimit { id, cap: explanation.message.clone() });
+            }
             self.events.push_back(Event::Answered { sequence, id, outcome });
         }
         for reading in notice.readings {
