@@ -41,10 +41,6 @@ pub unsafe extern "C" fn meridian_open(
 ) -> Status {
     guard(|| unsafe {
         put(client, ptr::null_mut())?;
-        if cfg!(panic = "abort") {
-            let why = c"a bug in this build would abort the game; build it with --profile engine";
-            return Err(Problem(Status::CannotStart, why));
-        }
         put(client, Box::into_raw(Box::new(Client::open(one(options)?.copy()?)?)))
     })
 }
