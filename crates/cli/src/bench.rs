@@ -13,11 +13,11 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use clap::{ArgGroup, value_parser};
 use meridian_bots::{
-    Bench, ClusterOptions, Credentials, Distances, FaultPlan, Hiring, Page, ServerCores,
-    TargetCluster, Witnesses,
+    Bench, ClusterOptions, Credentials, Distances, FaultPlan, Hiring, LinkProfile, Page,
+    ServerCores, TargetCluster, Witnesses,
 };
 use meridian_directory::{Directory, Error};
-use meridian_workloads::{Links, Recipe, Script, Wobble, Workload};
+use meridian_workloads::{Motion, Recipe, Script, Wobble, Workload};
 use meridian_world::World;
 use tempfile::TempDir;
 
@@ -30,7 +30,7 @@ pub struct Args {
     /// A built-in workload.
     workload: Option<Workload>,
     /// Play this script folder instead.
-    #[arg(long, value_name = "DIR", conflicts_with_all = ["side", "scale", "seconds", "fans", "fan_logins_per_s", "chatters", "subscribers", "own_threshold", "riders"])]
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["side", "scale", "seconds", "fans", "fan_logins_per_s", "chatters", "subscribers", "own_threshold", "riders", "motion", "outfits"])]
     script: Option<PathBuf>,
     /// The land's side, in regions [default: 8 for city, otherwise 4]
     #[arg(long, value_name = "N")]
@@ -44,7 +44,7 @@ pub struct Args {
     /// How long to run after the warm-up [default: 150 for surge, otherwise 60]
     #[arg(long, value_name = "N")]
     seconds: Option<u32>,
-    /// The avatars in a concert or crowd [default: 20,000 times the scale]
+    /// The avatars in a concert or crowd [default: 20,000 times the scale, or 40,000 in the arena]
     #[arg(long, value_name = "N")]
     fans: Option<u32>,
     /// Log so many of those fans in each second of the timed part, and none before it.
@@ -62,13 +62,19 @@ pub struct Args {
     /// The most riders that a vehicle of the fleet has.
     #[arg(long, value_name = "N", default_value_t = 4)]
     riders: u8,
+    /// How everything moves.
+    #[arg(long, value_enum, default_value_t)]
+    motion: Motion,
+    /// Four avatars in five wear this many things.
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    outfits: u8,
     /// Add noise of up to this many millimetres to each coordinate of each move, and 2° to its yaw.
     #[arg(long, value_name = "MM", default_value_t = 0)]
     wobble: u16,
     /// Delay every avatar's connection: `local` for not at all, a round trip in milliseconds, or
-    /// `internet` for a mix from 20 to 200.
-    #[arg(long, value_name = "PROFILE", default_value_t = Links::Local)]
-    links: Links,
+    /// `internet` for a mix from 20 to 200. `80,5%@300kbit` also gives 5% of them a narrow link.
+    #[arg(long, value_name = "PROFILE", default_value_t)]
+    links: LinkProfile,
     /// Keep every client on the server that it first reached, as behind a load balancer. Its frames
     /// are then relayed from the server that computes them.
     #[arg(long)]
@@ -121,7 +127,7 @@ struct Local {
     /// The `meridian` program that they run, such as an older release [default: this one]
     #[arg(long, value_name = "FILE")]
     server_binary: Option<PathBuf>,
-    /// Turn on login tokens, and TLS everywhere. Each avatar is then a player.
+    /// Turn on TLS everywhere. With or without it, each avatar is a player with a token.
     #[arg(long)]
     tls: bool,
     /// Add this many hostile players, who attack during the timed part.
@@ -197,11 +203,12 @@ pub fn run(args: Args) -> Result<()> {
     }
     let target = args.target(&data.path)?;
     let expects_faults = target.local().is_some_and(|it| it.faults.has_steps());
+    let LinkProfile { links, narrow } = args.links;
     let bench = Bench {
         binary: env::current_exe()?,
         target,
         hiring: Hiring { listen, workers, meters, expects_faults },
-        distances: Distances { links: args.links, seed, real_round_trip },
+        distances: Distances { links, narrow, seed, real_round_trip },
         stays: args.stay,
         gives_up: args.give_up,
         wobble: Wobble { mm: args.wobble, seed },
@@ -248,6 +255,8 @@ impl Args {
             subscribers,
             own_threshold,
             riders,
+            motion,
+            outfits,
             ..
         } = *self;
         let workload = workload.context("name a workload")?;
@@ -263,6 +272,8 @@ impl Args {
             subscribers,
             own_threshold,
             riders,
+            motion,
+            outfits,
         };
         Ok((recipe.generate()?, recipe.surge_ms()))
     }
