@@ -20,7 +20,8 @@ frames are skipped, and the game is later told how the whole set differs.
 ## Panics
 
 The servers are built with `panic = "abort"`, and Cargo can't vary that by package. So the library has a profile of its own, `engine`, and catches panics in every call and on its thread.
-A `compile_error!` for aborting builds would have broken `cargo build --release` for the whole workspace. Such a build refuses to open a client instead, and says why.
+A `compile_error!` for aborting builds would have broken `cargo build --release` for the whole workspace. At first such a build refused to open a client instead. But it is the library that a newcomer finds beside the server,
+and one that never works is worse than one in which a bug would end the game. So it now starts, and the guide says which to ship. Having the servers unwind too would give one build for both, at a cost to their speed that we have not measured.
 
 Reading the code for this showed two more hazards. Neither was seen to happen.
 

@@ -68,10 +68,8 @@ impl Caps {
         let (moves, adds_properties) = match &change.edit {
             Edit::Update(patch) => {
                 let extras = change.edit.extras_patch();
-                let is_reparented = extras.is_some_and(|it| it.parent.is_some());
-                let is_shifted =
-                    patch.place.is_some() || extras.is_some_and(|it| it.offset.is_some());
-                let moves = is_shifted || is_reparented || patch.rotation.is_some();
+                let is_rehung = extras.is_some_and(|it| it.attachment != Default::default());
+                let moves = is_rehung || patch.place.is_some() || patch.rotation.is_some();
                 (moves, extras.is_some_and(|it| !it.properties.is_empty()))
             }
             edit => (!matches!(edit, Edit::Create(..)), false),

@@ -2,7 +2,8 @@
 // Generated from sdk/c/src by `UPDATE_BINDINGS=1 cargo test -p meridian-c`. Don't edit it.
 //
 // - No function waits for the network or calls you back. Call meridian_poll from the game's loop.
-// - No function unwinds or aborts. A bug in the library ends that client with MERIDIAN_STATUS_PANICKED.
+// - No function unwinds. In a build with `--profile engine` none aborts either: a bug in the library
+//   ends that client with MERIDIAN_STATUS_PANICKED.
 // - What you pass in stays yours. It is copied before the call returns.
 // - What you are given stays the library's. It is valid until the next meridian_poll or meridian_close
 //   of that client, unless its comment says otherwise. Never free it.
@@ -90,7 +91,7 @@ enum MeridianStatus
   MERIDIAN_STATUS_MALFORMED = 206,
   // The library hit a bug, and printed it to standard error. Close this client.
   MERIDIAN_STATUS_PANICKED = 207,
-  // The system refused a thread or a file, or the library was built to abort on a bug.
+  // The system refused a thread or a file.
   MERIDIAN_STATUS_CANNOT_START = 208,
 };
 #ifndef __cplusplus

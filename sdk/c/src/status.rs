@@ -67,7 +67,7 @@ pub enum Status {
     Malformed = 206,
     /// The library hit a bug, and printed it to standard error. Close this client.
     Panicked = 207,
-    /// The system refused a thread or a file, or the library was built to abort on a bug.
+    /// The system refused a thread or a file.
     CannotStart = 208,
 }
 

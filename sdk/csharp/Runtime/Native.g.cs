@@ -743,7 +743,7 @@ namespace Meridian
         /// </summary>
         Panicked = 207,
         /// <summary>
-        ///  The system refused a thread or a file, or the library was built to abort on a bug.
+        ///  The system refused a thread or a file.
         /// </summary>
         CannotStart = 208,
     }
