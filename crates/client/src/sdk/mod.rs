@@ -1,6 +1,7 @@
 //! The SDK: a shell of tokio tasks around one [`Session`](crate::Session).
 
 mod client;
+#[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "the shell's real clocks")]
 mod clock;
 mod driver;
 mod moves;

@@ -11,7 +11,7 @@ fn each_refusal_names_its_cap_and_no_other() {
     let mut town = Town::with(|settings| {
         let caps = &mut settings.caps;
         (caps.objects, caps.carried, caps.teleport_gap_s) = (Some(5), Some(1), 3600);
-        caps.teleport_burst = 1.try_into().unwrap();
+        caps.teleport_burst = 2.try_into().unwrap();
     });
     town.guests.clear();
     let ada = town.invite(grant_of(ADA));

@@ -1,6 +1,9 @@
-//! Wall clocks that are a year ahead for a second.
+//! Wall clocks that are far out for a while.
+
+use rayon::prelude::*;
 
 use super::*;
+use crate::{Harm, dice::Dice, scenario::FIRST_SEED_WITH_GROUPS};
 
 const YEAR_US: i64 = 365 * 24 * 3_600_000_000;
 
@@ -73,4 +76,29 @@ fn stamps_that_most_clocks_have_put_ahead_keep_their_pace_even_after_a_restart_o
     assert!(leap_us(&scenario) > YEAR_US / 2);
     scenario.strike(Blow::Kill, &[0, 1, 2], after_opening(6000), Duration::from_secs(1));
     assert!(leap_us(&scenario) > YEAR_US / 2);
+}
+
+/// The jumps may overlap, so most clocks may be wrong at once. `SEEDS=1000` tries more.
+#[test]
+fn random_plays_with_wrong_clocks_give_no_wrong_answer() {
+    let count = std::env::var("SEEDS").map_or(4, |it| it.parse().unwrap());
+    let failure = |seed: u64| {
+        let (mut scenario, mut dice) = (Scenario::new(seed), Dice::new(seed));
+        let length_ms = (scenario.quiet - OPENING).as_millis() as u32;
+        for _ in 0..6 {
+            let server = dice.roll(0..=scenario.machines.len() as u32 - 1) as usize;
+            let by_us = dice.pick(&[-YEAR_US, -3_000_000, 1_500_000, 3_000_000, YEAR_US]);
+            let from = OPENING + dice.millis(0..length_ms);
+            let until = scenario.quiet.min(from + dice.millis(100..5000));
+            scenario.faults.push((from..until, Fault::ClockJump { server, by_us }));
+            scenario.healed = scenario.healed.max(until);
+        }
+        scenario.faults.sort_by_key(|(span, _)| span.start);
+        let verdict = scenario.run();
+        let is_wrong = verdict.harms().iter().any(|it| *it > Harm::MissedDeadline);
+        is_wrong.then(|| format!("seed {seed}: {verdict}"))
+    };
+    let seeds = FIRST_SEED_WITH_GROUPS..FIRST_SEED_WITH_GROUPS + count;
+    let failures: Vec<_> = seeds.into_par_iter().filter_map(failure).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
