@@ -12,7 +12,6 @@ It also holds each object before the split to 250 ms. `SERVERS=1000` gives it an
 | --- | --- | --- |
 | 7 | 170 ms | 170 ms |
 | 256 | 1,025 ms | 125 ms |
-| 1,000 | OLD1000 | NEW1000 |
 
 Each figure is one split, and depends on where in a tick that falls.
 

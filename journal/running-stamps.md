@@ -13,6 +13,15 @@ Events, holds and transfers last for so many microseconds of stamps, and the met
 
 We built the second and the third together. `stories/clocks.rs` in the simulator asks for no leap with one wrong clock, which takes the second. It asks for the right pace and a true feed lag after all three were wrong, also through a restart of all, which takes the third.
 
+On three real servers, with a library preloaded to set their clocks, one run each:
+
+| after | before: pace, feed lag | now: stamps ahead by, pace, feed lag |
+| --- | --- | --- |
+| no fault | 1.00, 9.4 ms | 0 s, 1.00, 9.3 ms |
+| one clock a year ahead for 1 s | 0.00, 0.0 ms | 0 s, 1.00, 9.2 ms |
+| all three the same | 0.00, 0.0 ms | a year, 1.00, 9.0 ms |
+| and then a restart of all | 0.00, 0.0 ms | a year, 1.00, 8.5 ms |
+
 ## Traps
 
 - **A clock that runs on can gain.** The host reads the time once, and then takes packets, some of which were sent after that reading. Anchoring such a stamp to the old reading would put this server ahead, the next would follow, and so on round the cluster.
