@@ -22,6 +22,8 @@ On three real servers, with a library preloaded to set their clocks, one run eac
 | all three the same | 0.00, 0.0 ms | a year, 1.00, 9.0 ms |
 | and then a restart of all | 0.00, 0.0 ms | a year, 1.00, 8.5 ms |
 
+400 random plays, each with six jumps of up to a year either way that may overlap, gave nothing worse than a missed deadline (`SEEDS=400`, in `stories/clocks.rs`).
+
 ## Traps
 
 - **A clock that runs on can gain.** The host reads the time once, and then takes packets, some of which were sent after that reading. Anchoring such a stamp to the old reading would put this server ahead, the next would follow, and so on round the cluster.

@@ -10,10 +10,11 @@ use crate::town::{ADA, Town, pose};
 fn each_refusal_names_its_cap_and_no_other() {
     let mut town = Town::with(|settings| {
         let caps = &mut settings.caps;
-        (caps.objects, caps.carried, caps.teleport_gap_s) = (Some(5), Some(1), 3600);
-        caps.teleport_burst = 2.try_into().unwrap();
+        (caps.objects, caps.carried, caps.teleport_gap_s) = (Some(5), Some(1), 5);
+        caps.teleport_burst = 1.try_into().unwrap();
     });
     town.guests.clear();
+    town.run(500);
     let ada = town.invite(grant_of(ADA));
     let own = |rank| ObjectId(ADA.0 + 1 + rank);
     let create = |size_mm| Edit::Create(pose(10, 10, size_mm), Data::default());
