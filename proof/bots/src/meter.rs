@@ -6,7 +6,7 @@ use procfs::{WithCurrentSystemInfo, process::Process};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    attackers,
+    attackers, machines,
     thread_meter::{ThreadMeter, ThreadUsage},
 };
 
@@ -53,7 +53,8 @@ impl Sample {
     /// This process, which hosts the embedded directory. All of it counts but the attackers' threads.
     fn of_this_process() -> Option<Self> {
         let threads = Process::myself().ok()?.tasks().ok()?.filter_map(|it| it.ok()?.stat().ok());
-        let others = threads.filter(|it| it.comm == attackers::THREAD);
+        let others =
+            threads.filter(|it| [attackers::THREAD, machines::THREAD].contains(&&*it.comm));
         let other_ticks = others.map(|thread| thread.utime + thread.stime).sum();
         let whole = Self::of("directory", std::process::id())?;
         Some(Self { cpu_ticks: whole.cpu_ticks.saturating_sub(other_ticks), ..whole })
