@@ -4,41 +4,47 @@
 //! them is elected coordinator, reads the reports, and edits the ledger when something has changed.
 //! Nothing on the way of a change asks the directory, so the world goes on while it is down.
 
+mod aftermath;
 mod cache;
+#[cfg(test)]
+mod capacity;
+mod compaction;
 mod coordinator;
 mod directory;
-mod dispute;
 mod document;
 mod election;
 mod error;
 mod folder;
-mod format2;
 #[cfg(test)]
 mod fuzz;
 mod ledger;
 mod member;
 mod membership;
+mod old_history;
 mod order;
 mod recovery;
 mod report;
 mod reporter;
-mod sightings;
+mod restore;
 mod status;
 mod store;
 mod tenure;
+mod unused_recoveries;
 mod upgrade;
 
+pub use aftermath::max_listed_ids;
 pub use cache::world_of_folder;
 pub use directory::Directory;
 pub use error::Error;
 pub use folder::lock_folder;
 pub use ledger::{Ledger, Listing, Phase};
-pub use membership::{Membership, SavedHistory};
+pub use membership::Membership;
 pub use order::Order;
 pub use recovery::{Affected, Ids, KeptCopy, ORDERS_LAPSE_AFTER, Permit, Recovery, Risk, Stopped};
 pub use report::{Health, Owned, Profile, Report};
+pub use restore::IfMissing;
 pub use status::{RegionStatus, Remainder, ServerStatus, Status};
-pub use store::{EmbeddedService, EtcdTls};
+pub use store::{EmbeddedService, EtcdTls, MAX_ANSWER_BYTES};
 pub use upgrade::await_upgrade;
 
 /// The format of the directory's records.

@@ -149,6 +149,9 @@ impl ViewServer {
             (_, None) => Some(FromView::Unknown),
             (ToView::Poll { credit, terms }, Some(view)) => {
                 let is_idle = view.handle_poll(now, (credit, terms), config, is_overloaded);
+                if view.sees_other_login(&self.state) {
+                    self.outbox.push_back((session, FromView::OtherLogin));
+                }
                 is_idle.then_some(FromView::Status { frames: view.frames() })
             }
             (ToView::Stop, Some(view)) => return view.stop(),
@@ -466,8 +469,12 @@ impl ViewServer {
         now: Moment,
         silence: Duration,
     ) -> Vec<(ServerId, ToPublisher)> {
-        self.state.feed_silence = silence;
         self.state.mirror.poll_requests(now, silence)
+    }
+
+    /// The requests for leases that are due.
+    pub fn poll_renewals(&mut self, now: Moment) -> Vec<(ServerId, ToPublisher)> {
+        self.state.mirror.poll_renewals(now)
     }
 
     /// The next read by id.
