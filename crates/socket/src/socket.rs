@@ -1,7 +1,6 @@
 //! One end of a WebSocket that carries binary messages.
 
 use std::{
-    borrow::Cow,
     io::{self, IoSlice},
     mem,
     net::ToSocketAddrs,
@@ -242,15 +241,18 @@ impl Socket {
             return;
         }
         let mask = (!self.decoder.expects_masks).then(rand::random);
-        let mut payload = Cow::from(payload);
-        if let Some(mask) = mask {
-            apply_mask(payload.to_mut(), mask);
-        }
         let (header, mut room) = (FrameHeader { opcode, mask, ..Default::default() }, [0; _]);
         let head = encode_header(&header, payload.len(), &mut room);
+        let Some(mask) = mask else { return self.write(&[head, payload].map(IoSlice::new)) };
+        let mut fragment = [head, payload].concat();
+        apply_mask(&mut fragment[head.len()..], mask);
+        self.write(&[IoSlice::new(&fragment)]);
+    }
+
+    fn write(&mut self, parts: &[IoSlice<'_>]) {
         match &mut self.upgrade {
-            Some(upgrade) => upgrade.unsent.extend(head.iter().chain(&*payload)),
-            None => self.stream.send(&[IoSlice::new(head), IoSlice::new(&payload)]),
+            Some(upgrade) => upgrade.unsent.extend(parts.iter().flat_map(|part| &**part)),
+            None => self.stream.send(parts),
         }
     }
 }

@@ -235,7 +235,11 @@ impl Wire {
         if self.is_writable && self.unsent.is_empty() {
             // An error comes again in the flush below.
             // `writev` would go through the kernel's file layer first.
-            taken = SockRef::from(&self.tcp).send_vectored(parts).unwrap_or(0);
+            let sent = match parts {
+                [only] => self.tcp.write(only),
+                _ => SockRef::from(&self.tcp).send_vectored(parts),
+            };
+            taken = sent.unwrap_or(0);
         }
         for part in parts {
             let skipped = taken.min(part.len());

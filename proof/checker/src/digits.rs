@@ -5,22 +5,39 @@
 
 const EIGHT_DIGITS: u64 = 100_000_000;
 const ZEROS: u64 = u64::from_le_bytes([b'0'; 8]);
+/// A space, and the 20 digits of the largest number.
+const ROOM_BYTES: usize = 21;
 
+/// Appends each number after a space.
 #[inline]
-pub(crate) fn append(number: u64, text: &mut Vec<u8>) {
+pub(crate) fn append<const N: usize>(numbers: [u64; N], text: &mut Vec<u8>) {
+    let mut end = text.len();
+    text.resize(end + N * ROOM_BYTES, b' ');
+    let room = &mut text[..];
+    for number in numbers {
+        room[end] = b' ';
+        end += 1 + write(number, &mut room[end + 1..]);
+    }
+    text.truncate(end);
+}
+
+/// Returns how many digits it wrote.
+#[inline(always)]
+fn write(number: u64, room: &mut [u8]) -> usize {
     if number >= EIGHT_DIGITS {
-        return append_long(number, text);
+        return write_long(number, room);
     }
     let digits = eight_digits(number);
     let leading_zeros = (digits.trailing_zeros() / 8).min(7);
-    text.extend_from_slice(&((digits + ZEROS) >> (8 * leading_zeros)).to_le_bytes());
-    text.truncate(text.len() - leading_zeros as usize);
+    room[..8].copy_from_slice(&((digits + ZEROS) >> (8 * leading_zeros)).to_le_bytes());
+    8 - leading_zeros as usize
 }
 
 #[inline(never)]
-fn append_long(number: u64, text: &mut Vec<u8>) {
-    append(number / EIGHT_DIGITS, text);
-    text.extend_from_slice(&(eight_digits(number % EIGHT_DIGITS) + ZEROS).to_le_bytes());
+fn write_long(number: u64, room: &mut [u8]) -> usize {
+    let head = write(number / EIGHT_DIGITS, room);
+    room[head..][..8].copy_from_slice(&(eight_digits(number % EIGHT_DIGITS) + ZEROS).to_le_bytes());
+    head + 8
 }
 
 /// One digit in each byte, with the first in the lowest. Each step halves all the parts at once, and
@@ -44,8 +61,8 @@ mod tests {
         let halves = (0..10_000).flat_map(|it| [it, it * 10_001, it * 9_999]);
         for number in powers.chain(halves).chain([u64::MAX]) {
             let mut text = b"x".to_vec();
-            append(number, &mut text);
-            assert_eq!(String::from_utf8(text).unwrap(), format!("x{number}"));
+            append([number, number], &mut text);
+            assert_eq!(String::from_utf8(text).unwrap(), format!("x {number} {number}"));
         }
     }
 }

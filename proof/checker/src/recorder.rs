@@ -189,8 +189,7 @@ impl ChangeLog {
             Edit::Emit(_) => ("emit", None),
         };
         let data = change.edit.data();
-        (self.0.word(verb).number(scheduled.0).number(session).number(sequence))
-            .number(change.id.0)
+        (self.0.word(verb).numbers([scheduled.0, session, sequence, change.id.0]))
             .optional(change.edit.place().map(|place| [place.x, place.y, place.z]))
             .optional(change.edit.size_mm().map(|size_mm| [size_mm]))
             .optional(rotation.map(|turn| [turn.yaw, turn.pitch, turn.roll]))
@@ -212,7 +211,7 @@ impl ChangeLog {
     /// The answer to a change, at the time when it was read.
     pub fn answer(&mut self, session: u64, sequence: u64, at: Moment, outcome: Outcome) {
         let word = if outcome.is_ok() { "ok" } else { "no" };
-        let line = self.0.word(word).number(at.0).number(session).number(sequence);
+        let line = self.0.word(word).numbers([at.0, session, sequence]);
         match outcome {
             Ok(version) => line.number(version.0).end_line(),
             Err(refusal) => line.remark(&format!("{refusal:?}")).end_line(),
@@ -376,20 +375,23 @@ impl Text {
     }
 
     fn number(&mut self, number: u64) -> &mut Self {
-        self.buffer.push(b' ');
-        digits::append(number, &mut self.buffer);
+        self.numbers([number])
+    }
+
+    fn numbers<const N: usize>(&mut self, numbers: [u64; N]) -> &mut Self {
+        digits::append(numbers, &mut self.buffer);
         self
     }
 
     fn optional<const N: usize>(&mut self, numbers: Option<[impl Into<u64>; N]>) -> &mut Self {
         match numbers {
-            Some(numbers) => numbers.into_iter().fold(self, |text, next| text.number(next.into())),
+            Some(numbers) => self.numbers(numbers.map(Into::into)),
             None => self.word(" -"),
         }
     }
 
     fn state(&mut self, object: &Object) -> &mut Self {
-        self.number(object.id.0).number(object.version.0).number(fingerprint::of(object).into())
+        self.numbers([object.id.0, object.version.0, fingerprint::of(object).into()])
     }
 
     fn details(&mut self, object: &Object) -> &mut Self {
