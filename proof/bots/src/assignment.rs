@@ -14,7 +14,7 @@ use crate::{
 
 // What one worker is given. Each keeps it to well under half a core, so that it stays on time.
 const CHANGES_PER_S_A_WORKER: f64 = 120_000.0;
-const VIEWERS_A_WORKER: f64 = 1_000.0;
+const VIEWERS_A_WORKER: f64 = 1_500.0;
 /// After a fault, many viewers at once each dial three servers and list their whole sets. One
 /// worker must get through its share of that before the others' frames have waited for 100 ms.
 const VIEWERS_A_WORKER_UNDER_FAULTS: f64 = 400.0;
@@ -345,7 +345,7 @@ mod tests {
             let hiring = Hiring { expects_faults, ..Hiring::default() };
             Assignment::new(&script, &witnesses, &hiring).unwrap().worker_count()
         });
-        assert_eq!(workers, [1 + 5, 1 + 12]);
+        assert_eq!(workers, [1 + 4, 1 + 12]);
     }
 
     #[test]

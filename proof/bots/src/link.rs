@@ -10,6 +10,10 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use meridian_workloads::{Script, Wobble};
 use meridian_world::Moment;
+use rustix::{
+    io::Errno,
+    net::{RecvFlags, recv},
+};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
@@ -225,6 +229,14 @@ impl Link {
         let length = u32::try_from(bytes.len() - 4).context("a share is too big; add workers")?;
         bytes[..4].copy_from_slice(&length.to_le_bytes());
         self.0.write_all(&bytes).context("the other process has gone")
+    }
+
+    /// The next message, if it has begun to arrive.
+    pub fn try_receive<T: DeserializeOwned>(&mut self) -> Result<Option<T>> {
+        match recv(&self.0, &mut [0], RecvFlags::PEEK | RecvFlags::DONTWAIT) {
+            Err(Errno::AGAIN) => Ok(None),
+            _ => self.receive().map(Some),
+        }
     }
 
     pub fn receive<T: DeserializeOwned>(&mut self) -> Result<T> {

@@ -42,6 +42,8 @@ pub struct Bot<E> {
     pub avatar: Option<ObjectId>,
     /// What it was sent during the timed part.
     pub timed_bytes: u64,
+    /// When its last change was due, if the worker has yet to send that.
+    pub last_unsent: Option<Moment>,
     /// What the worker adds to its connections.
     pub latency: Latency,
     /// What the checker is told, unless it is in the datacentre.
@@ -79,6 +81,7 @@ impl<E: Eyes> Bot<E> {
             session: Session::new(config, rand::random(), now),
             avatar: id,
             timed_bytes: 0,
+            last_unsent: None,
             latency: share.distances.latency(id),
             round_trip: share.distances.round_trip(id),
             player: share.passes.player(id),
@@ -98,6 +101,7 @@ impl<E: Eyes> Bot<E> {
             Err(full @ Error::Full) => return self.note_broken(scheduled, &full, books),
             Err(_) => return,
         };
+        self.last_unsent = Some(scheduled);
         books.terms.note_change((self.number as usize, sequence), change);
         if let Some(log) = &mut books.changes {
             if let (1, Some(round_trip)) = (sequence, self.round_trip) {

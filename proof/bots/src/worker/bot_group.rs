@@ -1,11 +1,12 @@
 //! The bots of one worker, playing their tracks on time.
 
-use std::{collections::BTreeMap, io, mem, ops::Range, time::Duration};
+use std::{collections::BTreeMap, io, iter, mem, ops::Range, time::Duration};
 
 use anyhow::{Result, ensure};
 use hdrhistogram::Histogram;
 use meridian_checker::Recorder;
-use meridian_workloads::{Act, Kind, Right, Schedule};
+use meridian_index::prefetch;
+use meridian_workloads::{Act, Kind, Right, Schedule, Timed};
 use meridian_world::{Change, HashMap, Moment, Version};
 use rand::seq::SliceRandom;
 
@@ -14,7 +15,7 @@ use super::{
     backlog::BacklogTimer,
     bot::{Books, Bot},
     eyes::Eyes,
-    network::Network,
+    network::{BotAction, Network},
 };
 use crate::{
     causes::{Route, Whereabouts},
@@ -25,16 +26,32 @@ use crate::{
 
 /// Changes that are due within one such span share a message.
 const SUBMIT_EVERY: Duration = Duration::from_millis(2);
+/// Ordinary viewers' workers wake half as often, since each waking starts with cold caches. Their
+/// changes leave a millisecond later on average, which counts against the servers.
+const VIEWERS_SUBMIT_EVERY: Duration = Duration::from_millis(4);
+const COUNT_VIEWERS_EVERY: Duration = Duration::from_millis(500);
 const TIMEOUTS_EVERY: Duration = Duration::from_millis(20);
 /// Set-up is the only part that waits for answers: a worker keeps this many spawns under way.
 const OPEN_CREATES: u64 = 8192;
 const OPEN_LOGINS: u64 = 64;
 /// A distant login takes several round trips, so more are under way for each millisecond of one.
 const MORE_LOGINS_A_MS: u64 = 2;
+/// Beside the servers, so many times fewer are, since each server then has workers to itself. In a
+/// rush it would enlist helpers, and their viewers would go on crossing the network afterwards.
+const GENTLER_BESIDE: u64 = 12;
 /// A bot is told this many servers, as a game would be. They name the others.
 const KNOWN_SERVERS: usize = 4;
 /// One connection would take over a minute to read four million objects back.
 const SCANNERS: usize = 16;
+
+/// What is often asked of every session. It is kept apart, so that asking doesn't fetch them all
+/// from memory.
+#[derive(Clone, Copy, Default)]
+struct Glance {
+    next_timeout: Option<Moment>,
+    /// 0 once the session has ended.
+    unanswered: u64,
+}
 
 pub struct BotGroup<E> {
     share: Share,
@@ -44,6 +61,10 @@ pub struct BotGroup<E> {
     /// Each track's bot, once it has begun.
     players: Vec<Option<usize>>,
     bots: Vec<Bot<E>>,
+    /// One for each bot that has been attended to.
+    glances: Vec<Glance>,
+    /// How many viewers each server had when they were last counted, and when that was.
+    viewers: (BTreeMap<String, u64>, Moment),
     /// The bots that drive objects, by their first server and their lane.
     shared: HashMap<(usize, usize), usize>,
     /// The service that grants and revokes these avatars' layers, if the script has it do so.
@@ -52,6 +73,10 @@ pub struct BotGroup<E> {
     books: Books,
     /// The bot and the scheduled time of each change that has not yet been put on its socket.
     unsent: Vec<(usize, Moment)>,
+    /// Room for the changes of one turn, each with its track.
+    due: Vec<(usize, Timed)>,
+    /// What bots have asked of the network, and it has yet to be told.
+    actions: Vec<BotAction>,
     next_submit: Moment,
     next_timeouts: Moment,
     lateness_us: Histogram<u64>,
@@ -78,11 +103,15 @@ impl<E: Eyes> BotGroup<E> {
             start: None,
             players: vec![None; tracks.len()],
             bots: Vec::new(),
+            glances: Vec::new(),
+            viewers: Default::default(),
             shared: HashMap::default(),
             doorman: None,
             network: Network::new(share.passes.trusted_pem.as_deref(), clock)?,
             books: Books { recorder, changes, newest, ..Books::default() },
             unsent: Vec::new(),
+            due: Vec::new(),
+            actions: Vec::new(),
             next_submit: Moment(0),
             next_timeouts: Moment(0),
             lateness_us: Histogram::new(2)?,
@@ -107,19 +136,21 @@ impl<E: Eyes> BotGroup<E> {
         if now < self.next_submit {
             return;
         }
-        self.next_submit = now + SUBMIT_EVERY;
+        self.next_submit = match self.share.role {
+            Role::Viewers => now + VIEWERS_SUBMIT_EVERY,
+            _ => now + SUBMIT_EVERY,
+        };
         match self.start {
             None => self.set_up(now),
-            Some(start) => {
-                let now_ms = (now - start).as_millis() as u32;
-                while let Some((track, mut timed)) = self.schedule.pop_due(now_ms) {
-                    self.share.wobble.disturb(&mut timed, &self.share.script.world.land);
-                    self.submit(track, after(start, timed.t_ms), timed.change);
-                }
-            }
+            Some(start) => self.play(start, now),
         }
         let mut unsent = mem::take(&mut self.unsent);
-        unsent.iter().for_each(|&(bot, _)| self.attend(bot, now));
+        for &(bot, _) in &unsent {
+            if self.bots[bot].last_unsent.is_some() {
+                self.listen_to(bot, now);
+            }
+        }
+        self.network.act_on_all(&mut self.actions);
         let (sent, timed) = (self.clock.now(), self.timed_part());
         for (_, scheduled) in unsent.drain(..).filter(|(_, at)| timed.contains(at)) {
             // The histogram grows to take any value.
@@ -128,10 +159,29 @@ impl<E: Eyes> BotGroup<E> {
         self.unsent = unsent;
     }
 
+    /// A bot has left the cache since its last turn, and waiting for memory is most of what it costs.
+    /// So each step is taken for all the changes that are due, and their waits overlap.
+    fn play(&mut self, start: Moment, now: Moment) {
+        let (now_ms, mut due) = ((now - start).as_millis() as u32, mem::take(&mut self.due));
+        due.extend(iter::from_fn(|| self.schedule.pop_due(now_ms)));
+        for &(track, _) in &due {
+            match self.share.role {
+                Role::Writers => prefetch(&self.players[track]),
+                _ => self.players[track].into_iter().for_each(|bot| prefetch(&self.bots[bot])),
+            }
+        }
+        for (track, mut timed) in due.drain(..) {
+            self.share.wobble.disturb(&mut timed, &self.share.script.world.land);
+            self.submit(track, after(start, timed.t_ms), timed.change);
+        }
+        self.due = due;
+    }
+
     fn set_up(&mut self, now: Moment) {
         let round_trip_ms = self.share.distances.links.longest_round_trip().as_millis() as u64;
         let logins = OPEN_LOGINS + MORE_LOGINS_A_MS * round_trip_ms;
         let limit = if self.share.role == Role::Writers { OPEN_CREATES } else { logins };
+        let limit = if self.share.is_beside_servers { limit / GENTLER_BESIDE } else { limit };
         for _ in self.unanswered()..limit {
             let Some((track, timed)) = self.schedule.pop_due(0) else { return };
             self.submit(track, now, timed.change);
@@ -142,9 +192,10 @@ impl<E: Eyes> BotGroup<E> {
         let mut change = self.books.terms.name_in(change);
         let doorman = self.doorman.filter(|_| change.edit.lone_access().is_some());
         let bot = doorman.or(self.players[track]).unwrap_or_else(|| self.cast(track, &change));
-        let kind = self.share.script.tracks[track].kind;
-        if let Kind::Rival { guarded: true, .. } = kind {
-            change.expected = self.books.newest.get(&change.id).copied();
+        if let Some(&newest) = self.books.newest.get(&change.id)
+            && let Kind::Rival { guarded: true, .. } = self.share.script.tracks[track].kind
+        {
+            change.expected = Some(newest);
         }
         self.bots[bot].submit(scheduled, &change, &mut self.books);
         self.unsent.push((bot, scheduled));
@@ -196,16 +247,30 @@ impl<E: Eyes> BotGroup<E> {
 
     /// Does all that a bot's session wants done.
     fn attend(&mut self, number: usize, now: Moment) {
+        self.listen_to(number, now);
+        self.network.act_on_all(&mut self.actions);
+    }
+
+    /// Takes all that a bot's session has to tell or to ask. It must follow every call to a session.
+    fn listen_to(&mut self, number: usize, now: Moment) {
         let bot = &mut self.bots[number];
         bot.take_events(now, &mut self.books);
+        let at = bot.last_unsent.take().unwrap_or(now);
         while let Some(action) = bot.session.poll_action() {
-            self.network.act(number, bot.latency, action);
+            self.actions.push(BotAction { bot: number, latency: bot.latency, at, action });
         }
+        let unanswered = if bot.session.end().is_none() { bot.session.unanswered() } else { 0 };
+        if self.glances.len() <= number {
+            self.glances.resize(number + 1, Glance::default());
+        }
+        self.glances[number] =
+            Glance { next_timeout: bot.session.next_timeout(), unanswered: unanswered as u64 };
     }
 
     /// Reads the lines that have news, and looks at the schedule between any two.
     fn read(&mut self) -> io::Result<bool> {
         let has_more = self.network.poll()?;
+        self.network.coming_bots().take(2).for_each(|bot| prefetch(&self.bots[bot]));
         while let Some(line) = self.network.advance(|line, news| {
             // Taken after the read, so that nothing seems to have arrived before it did.
             let now = self.clock.now();
@@ -214,6 +279,9 @@ impl<E: Eyes> BotGroup<E> {
             let now = self.clock.now();
             self.attend(line.bot, now);
             self.submit_due(now);
+            if let Some(bot) = self.network.coming_bots().nth(1) {
+                prefetch(&self.bots[bot]);
+            }
         }
         Ok(has_more)
     }
@@ -223,10 +291,9 @@ impl<E: Eyes> BotGroup<E> {
             return;
         }
         self.next_timeouts = now + TIMEOUTS_EVERY;
-        for number in 0..self.bots.len() {
-            let session = &mut self.bots[number].session;
-            if session.next_timeout().is_some_and(|due| due <= now) {
-                session.handle_timeout(now);
+        for number in 0..self.glances.len() {
+            if self.glances[number].next_timeout.is_some_and(|due| due <= now) {
+                self.bots[number].session.handle_timeout(now);
                 self.attend(number, now);
             }
         }
@@ -265,8 +332,20 @@ impl<E: Eyes> BotGroup<E> {
     }
 
     fn unanswered(&self) -> u64 {
-        let sessions = self.bots.iter().map(|bot| &bot.session).filter(|it| it.end().is_none());
-        sessions.map(|session| session.unanswered() as u64).sum()
+        self.glances.iter().map(|glance| glance.unanswered).sum()
+    }
+
+    fn count_viewers(&mut self, now: Moment) {
+        if now - self.viewers.1 < COUNT_VIEWERS_EVERY {
+            return;
+        }
+        let mut counts = BTreeMap::<&str, u64>::new();
+        let viewers = self.bots.iter().filter(|bot| bot.avatar.is_some());
+        for url in viewers.filter_map(|bot| bot.session.url()) {
+            *counts.entry(url).or_default() += 1;
+        }
+        self.viewers =
+            (counts.into_iter().map(|(url, count)| (url.to_owned(), count)).collect(), now);
     }
 
     fn phase(&self) -> Phase {
@@ -300,7 +379,10 @@ impl<E: Eyes> Work for BotGroup<E> {
         }
         // Only once all is read, or a worker that was held up would take servers for silent.
         self.handle_timeouts(now);
-        Ok(self.network.next_due().map_or(self.next_submit, |due| due.min(self.next_submit)))
+        self.count_viewers(now);
+        // What is in flight for an ordinary viewer waits for the next turn.
+        let in_flight = self.network.next_due().filter(|_| self.share.role != Role::Viewers);
+        Ok(in_flight.map_or(self.next_submit, |due| due.min(self.next_submit)))
     }
 
     fn pulse(&self) -> Result<Pulse> {
@@ -312,17 +394,11 @@ impl<E: Eyes> Work for BotGroup<E> {
                 ours.to_toml()
             );
         }
-        let mut viewers = BTreeMap::<&str, u64>::new();
-        for bot in self.bots.iter().filter(|bot| bot.avatar.is_some()) {
-            if let Some(url) = bot.session.url() {
-                *viewers.entry(url).or_default() += 1;
-            }
-        }
         Ok(Pulse {
             phase: self.phase(),
             tally: self.books.tally,
             unanswered: self.unanswered(),
-            viewers: viewers.into_iter().map(|(url, count)| (url.to_owned(), count)).collect(),
+            viewers: self.viewers.0.clone(),
         })
     }
 

@@ -3,6 +3,7 @@
 use std::{borrow::Cow, io, mem, num::NonZeroU32, time::Duration};
 
 use meridian_client::ConnectionId;
+use meridian_index::prefetch;
 use meridian_socket::{ClientTls, Inbox, Socket};
 use meridian_world::HashMap;
 use mio::{Events, Poll, Registry, Token};
@@ -188,6 +189,17 @@ impl Lines {
             }
         }
         Ok(self.events.iter().count() == EVENTS_A_POLL)
+    }
+
+    /// The lines that have news, in the order in which they will be read.
+    pub fn ready(&self) -> impl Iterator<Item = LineId> {
+        self.ready.iter().rev().copied()
+    }
+
+    pub fn prefetch(&self, id: LineId) {
+        if let Some(line) = self.lines.get(&id) {
+            prefetch(line);
+        }
     }
 
     pub fn next_ready(&mut self) -> Option<LineId> {

@@ -13,12 +13,11 @@ use std::{
     net::{TcpStream, UdpSocket},
     ops::Range,
     path::Path,
-    sync::mpsc::{self, TryRecvError},
     thread,
     time::Duration,
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use meridian_checker::Recorder;
 use meridian_protocol::frame::{Set, Skimmer};
 use meridian_world::Moment;
@@ -139,23 +138,21 @@ fn run(
     link: &mut Link,
     on_start: impl Fn(Moment),
 ) -> Result<Totals> {
-    let orders = listen(link.try_clone()?);
     let (mut next_pulse, mut hold_ups) = (Moment(0), Vec::new());
     loop {
-        match orders.try_recv() {
-            Ok(Order::Finish) => {
+        match link.try_receive().context("the conductor has gone")? {
+            Some(Order::Finish) => {
                 let mut totals = work.finish();
                 totals.whereabouts.hold_ups = hold_ups;
                 return Ok(totals);
             }
-            Ok(order) => {
+            Some(order) => {
                 if let Order::Start(start) = order {
                     on_start(start);
                 }
                 work.obey(order);
             }
-            Err(TryRecvError::Empty) => {}
-            Err(TryRecvError::Disconnected) => bail!("the conductor has gone"),
+            None => {}
         }
         let now = clock.now();
         if now >= next_pulse {
@@ -170,20 +167,6 @@ fn run(
             }
         }
     }
-}
-
-/// Passes orders on, up to and with the one to finish.
-fn listen(mut link: Link) -> mpsc::Receiver<Order> {
-    let (sender, orders) = mpsc::sync_channel(16);
-    thread::spawn(move || {
-        while let Ok(order) = link.receive() {
-            let is_last = matches!(order, Order::Finish);
-            if sender.send(order).is_err() || is_last {
-                return;
-            }
-        }
-    });
-    orders
 }
 
 /// Compressed, or the history of a whole world would not fit on the disk of the machine that checks.

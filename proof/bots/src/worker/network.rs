@@ -24,6 +24,15 @@ pub struct Network {
     in_flight: InFlight,
 }
 
+/// What a bot's session asks.
+pub struct BotAction {
+    pub bot: usize,
+    pub latency: Latency,
+    /// When it sets out. A change does so on schedule, even if the worker comes to it a little later.
+    pub at: Moment,
+    pub action: Action,
+}
+
 struct Path {
     latency: Latency,
     /// When the last thing that was sent each way is due, so that the next can't overtake it.
@@ -75,8 +84,25 @@ impl Network {
         self.lines.hang_up(urls);
     }
 
+    /// Does what several bots ask, and empties `actions`.
+    pub fn act_on_all(&mut self, actions: &mut Vec<BotAction>) {
+        for &BotAction { bot, ref action, .. } in &*actions {
+            if let &Action::Send(connection, _) = action {
+                self.lines.prefetch(LineId { bot, connection });
+            }
+        }
+        for BotAction { bot, latency, at, action } in actions.drain(..) {
+            self.act(at, bot, latency, action);
+        }
+    }
+
+    /// The bots that [`Self::advance`] will soon come to, the next first.
+    pub fn coming_bots(&self) -> impl Iterator<Item = usize> {
+        self.lines.ready().map(|line| line.bot)
+    }
+
     /// Does what a bot's session asks, once that has crossed the bot's `latency`.
-    pub fn act(&mut self, bot: usize, latency: Latency, action: Action) {
+    fn act(&mut self, now: Moment, bot: usize, latency: Latency, action: Action) {
         let (connection, command) = match action {
             Action::Open(it, url) => (
                 it,
@@ -93,7 +119,6 @@ impl Network {
         if latency.is_local() {
             return self.lines.obey(id, command);
         }
-        let now = self.clock.now();
         if let Command::Dial { .. } = command {
             self.paths.insert(id, Path { latency, last_outbound: now, last_inbound: now });
             // The real handshakes take no time. So they wait until the last of them would reach
@@ -181,7 +206,7 @@ mod tests {
     fn play(url: String, clock: Clock) -> Vec<Moment> {
         let latency = Links::Fixed(2 * HALF_TRIP.as_millis() as u16).latency(0, 0);
         let mut network = Network::new(None, clock).unwrap();
-        network.act(0, latency, Action::Open(CONNECTION, url));
+        network.act(clock.now(), 0, latency, Action::Open(CONNECTION, url));
         let mut heard = Vec::new();
         loop {
             network.poll().unwrap();
@@ -192,7 +217,7 @@ mod tests {
             heard.extend(news.as_ref().map(|_| clock.now()));
             match news {
                 Some(News::Opened) => [1, 2].into_iter().for_each(|number| {
-                    network.act(0, latency, Action::Send(CONNECTION, vec![number]));
+                    network.act(clock.now(), 0, latency, Action::Send(CONNECTION, vec![number]));
                 }),
                 Some(News::Closed(_)) => return heard,
                 _ => {}
