@@ -4,3 +4,5 @@
 
 On separate machines, `city --side 16` collapsed with 75,000 viewers, and nearly held with 7,500. Was that only the machines' limit of about 30,000 packets a second, or do
 64 servers have trouble of their own at full speed? One machine can run that world only in slowed time, which makes its network and its disks seem many times faster than they are.
+
+The first run was invalid: the rush of logins had servers shed their views, whose bots then crossed the network. Does a gentler set-up, on machines of 8 cores, give a valid one?
