@@ -1,0 +1,35 @@
+# When a server may convert its folder
+
+## Problem
+
+One server was restarted with a new release, as a trial. No peer accepted its links, but it had already converted its folder and the ledger. After that no server of the old release could start.
+Every release called itself 0.1.0, and under the systemd unit the advised copy of a folder saved only a symbolic link.
+
+## Options
+
+All but the last were argued, and not built.
+
+| a server is accepted when | verdict |
+| --- | --- |
+| a peer takes its link | Two trial servers accept each other. And a server needs its log open, and a map, before it links. |
+| no older server reports | The first server to start after a full stop converts alone. |
+| every listed server runs the release | One dead server blocks the upgrade. |
+| an operator says so | One more step in every upgrade, even for `meridian up`. |
+| **no older server reports, and most run the release** | Chosen. It adds 1.2 to 3 s to an upgrade, and two reads of the ledger to any other start. |
+
+The wait comes before a server joins, so nothing else needs to know of it. The embedded store's own file and requests keep their old format, so that a new server can ask an old store.
+
+`--force-upgrade` does without the majority and the directory, for a world that has lost them. It is off because it is just what leaves no way back.
+
+We kept `DynamicUser` in the unit, since a fixed user would break installations that follow the guide. The guide's copy ends in `/.`, and a test runs that very line on a link.
+
+## Evidence
+
+A trial server ran for 50 s in a live world of five on etcd, of e1bf98cf and of d486b28. The ledger kept its format, and the old program then started on that folder and on another.
+Without the wait, `one_upgraded_server_changes_neither_its_folder_nor_the_ledger` fails. There is now a stored world for each of formats 1 to 7, and from format 3 on one that was recovered by force.
+
+## Limits
+
+- The wait goes by the directory's format, so that must rise whenever the folder's or the links' does.
+- An older server that is paused, or cut off from the directory, counts as stopped.
+- A folder whose log has an unlisted recovery is converted before it is refused.
