@@ -77,10 +77,12 @@ fn a_recovery_that_such_a_release_forced_in_a_test_does_not_pass_over_the_upgrad
 }
 
 #[test]
-fn a_world_in_format_6_that_was_recovered_by_force_opens_with_nothing_lost_and_goes_on() {
-    let old = Fixture::new(6, "recovered").open(4);
-    old.check_control();
-    old.check();
+fn worlds_in_formats_4_to_6_that_were_recovered_by_force_open_with_nothing_lost_and_go_on() {
+    for format in 4..=6 {
+        let old = Fixture::new(format, "recovered").open(4);
+        old.check_control();
+        old.check();
+    }
 }
 
 #[test]
