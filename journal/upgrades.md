@@ -28,6 +28,21 @@ We kept `DynamicUser` in the unit, since a fixed user would break installations 
 A trial server ran for 50 s in a live world of five on etcd, of e1bf98cf and of d486b28. The ledger kept its format, and the old program then started on that folder and on another.
 Without the wait, `one_upgraded_server_changes_neither_its_folder_nor_the_ledger` fails. There is now a stored world for each of formats 1 to 7, and from format 3 on one that was recovered by force.
 
+## Formats 4 and 5 never opened
+
+We added their stored worlds only for completeness, and both made the server panic, as they do e1bf98cf. f0c12614 and c7996b70 each raised the regions' mark, and later commits went on changing fields and rules under it.
+The code, and its recorded entries, had the last state of each mark. The formats are defined by the first.
+
+| option | verdict |
+| --- | --- |
+| Try both layouts | Most entries parse either way, but their rules differ, so replicas could part. |
+| Go by the folder's other format numbers | They are the same before and after the change under mark 5. |
+| **Each mark means what its format's commit wrote** | Chosen. Folders of the commits in between, such as b494d73 and 78aefb7, are no longer read correctly, and nothing tells them apart. |
+
+So mark 5 is replayed by the rules that were called format 4, and mark 4 by an earlier form of those, without two fields and three rules. f0c12614 recorded 469,699 entries, in its simulator and the tests of `region`.
+446 differed until we also held back the sharing of receipts between refusals. Now today's code gives the same state for every one, and the test keeps about 110.
+The entries that were recorded between releases are still replayed by their own rules, under another mark.
+
 ## Limits
 
 - The wait goes by the directory's format, so that must rise whenever the folder's or the links' does.

@@ -196,7 +196,8 @@ impl<E: Effects> Commit<'_, E> {
             if self.rules.are_since_4() { attempt.author() } else { attempt.writer.into() };
         let receipt = Receipt::new(author, sequence, outcome, self.stamp);
         let receipts = &mut self.forest[attempt.id()].receipts;
-        receipts.keep(receipt.standing_for(attempt.replaced), sequence.saturating_sub(retry_depth));
+        let oldest_retry = sequence.saturating_sub(retry_depth);
+        receipts.keep_by(self.rules, receipt.standing_for(attempt.replaced), oldest_retry);
         outcome
     }
 

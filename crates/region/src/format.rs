@@ -41,8 +41,10 @@ impl<'a> Stored<'a> {
             None => Some(Self::Format1(bytes)),
             Some([2, rest @ ..]) => Some(Self::Format2(rest)),
             Some([3, rest @ ..]) => Some(Self::Live(Rules::Format3, rest)),
-            Some([4, rest @ ..]) => Some(Self::Live(Rules::Format4, rest)),
-            Some([5, rest @ ..]) => Some(Self::Live(Rules::Format5, rest)),
+            Some([4, rest @ ..]) => Some(Self::Live(Rules::EarlyFormat4, rest)),
+            Some([5, rest @ ..]) => Some(Self::Live(Rules::Format4, rest)),
+            #[cfg(test)]
+            Some([u8::MAX, rest @ ..]) => Some(Self::Live(Rules::Format5, rest)),
             Some([6, rest @ ..]) => Some(Self::Live(Rules::Format6, rest)),
             Some([CURRENT, rest @ ..]) => Some(Self::Live(Rules::Current, rest)),
             Some(_) => None,
@@ -54,6 +56,9 @@ impl<'a> Stored<'a> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Rules {
     Format3,
+    /// What is stored under the mark 4. Each mark was raised before all of its rules were written.
+    EarlyFormat4,
+    /// What is stored under the mark 5. The rules of format 5 were first stored under the mark 6.
     Format4,
     Format5,
     Format6,
@@ -62,6 +67,10 @@ pub(crate) enum Rules {
 
 impl Rules {
     pub fn are_since_4(self) -> bool {
+        self >= Self::EarlyFormat4
+    }
+
+    pub fn are_since_late_4(self) -> bool {
         self >= Self::Format4
     }
 
@@ -123,6 +132,7 @@ macro_rules! fields_since {
 }
 
 fields_since!(since_4, Rules::are_since_4);
+fields_since!(since_late_4, Rules::are_since_late_4);
 fields_since!(since_5, Rules::are_since_5);
 fields_since!(since_6, Rules::are_since_6);
 fields_since!(since_7, Rules::are_since_7);

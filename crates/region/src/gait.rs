@@ -9,7 +9,7 @@ use std::num::NonZeroU32;
 use meridian_world::{Place, Rotation, Stamp};
 use serde::{Deserialize, Serialize};
 
-use crate::{format::since_4, format2};
+use crate::{format::since_late_4, format2};
 
 /// An avatar can save up this much walking, so that moves that were held up may come together.
 const SAVED_UP_US: u64 = 5_000_000;
@@ -27,7 +27,7 @@ pub struct Pace {
     /// a clock that has gone back.
     pub waited_us: u64,
     /// The gateway had just been stalled for so long, which the player may spend as well as its savings.
-    #[serde(with = "since_4")]
+    #[serde(with = "since_late_4")]
     pub held_up_ms: u32,
     /// Any faster move is a teleport.
     pub speed_mm_per_s: NonZeroU32,

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use self::table::{Key, Table};
 use crate::{
     Replaced, WriterId,
-    format::{RetiredNumber, since_4, since_5},
+    format::{RetiredNumber, Rules, since_4, since_5},
     format1,
 };
 
@@ -231,22 +231,29 @@ impl Receipts {
     }
 
     /// Keeps `receipt`, and drops its writer's from before `oldest_retry`.
-    #[inline(always)]
     pub fn keep(&mut self, receipt: Receipt, oldest_retry: u64) {
+        self.keep_by(Rules::Current, receipt, oldest_retry);
+    }
+
+    #[inline(always)]
+    pub fn keep_by(&mut self, rules: Rules, receipt: Receipt, oldest_retry: u64) {
         // Nearly every change takes the place of its writer's last one.
         let is_read = |it: &&mut Receipt| it.writer == receipt.writer && it.sequence < oldest_retry;
         match self.kept.only().filter(is_read) {
             Some(only) => *only = receipt,
-            None => self.keep_among_others(Receipt { ..receipt }, oldest_retry),
+            None => self.keep_among_others(rules, Receipt { ..receipt }, oldest_retry),
         }
     }
 
-    fn keep_among_others(&mut self, mut receipt: Receipt, oldest_retry: u64) {
+    fn keep_among_others(&mut self, rules: Rules, mut receipt: Receipt, oldest_retry: u64) {
         let writer = receipt.writer;
         if let Some(last_read) = oldest_retry.checked_sub(1) {
             self.kept.remove(writer, 0..=last_read);
         }
-        let last = self.kept.newest_of(writer);
+        let last = self
+            .kept
+            .newest_of(writer)
+            .filter(|it| it.refusal.is_none() || rules.are_since_late_4());
         if let Some((sequence, streak)) =
             last.and_then(|it| Some((it.sequence, it.streak_with(&receipt)?)))
         {

@@ -203,7 +203,7 @@ impl<'a> Attempt<'a> {
     /// The player, if its change leaves behind the riders that are in its way. A service's is refused,
     /// since a service can take them off itself.
     pub fn driver(self, rules: Rules) -> Option<&'a Player> {
-        self.player().filter(|_| rules.are_since_4())
+        self.player().filter(|_| rules.are_since_late_4())
     }
 
     #[inline]

@@ -133,7 +133,7 @@ impl Rights<'_> {
                 let Some(body) = &avatar.body else { return Cow::default() };
                 let saved = &body.data.extras().settings.layers;
                 let is_own = body.login.is_some_and(|it| it.writer == self.attempt.writer);
-                match is_own || !self.rules.are_since_4() {
+                match is_own || !self.rules.are_since_late_4() {
                     true => Cow::Borrowed(saved),
                     false => Cow::Owned(
                         saved.iter().filter(|&it| self.player.layers.contains(it)).collect(),
