@@ -30,6 +30,9 @@ That costs one request and one answer each 100 ms for each of their owners, what
 
 The price is that the round trip counts. With over about 150 ms between two servers, leases have gaps, where the old rule put up with any steady delay. It was wrong to: a revocation is as late as the feed.
 
+We feared that an overload would starve private viewers, since it lengthens round trips. So the seeds 1 to 24 of `--overload` were played with every viewer a player, once with no layer and once with one.
+In the 15 where near objects paused, the longest pause was from 1.4 s shorter to 1.5 s longer with the layer. It was over the 5 s allowed in one seed without the layer, and in two with it (seed 12: 4.0 s and 5.5 s). The old rule was not played that way.
+
 ## What the owner's lease lacked
 
 The answer is only as good as the Raft lease behind it, and reading that showed two holes. Each has a test in `replication/src/tests/leases.rs`.
