@@ -4,13 +4,14 @@
 //! got. A rival that sees the key stand still takes it, after which the old guards all fail. So a
 //! wrong guess about a silence costs a change of coordinator, and nothing else.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
-use meridian_world::{Moment, ServerId};
+use meridian_world::Moment;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Directory, Error, Ledger,
+    Directory, Error,
+    compaction::Compaction,
     coordinator::{Coordinator, Restarts, Silences},
     directory::COORDINATOR,
     document,
@@ -18,7 +19,6 @@ use crate::{
 };
 
 const TAKEOVER_AFTER: Duration = Duration::from_secs(3);
-const TIDY_EVERY: Duration = Duration::from_secs(300);
 
 /// What the coordinator's key holds.
 #[derive(Default, Serialize, Deserialize)]
@@ -46,7 +46,7 @@ pub(crate) struct Candidate {
     /// The key's revision, and since when it has been that.
     seen: (Revision, Moment),
     office: Option<Coordinator>,
-    tidied_at: Moment,
+    compaction: Compaction,
 }
 
 impl Candidate {
@@ -56,7 +56,7 @@ impl Candidate {
             name,
             seen: Default::default(),
             office: None,
-            tidied_at: Moment::default(),
+            compaction: Compaction::default(),
         }
     }
 
@@ -69,22 +69,19 @@ impl Candidate {
         let (Some(fence), Some(coordinator)) = (self.stand(now)?, &mut self.office) else {
             return Ok(());
         };
+        if let Some(before) = self.compaction.take_due() {
+            // It fails if a predecessor, or another user of the store, has gone further already.
+            _ = self.directory.store.compact(before);
+        }
         let Some((ledger, read_at)) = self.directory.read_ledger()? else { return Ok(()) };
-        // Read after the ledger, since it is written before one is put back.
-        let unheard = self.directory.read_unheard()?;
-        coordinator.set_unheard(unheard.0.clone());
         if let Some(next) = coordinator.review(now, &ledger, &self.directory.read_reports()?)
             && self.directory.write_ledger(&next, read_at, Some(fence))?
         {
             tracing::info!(next.revision, "{}", next.changes_since(&ledger));
         }
         for (name, revision) in coordinator.litter(now, &ledger) {
+            self.directory.delete_aftermath(name, revision)?;
             self.directory.write_report(name, None, revision)?;
-        }
-        review_unheard(&self.directory, coordinator, &ledger, unheard)?;
-        if now - self.tidied_at >= TIDY_EVERY {
-            self.tidied_at = now;
-            self.directory.store.tidy()?;
         }
         Ok(())
     }
@@ -95,6 +92,7 @@ impl Candidate {
         if self.seen.0 != revision {
             self.seen = (revision, now);
         }
+        self.compaction.note(now, revision);
         let is_mine = holder.as_ref() == Some(&self.name);
         let office = self.office.take().filter(|_| is_mine);
         if holder.is_some() && !is_mine && now - self.seen.1 < TAKEOVER_AFTER {
@@ -129,29 +127,13 @@ impl Candidate {
     }
 }
 
-/// Strikes servers off the list of those that may know of a recovery which the ledger lacks.
-///
-/// That is settled once a server has reported. It is also settled once every region runs without
-/// the server, since the history then notes what they acknowledge, and no such recovery undoes that.
-fn review_unheard(
-    directory: &Directory,
-    coordinator: &Coordinator,
-    ledger: &Ledger,
-    (mut unheard, listed_at): (BTreeSet<ServerId>, Revision),
-) -> Result<(), Error> {
-    let count = unheard.len();
-    let all_regions_run = coordinator.has_seen_all_regions_run();
-    unheard.retain(|&id| !all_regions_run && !coordinator.has_just_heard(ledger, id));
-    if unheard.len() < count { directory.write_unheard(&unheard, Some(listed_at)) } else { Ok(()) }
-}
-
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;
 
     use super::*;
     use crate::{
-        Report,
+        Ledger, Report,
         coordinator::tests::{profile, town},
         store::Embedded,
     };

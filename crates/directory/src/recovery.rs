@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use meridian_placement::{Run, Servers};
-use meridian_world::{Moment, ObjectId, RegionId, ServerId};
+use meridian_placement::Servers;
+use meridian_world::{Moment, ObjectId, RegionId};
 use serde::{Deserialize, Serialize};
 
 /// An order that hasn't been carried out so long after the report that it answers never is. By then
@@ -28,13 +28,19 @@ pub struct Stopped {
     /// The number of the region's last forced recovery, as far as this server knows, or 0.
     #[serde(default)]
     pub last_recovery: u32,
-    /// The run of the region in which this copy's log ends.
+    /// The number of the last forced recovery that this copy's log has been through, or 0.
     #[serde(default)]
-    pub run: Run,
+    pub lineage: u32,
     /// If the region would restart from this copy by itself, had a recovery not passed it over:
     /// the servers that have just shown their copies.
     #[serde(default)]
     pub could_restart_with: Option<Servers>,
+}
+
+impl Stopped {
+    fn checksum(&self) -> u32 {
+        crc32fast::hash(&serde_json::to_vec(self).expect("it has no maps"))
+    }
 }
 
 /// Whether a forced recovery can lose acknowledged changes, and why.
@@ -67,14 +73,31 @@ pub struct Recovery {
     /// How long that had run when it reported.
     #[serde(default)]
     pub uptime_ms: u64,
-    /// What it reported.
+    /// What it reported. In the ledger this has no lists of servers, each of which may name them all.
     pub stopped: Stopped,
-    /// The servers that the operator was warned of, as in [`Status::unheard`](crate::Status::unheard).
+    /// Of all that it reported, with those lists.
     #[serde(default)]
-    pub despite: Vec<ServerId>,
+    checksum: u32,
 }
 
 impl Recovery {
+    /// The order for a process that reported `stopped` at that uptime.
+    pub fn new(incarnation: u64, uptime_ms: u64, stopped: &Stopped) -> Self {
+        Self { incarnation, uptime_ms, stopped: stopped.clone(), checksum: stopped.checksum() }
+    }
+
+    /// Without the lists of servers.
+    pub fn abridged(&self) -> Self {
+        let (missing, unheard, could_restart_with) = Default::default();
+        Self { stopped: Stopped { missing, unheard, could_restart_with, ..self.stopped }, ..*self }
+    }
+
+    /// The whole order, if the region is among `stopped`, just as it was reported.
+    pub(crate) fn completed_from(&self, stopped: &[Stopped]) -> Option<Self> {
+        let stopped = stopped.iter().find(|it| it.region == self.stopped.region)?;
+        (stopped.checksum() == self.checksum).then(|| Self { stopped: stopped.clone(), ..*self })
+    }
+
     /// By the survivor's uptime.
     pub(crate) fn lapses_at(&self) -> Moment {
         Moment(self.uptime_ms.saturating_mul(1000).min(u64::MAX / 2)) + ORDERS_LAPSE_AFTER

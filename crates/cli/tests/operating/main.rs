@@ -2,6 +2,7 @@
 
 mod backup;
 mod damage;
+mod drill;
 mod durability;
 mod failing_disk;
 mod histories;
