@@ -100,7 +100,7 @@ export function readNotice(message: Reader): Notice {
     16: (field) => (notice.greeting = readGreeting(field)),
     17: (field) => (notice.moved = field.varint() !== 0),
     18: (field) => (notice.part = { isLast: field.varint() === LAST_PART }),
-    19: (field) => explanations.set(...readExplanation(field)),
+    33: (field) => explanations.set(...readExplanation(field)),
   });
   notice.answers = sequences.map((number, index) => {
     const zigzag = outcomes[index];

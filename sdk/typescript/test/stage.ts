@@ -27,7 +27,7 @@ export const answer = (sequence: number, version: number) => [
 export const overLimit = (sequence: number, cap: string) => [
   ...field(2, [sequence]),
   ...field(3, [21]),
-  ...field(19, [...number(1, sequence), ...field(2, [...Buffer.from(cap)])]),
+  ...field(33, [...number(1, sequence), ...field(2, [...Buffer.from(cap)])]),
 ];
 export const redirect = (urls: string[], transfer?: number) =>
   field(5, [
