@@ -1,7 +1,9 @@
 //! The cluster as a whole.
 
 use std::{
+    fs,
     path::{Path, PathBuf},
+    process::Command,
     thread,
     time::{Duration, Instant},
 };
@@ -13,7 +15,10 @@ use meridian_world::World;
 use rustix::process::Signal;
 
 use crate::{
-    ClusterPlan, Keys, LocalDirectory, ServerPlan, process::last_words, read_secret, server::Server,
+    ClusterPlan, Keys, LocalDirectory, ServerPlan,
+    process::{Process, last_words},
+    read_secret,
+    server::Server,
 };
 
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -32,7 +37,8 @@ pub struct LocalCluster {
 impl LocalCluster {
     /// Starts everything, creates the world if it is new, and waits until every server is ready.
     pub fn start(plan: ClusterPlan) -> anyhow::Result<Self> {
-        let ClusterPlan { binary, folder, world, servers, directory, is_secure } = plan;
+        let ClusterPlan { binary, is_other_release, folder, world, servers, directory, is_secure } =
+            plan;
         ensure!(!servers.is_empty(), "a cluster needs at least one server");
         let keys = Keys::make(&folder)?;
         let secret = is_secure.then(|| read_secret(&keys.secret)).transpose()?;
@@ -44,7 +50,10 @@ impl LocalCluster {
         for server in servers {
             cluster.add(server)?;
         }
-        cluster.create_if_new(&world)?;
+        match is_other_release {
+            true => cluster.create_by_command(&world)?,
+            false => cluster.create_if_new(&world)?,
+        }
         cluster.match_stored(&cluster.ledger()?, &world, cluster.len())?;
         cluster.wait_until_ready()?;
         Ok(cluster)
@@ -66,6 +75,26 @@ impl LocalCluster {
              start them all, and then use `meridian drain`"
         );
         Ok(())
+    }
+
+    /// Has the servers' own program create the world, which must be new.
+    fn create_by_command(&mut self, world: &World) -> anyhow::Result<()> {
+        let (config, log) = (self.folder.join("world.toml"), self.folder.join("create.log"));
+        fs::write(&config, world.to_toml())?;
+        let mut command = Command::new(&self.binary);
+        command.args(["create", "--directory", &self.directory.address()]);
+        command.args(["--servers", &self.len().to_string()]);
+        command.args(["--timeout-s", &PATIENCE.as_secs().to_string()]);
+        command.arg("--config").arg(config).arg("--secret-file").arg(&self.keys.secret);
+        let mut process = Process::spawn(&mut command, &log)?;
+        loop {
+            self.check()?;
+            match process.exit() {
+                Some(status) if status.success() => return Ok(()),
+                Some(_) => bail!("can't create the world; {}", last_words(&log)),
+                None => thread::sleep(POLL),
+            }
+        }
     }
 
     fn create_if_new(&mut self, world: &World) -> anyhow::Result<()> {

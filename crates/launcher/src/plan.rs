@@ -9,6 +9,8 @@ use meridian_world::World;
 pub struct ClusterPlan {
     /// The `meridian` program.
     pub binary: PathBuf,
+    /// Whether that may be an older release, which could not read a ledger that this one wrote.
+    pub is_other_release: bool,
     /// Holds all data and logs.
     pub folder: PathBuf,
     /// Created if the folder holds none. If it holds another, the start fails.
@@ -74,6 +76,7 @@ impl ClusterPlan {
     ) -> Self {
         Self {
             binary: binary.into(),
+            is_other_release: false,
             folder: folder.into(),
             world,
             servers: vec![ServerPlan::default(); servers],

@@ -119,6 +119,7 @@ impl ClusterOptions {
             .transpose()?;
         let mut plan = ClusterPlan::new(&self.binary, &self.folder, world.clone(), self.servers);
         plan.is_secure = self.is_secure;
+        plan.is_other_release = self.binary != std::env::current_exe()?;
         if let Some(members) = self.faults.etcd_members {
             ensure!(preload::slowdown() == 1, "etcd's clocks can't be slowed; use another plan");
             plan.directory = DirectoryPlan::Etcd { members: members.get() };
