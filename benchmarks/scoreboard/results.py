@@ -74,7 +74,7 @@ def judge(bench: dict[str, Any]) -> Result:
     others = ["sessions ended unasked"] * bool(bench["broken_sessions"]) + ["invalid"] * (not bench["valid"])
     is_excusable = (
         not others
-        and sum(violations.values()) == sum(violations[promise] for promise in ("late", "leaked", "stale"))
+        and 0 < sum(violations.values()) == sum(violations[promise] for promise in ("late", "leaked", "stale"))
         and max(bench["missed_share"].values()) < 1e-4
         and all(miss["overdue_ms"] <= miss["machine_stall_ms"] for miss in bench["misses"])
     )
