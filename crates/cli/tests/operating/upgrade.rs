@@ -1,13 +1,14 @@
 //! Opening a world that an earlier release wrote.
 
 use std::{
-    fs,
+    fs::{self, File},
     path::{Path, PathBuf},
-    process::Command,
+    process::{Command, Stdio},
 };
 
 use meridian_backup::Backup;
-use meridian_launcher::{ClusterPlan, LocalCluster};
+use meridian_directory::EmbeddedService;
+use meridian_launcher::{ClusterPlan, Keys, LocalCluster};
 use meridian_world::{ObjectId, RegionId, Version, World};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
@@ -38,28 +39,12 @@ fn a_world_in_format_3_opens_with_nothing_lost_and_goes_on() {
 fn a_world_in_format_3_that_was_recovered_by_force_opens_with_nothing_lost_and_goes_on() {
     let old = Fixture::new(3, "recovered").open(4);
     old.check_control();
-    let OldWorld { mut stage, fixture } = old.check();
+    let old = old.check();
     // The old release listed no recovery, so only the regions' own logs know of it.
     eventually("the ledger to learn of the recovery", || {
-        stage.cluster.ledger().unwrap().history.recoveries().next().is_some()
+        old.stage.cluster.ledger().unwrap().history.recoveries().next().is_some()
     });
-    for server in [2, 3] {
-        stage.cluster.kill(server);
-        let data = stage.cluster.data_dir(server);
-        stage.run(&format!("salvage {} old.jsonl", data.display())).unwrap();
-        let salvaged = fs::read_to_string(stage.folder.path().join("old.jsonl")).unwrap();
-        let expected = fixture.read(&format!("salvaged-{server}.jsonl"));
-        assert_eq!(fixture.parse(&salvaged), fixture.parse(&expected));
-    }
-
-    // A new folder is given copies that have been through that recovery, and can start with them.
-    stage.destroy(3);
-    for server in [2, 3] {
-        stage.cluster.restart(server).unwrap();
-    }
-    stage.settle();
-    stage.cluster.restart(3).unwrap();
-    stage.settle();
+    old.check_kept_copies_and_a_new_folder();
 }
 
 #[test]
@@ -96,6 +81,46 @@ fn a_world_in_format_6_that_was_recovered_by_force_opens_with_nothing_lost_and_g
     old.check();
 }
 
+#[test]
+fn a_world_in_format_7_opens_with_nothing_lost_and_goes_on() {
+    let old = Fixture::new(7, "plain").open(4);
+    old.check_control();
+    old.check();
+}
+
+#[test]
+fn a_world_in_format_7_that_was_recovered_by_force_opens_with_nothing_lost_and_goes_on() {
+    let old = Fixture::new(7, "recovered").open(4);
+    old.check_control();
+    old.check().check_kept_copies_and_a_new_folder();
+}
+
+#[test]
+fn one_upgraded_server_changes_neither_its_folder_nor_the_ledger() {
+    let fixture = Fixture::new(7, "plain");
+    let (folder, untouched) = (fixture.unpack(), fixture.unpack());
+    let path = |name: &str| folder.path().join(name);
+    let (keys, any_port) = (Keys::make(folder.path()).unwrap(), "127.0.0.1:0");
+    let directory = EmbeddedService::start(&path("directory"), any_port.parse().unwrap(), None);
+    let (directory, mut serve) = (directory.unwrap(), Command::new(MERIDIAN));
+    serve.args(["serve", "--exit-with-stdin", "--name", "server-0", "--data", "server-0"]);
+    serve.args(["--peers", any_port, "--clients", any_port, "--admin", any_port]);
+    serve.args(["--directory", &directory.address().to_string(), "--secret-file"]).arg(keys.secret);
+    serve.current_dir(&folder).stdin(Stdio::piped()).stderr(File::create(path("said")).unwrap());
+    let mut server = serve.spawn().unwrap();
+    let said = || fs::read_to_string(path("said")).unwrap();
+    eventually("its decision", || said().contains("until 2 more") || said().contains("serving"));
+    _ = (server.kill(), server.wait());
+
+    let mut compare = Command::new("diff");
+    output_of(compare.arg("-r").arg(untouched.path().join("server-0")).arg(path("server-0")))
+        .unwrap();
+    let stored = fs::read_to_string(path("directory/directory.json")).unwrap();
+    assert!(
+        stored.starts_with(r#"{"format":4,"#) && stored.contains(r#""ledger":"{\"format\":4,"#)
+    );
+}
+
 /// The files that an old release left. Their folder's README says what they are.
 struct Fixture {
     format: u32,
@@ -116,10 +141,15 @@ impl Fixture {
         Self { format, folder: top.join(name), world }
     }
 
-    fn open(self, servers: usize) -> OldWorld {
+    fn unpack(&self) -> TempDir {
         let (folder, mut unpack) = (TempDir::new().unwrap(), Command::new("tar"));
         unpack.arg("-xzmf").arg(self.folder.join("data.tar.gz")).current_dir(&folder);
         output_of(&mut unpack).unwrap();
+        folder
+    }
+
+    fn open(self, servers: usize) -> OldWorld {
+        let folder = self.unpack();
         let plan = ClusterPlan::new(MERIDIAN, folder.path(), self.world.clone(), servers);
         let cluster = LocalCluster::start(plan).unwrap();
         OldWorld {
@@ -166,6 +196,27 @@ impl OldWorld {
             let control = object.data.extras().control;
             assert_eq!((control.holder, control.term), (Some(ObjectId(holder)), Version(term)));
         }
+    }
+
+    fn check_kept_copies_and_a_new_folder(self) {
+        let Self { mut stage, fixture } = self;
+        for server in [2, 3] {
+            stage.cluster.kill(server);
+            let data = stage.cluster.data_dir(server);
+            stage.run(&format!("salvage {} old.jsonl", data.display())).unwrap();
+            let salvaged = fs::read_to_string(stage.folder.path().join("old.jsonl")).unwrap();
+            let expected = fixture.read(&format!("salvaged-{server}.jsonl"));
+            assert_eq!(fixture.parse(&salvaged), fixture.parse(&expected));
+        }
+
+        // A new folder is given copies that have been through that recovery, and can start with them.
+        stage.destroy(3);
+        for server in [2, 3] {
+            stage.cluster.restart(server).unwrap();
+        }
+        stage.settle();
+        stage.cluster.restart(3).unwrap();
+        stage.settle();
     }
 
     fn check(mut self) -> Self {
