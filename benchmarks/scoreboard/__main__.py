@@ -1,7 +1,7 @@
 """Says where the project stands: makes the runs that measure its goals, and writes docs/testing/benchmarks.md.
 
     scripts/scoreboard --quick                a few runs, in under ten minutes on 32 quiet cores
-    scripts/scoreboard                        every run, in about three hours
+    scripts/scoreboard                        every run, in about two hours
     scripts/scoreboard fleet mixed            only these runs
     scripts/scoreboard city --against v1      the servers of this tree and of that commit in turn, three times each
 
@@ -108,8 +108,8 @@ def score(chosen: list[Run], options: argparse.Namespace) -> bool:
     options.results.mkdir(parents=True, exist_ok=True)
     try:
         for run in chosen:
-            if not run.can_measure(servers):
-                print(f"{run.name}: not run, since it needs the servers' source")
+            if need := run.unmet_need(servers):
+                print(f"{run.name}: not run, since it needs {need}")
                 continue
             began = time.monotonic()
             repeats = columns[column][run.name] = repeat(run, servers, options.bench_arg)

@@ -67,8 +67,13 @@ class Run:
         words = self.arguments.format(plans=(HERE / "plans").relative_to(ROOT)).split()
         return words + ["--slow-time", str(self.slowdown(cores))] * (self.slowdown(cores) > 1)
 
-    def can_measure(self, servers: Servers) -> bool:
-        return servers.tree is not None or self.tool in ("bench", "colyseus")
+    def unmet_need(self, servers: Servers) -> str | None:
+        """What it needs and doesn't have here."""
+        if self.tool in ("index", "seeds") and not servers.tree:
+            return "the servers' source"
+        if self.tool == "index" and "avx512f" not in Path("/proc/cpuinfo").read_text():
+            return "AVX-512, without which the point grid has no vector code and is no fair rival"
+        return None
 
     def measure(self, servers: Servers, seed: int, label: str, bench_arguments: list[str]) -> Result:
         """Makes the run once, and leaves its files under `label`. A failure is a result too."""
