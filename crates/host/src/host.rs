@@ -16,7 +16,7 @@ use std::{
 use bytes::Bytes;
 use meridian_feed::{Bundle, Publisher, ToPublisher, Tree};
 use meridian_mesh::{Health, Load, Mesh, Outlier, Presence};
-use meridian_placement::{History, Map, Run};
+use meridian_placement::Map;
 use meridian_region::{Entry, Region};
 use meridian_replication::{Event, ForceError, KeptCopy, Replicas, Saved, Stored, Write};
 use meridian_trace::{Commit, Recent};
@@ -25,7 +25,7 @@ use meridian_world::{
 };
 
 use crate::{
-    ForFront, ForHost, Instruction, Message, News, Peers, ToFront, ToHost,
+    ForFront, ForHost, Instruction, Message, News, Peers, StampClock, ToFront, ToHost,
     ceding::Ceding,
     courier::Window,
     disk_watch::DiskWatch,
@@ -74,8 +74,10 @@ pub struct Host {
     disk_watch: DiskWatch,
     /// Until then this server has only just been found slow, and puts off all the work that it can.
     handing_over_until: Moment,
-    /// The hybrid logical clock: at least the wall clock, and every stamp heard of.
+    /// The hybrid logical clock: at least every stamp heard of, and the time of day that most servers have.
     clock: Stamp,
+    /// What keeps that running.
+    stamp_clock: StampClock,
     wall_clocks: WallClocks,
     mesh: Mesh<Message>,
     replicas: Replicas,
@@ -87,10 +89,6 @@ pub struct Host {
     /// How many ids each region's last snapshot has.
     snapshot_ids: HashMap<RegionId, usize>,
     owned: BTreeMap<RegionId, Ownership>,
-    /// Whether the history is known to have a note of the run of every region that is owned here.
-    are_runs_noted: bool,
-    /// The runs that it may have no note of, though changes in them have just been proposed.
-    runs_to_note: BTreeMap<RegionId, Run>,
     /// The number of the last forced recovery that it has heard of, or 0.
     last_recovery: u32,
     /// What that was when two regions were last found at odds, by any server.
@@ -116,6 +114,8 @@ pub struct Host {
     paces: Paces,
     scans: Scans,
     to_front: VecDeque<ToFront>,
+    /// When the front was last shown that this host is not stuck.
+    told_front_at: Moment,
     commits: VecDeque<Event>,
     /// A shell that takes none loses the oldest.
     commit_times: Recent<Commit, 256>,
@@ -177,6 +177,7 @@ impl Host {
             disk_watch: DiskWatch::default(),
             handing_over_until: now,
             clock: newest_stamp(&stored),
+            stamp_clock: StampClock::default(),
             wall_clocks: WallClocks::default(),
             mesh: Mesh::new(settings.me, settings.incarnation),
             replicas: Replicas::new(settings.replication.clone(), stored, now),
@@ -185,8 +186,6 @@ impl Host {
             snapshotting: BTreeSet::new(),
             snapshot_ids: HashMap::default(),
             owned: BTreeMap::new(),
-            are_runs_noted: false,
-            runs_to_note: BTreeMap::new(),
             last_recovery: 0,
             out_of_step_since: None,
             handoff_window: Window::default(),
@@ -206,6 +205,7 @@ impl Host {
             paces: Paces::default(),
             scans: Scans::new(settings.incarnation),
             to_front: VecDeque::new(),
+            told_front_at: now,
             commits: VecDeque::new(),
             commit_times: Recent::default(),
             has_waiting: false,
@@ -250,30 +250,28 @@ impl Host {
 
     /// The directory has a new map.
     pub fn handle_map(&mut self, now: Moment, map: Arc<Map>) {
-        self.now = self.timeouts.advance(now);
-        self.handle_history(&map.history);
+        self.advance(now);
+        for (region, number) in map.history.recoveries() {
+            self.last_recovery = self.last_recovery.max(number);
+            self.replicas.set_last_recovery(region, number);
+        }
         self.map = map;
         self.follow_map();
     }
 
-    /// The map, or another server, tells of this history, and so of its forced recoveries.
-    pub fn handle_history(&mut self, history: &History) {
-        self.are_runs_noted = false;
-        for (region, number) in history.recoveries() {
-            self.last_recovery = self.last_recovery.max(number);
-            self.replicas.set_last_recovery(region, number);
-        }
+    /// A server that isn't in this one's map has dialled it, and goes by a map with this `revision`.
+    pub fn handle_unlisted(&mut self, server: ServerId, revision: u64) {
+        self.replicas.handle_unlisted(server, revision);
     }
 
-    /// The runs in which changes have been proposed, if the [`History`] may have no note of that.
-    /// Such notes must go out before the next write or packet.
-    pub fn take_runs_to_note(&mut self) -> BTreeMap<RegionId, Run> {
-        std::mem::take(&mut self.runs_to_note)
+    /// A copy elsewhere that has forked from one here, if any has been met since the last call.
+    pub fn poll_fork(&mut self) -> Option<meridian_replication::Fork> {
+        self.replicas.poll_fork()
     }
 
     /// A packet has come from another server.
     pub fn handle_packet(&mut self, now: Moment, from: ServerId, packet: Bytes) {
-        self.now = self.timeouts.advance(now);
+        self.advance(now);
         let mail = self.mesh.handle_packet(from, &packet);
         if let Some((server, revision)) = self.mesh.take_unlisted() {
             self.replicas.handle_unlisted(server, revision);
@@ -293,7 +291,7 @@ impl Host {
 
     /// This write and all earlier ones are safely on disk.
     pub fn handle_saved(&mut self, now: Moment, saved: Saved) {
-        self.now = self.timeouts.advance(now);
+        self.advance(now);
         self.lateness.note_saved(now);
         self.disk_watch.note_saved();
         self.replicas.handle_saved(saved);
@@ -307,7 +305,7 @@ impl Host {
 
     /// This server's front or its views have something to say.
     pub fn handle_front(&mut self, now: Moment, ToHost { clock, instruction }: ToHost) {
-        self.now = self.timeouts.advance(now);
+        self.advance(now);
         self.clock = self.clock.max(clock);
         match instruction {
             Instruction::Send(to, message) => self.send(to, Message::Host(message)),
@@ -351,8 +349,11 @@ impl Host {
 
     /// Does what is due. The wall clock may be wrong, and may jump.
     pub fn handle_timeout(&mut self, now: Moment, wall_clock: Stamp) {
-        self.now = self.timeouts.advance(now);
-        self.clock = self.clock.max(wall_clock);
+        self.advance(now);
+        if let Some(agreed) = self.wall_clocks.agreed() {
+            self.stamp_clock.catch_up(agreed.correct(wall_clock, now), now);
+            self.clock = self.clock.max(self.stamp_clock.at(now));
+        }
         self.wall_clocks.note_own(now, wall_clock);
         self.applied_bytes = 0;
         if now >= self.next_tick {
@@ -459,6 +460,15 @@ impl Host {
         }
     }
 
+    fn advance(&mut self, now: Moment) {
+        // A shell reads the time once for all the input of a turn, some of which may come later.
+        if now > self.timeouts.real_now() {
+            self.stamp_clock.catch_up(self.clock, now);
+            self.clock = self.stamp_clock.at(now);
+        }
+        self.now = self.timeouts.advance(now);
+    }
+
     fn is_handing_over(&self) -> bool {
         self.now < self.handing_over_until
     }
@@ -485,7 +495,6 @@ impl Host {
         self.scans.tidy(self.now);
         let is_open = |id: &RegionId| self.owned.get(id).is_some_and(|owned| owned.is_open);
         self.publisher.handle_tick(|id| self.regions.get(&id).filter(|_| is_open(&id)));
-        self.disclaim_where_unsure();
         let (mut with_handoffs, mut roll_calls) = (Vec::new(), Vec::new());
         for (id, ownership) in self.owned.iter_mut().filter(|(_, it)| it.is_open) {
             let region = &self.regions[id];
@@ -508,6 +517,9 @@ impl Host {
             self.beat();
         } else if has_heard_of_teams {
             self.tell_front_of(self.peers());
+        } else if self.now - self.told_front_at >= timing::SIGN_OF_LIFE {
+            self.told_front_at = self.now;
+            self.to_front.push_back(ToFront { clock: self.clock, news: News::Running });
         }
     }
 
@@ -561,7 +573,7 @@ impl Host {
         let me = self.settings.me;
         let fronts = peers.iter().map(|(id, _, said)| (*id, said)).chain([(me, &self.presence)]);
         let running = fronts.filter(|(_, said)| said.health > Health::Stalled);
-        self.reach.running_at.extend(running.map(|(id, _)| (id, self.now)));
+        self.reach.note_running(self.now, running.map(|(id, _)| id));
         let is_in_reach = |id| id == me || reachable.binary_search(&id).is_ok();
         self.reach.is_majority = self.map.compare_to_half(is_in_reach).is_gt();
         self.replicas.handle_reachable(reachable.iter().copied());
@@ -620,12 +632,14 @@ impl Host {
     }
 
     fn tell_front_of(&mut self, reachable: Vec<(ServerId, ServerId, Presence)>) {
+        self.told_front_at = self.now;
         let news = News::Peers(Peers {
             reachable,
             host_load: self.lateness.own_load(),
             host_busy: self.lateness.busy(),
             median_load: self.mesh.median_load(self.lateness.load(self.timeouts.real_now())),
             time_of_day: self.wall_clocks.agreed(),
+            stamp_clock: self.stamp_clock,
             is_slow: self.outlier.is_slow(),
             is_starved: self.lateness.is_starved(),
         });
@@ -719,15 +733,6 @@ impl Host {
         }
     }
 
-    /// An owner steps down well after its successor can first commit, and that may be a revocation.
-    fn disclaim_where_unsure(&mut self) {
-        for (&id, _) in self.owned.iter().filter(|(_, it)| it.is_open) {
-            if !self.replicas.holds_lease(id) {
-                self.publisher.disclaim(&self.regions[&id]);
-            }
-        }
-    }
-
     fn serve_mirror(&mut self, server: ServerId, request: ToPublisher) {
         match request {
             // The mirror asks again, and by then there may be no region left to send it.
@@ -736,7 +741,15 @@ impl Host {
             ToPublisher::Subscribe { subscription, revision, interest } => {
                 let regions = open_regions(&self.owned, &self.regions);
                 self.publisher.subscribe(server, (subscription, revision, interest), regions);
-                self.disclaim_where_unsure();
+            }
+            ToPublisher::Renew { regions, asked_at } => {
+                for region in regions {
+                    let is_open = self.owned.get(&region).is_some_and(|owned| owned.is_open);
+                    // An owner steps down well after its successor can first commit.
+                    if is_open && self.replicas.holds_lease(self.now, region) {
+                        self.publisher.renew_lease(server, &self.regions[&region], asked_at);
+                    }
+                }
             }
             ToPublisher::Rewind { stream, number, rewinds } => {
                 self.counters.feed_rewinds += 1;
