@@ -121,3 +121,11 @@ As a control, we ran `scripts/scoreboard border internet --against f88160d`.
 
 So the older version has skewed misses too, and its clean page was lucky. The 11,111 all began in one second, in which the disk that the servers share took 130 ms over one write. A player who is 120 ms away has no slack for that.
 The list of known failures grew from 97 lines to 102, as it was [renewed for the new balancer](test-changes.md#the-known-failures-after-the-new-balancer).
+
+## A row for each goal
+
+The twelve rows were runs, and most goals had none. Several goals share a run, one goal may need seven, and many are shares of the first release's figure. So goals and runs are now two lists.
+
+- **The page is no longer its own record.** A share needs the old figure as a number, so results are kept as JSON, and the page is made from them.
+- **A goal that no run can show still has a row**, which says why. One that is shown in part can be missed, and is never met.
+- **Repeats stop at the first run that isn't clean**, since "three times in three" is lost by then.
