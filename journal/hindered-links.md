@@ -30,4 +30,4 @@ A worker could count a narrow link's delay on paper, as it does a round trip. Bu
 So a thread of the worker reads the server's socket at the link's rate, and hands the bytes to the bot over loopback. The receive buffer and the packet size are set before the handshake:
 loopback's own packet of 64 kB holds 1.7 s of a link of 300 kbit/s.
 
-Among 1,000 walkers at that rate, the first release's states were 4.6 s old at p99.9, and answers took 4.1 s at p99. A trial over a link that the kernel shaped had found 4 s.
+Among 1,000 walkers at that rate, the first release's states were 4.6 s old at p99.9, and answers took 4.1 s at p99. A trial over a link whose IP packets were rationed had found 4 s.

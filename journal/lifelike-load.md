@@ -33,6 +33,7 @@ The model is invented, and no recording of real players stands behind it.
 
 A player creates its own outfit under its avatar, on its own connection, right behind its login. So set-up waits for the dressing, and the timed part begins with everyone dressed.
 The rival was a service that attaches things during the warm-up, as for the fleet. The concert would need 200,000 attachments in a few seconds, and the run would measure that queue. It was not built.
+Set-up first counted each garment as a login under way, and so kept few logins going. Counting players took it from 4.2 s to 1.0, for 590 avatars with ten things.
 The price is that the players' cap of 16 applies, and the bench says so before it starts. The sizes and offsets are those of the trial that found the 157 µs.
 
 ## The arena

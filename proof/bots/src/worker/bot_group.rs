@@ -131,9 +131,19 @@ impl<E: Eyes> BotGroup<E> {
     fn set_up(&mut self, now: Moment) {
         let round_trip_ms = self.share.distances.links.longest_round_trip().as_millis() as u64;
         let logins = OPEN_LOGINS + MORE_LOGINS_A_MS * round_trip_ms;
-        let limit = if self.share.role == Role::Writers { OPEN_CREATES } else { logins };
-        for _ in self.unanswered()..limit {
+        // A login counts as one with all that its player puts on.
+        let busy_bots = self
+            .bots
+            .iter()
+            .map(|bot| &bot.session)
+            .filter(|it| it.end().is_none() && it.unanswered() > 0);
+        let (mut open, limit) = match self.share.role {
+            Role::Writers => (self.unanswered(), OPEN_CREATES),
+            _ => (busy_bots.count() as u64, logins),
+        };
+        while open < limit {
             let Some((track, timed)) = self.schedule.pop_due(0) else { return };
+            open += u64::from(self.share.script.tracks[track].player().is_none());
             self.submit(track, now, timed.change);
         }
     }
