@@ -34,15 +34,15 @@ impl Connection {
     /// Connects, and does `work`.
     pub fn run<T>(&self, work: impl AsyncFnOnce(Client) -> anyhow::Result<T>) -> anyhow::Result<T> {
         let mut config = Config::new(&self.server);
+        config.patience = Duration::from_secs(10);
         if self.server.is_empty() {
-            config.servers = self.directory.open()?.client_urls()?;
+            config.servers = self.directory.open()?.client_urls(config.patience)?;
         }
         let read = |path: &PathBuf| {
             std::fs::read_to_string(path).with_context(|| format!("can't read {}", path.display()))
         };
         config.trusted_pem = self.trust.as_ref().map(read).transpose()?;
         config.token.clone_from(&self.token);
-        config.patience = Duration::from_secs(10);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         runtime.block_on(async { work(Client::connect(config).await.map_err(advise)?).await })
     }

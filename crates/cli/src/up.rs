@@ -31,7 +31,7 @@ pub struct Args {
     #[arg(long, default_value = "meridian-data", value_name = "DIR")]
     data: PathBuf,
     /// The first server's port for clients, from which the others count up. Each server's admin port
-    /// is 1,000 above its own, and its port for peers is any free one. The directory takes the port
+    /// is 1,000 above its own, and its port for peers is its last or any free one. The directory takes the port
     /// below. 0 picks free ones throughout.
     #[arg(long, default_value_t = 7400, value_parser = clap::value_parser!(u16).range(..60_000))]
     port: u16,

@@ -128,18 +128,23 @@ impl Directory {
 
     /// Where clients reach some servers that report to this directory. The ledger won't do, since a
     /// drill's has the addresses of the live servers that the drill leaves out.
-    pub fn client_urls(&self) -> Result<Vec<String>, Error> {
-        let live = self.live_reports(WAIT, |live| {
-            live.values().any(|report| report.health.is_ready && !report.is_leaving)
-        })?;
-        let serving =
-            live.into_values().filter(|it| it.belongs_to.is_some() && it.halted.is_none());
-        let urls = Vec::from_iter(serving.map(|report| report.profile.client_url));
-        if urls.is_empty() {
+    pub fn client_urls(&self, patience: Duration) -> Result<Vec<String>, Error> {
+        let deadline = Instant::now() + patience;
+        loop {
+            let live = self.live_reports(WAIT, |live| {
+                live.values().any(|report| report.health.is_ready && !report.is_leaving)
+            })?;
+            let serving =
+                live.into_values().filter(|it| it.belongs_to.is_some() && it.halted.is_none());
+            let urls = Vec::from_iter(serving.map(|report| report.profile.client_url));
+            if !urls.is_empty() {
+                return Ok(urls);
+            }
             self.ledger()?;
-            return Err(Error::NoServers);
+            if Instant::now() >= deadline {
+                return Err(Error::NoServers);
+            }
         }
-        Ok(urls)
     }
 
     /// Each server's last report, however old.

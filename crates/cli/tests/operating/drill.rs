@@ -68,9 +68,7 @@ impl Drill {
     /// Deletes all of the live world's objects here, which must change nothing there.
     fn delete_traffic(&self, live: &Stage) {
         let mut config = live.config();
-        eventually("a server", || {
-            self.directory.client().client_urls().map(|urls| config.servers = urls).is_ok()
-        });
+        config.servers = self.directory.client().client_urls(config.patience).unwrap();
         live.runtime.block_on(async {
             let client = meridian_client::Client::connect(config).await.unwrap();
             let deletions = Traffic::IDS.map(|id| client.delete(ObjectId(id)));

@@ -19,12 +19,12 @@ fn path(stage: &Stage, folder: &str) -> PathBuf {
     stage.folder.path().join(folder)
 }
 
-pub fn create(stage: &Stage, id: u64) {
+fn create(stage: &Stage, id: u64) {
     let (client, id) = (stage.connect(), ObjectId(id));
     stage.runtime.block_on(client.create(id, Traffic::pose(id, Version(1)), b"")).unwrap();
 }
 
-pub fn objects(stage: &Stage) -> Vec<u64> {
+fn objects(stage: &Stage) -> Vec<u64> {
     let client = stage.connect();
     (1..4).filter(|&id| stage.runtime.block_on(client.read(ObjectId(id))).is_ok()).collect()
 }
