@@ -146,7 +146,10 @@ impl Cluster {
     }
 
     pub fn restore_directory(&self, backup: BTreeMap<String, Entry>) {
-        self.store.0.lock().entries = backup;
+        let mut table = self.store.0.lock();
+        // No real store gives a revision that one of its keys has already.
+        table.last = backup.values().map(|entry| entry.revision.0).fold(table.last, u64::max);
+        table.entries = backup;
     }
 
     pub fn ledger(&self) -> Ledger {

@@ -18,7 +18,7 @@ pub struct Table {
     pub is_down: bool,
     /// The writes that were tried while it was down. A paused etcd makes them when it wakes.
     pub held_up: Vec<Commit>,
-    last: u64,
+    pub last: u64,
 }
 
 impl Table {
