@@ -51,6 +51,28 @@ Listing the regions that a successor *did* hold would have stayed in the ledger 
 - **Halting every folder whose ledger gives an id to another name** seemed safe. A test showed that a stale majority with one newcomer then halts all the true servers. Now only the server whose own id is taken halts.
 - **Links were not the only way into the live world.** A drill's servers named the live ones to their clients as fallbacks, and `export` and `import` dialled every address in the ledger. Now both use only servers that have reported to this directory.
 
+## Evidence
+
+**Size of the cluster.** Release builds as processes on one busy machine of 32 cores, with 1,024 regions and a write to each owner every 100 ms. The rows for 16 and 32 are single runs, and that for 64 is three.
+The old version was not run in turn with these; its figures are those above.
+
+| servers | slowest other write: calm | with one new disk | with the directory lost and restored | restart of all, until every region took a write | bytes between servers by then |
+| --- | --- | --- | --- | --- | --- |
+| 16 | 41 ms | 41 ms | 41 ms | 1.3 s | 10 MB |
+| 32 | 42 ms | 42 ms | 58 ms | 1.5 s | 18 MB |
+| 64 | 68 to 95 ms | 62 to 81 ms | 82 to 122 ms | 1.8 to 2.8 s | 43 to 49 MB |
+
+A greeting is now under 128 bytes. Dropping the notes ended its repeats. Dropping its list of every server's folder removed another cube, which we had not expected. The two were not measured apart.
+
+**Size of the ledger.** With 128 × 128 regions and 1,000 servers with names of 49 characters it is 713 kB when new, and 1.13 MB with the chain full and every region recovered. The coordinator's key is 77 kB with all servers silent
+(`member/tests/sizes.rs`). An etcd with its defaults took a value of 1.13 MB, and refused one of 1.6 MB.
+
+**Random plays.** `member/tests/drills.rs` plays drills, restores, recoveries and stray folders in virtual time. It has no logs or links, and no wall clock, since no rule reads one now.
+Its seed 241 failed for a fault of the test's store, which gave revisions twice after it was copied.
+On real processes, 15 plays of eight steps added wrong clocks, power cuts, tests in place, and copies that claimed their originals' addresses. No acknowledged object was lost, no drill's object came into the world, and no live server stayed halted.
+
+**A drill beside a world under load.** Two drills ran during `meridian bench city --side 2 --servers 3 --seconds 40`, one with a copy of the directory. No promise was broken, and the oldest state was 153 ms.
+
 ## Tests that changed
 
 The tests of notes, sightings, disputes and clocks went with their code. Those that empty the directory now also run the command, as does the audit's `LostDirectory`.
