@@ -68,7 +68,7 @@ A greeting is now under 128 bytes. Dropping the notes ended its repeats. Droppin
 (`member/tests/sizes.rs`). An etcd with its defaults took a value of 1.13 MB, and refused one of 1.6 MB.
 
 **Random plays.** `member/tests/drills.rs` plays drills, restores, recoveries and stray folders in virtual time. It has no logs or links, and no wall clock, since no rule reads one now.
-Its seed 241 failed for a fault of the test's store, which gave revisions twice after it was copied.
+3,000 seeds pass. Seed 241 first failed for a fault of the test's store, which gave revisions twice after it was copied.
 On real processes, 15 plays of eight steps added wrong clocks, power cuts, tests in place, and copies that claimed their originals' addresses. No acknowledged object was lost, no drill's object came into the world, and no live server stayed halted.
 
 **A drill beside a world under load.** Two drills ran during `meridian bench city --side 2 --servers 3 --seconds 40`, one with a copy of the directory. No promise was broken, and the oldest state was 153 ms.
