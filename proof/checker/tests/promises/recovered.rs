@@ -42,6 +42,12 @@ fn check_forced(story: &Story, first_ms: u64, broken: &[Promise]) {
 fn check_two(story: &Story, [first_ms, last_ms]: [u64; 2], broken: &[Promise]) {
     let mut story = story.clone();
     story.report_commits();
+    // Of the versions that one entry makes, a region reports only the last.
+    let all = story.commits.clone();
+    story.commits.retain(|it| {
+        it.3.is_some()
+            || !all.iter().any(|next| (next.0, next.1, next.2) == (it.0, it.1, it.2.next()))
+    });
     // Any other version that is stored was made by the last recovery, or after it.
     for (_, object) in &story.stored {
         if story.commits.iter().all(|it| (it.1, it.2) != (object.id, object.version)) {
@@ -81,6 +87,21 @@ fn a_recovery_excuses_no_wrong_frame() {
     ] {
         let mut story = street().serve();
         story.frame(8000).events = events;
+        check(&story, broken);
+    }
+}
+
+#[test]
+fn a_deletion_that_was_never_published_is_a_cause_but_no_other_such_version_is() {
+    for (edits, broken) in [
+        ([Edit::Delete, create(122_000)], &[][..]),
+        ([move_to(123_000), move_to(122_000)], &[Flicker]),
+    ] {
+        let mut story = street();
+        edits.into_iter().for_each(|edit| _ = story.write(7000, CART, edit));
+        let mut story = story.serve();
+        let cart = story.version(CART, 5);
+        story.frame(7100).events = vec![Event::Leave(cart.id), Event::Enter(cart)];
         check(&story, broken);
     }
 }

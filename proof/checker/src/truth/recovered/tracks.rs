@@ -44,7 +44,16 @@ pub(super) fn track(
             let restored = if spans_the_first { highest } else { next };
             is_used_again || forced.start < forced.end && restored >> 32 > version >> 32
         });
-        if may_be_lost && state.is_present() && state.from < forced.end {
+        // A region that deletes an object and creates it again in one entry reports only the creation.
+        let may_be_respawned = commits.peek().is_some_and(|&(&next, after)| {
+            let is_deletion = |it: &Submission| {
+                let may_be_made = it.is_open() && Some(it.scheduled) <= after.committed;
+                it.verb == Verb::Delete
+                    && it.version().map_or(may_be_made, |it| version < it && it < next)
+            };
+            next > version + 1 && changes.iter().any(is_deletion)
+        });
+        if state.is_present() && (may_be_lost && state.from < forced.end || may_be_respawned) {
             track.alternatives.insert(track.states.len() as u64, vec![state]);
             track.states.push(State::bare(state.from, Presence::Doubtful));
         } else {
