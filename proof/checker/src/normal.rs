@@ -14,6 +14,8 @@ use crate::{
 pub(crate) const RECOVERY: Time = 5 * SECOND;
 /// A region refuses changes once it has had no majority for this long.
 const STOPPED_AFTER: Time = 5 * SECOND;
+/// Until then news is only late, as it is in any failover.
+const NEWS_LOST_AFTER: Time = 2500 * MS;
 
 /// How long after a fault a time of trouble ended, and whose it was.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -115,6 +117,25 @@ impl<'a> Normal<'a> {
     pub fn may_meet_a_stop(&self, under_way: Span, excused: &Spans) -> bool {
         let mut late_enough = self.long_trouble.inside(under_way);
         late_enough.any(|it| excused.touches(it.clone()) || self.splits.touches(it))
+    }
+
+    /// Whether a stopped region may have kept all news of this object from a server `at` some time. To a server on
+    /// the other side of a split, a region that runs is as good as stopped.
+    pub fn may_be_beyond_a_stop(&self, track: &Track, at: Time) -> bool {
+        let has_lasted = |from, until| {
+            let from = time(from) + NEWS_LOST_AFTER;
+            (from..time(until) + RECOVERY).contains(&at)
+        };
+        let is_its_own = || {
+            self.own_excuses(track).chain(track.inherited_excuses.iter()).any(|it| it.contains(&at))
+        };
+        let stops_it = |excuse: &Excuse| match excuse.scope {
+            Scope::Everything => true,
+            Scope::Regions(_) => is_its_own(),
+            Scope::Overload | Scope::Objects(_) => false,
+        };
+        self.run.excuses.iter().any(|it| has_lasted(it.from, it.until) && stops_it(it))
+            || self.run.splits.iter().any(|&(from, until)| has_lasted(from, until))
     }
 
     /// When whatever involves these objects is excused.

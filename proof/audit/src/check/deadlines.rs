@@ -100,8 +100,14 @@ impl<'a> Deadlines<'a> {
                 let is_filling = held.is_none()
                     && at_us < self.filled_us
                     && !self.is_passed_over(history, set, &eyes, radius(), at_us);
-                let is_ancestor =
-                    held.is_some() && self.is_needed(id, traces, &eyes, at_us, MAX_ANCESTORS);
+                // No child keeps a parent that is deleted or on a hidden layer.
+                let is_open = |look: Look| match look.body() {
+                    Some(body) => eyes.iter().any(|eye| eye.settings.allows(body.layer)),
+                    None => !matches!(look, Look::Absent),
+                };
+                let is_ancestor = held.is_some()
+                    && self.window(at_us).looks(history).any(is_open)
+                    && self.is_needed(id, traces, &eyes, at_us, MAX_ANCESTORS);
                 if !is_filling
                     && !is_ancestor
                     && self.has_been(held.is_none(), history, &eyes, crossed_us, at_us)

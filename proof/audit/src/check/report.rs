@@ -8,6 +8,8 @@ use super::{Scope, leaps::Leaps};
 use crate::record::{Fault, MS, Record, SECOND};
 
 const EXCUSED_US: u64 = 5 * SECOND;
+/// Until then news is only late, as it is in any failover.
+const NEWS_LOST_US: u64 = 2500 * MS;
 const EXAMPLES: usize = 6;
 
 /// The promises, as `docs/testing/audit.md` explains them.
@@ -153,6 +155,12 @@ impl Report {
         violations.count += 1;
         let second = at_us.saturating_sub(self.started_us) / SECOND;
         violations.by_second.entry(second).or_insert_with(|| (at_us, evidence(), 0)).2 += 1;
+    }
+
+    /// Whether a region may have been stopped for a while. The failure of a single machine stops none.
+    pub(super) fn may_have_a_stop(&self, at_us: u64) -> bool {
+        let mut wide = self.faults.iter().filter(|it| it.start_us < it.end_us);
+        wide.any(|it| (it.start_us + NEWS_LOST_US..it.end_us + EXCUSED_US).contains(&at_us))
     }
 
     pub(super) fn is_undisturbed(&self, from_us: u64, until_us: u64) -> bool {

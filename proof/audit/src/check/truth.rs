@@ -26,6 +26,8 @@ pub(super) struct Truth {
     pub parents: HashSet<u64>,
     /// The ids that a change has given a parent.
     pub children: HashSet<u64>,
+    /// For each id, the parents that changes named, each with when it was asked for and when that was answered.
+    pub attempts: HashMap<u64, Vec<(u64, RangeInclusive<u64>)>>,
     /// What the regions held once all had settled.
     pub stored: HashMap<u64, State>,
     pub settled_us: u64,
@@ -47,8 +49,27 @@ impl Truth {
         let hung = changes.filter_map(|it| Some((it.question.id, it.question.parent?)));
         let children = hung.clone().filter(|it| it.1 != 0).map(|it| it.0).collect();
         let parents = hung.map(|it| it.1).collect();
-        let truth =
-            Self { world, histories, sieve, emissions, parents, children, stored, settled_us };
+        let mut attempts: HashMap<_, Vec<_>> = HashMap::default();
+        for change in changes {
+            let answered_us = if change.is_doubtful() { u64::MAX } else { change.answered_us };
+            if let Some(parent) = change.question.parent {
+                attempts
+                    .entry(change.question.id)
+                    .or_default()
+                    .push((parent, change.scheduled_us..=answered_us));
+            }
+        }
+        let truth = Self {
+            world,
+            histories,
+            sieve,
+            emissions,
+            parents,
+            children,
+            attempts,
+            stored,
+            settled_us,
+        };
         truth.check_stored(report);
         truth.check_revocations(transcripts, report);
         truth.check_lapses(report);

@@ -11,6 +11,7 @@ use super::scene::Look;
 use super::transcript::Transcript;
 use super::truth::Truth;
 use crate::eye::{Body, Eye};
+use crate::pose::MAX_ANCESTORS;
 use crate::record::{Ending, Entry};
 use crate::sight::{Event, Sight, eye_version};
 use crate::wire;
@@ -151,8 +152,12 @@ impl<'a> Viewing<'a> {
                 format!("was told {:?}, {:?} for {eye:?}", sight.threshold, sight.layers);
             self.broken(Promise::WrongState, at_us, evidence);
         }
+        let leaves = told.iter().filter(|it| it.0.is_leave() && !set.contains_key(&it.1));
+        let lost = self.lost_children(&leaves.map(|it| it.1).collect(), at_us);
         for &(event, id, version, parent) in &told {
-            self.check_order(event, id, version, eye.as_ref(), at_us);
+            // A lost child needs no cause in sight.
+            let eye = eye.as_ref().filter(|_| !lost.contains(&id));
+            self.check_order(event, id, version, eye, at_us);
             self.note_parent(id, if event.is_leave() { 0 } else { parent });
         }
         for &(event, id, version, _) in &told {
@@ -267,6 +272,36 @@ impl<'a> Viewing<'a> {
             return None;
         };
         (since[seen].content == Content::Absent).then_some(held.version + seen as u64)
+    }
+
+    /// Those of one frame's `leaves` that go with a parent which they have come off, while a stopped region may have their
+    /// news. So does all that hangs from them. The parent needs a cause of its own.
+    fn lost_children(&self, leaves: &HashSet<u64>, at_us: u64) -> HashSet<u64> {
+        let parent_of =
+            |id: &u64| Some(self.traces.get(id)?.parent).filter(|it| leaves.contains(it));
+        let is_lost = |id: &u64| {
+            let mut line = std::iter::successors(Some(*id), parent_of).take(MAX_ANCESTORS);
+            line.any(|id| parent_of(&id).is_some() && self.has_parted(id, at_us))
+        };
+        leaves
+            .iter()
+            .copied()
+            .filter(|id| self.report.may_have_a_stop(at_us) && is_lost(id))
+            .collect()
+    }
+
+    /// Whether a held child has come off its parent since, or has been sent to another.
+    fn has_parted(&self, id: u64, at_us: u64) -> bool {
+        let (Some(history), held) = (self.truth.histories.get(&id), &self.traces[&id]) else {
+            return false;
+        };
+        let since = history.span(held.version..=history.true_at(at_us));
+        let since_us = since.first().map_or(0, |it| it.since_us);
+        let mut attempts = self.truth.attempts.get(&id).into_iter().flatten();
+        since.iter().any(|it| it.state().is_none_or(|it| it.parent != held.parent))
+            || attempts.any(|(parent, span)| {
+                *parent != held.parent && *span.start() <= at_us && since_us <= *span.end()
+            })
     }
 
     fn check_convergence(&self, set: &Set) {

@@ -105,6 +105,14 @@ impl HeldGroups {
         before.or(self.held.get(&id)).map_or(0, |it| it.version)
     }
 
+    /// The parent that `id` had in the set, if both have left in the last frame.
+    pub fn parent_that_left_with(&self, id: ObjectId) -> Option<ObjectId> {
+        let left =
+            |id| self.before.get(&id).copied().flatten().filter(|_| !self.held.contains_key(&id));
+        let parent = ObjectId(left(id)?.parent);
+        left(parent).and(Some(parent))
+    }
+
     /// Whether the last frame has named `id`, which the set didn't have before.
     pub fn is_new(&self, id: ObjectId) -> bool {
         self.before.get(&id).is_some_and(Option::is_none)

@@ -10,7 +10,8 @@ use crate::{
     Miss, MissedChange, Promise,
     findings::{Findings, Lags},
     rule::distance_squared,
-    spans::{DEADLINE, MS, Span, Spans, Time, seconds},
+    spans::{DEADLINE, MS, NEVER, Span, Spans, Time, seconds},
+    truth::Presence,
 };
 
 /// A grazing miss that lasts longer is a violation after all.
@@ -31,8 +32,7 @@ impl Witness<'_> {
         let filled_at = login_at + self.sights.round_trip.login_deadline();
         let presence = self.sights.of(pair.object.id).map(Seen::presence).unwrap_or_default();
         let excused = self.terms.normal.excused(&[pair.viewer, pair.object]);
-        // It is rightly in the set for as long as a child is. That child is judged in its turn.
-        let supported = self.sights.groups.supported(pair.object.id);
+        let supported = self.supported(pair);
         let mut before = Verdict::Either;
         for (span, verdict) in stretches.iter().cloned() {
             let (misses, owed_from): (Vec<Span>, _) = match verdict {
@@ -75,6 +75,34 @@ impl Witness<'_> {
             }
             before = verdict;
         }
+    }
+
+    /// When an object is rightly in the set because a child is. That child is judged in its turn. But a child may be
+    /// excused, and keeps no parent beyond the deadline that is deleted, or on a layer that the viewer may not see.
+    fn supported(&self, pair: &Pair) -> Spans {
+        let supported = self.sights.groups.supported(pair.object.id);
+        if supported.is_empty() {
+            return supported;
+        }
+        let states = pair.viewer.states.iter().chain(&pair.object.states);
+        let mut times = Vec::from_iter(states.map(|it| it.from).chain([NEVER]));
+        times.sort_unstable();
+        let is_gone = |at: Time| {
+            let [eye, state] = [pair.viewer, pair.object].map(|it| &it.states[it.version_at(at)]);
+            // A rider is on the layer of its vehicle, and is always sent that.
+            let is_hidden =
+                || eye.layer != state.layer && !pair.viewer.may_see_layer(eye, state.layer);
+            state.presence == Presence::Absent
+                || eye.is_present() && state.is_present() && is_hidden()
+        };
+        let gone: Spans = times
+            .array_windows()
+            .filter(|[from, until]| from < until && is_gone(*from))
+            .map(|&[from, until]| from..until)
+            .collect();
+        let overdue: Spans =
+            gone.iter().map(|it| pair.start(it.start).owed + pair.deadline..it.end).collect();
+        supported.iter().flat_map(|span| overdue.outside(span)).collect()
     }
 
     /// `miss` is a time in which the set disagreed with a verdict of over 250 ms' standing.

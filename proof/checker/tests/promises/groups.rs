@@ -157,7 +157,7 @@ fn a_moment_under_a_hidden_parent_is_a_cause_though_that_enters_in_the_same_fram
 
 #[test]
 fn an_orphan_is_due_when_the_life_of_its_parent_ends_that_it_hung_from() {
-    for (lag_ms, broken) in [(50, &[][..]), (400, &[Stale])] {
+    for (lag_ms, broken) in [(50, &[][..]), (400, &[Leaked, Stale])] {
         let mut story = street();
         story.write(3000, POST, Edit::Delete);
         story.write(3005, POST, create(125_000));

@@ -75,6 +75,45 @@ fn neither_a_change_of_parent_nor_a_parents_deletion_is_a_cause_for_a_leave() {
 }
 
 #[test]
+fn a_child_leaves_with_a_parent_that_it_has_come_off_only_while_a_region_may_have_stopped() {
+    let outage = |from_ms: i64| Fault { end_us: fault_at(2300).start_us, ..fault_at(from_ms) };
+    for (fault, is_deleted, is_together, broken) in [
+        (outage(-500), true, true, &[][..]),
+        (outage(-300), true, true, &[Flicker]),
+        (fault_at(-500), true, true, &[Flicker]),
+        (outage(-500), true, false, &[Flicker]),
+        (outage(-500), false, true, &[Flicker]),
+    ] {
+        cart(20_000).expect(broken, |it| {
+            let (parent, rotation) = (Some(0), Some(facing_back()));
+            it.faults.push(fault);
+            it.frames.extend(match is_together {
+                true => vec![sent(2100, 1, &[], &[CART, LAMP])],
+                false => vec![sent(2100, 1, &[], &[LAMP]), sent(2101, 1, &[], &[CART])],
+            });
+            if is_deleted {
+                it.changes.push((2000, 1, Change::new(Verb::Delete, CART), 2));
+                it.worked_out
+                    .push((2, Change { parent, rotation, ..put(Verb::Update, LAMP, 40_000) }));
+                it.frames.push(sent(2400, 1, &[(LAMP, 2)], &[]));
+            } else {
+                it.frames.push(sent(2400, 1, &[(LAMP, 1), (CART, 1)], &[]));
+            }
+        });
+    }
+}
+
+#[test]
+fn no_child_keeps_a_deleted_parent_beyond_its_deadline() {
+    cart(20_000).expect(&[Leaked, Stale], |it| {
+        let (parent, rotation) = (Some(0), Some(facing_back()));
+        it.changes.push((2000, 1, Change::new(Verb::Delete, CART), 2));
+        it.worked_out.push((2, Change { parent, rotation, ..put(Verb::Update, LAMP, 40_000) }));
+        it.frames.push(sent(2400, 1, &[(LAMP, 2)], &[CART]));
+    });
+}
+
+#[test]
 fn a_group_shares_its_roots_layer() {
     cart(20_000).expect(&[Diverged, Hidden, Leaked], |it| it.changes[1].2.layer = Some(7));
 }

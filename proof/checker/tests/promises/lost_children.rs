@@ -1,0 +1,89 @@
+//! The lamp comes off the cart, and the witness hears nothing of that for a second.
+
+use meridian_checker::{Excuse, Fault, Promise::*, Scope};
+use meridian_world::{Edit, ObjectId, Patch, RegionId};
+
+use crate::{groups::*, story::*};
+
+/// The cart has this `fate`, and the lamp is sent to the post just before, or else stays on the cart.
+fn street_with(fate: Edit, is_lamp_moved: bool) -> Story {
+    let mut story = street();
+    if is_lamp_moved {
+        story.write(3000, LAMP, attach(POST));
+    }
+    story.write(3040, CART, fate);
+    let mut story = story.serve();
+    story.frame(3100).events.clear();
+    story
+}
+
+/// The lamp leaves, and comes back later. The cart leaves at `cart_ms`.
+fn lose_the_lamp(fate: Edit, cart_ms: u64) -> Story {
+    let mut story = street_with(fate, true);
+    let lamp = story.version(LAMP, 2);
+    story.frame(3100).events.push(Event::Leave(lamp.id));
+    story.frame(cart_ms).events.push(Event::Leave(ObjectId(CART)));
+    story.frame(4000).events.push(Event::Enter(lamp));
+    story
+}
+
+fn excuse(mut story: Story, from_ms: u64, scope: Scope) -> Story {
+    story.run.excuses.push(Excuse { from: ms(from_ms), until: ms(4000), scope });
+    story
+}
+
+fn stop(story: Story) -> Story {
+    excuse(story, 500, Scope::Regions(vec![RegionId(0)]))
+}
+
+#[test]
+fn a_child_in_a_stopped_region_may_leave_with_a_parent_that_is_deleted_hidden_or_far_away() {
+    for fate in [Edit::Delete, put_on(7), move_to(250_000)] {
+        stop(lose_the_lamp(fate, 3100)).check(&[]);
+    }
+}
+
+#[test]
+fn but_for_no_other_fault_and_not_while_the_stop_may_be_a_failover() {
+    let story = || lose_the_lamp(Edit::Delete, 3100);
+    excuse(story(), 700, Scope::Regions(vec![RegionId(0)])).check(&[Flicker]);
+    excuse(story(), 500, Scope::Overload).check(&[Flicker]);
+    excuse(story(), 500, Scope::Objects(vec![ObjectId(LAMP)])).check(&[Flicker]);
+    let mut failover = story();
+    failover.run.faults.push(Fault { at: ms(500), what: "kill server 1".into() });
+    failover.check(&[Flicker]);
+
+    let land = failover.run.world.land;
+    let is_needless = |region: &RegionId| {
+        [CART, LAMP, POST].iter().all(|&id| land.home_of(ObjectId(id)) != *region)
+    };
+    let elsewhere = Scope::Regions(land.regions().skip(1).filter(is_needless).collect());
+    excuse(failover, 500, elsewhere).check(&[Flicker]);
+}
+
+#[test]
+fn nor_ahead_of_its_parent() {
+    stop(lose_the_lamp(Edit::Delete, 3200)).check(&[Flicker]);
+}
+
+#[test]
+fn nor_with_a_parent_that_has_no_cause_or_that_it_still_hangs_from() {
+    let shrink = Edit::Update(Patch { size_mm: Some(1), ..Patch::default() });
+    for (fate, is_lamp_moved) in [(move_to(111_000), true), (shrink, false)] {
+        let mut story = street_with(fate, is_lamp_moved);
+        let both = [story.version(CART, 2), story.version(LAMP, 1 + usize::from(is_lamp_moved))];
+        story.frame(3100).events.extend(both.iter().map(|it| Event::Leave(it.id)));
+        story.frame(4000).events.extend(both.map(Event::Enter));
+        stop(story).check(&[Flicker]);
+    }
+}
+
+#[test]
+fn a_child_that_is_excused_keeps_no_deleted_or_hidden_parent_in_the_set() {
+    for (fate, broken) in [(Edit::Delete, &[Leaked][..]), (put_on(7), &[Leaked, Stale])] {
+        let mut story = street_with(fate, true);
+        let lamp = story.version(LAMP, 2);
+        story.frame(4000).events.extend([Event::Leave(ObjectId(CART)), Event::Update(lamp)]);
+        excuse(story, 500, Scope::Objects(vec![ObjectId(LAMP)])).check(broken);
+    }
+}
