@@ -3,7 +3,7 @@ use std::borrow::Cow;
 use meridian_fuzz::{Grammar, fuzz_decoder};
 use meridian_world::{Data, Land, ObjectId, Place, Pose, RegionId, Rotation, Stamp, Version};
 
-use crate::message::{Event, Page, PageKind};
+use crate::message::{Details, Event, Page, PageKind};
 
 #[test]
 fn feed_events() {
@@ -11,16 +11,10 @@ fn feed_events() {
     let event = |pitch, data: Option<Data>| {
         let rotation = Rotation { yaw: 9000, pitch, roll: 0 };
         let pose = Pose { place: Place::new(300_000, 70, 1_800), size_mm: 1_800, rotation };
-        let (id, version, data) = (ObjectId(70_000), Version(300), data.map(Cow::Owned));
-        Event::Present {
-            id,
-            version,
-            pose,
-            data,
-            departure: None,
-            group_layer: None,
-            session: None,
-        }
+        let (id, version, children) = (ObjectId(70_000), Version(300), vec![ObjectId(5)].into());
+        let details =
+            data.map(|data| Details { data: Cow::Owned(data), children, ..Details::default() });
+        Event::Present { id, version, pose, details, departure: None, hanging: None }
     };
     let encode = |events: &[Event]| {
         let mut bytes = Vec::new();

@@ -41,7 +41,7 @@ pub use config::Config;
 pub use edition::Edition;
 pub use interest::Interest;
 pub use merge::{Move, Orphan, Scene, Source};
-pub use message::{Ask, Delivery, Takeover, ToPublisher};
+pub use message::{Ask, Delivery, Hanging, Takeover, ToPublisher};
 pub use mirror::Mirror;
 pub use observation::Observation;
 pub use publisher::Publisher;

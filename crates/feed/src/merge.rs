@@ -14,16 +14,16 @@ use std::{
     time::Duration,
 };
 
-use meridian_region::{Departure, Emitted, FormerChild, Found, IdTable, WriterId};
+use meridian_region::{Departure, Emitted, Found, IdTable, WriterId};
 use meridian_world::{
-    Bounds, Data, HashMap, HashSet, Land, Layer, Moment, Object, ObjectId, Pose, RegionId, Stamp,
-    Version, World,
+    Bounds, Data, HashMap, HashSet, Land, Moment, Object, ObjectId, Pose, RegionId, Stamp, Version,
+    World,
 };
 
 use crate::{
-    Ask, Interest, Observation,
+    Ask, Hanging, Interest, Observation,
     interest::Ruler,
-    message::{Event, Page, PageKind},
+    message::{Details, Event, Page, PageKind},
     withheld::{Newcomer, Wait, Withheld},
 };
 
@@ -55,8 +55,10 @@ pub trait Scene {
         data: Option<Data>,
         from: Source,
     );
-    /// The version just given has a parent, and its root was on this layer at that moment.
-    fn set_group_layer(&mut self, _key: Self::Key, _layer: Layer) {}
+    /// The data just given is of an object that was created at this version, and that has these `children`.
+    fn set_details(&mut self, _key: Self::Key, _created: Version, _children: &[ObjectId]) {}
+    /// The version just given has a parent.
+    fn set_hanging(&mut self, _key: Self::Key, _hanging: Hanging) {}
     /// Its region no longer has it, so nothing is known of it beyond its source's stamp.
     fn orphan(&mut self, _key: Self::Key) {}
     /// As of `stamp`, it was deleted or out of reach at the version `last`.
@@ -77,8 +79,6 @@ pub trait Scene {
     fn hear_from_versions(&mut self, id: ObjectId, event: Emitted, _versions: &[Version]) {
         self.hear(id, event, false);
     }
-    /// A snapshot of `region` begins at `stamp`. Whatever has a lower stamp may have missed changes.
-    fn begin_snapshot(&mut self, _region: RegionId, _stamp: Stamp) {}
     /// The scene has everything that `region` did up to `stamp`.
     fn set_passed(&mut self, region: RegionId, stamp: Stamp);
 }
@@ -140,8 +140,6 @@ pub(crate) struct Merge<K> {
 #[derive(Debug)]
 struct Handoff {
     departure: Departure,
-    /// The object's, as it left.
-    version: Version,
     /// When the mirror heard of it.
     since: Moment,
 }
@@ -169,7 +167,10 @@ impl<K: Copy> Mirrored<K> {
 
     fn show(&mut self, newcomer: Newcomer, source: Source, scene: &mut impl Scene<Key = K>) {
         let key = *self.key.insert(scene.insert(newcomer.object, source));
-        newcomer.group_layer.into_iter().for_each(|layer| scene.set_group_layer(key, layer));
+        scene.set_details(key, newcomer.created, &newcomer.children);
+        if let Some(hanging) = newcomer.hanging {
+            scene.set_hanging(key, hanging);
+        }
     }
 }
 
@@ -241,7 +242,6 @@ impl<K: Copy> Merge<K> {
     pub fn apply(&mut self, now: Moment, page: &Page, scene: &mut impl Scene<Key = K>) -> bool {
         self.horizon = self.horizon.max(page.stamp);
         let is_snapshot = matches!(page.kind, PageKind::Snapshot { .. });
-        is_snapshot.then(|| scene.begin_snapshot(page.region, page.stamp));
         let progress = &mut self.regions[page.region.index()];
         progress.snapshots = progress.snapshots.wrapping_add(is_snapshot.into());
         let is_of_snapshot = is_snapshot || progress.is_in_snapshot;
@@ -284,15 +284,6 @@ impl<K: Copy> Merge<K> {
 
     fn take_event(&mut self, now: Moment, page: &Page, e: &Event, scene: &mut impl Scene<Key = K>) {
         match *e {
-            Event::Present {
-                id,
-                version,
-                data: Some(ref data),
-                departure: Some(ref departure),
-                ..
-            } if (data.parent()).is_some_and(|it| {
-                self.has_overtaken_its_parent((id, version), it, page.region, departure)
-            }) => {}
             Event::Present { .. } => self.take_state(now, page, e, scene),
             Event::Gone(id, last, bounds) => {
                 self.take_gone(now, (id, last, bounds), page.stamp, scene)
@@ -300,7 +291,6 @@ impl<K: Copy> Merge<K> {
             Event::Emitted(id, ref event, ref versions) => {
                 scene.hear_from_versions(id, Emitted::clone(event), versions)
             }
-            Event::Left(_, ref child) => self.take_former_child(now, child, scene),
             Event::Repeated(_, ref event) if event.has_expired(page.stamp) => {}
             Event::Repeated(id, ref event) => scene.hear(id, Emitted::clone(event), true),
         }
@@ -308,12 +298,11 @@ impl<K: Copy> Merge<K> {
 
     #[inline(always)]
     fn take_state(&mut self, now: Moment, page: &Page, e: &Event, scene: &mut impl Scene<Key = K>) {
-        let Event::Present { id, version, ref pose, ref data, ref departure, group_layer, session } =
-            *e
+        let Event::Present { id, version, ref pose, ref details, ref departure, hanging } = *e
         else {
             return;
         };
-        let (data, departure) = (data.as_deref(), departure.as_ref());
+        let (details, departure) = (details.as_ref(), departure.as_ref());
         let stamp = departure.map_or(page.stamp, |departure| departure.stamp);
         let source = Source { region: departure.is_none().then_some(page.region), stamp };
         let wait =
@@ -326,20 +315,30 @@ impl<K: Copy> Merge<K> {
             is_departing: departure.is_some(),
             is_orphan: false,
         };
-        let newcomer =
-            |data| Newcomer { object: Object { id, version, pose: *pose, data }, group_layer };
+        let object = |data| Object { id, version, pose: *pose, data };
+        let newcomer = |it: &Details| Newcomer {
+            object: object(Data::clone(&it.data)),
+            created: it.created,
+            children: it.children.to_vec(),
+            hanging,
+        };
         let arrival = (id, Some((departure.map_or(page.region, |it| it.target), version)));
         if let Some(known) = self.objects.get_mut(id) {
-            // An event without data builds on an earlier one of its feed, which must have counted.
-            if stamp < known.stamp || (data.is_none() && !known.follows(page.region)) {
+            // An event without details builds on an earlier one of its feed, which must have counted.
+            if stamp < known.stamp || (details.is_none() && !known.follows(page.region)) {
                 return;
             }
             if let Some(key) = known.key {
-                scene.update(key, version, pose, data.cloned(), source);
-                group_layer.into_iter().for_each(|layer| scene.set_group_layer(key, layer));
+                scene.update(key, version, pose, details.map(|it| Data::clone(&it.data)), source);
+                if let Some(details) = details {
+                    scene.set_details(key, details.created, &details.children);
+                }
+                if let Some(hanging) = hanging {
+                    scene.set_hanging(key, hanging);
+                }
             } else if let Some((old, Wait { floor, .. })) = self.withheld.remove(id) {
-                let data = data.cloned().unwrap_or(old.object.data);
-                self.withheld.insert(newcomer(data), wait(floor));
+                let moved = || Newcomer { object: object(old.object.data), hanging, ..old };
+                self.withheld.insert(details.map_or_else(moved, newcomer), wait(floor));
             }
             if known.is_departing {
                 self.handoffs.remove(&id);
@@ -356,60 +355,29 @@ impl<K: Copy> Merge<K> {
             }
             *known = Mirrored { key: known.key, ..told };
         } else {
-            let Some(data) = data else { return };
+            let Some(details) = details else { return };
             let floor = match self.graves.get(&id) {
                 Some(&Grave::At(gone)) if stamp < gone => return,
                 Some(&Grave::By(gone)) => self.floor.max(gone),
                 _ => self.floor,
             };
             if stamp >= floor {
-                told.show(newcomer(data.clone()), source, scene);
+                told.show(newcomer(details), source, scene);
             } else {
-                self.withheld.insert(newcomer(data.clone()), wait(floor));
+                self.withheld.insert(newcomer(details), wait(floor));
             }
             self.objects.insert(id, told);
             self.moves.push(arrival);
             self.regions[page.region.index()].told.insert(id);
         }
         if let Some(&departure) = departure {
-            self.handoffs.insert(id, Handoff { departure, version, since: now });
+            self.handoffs.insert(id, Handoff { departure, since: now });
         }
-        match session {
-            Some(session) => _ = self.sessions.insert(id, session),
-            None if data.is_some() => _ = self.sessions.remove(&id),
+        match details.map(|it| it.session) {
+            Some(Some(session)) => _ = self.sessions.insert(id, session),
+            Some(None) => _ = self.sessions.remove(&id),
             None => {}
         }
-    }
-
-    /// Each region that an excursion passes through tells of the child, but not of its parent, and so may a
-    /// snapshot of the region that it set out from. The mirror may lack that parent, or have it in a place
-    /// from before the child was hung on it. Such news is passed over, as if its feed were late. The region
-    /// that the child came from will bring it too, or else the one in which the excursion ends has later news.
-    #[cold]
-    fn has_overtaken_its_parent(
-        &self,
-        (child, version): (ObjectId, Version),
-        parent: ObjectId,
-        teller: RegionId,
-        departure: &Departure,
-    ) -> bool {
-        let snapshot = self.regions[teller.index()].snapshots;
-        let is_current = |it: &Mirrored<K>| it.follows(teller) && it.snapshot == snapshot;
-        let is_no_older = |it: &Mirrored<K>| is_current(it) || it.stamp >= departure.stamp;
-        let parent = self.objects.get(parent);
-        let Some(known) = self.objects.get(child) else {
-            return parent.is_some_and(|it| it.teller != teller || !is_no_older(it));
-        };
-        let last = self.handoffs.get(&child);
-        let is_expected = known.follows(teller)
-            || last.is_some_and(|it| it.departure.target == teller || it.departure == *departure);
-        let is_placed = is_current(known)
-            || last.is_some_and(|it| it.version == version)
-            || parent.is_some_and(is_no_older);
-        let is_with_parent =
-            parent.is_some_and(|it| it.teller == teller && it.stamp == departure.stamp);
-        let is_taken = is_expected && is_placed || is_with_parent;
-        known.key.is_some() && known.stamp <= departure.stamp && !is_taken
     }
 
     fn take_gone(
@@ -436,37 +404,6 @@ impl<K: Copy> Merge<K> {
         } else {
             self.bury(now, (id, last), Grave::At(stamp), scene);
         }
-    }
-
-    /// Takes news from a former parent, if the child's own feed has yet to bring it. That feed may never
-    /// say more, so the child is an orphan until it does.
-    #[cold]
-    fn take_former_child(
-        &mut self,
-        now: Moment,
-        child: &FormerChild,
-        scene: &mut impl Scene<Key = K>,
-    ) {
-        let FormerChild { id, stamp, .. } = *child;
-        let Some(key) = self.objects.get(id).filter(|it| it.stamp < stamp).and_then(|it| it.key)
-        else {
-            return;
-        };
-        let Some((_, layer)) = child.seen else {
-            return self.bury(now, (id, Observation::of_former(child)), Grave::At(stamp), scene);
-        };
-        // The mirror may have a parent as it was at another time, unless that has just been told of too.
-        let is_told = |id| self.objects.get(id).is_some_and(|it| it.is_orphan && it.stamp == stamp);
-        let is_placed = |it: &&Object| it.data.parent().is_none_or(is_told);
-        let Some(Object { version, pose, data, .. }) = child.line.0.first().filter(is_placed)
-        else {
-            return;
-        };
-        self.objects.get_mut(id).into_iter().for_each(|known| known.stamp = stamp);
-        self.sessions.remove(&id);
-        scene.update(key, *version, pose, Some(data.clone()), Source { region: None, stamp });
-        data.parent().into_iter().for_each(|_| scene.set_group_layer(key, layer));
-        self.orphan(vec![id], stamp, scene);
     }
 
     fn is_in_reach(&self, bounds: Option<Bounds>) -> bool {
@@ -593,6 +530,29 @@ impl<K: Copy> Merge<K> {
         self.objects.shrink();
         self.sessions.shrink_to(2 * self.sessions.len());
         self.regions.iter_mut().for_each(|it| it.told.shrink_to(2 * it.told.len()));
+    }
+
+    /// Panics unless its tables agree on each object.
+    pub fn check_invariants(&self) {
+        let mut count = 0;
+        for (progress, region) in self.regions.iter().zip(self.land.regions()) {
+            for &id in &progress.told {
+                let known = &self.objects[id];
+                assert_eq!(known.teller, region, "{id} is listed under another region");
+                assert_eq!(known.key.is_none(), self.withheld.has(id), "{id} is shown or withheld");
+                assert_eq!(known.is_orphan, self.orphans.contains(&id), "orphan {id} is listed");
+                assert!(!known.is_orphan || known.key.is_some(), "orphan {id} was never shown");
+                let is_awaited = known.is_departing && !known.is_orphan;
+                assert_eq!(is_awaited, self.handoffs.contains_key(&id), "{id} is awaited");
+                assert!(known.stamp <= self.horizon, "{id} is from beyond the horizon");
+                count += 1;
+            }
+        }
+        assert_eq!(count, self.objects.count(), "each object is listed under a region");
+        let mut listed =
+            self.orphans.iter().chain(self.handoffs.keys()).chain(self.sessions.keys());
+        assert!(listed.all(|&id| self.objects.get(id).is_some()), "a forgotten object is listed");
+        assert!(self.graves.len() <= self.grave_order.len(), "a grave would never be forgotten");
     }
 
     /// What regions must say before withheld objects and slow handoffs are settled.

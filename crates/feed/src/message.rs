@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use bytes::Bytes;
-use meridian_region::{Departure, Emitted, FormerChild, Transition, WriterId};
+use meridian_region::{Departure, Emitted, Transition, WriterId};
 use meridian_world::{Bounds, Data, Land, Layer, ObjectId, Pose, RegionId, Stamp, Version};
 use serde::{Deserialize, Serialize};
 
@@ -148,12 +148,10 @@ pub(crate) enum Event<'a> {
         version: Version,
         pose: Pose,
         /// Left out if this region's feed has already carried it.
-        data: Option<Cow<'a, Data>>,
+        details: Option<Details<'a>>,
         departure: Option<Departure>,
-        /// If it has a parent, the layer that its root is on. The mirror may have a newer root.
-        group_layer: Option<Layer>,
-        /// With an avatar's data, the session that is logged in as it.
-        session: Option<WriterId>,
+        /// Present if it has a parent.
+        hanging: Option<Hanging>,
     },
     /// Deleted, or out of reach, as of this version. Unless it is deleted, it comes with its group's bounds.
     Gone(ObjectId, Observation, Option<Bounds>),
@@ -162,19 +160,34 @@ pub(crate) enum Event<'a> {
     Emitted(ObjectId, Cow<'a, Emitted>, Vec<Version>),
     /// It did so before a handoff or a snapshot. The mirror may have heard of that already.
     Repeated(ObjectId, Cow<'a, Emitted>),
-    /// A child left the object before a handoff or a snapshot. The mirror has most likely heard of that.
-    Left(ObjectId, Cow<'a, FormerChild>),
+}
+
+/// All of an object that a move leaves as it is.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Details<'a> {
+    pub data: Cow<'a, Data>,
+    /// The version at which it was created, or 0 if that is not known.
+    pub created: Version,
+    /// What hangs from it, in rising order.
+    pub children: Cow<'a, [ObjectId]>,
+    /// For an avatar, the session that is logged in as it.
+    pub session: Option<WriterId>,
+}
+
+/// How an object that has a parent stood, as its region told of it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hanging {
+    /// The layer that its root was on.
+    pub layer: Layer,
+    /// It has set out for another parent. So the news doesn't come with that of the parent that it still names.
+    pub is_away: bool,
 }
 
 impl<'a> Event<'a> {
-    /// Appends the recent events and former children of an object that has just come to a region or to a mirror.
+    /// Appends the recent events of an object that has just come to a region or to a mirror.
     #[inline]
-    pub fn repeat(
-        &Transition { id, events, former_children, .. }: &Transition<'a>,
-        page: &mut Vec<u8>,
-    ) {
-        former_children.iter().for_each(|it| Self::Left(id, Cow::Borrowed(it)).append_to(page));
-        Self::repeat_all(id, events, page);
+    pub fn repeat(transition: &Transition<'a>, page: &mut Vec<u8>) {
+        Self::repeat_all(transition.id, transition.events, page);
     }
 
     /// Appends these `events` of an object, as repeats.
@@ -191,7 +204,8 @@ impl<'a> Event<'a> {
 
     /// How `transition` looks to a mirror that it reached before, or reaches now, or both.
     pub fn of(transition: &Transition<'a>, reached: bool, reaches: bool) -> Self {
-        let Transition { id, version, after, sets_data, departure, .. } = *transition;
+        let Transition { id, version, after, sets_data, departure, created, session, .. } =
+            *transition;
         match after.filter(|_| reaches) {
             None => Self::Gone(
                 id,
@@ -199,10 +213,12 @@ impl<'a> Event<'a> {
                 transition.bounds_after(),
             ),
             Some((pose, data)) => {
-                let group_layer = data.parent().map(|_| transition.layer());
-                let data = (sets_data || !reached).then_some(Cow::Borrowed(data));
-                let session = transition.session.filter(|_| data.is_some());
-                Self::Present { id, version, pose, data, departure, group_layer, session }
+                let is_away = transition.group.is_some_and(|it| it.is_away);
+                let hanging = data.parent().map(|_| Hanging { layer: transition.layer(), is_away });
+                let (data, children) = (Cow::Borrowed(data), Cow::Borrowed(transition.children));
+                let details =
+                    (sets_data || !reached).then_some(Details { data, created, children, session });
+                Self::Present { id, version, pose, details, departure, hanging }
             }
         }
     }
@@ -212,19 +228,17 @@ impl<'a> Event<'a> {
             Self::Present { id, .. }
             | Self::Gone(id, ..)
             | Self::Emitted(id, ..)
-            | Self::Repeated(id, _)
-            | Self::Left(id, _) => *id,
+            | Self::Repeated(id, _) => *id,
         }
     }
 
     fn fits(&self, land: &Land) -> bool {
         match self {
             Self::Emitted(_, event, _) | Self::Repeated(_, event) => event.fits(land),
-            Self::Left(_, child) => child.fits(land),
             Self::Gone(_, last, _) => last.pose.is_none_or(|pose| pose.fits(land)),
-            Self::Present { pose, data, departure, .. } => {
+            Self::Present { pose, details, departure, .. } => {
                 let fits_either = || pose.fits(land) || pose.fits_a_child();
-                data.as_ref().map_or_else(fits_either, |data| pose.fits_with(data, land))
+                details.as_ref().map_or_else(fits_either, |it| pose.fits_with(&it.data, land))
                     && departure.is_none_or(|departure| land.has(departure.target))
             }
         }
@@ -233,15 +247,7 @@ impl<'a> Event<'a> {
     #[inline]
     pub fn append_to(&self, events: &mut Vec<u8>) {
         match self {
-            Self::Present {
-                id,
-                version,
-                pose,
-                data: None,
-                departure: None,
-                group_layer: None,
-                ..
-            } => {
+            Self::Present { id, version, pose, details: None, departure: None, hanging: None } => {
                 plain_move::append(*id, *version, pose, events);
             }
             _ => meridian_region::append(self, events),
@@ -254,10 +260,9 @@ impl<'a> Event<'a> {
     fn read(bytes: &mut &[u8], land: &Land, events: &mut Vec<Self>) -> Option<ObjectId> {
         if plain_move::is_next(bytes) {
             let (id, version, pose) = plain_move::take(bytes).filter(|it| it.2.fits(land))?;
-            let (data, departure, group_layer, session) = (None, None, None, None);
+            let (details, departure, hanging) = (None, None, None);
             // `push` would build it on the stack first, and then wait to read that back.
-            let event =
-                || Self::Present { id, version, pose, data, departure, group_layer, session };
+            let event = || Self::Present { id, version, pose, details, departure, hanging };
             events.extend(std::iter::once_with(event));
             return Some(id);
         }

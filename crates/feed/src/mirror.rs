@@ -60,6 +60,8 @@ struct Feed {
     unsure_at: Option<(ServerId, Moment)>,
     /// Whether its owner's stream ended long ago.
     is_stopped: bool,
+    /// Whether that was for longer than the old ancestors of a child wait for word of it.
+    is_overdue: bool,
 }
 
 impl Feed {
@@ -125,6 +127,7 @@ impl<K: Copy> Mirror<K> {
             feed.heard_at = stream.map(|stream| stream.heard_at).or(feed.heard_at);
             let silence = now - *feed.heard_at.get_or_insert(now);
             feed.is_stopped = stream.is_none() && silence > timing::FEED_STOPPED_AFTER;
+            feed.is_overdue = stream.is_none() && silence > timing::EXCURSION_HOLD;
         }
     }
 
@@ -390,6 +393,19 @@ impl<K: Copy> Mirror<K> {
     /// The regions that have had no owner for so long that nothing waits for them.
     pub fn stopped_regions(&self) -> impl Iterator<Item = RegionId> {
         self.regions_where(|feed| feed.is_stopped)
+    }
+
+    /// Whether news that doesn't come must be in a region that has stopped. That is so if some region has been without
+    /// an owner for longer than a failover takes, and every other has been heard within `silence`.
+    pub fn lacks_only_stopped_regions(&self, now: Moment, silence: Duration) -> bool {
+        let is_heard = |feed: &Feed| feed.heard_at.is_some_and(|at| now - at <= silence);
+        self.feeds.iter().any(|feed| feed.is_overdue && !is_heard(feed))
+            && self.feeds.iter().all(|feed| feed.is_overdue || is_heard(feed))
+    }
+
+    /// Panics unless all that it keeps of each object agrees.
+    pub fn check_invariants(&self) {
+        self.merge.check_invariants();
     }
 
     fn regions_where(&self, is_meant: impl Fn(&Feed) -> bool) -> impl Iterator<Item = RegionId> {

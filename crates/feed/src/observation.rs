@@ -1,6 +1,6 @@
 //! The evidence on which an object may leave a set.
 
-use meridian_region::{FormerChild, Found};
+use meridian_region::Found;
 use meridian_world::{Layer, Object, Pose, Version, Viewpoint};
 use serde::{Deserialize, Serialize};
 
@@ -20,12 +20,6 @@ impl Observation {
     pub fn of_read(found: Option<&Found>) -> Self {
         let own = Self::of(found.map(|it| &it.object));
         found.map_or(own, |it| Self { pose: Some(it.world), layer: it.layer, ..own })
-    }
-
-    /// What a former parent knows of a child.
-    pub fn of_former(child: &FormerChild) -> Self {
-        let (pose, layer) = child.seen.unzip();
-        Self { version: child.version, pose, layer: layer.unwrap_or(Layer::PUBLIC) }
     }
 
     /// That of an object with no parent, or of none.

@@ -5,7 +5,9 @@
 
 use std::collections::BTreeSet;
 
-use meridian_world::{HashMap, Layer, Object, ObjectId, RegionId, Stamp};
+use meridian_world::{HashMap, Object, ObjectId, RegionId, Stamp, Version};
+
+use crate::Hanging;
 
 /// What an object waits for. They sort by teller, and then those that are due first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -22,8 +24,9 @@ pub(crate) struct Wait {
 #[derive(Debug)]
 pub(crate) struct Newcomer {
     pub object: Object,
-    /// If it has a parent, the layer that its root is on.
-    pub group_layer: Option<Layer>,
+    pub created: Version,
+    pub children: Vec<ObjectId>,
+    pub hanging: Option<Hanging>,
 }
 
 #[derive(Debug, Default)]
@@ -36,6 +39,10 @@ impl Withheld {
     pub fn insert(&mut self, newcomer: Newcomer, wait: Wait) {
         self.queue.insert((wait, newcomer.object.id));
         self.objects.insert(newcomer.object.id, (newcomer, wait));
+    }
+
+    pub fn has(&self, id: ObjectId) -> bool {
+        self.objects.contains_key(&id)
     }
 
     pub fn remove(&mut self, id: ObjectId) -> Option<(Newcomer, Wait)> {
@@ -80,7 +87,7 @@ impl Withheld {
 
 #[cfg(test)]
 mod tests {
-    use meridian_world::{Data, Pose, Version};
+    use meridian_world::{Data, Pose};
 
     use super::*;
 
@@ -93,7 +100,10 @@ mod tests {
             let (version, pose, data) = (Version(1), Pose::default(), Data::default());
             let wait = Wait { teller, target, floor: Stamp(floor) };
             let object = Object { id, version, pose, data };
-            withheld.insert(Newcomer { object, group_layer: None }, wait);
+            withheld.insert(
+                Newcomer { object, created: version, children: Vec::new(), hanging: None },
+                wait,
+            );
         }
         assert!(withheld.due(a, Stamp(8)).eq([ObjectId(2)]));
         assert!(withheld.vouchers(a).eq([a, a, c]));

@@ -7,8 +7,7 @@ use meridian_feed::Move;
 use meridian_mesh::{Health, Load};
 use meridian_region::Answer;
 use meridian_relay::{FromView, ToView, ViewId};
-use meridian_view_server::Query;
-use meridian_world::{Moment, RegionId, ServerId, Stamp};
+use meridian_world::{Moment, ObjectId, RegionId, ServerId, Stamp};
 
 /// From the front to the views.
 #[derive(Debug)]
@@ -28,7 +27,7 @@ pub(crate) enum Request {
     },
     /// The answer to a read by id, or `None` if the object's region has stopped. The read was served
     /// no later than this stamp.
-    Reading(Query, Option<Answer>, Stamp),
+    Reading(ObjectId, Option<Answer>, Stamp),
 }
 
 /// The front has taken its step, so the views can take theirs.
@@ -71,7 +70,7 @@ pub struct FromViews {
     /// For sessions, on this server or others.
     pub(crate) messages: Vec<((ServerId, ViewId), FromView)>,
     /// Reads by id.
-    pub(crate) lookups: Vec<Query>,
+    pub(crate) lookups: Vec<ObjectId>,
     pub(crate) moves: Vec<Move>,
     /// Regions whose feeds have begun afresh, each with its owner.
     pub(crate) new_owners: Vec<(RegionId, ServerId)>,

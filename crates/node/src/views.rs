@@ -159,9 +159,9 @@ impl Views {
                 self.members = members;
                 self.handle_peers(now, servers);
             }
-            Request::Reading(query, answer, clock) => {
+            Request::Reading(id, answer, clock) => {
                 self.clock = self.clock.max(clock);
-                self.server.handle_lookup((now, clock), query, answer);
+                self.server.handle_lookup((now, clock), id, answer);
             }
         }
     }

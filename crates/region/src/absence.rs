@@ -13,9 +13,9 @@ use crate::{
     expiry::Uptime,
     forest::Forest,
     format::since_6,
+    format7::Retired,
     group::Group,
     record::{Body, Record},
-    sole_layer,
 };
 
 /// Names one departure of one child.
@@ -34,9 +34,8 @@ pub(crate) struct Absence {
     /// The stamp of the entry in which the child left, and that region's uptime then.
     pub began: Stamp,
     pub began_at: Uptime,
-    /// The [one layer](crate::sole_layer) of the versions that left, even if they are still to come back.
     #[serde(with = "since_6")]
-    pub sole_layer: Option<Layer>,
+    sole_layer: Retired<Option<Layer>>,
     /// The stand-ins that still hang from the parent.
     hanging: Option<Group>,
     /// Those that have been detached or deleted meanwhile.
@@ -55,8 +54,7 @@ impl Absence {
     pub fn of(child: ObjectId, forest: &Forest, began: Stamp, began_at: Uptime) -> Self {
         let stand_ins = forest.downward(child).map(|it| (it.id, stand_in_for(it.record)));
         let hanging = Some(Group(stand_ins.collect()));
-        let sole_layer = sole_layer::of(forest, child);
-        Self { began, began_at, sole_layer, hanging, parted: Vec::new() }
+        Self { began, began_at, sole_layer: Retired::default(), hanging, parted: Vec::new() }
     }
 
     /// Whether the child would still hang from its parent, if it came back now.
@@ -105,9 +103,7 @@ fn stand_in_for(record: &Record) -> Record {
         let extras = Extras { properties: Properties::NONE, ..body.data.extras().clone() };
         Body { data: Data::default().with_extras(extras), ..*body }
     });
-    let mut links = record.links.clone();
-    links.iter_mut().for_each(|it| it.former_children = Default::default());
-    Record { body, links, gait: record.gait.clone(), ..Record::default() }
+    Record { body, links: record.links.clone(), gait: record.gait.clone(), ..Record::default() }
 }
 
 fn catch_up(record: &mut Record, mut stand_in: Record) {

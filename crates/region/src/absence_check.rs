@@ -5,14 +5,14 @@
 //! gives the child its new parent says so at once. That word may be lost, so a parent's region also
 //! looks for its absent children now and then. A lost check only makes an absence last longer.
 
-use meridian_world::{Land, ObjectId, RegionId};
+use meridian_world::{ObjectId, RegionId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Command, Effects,
     absence::Ticket,
     commit::{Before, Commit},
-    former_children::FormerChildren,
+    format7::{FormerChildren, Retired},
 };
 
 /// Either object may be on the move.
@@ -36,8 +36,7 @@ impl Absentee {
     /// The command that tells the parent that the excursion is over, after the region to send it to. That is true
     /// once any region's log has served a read of the child which was sent after the child had set out.
     pub fn word(self) -> (RegionId, Command) {
-        let news = FormerChildren::default();
-        (self.region, Command::CheckAbsence(AbsenceCheck::answer(self.parent, self.ticket, news)))
+        (self.region, Command::CheckAbsence(AbsenceCheck::answer(self.parent, self.ticket)))
     }
 }
 
@@ -47,22 +46,17 @@ pub struct AbsenceCheck {
     parent: ObjectId,
     ticket: Ticket,
     is_over: bool,
-    /// What has become of the child and its descendants, if the answer is from the region that made the change.
-    news: FormerChildren,
+    news: Retired<FormerChildren>,
     hops_left: u8,
 }
 
 impl AbsenceCheck {
     pub(crate) fn question(parent: ObjectId, ticket: Ticket) -> Self {
-        Self { parent, ticket, is_over: false, news: FormerChildren::default(), hops_left: HOPS }
+        Self { parent, ticket, is_over: false, news: Retired::default(), hops_left: HOPS }
     }
 
-    pub(crate) fn answer(parent: ObjectId, ticket: Ticket, news: FormerChildren) -> Self {
-        Self { parent, ticket, is_over: true, news, hops_left: HOPS }
-    }
-
-    pub(crate) fn fits(&self, land: &Land) -> bool {
-        self.news.all().iter().all(|it| it.fits(land))
+    pub(crate) fn answer(parent: ObjectId, ticket: Ticket) -> Self {
+        Self { is_over: true, ..Self::question(parent, ticket) }
     }
 
     /// Starts a check on each absent child of this region's objects.
@@ -82,9 +76,8 @@ impl AbsenceCheck {
         if let Some(next) = commit.whereto(if is_over { parent } else { ticket.child }) {
             self.pass_on(next, commit.effects);
         } else if !is_over {
-            Self::answer(parent, ticket, FormerChildren::default()).step(commit);
+            Self::answer(parent, ticket).step(commit);
         } else if commit.forest.has(parent) {
-            self.news.leave_with(parent, commit.forest);
             self.end_absence(commit);
         }
     }

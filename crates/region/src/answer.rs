@@ -5,7 +5,7 @@ use meridian_world::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Absentee, Cursor, FormerChild, Merged, Page};
+use crate::{Absentee, Cursor, Merged, Page};
 
 /// A region's reply to one [`Request`](crate::Request).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,22 +38,11 @@ pub enum Answer {
     /// The scan that was to be continued is not kept here, so it must start again. A region keeps
     /// none, and always says so. Its host then puts a page in place of this, if it has one.
     ScanNotKept(Cursor),
-    /// The news of the objects that have left the one that was named.
-    FormerChildren(Box<ChildNews>),
     /// The region that seems to have an object, or to be about to. Only a host gives it.
     Located(RegionId),
-    /// Nothing was done, since the change needs word of this child, which has been absent for seconds. Look for the
-    /// child, and ask again: after [the word](Absentee::word) if it is found, and with a veto if its region has stopped.
-    ChildOverdue(Box<Absentee>),
-}
-
-/// What one object knows of those that have left it.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ChildNews {
-    /// The last news of each that has come off, and has not come back.
-    pub former: Vec<FormerChild>,
-    /// Those that have set out for another parent, and whose versions have been on only one layer, with that layer.
-    pub absent: Vec<(ObjectId, Layer)>,
+    /// Nothing was done, since the change's outcome depends on these children, which have been absent for seconds. Look
+    /// for them, and ask again: after [the word](Absentee::word) if one is found, and with a veto if all are in stopped regions.
+    ChildrenOverdue(Box<[Absentee]>),
 }
 
 /// What a read has found.
@@ -101,12 +90,11 @@ impl Answer {
             Self::Merged(merged) => land.has(merged.region),
             Self::ScanPage(page) => land.has(page.next.region),
             Self::ScanNotKept(cursor) => land.has(cursor.region),
-            Self::FormerChildren(news) => news.former.iter().all(|it| it.fits(land)),
             Self::Touched(Ok(place)) => land.contains(*place),
             Self::Read(Some(found)) => found.world.fits(land) && land.contains(found.bounds.place),
             Self::Touched(Err(_)) | Self::Unmet | Self::Read(None) | Self::Scanned(_) => true,
             Self::Unavailable | Self::Seek(_) | Self::ReadWithRevocations(_) => true,
-            Self::ChildOverdue(absentee) => land.has(absentee.region),
+            Self::ChildrenOverdue(absentees) => absentees.iter().all(|it| land.has(it.region)),
         }
     }
 }

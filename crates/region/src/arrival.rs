@@ -94,8 +94,6 @@ impl<E: Effects> Arrivals<'_, '_, E> {
         for mut group in parents_first(self.commit.exchange.take_restored()) {
             for (_, record) in group.0.iter_mut().filter(|_| self.commit.rules.are_since_4()) {
                 record.retention.spare(self.commit.stamp);
-                // Its children may have come back and left again, in the entries that were lost.
-                record.links.iter_mut().for_each(|it| it.former_children = Default::default());
                 if let Some(login) = record.login_mut() {
                     login.silence = Silence::from(self.commit.uptime);
                 }

@@ -78,7 +78,8 @@ fn set_out(commit: &mut Commit<impl Effects>, attempt: Attempt, target: RegionId
     if let Some(links) = &mut commit.forest[id].links
         && let Some(obstacle) = links.obstacle.take_if(is_in_the_way)
     {
-        return Answer::ChildOverdue(Box::new(obstacle.1));
+        let others = std::mem::take(&mut links.other_obstacles);
+        return Answer::ChildrenOverdue([obstacle.1].into_iter().chain(others).collect());
     }
     // Before format 5 an attached object took its whole group along.
     if commit.rules.are_since_5() && commit.forest[id].parent().is_some() {
@@ -127,8 +128,8 @@ pub(crate) fn try_visit(
     None
 }
 
-/// A visitor that must wait for an absent child goes back, since it can't answer its gateway from here. If that is an
-/// overdue child of its new group's, it takes the name along, and its gateway is told when it next tries.
+/// A visitor that must wait for an absent child goes back, since it can't answer its gateway from here. If such
+/// children are overdue, it takes their names along, and its gateway is told when it next tries.
 ///
 /// Before format 7 such a visitor was refused, once the child seemed to be held by a stopped region.
 fn judge_visitor<'a>(
@@ -139,8 +140,10 @@ fn judge_visitor<'a>(
     match judge(commit, attempt) {
         Err(absent) if stranding::absent_under(commit, id).is_empty() => {
             if commit.rules.are_since_7() {
-                let obstacle = attempt.edit().parent().zip(stranding::overdue(commit, absent));
-                commit.forest[id].links_mut().obstacle = obstacle.map(Box::new);
+                let overdue = stranding::overdue(commit, absent).unwrap_or_default();
+                let (mut overdue, links) = (overdue.into_iter(), commit.forest[id].links_mut());
+                links.obstacle = attempt.edit().parent().zip(overdue.next()).map(Box::new);
+                links.other_obstacles = overdue.filter(|_| commit.rules.are_since_8()).collect();
                 return None;
             }
             let is_early = stranding::is_too_early_to_refuse(commit, &absent);

@@ -175,7 +175,7 @@ impl Command {
             Self::Recover { lineage } => *lineage < MAX_HANDOFFS,
             Self::CheckHolder(check) => land.has(check.origin()),
             Self::Report | Self::Collect | Self::RollCall { .. } => true,
-            Self::CheckAbsence(check) => check.fits(land),
+            Self::CheckAbsence(_) => true,
             // No server sends these to another.
             Self::Elapse { .. } | Self::OldRollCall(_) | Self::OldConfirm { .. } => false,
         }

@@ -1,18 +1,17 @@
 //! One log entry while it is applied: making changes, publishing them, and handing records off.
 
-use std::{collections::BTreeMap, iter::successors};
+use std::collections::BTreeMap;
 
 use meridian_world::{
     Bounds, Land, Layer, ObjectId, Outcome, Pose, Refusal, RegionId, Stamp, Version,
 };
 
 use crate::{
-    Effects, FormerChild, InGroup, Transition, absence,
+    Effects, InGroup, Transition, absence,
     exchange::Exchange,
     expiry::{Passers, Uptime},
     forest::Forest,
     format::Rules,
-    former_children::FormerChildren,
     handoff::{Handoff, Visit},
     horizon::Horizon,
     permit::Permit,
@@ -20,7 +19,6 @@ use crate::{
     recent_events::RecentEvents,
     record::Record,
     request::Attempt,
-    sole_layer,
 };
 
 /// A region, as one entry may alter it, and whoever hears of that.
@@ -65,6 +63,7 @@ pub(crate) struct Before(BTreeMap<ObjectId, Earlier>);
 struct Earlier {
     version: Version,
     parent: Option<ObjectId>,
+    child_count: usize,
     pose: Option<Pose>,
     bounds: Option<Bounds>,
     /// Its root's.
@@ -100,8 +99,11 @@ impl Before {
         let (bounds, layer) = root.record.outline();
         self.0.extend(forest.downward(root.id).map(|it| {
             let (version, pose) = (it.record.version, it.record.pose());
-            let parent = it.record.parent_here();
-            (it.id, Earlier { version, parent, pose, bounds, layer, is_visitor: false })
+            let (parent, child_count) = (it.record.parent_here(), it.record.children().len());
+            (
+                it.id,
+                Earlier { version, parent, child_count, pose, bounds, layer, is_visitor: false },
+            )
         }));
     }
 }
@@ -152,7 +154,8 @@ impl<E: Effects> Commit<'_, E> {
 
     /// Makes a change or refuses it, and keeps its receipt. The caller must publish it.
     pub fn make(&mut self, attempt: Attempt, permit: Result<Permit, Refusal>) -> Outcome {
-        let outcome = permit.map(|permit| permit.carry_out(self.forest, &self.land, self.uptime));
+        let outcome =
+            permit.map(|it| it.carry_out(self.forest, &self.land, self.uptime, self.rules));
         self.keep_receipt(attempt, outcome)
     }
 
@@ -164,7 +167,7 @@ impl<E: Effects> Commit<'_, E> {
         tops: &[ObjectId],
     ) -> Outcome {
         let outcome = absence::with_stand_ins(self.forest, tops, |forest| {
-            permit.map(|permit| permit.carry_out(forest, &self.land, self.uptime))
+            permit.map(|permit| permit.carry_out(forest, &self.land, self.uptime, self.rules))
         });
         self.keep_receipt(attempt, outcome)
     }
@@ -204,18 +207,12 @@ impl<E: Effects> Commit<'_, E> {
     /// group now belongs elsewhere, that is handed off.
     pub fn publish(&mut self, changes: &Unpublished) {
         let Unpublished { id, ref before, sets_data, root_layer } = *changes;
-        if root_layer.is_some_and(|it| it != self.forest[id].layer()) {
-            sole_layer::note_new_layer_below(self.forest, id);
-        }
         let record = &self.forest[id];
         if record.parent().is_some() {
             let root = self.forest.root_of(id);
             let old =
                 Shape { root: root.id, bounds: root.record.bounds(), layer: root.record.layer() };
             self.forest.widen_for(id);
-            if self.rules.are_since_6() {
-                sole_layer::note_version(&mut self.forest[id]);
-            }
             let step =
                 Transition { before: *before, sets_data, ..self.forest[id].arrival(id, None) };
             return tell_of_group(self.forest, self.land, old, step, self.effects);
@@ -239,39 +236,8 @@ impl<E: Effects> Commit<'_, E> {
     /// Publishes every object in `before`, and hands off each group that now belongs elsewhere.
     pub fn publish_groups(&mut self, before: Before) {
         let roots = before.0.keys().copied().filter(|&id| self.forest[id].parent().is_none());
-        let roots = Vec::from_iter(roots);
-        if self.rules.are_since_5() {
-            self.note_former_children(&before, &roots);
-        }
-        for root in roots {
+        for root in Vec::from_iter(roots) {
             self.publish_group(root, &before, self.residence(root), None);
-        }
-    }
-
-    /// Has each object carry the news of all that no longer hangs from it, directly or not.
-    fn note_former_children(&mut self, Before(before): &Before, roots: &[ObjectId]) {
-        let (forest, mut news, mut returns) =
-            (&*self.forest, BTreeMap::<_, Vec<_>>::new(), Vec::new());
-        for id in roots.iter().flat_map(|&root| forest.downward(root)).map(|it| it.id) {
-            let parent = before[&id].parent;
-            let former = Vec::from_iter(successors(parent, |it| before[it].parent));
-            let present = Vec::from_iter(forest.upward(id).skip(1).map(|it| it.id));
-            for &ancestor in former.iter().filter(|it| !present.contains(it)) {
-                let child = FormerChild::new(id, parent, self.stamp, forest, &self.land);
-                news.entry(ancestor).or_default().push(child);
-            }
-            returns
-                .extend(present.into_iter().filter(|it| !former.contains(it)).map(|it| (it, id)));
-        }
-        for (ancestor, id) in returns {
-            let links = self.forest[ancestor].links_mut();
-            links.former_children.note_gain(id, self.stamp);
-            // An absence may outlive its excursion.
-            let outlived = links.absences.values_mut().filter(|it| it.includes(id));
-            outlived.for_each(|it| it.sole_layer = None);
-        }
-        for (ancestor, news) in news {
-            self.forest[ancestor].links_mut().former_children.extend(news);
         }
     }
 
@@ -295,14 +261,17 @@ impl<E: Effects> Commit<'_, E> {
         visit: Option<Box<Visit>>,
     ) {
         self.forest.measure(root);
-        if self.rules.are_since_6() && self.forest[root].body.is_some() {
-            self.note_layers(root, before);
-        }
         let departure = self.exchange.departure_to(target, self.stamp);
         for step in self.forest.arrivals(root, departure, self.land).take_while(|_| E::HEARD) {
-            let Earlier { version, pose, bounds, layer, is_visitor, .. } = before[&step.id];
+            let Earlier { version, child_count, pose, bounds, layer, is_visitor, .. } =
+                before[&step.id];
+            let has_other_children = step.children.len() != child_count
+                || step.children.iter().any(|child| before[child].parent != Some(step.id));
             // A mirror that hears of a detached group by way of its former parent needs all of it again.
-            let sets_data = version != step.version || is_visitor || before[&root].parent.is_some();
+            let sets_data = version != step.version
+                || has_other_children
+                || is_visitor
+                || before[&root].parent.is_some();
             let is_unchanged = !sets_data && layer == step.layer();
             let group =
                 step.group.map(|it| InGroup { before: bounds, is_unchanged, is_visitor, ..it });
@@ -310,20 +279,6 @@ impl<E: Effects> Commit<'_, E> {
         }
         if departure.is_some() {
             self.send_group(root, before[&root].bounds, target, visit);
-        }
-    }
-
-    /// Keeps track of which versions in a group have been on [only one layer](sole_layer).
-    fn note_layers(&mut self, root: ObjectId, before: &BTreeMap<ObjectId, Earlier>) {
-        let layer = self.forest.seen_layer(root);
-        for id in Vec::from_iter(self.forest.downward(root).map(|it| it.id)) {
-            let record = &mut self.forest[id];
-            if before[&id].layer != layer {
-                sole_layer::note_new_layer(record);
-            }
-            if before[&id].version != record.version {
-                sole_layer::note_version(record);
-            }
         }
     }
 
@@ -347,7 +302,6 @@ impl<E: Effects> Commit<'_, E> {
         }
         group.limit_receipts();
         RecentEvents::limit_group(group.0.iter_mut().map(|(_, record)| &mut record.events));
-        FormerChildren::limit_group(group.0.iter_mut().map(|(_, record)| record));
         for (_, record) in &mut group.0 {
             record.links_mut().handoffs += 1;
             #[cfg(feature = "planted-bugs")]

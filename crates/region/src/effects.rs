@@ -5,7 +5,7 @@ use meridian_world::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Admission, Affected, Answer, Command, Emitted, FormerChild, WriterId};
+use crate::{Admission, Affected, Answer, Command, Emitted, WriterId};
 
 /// Hears what a committed entry did. Only a region's owner passes it on.
 pub trait Effects {
@@ -85,8 +85,11 @@ pub struct Transition<'a> {
     pub session: Option<WriterId>,
     /// The events that it has emitted lately.
     pub events: &'a [Emitted],
-    /// What has become of the objects that last left it.
-    pub former_children: &'a [FormerChild],
+    /// The version at which it was created, or 0 if that is not known.
+    pub created: Version,
+    /// What hangs from it after the step, in rising order. A step that alters this counts as setting the data,
+    /// unless a child only [sets out](InGroup::is_away).
+    pub children: &'a [ObjectId],
     /// Where it went, if the step took it out of the region.
     pub departure: Option<Departure>,
     /// Absent if the object is on its own, and was so before. Only then are its poses sure to be
@@ -107,6 +110,8 @@ pub struct InGroup {
     pub is_unchanged: bool,
     /// It has just come to this region for an attachment, from anywhere on the land.
     pub is_visitor: bool,
+    /// It has set out for another parent, without the one that it still names.
+    pub is_away: bool,
 }
 
 impl Transition<'_> {

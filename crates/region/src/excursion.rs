@@ -11,7 +11,7 @@
 //! The anchor must be true when the change is made. So changes to the old ancestors [wait](crate::hold)
 //! for the outcome, which usually takes two commits. If a region stops, they wait only until the anchor
 //! is too old to be used. From then on the old group takes any change that has the same outcome
-//! whether or not the object comes back, and that [its viewers can be shown](crate::stranding).
+//! whether or not the object comes back.
 
 use meridian_world::{MAX_GROUP_DEPTH, MAX_GROUP_OBJECTS, MAX_GROUP_RADIUS_MM, ObjectId, timing};
 
@@ -22,9 +22,8 @@ use crate::{
     attaching,
     commit::{Before, Commit},
     forest::Forest,
-    former_children::FormerChildren,
     handoff::Visit,
-    hold, sole_layer,
+    hold,
 };
 
 /// Takes an attached object out of its group. The caller must send it away in the same step.
@@ -63,13 +62,8 @@ pub(crate) fn arrive(commit: &mut Commit<impl Effects>, id: ObjectId, visit: Opt
         return;
     };
     let mut before = Before::of_visitor(commit.forest, id);
-    let members = Vec::from_iter(commit.forest.downward(id).map(|it| (it.id, it.record.parent())));
-    let news = |it: &Commit<_>| FormerChildren::of(&members, it.stamp, it.forest, &it.land);
     let Some(next) = commit.whereto(parent) else {
         come_back(commit, parent, ticket, &mut before);
-        if commit.forest[id].parent().is_none() && commit.forest.has(parent) {
-            news(commit).leave_with(parent, commit.forest);
-        }
         return commit.publish_groups(before);
     };
     // From here, the way to the parent is through its home. That is longer, and may have stopped.
@@ -83,7 +77,7 @@ pub(crate) fn arrive(commit: &mut Commit<impl Effects>, id: ObjectId, visit: Opt
     } else if commit.forest[id].anchor().is_some() {
         commit.send_away(before, id, back, None);
     } else {
-        AbsenceCheck::answer(parent, ticket, news(commit)).pass_on(back, commit.effects);
+        AbsenceCheck::answer(parent, ticket).pass_on(back, commit.effects);
         commit.publish_groups(before);
     }
 }
@@ -106,9 +100,6 @@ fn come_back(
         return forest.let_off(child, &commit.land);
     };
     let hangs_from = absence.is_hanging().then_some(parent);
-    if absence.sole_layer.is_none() {
-        sole_layer::note_new_layer_below(forest, child);
-    }
     absence.replay(forest);
     forest[child].links_mut().anchor = None;
     forest.relink(child, None, hangs_from);

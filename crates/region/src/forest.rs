@@ -6,14 +6,16 @@
 
 use std::ops::{Index, IndexMut};
 
-use meridian_world::{Land, Layer, Layers, ObjectId, Place, Pose, Stamp, Transform, Version};
+use meridian_world::{
+    Land, Layer, Layers, MAX_GROUP_DEPTH, MAX_GROUP_OBJECTS, ObjectId, Place, Pose, RegionId,
+    Stamp, Transform, Version,
+};
 use serde::Deserialize;
 
 use crate::{
     Departure, Found, Player, Transition, absence,
     anchor::Anchor,
     format::Rules,
-    former_children::COLLECTIONS_WITH_STATES,
     group::{self, Group},
     horizon::Horizon,
     record::{Body, Record},
@@ -259,6 +261,38 @@ impl Forest {
     }
 }
 
+impl Forest {
+    /// Panics unless its records make whole groups within the limits, each of which belongs `here`. That holds
+    /// between entries.
+    pub fn check_invariants(&self, here: RegionId, land: &Land) {
+        for (id, record) in self.iter() {
+            assert!(record.fits(land), "{id} is unsound");
+            assert!(record.anchor().is_none(), "{id} is on an excursion, and in no handoff");
+            assert!(record.created <= record.version, "{id} is older than its creation");
+            assert!(
+                record.children().is_sorted_by(|a, b| a < b),
+                "{id}'s children are not in order"
+            );
+            for &child in record.children() {
+                assert_eq!(self[child].parent(), Some(id), "{child} names its parent");
+            }
+            if let Some(parent) = record.parent() {
+                assert!(self[parent].children().contains(&id), "{parent} doesn't list {id}");
+                assert!(self.upward(id).nth(MAX_GROUP_DEPTH + 1).is_none(), "{id} hangs too deep");
+                let root = self.root_of(id);
+                let radius_mm = root.record.bounds().map(|it| it.radius_mm);
+                assert!(Some(root.path_mm) <= radius_mm, "{id} is outside its group's bounds");
+            } else {
+                assert_eq!(record.residence(id, land), Some(here), "{id} belongs here");
+                assert!(
+                    !record.is_root() || self.downward(id).count() <= MAX_GROUP_OBJECTS,
+                    "{id}'s group is too large"
+                );
+            }
+        }
+    }
+}
+
 /// Hints, which the [`RecordTable`] explains.
 impl Forest {
     #[inline]
@@ -457,12 +491,7 @@ impl Forest {
             horizon.note_stamp();
         }
         horizon.advance(now);
-        let states_since = horizon.stamp_before(COLLECTIONS_WITH_STATES);
         self.0.retain(|record| {
-            record
-                .links
-                .iter_mut()
-                .for_each(|it| it.former_children.forget_states_before(states_since));
             let is_spent = record.forget_before(horizon.stamp(), now, rules);
             if is_spent {
                 horizon.cover(record.progress());

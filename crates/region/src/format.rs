@@ -4,8 +4,8 @@
 //! told of it. So a snapshot and an entry begin with a mark that says in which format they are.
 //!
 //! - Formats 1 and 2 have frozen copies of their types and rules, in [`format1`] and [`format2`].
-//! - Formats 3 to 6 are replayed by today's code. Fields that they lack are marked [`since_4`] to
-//!   [`since_7`], and each rule that has changed asks which [`Rules`] hold. An old entry must leave all
+//! - Formats 3 to 7 are replayed by today's code. Fields that they lack are marked [`since_4`] to
+//!   [`since_8`], and each rule that has changed asks which [`Rules`] hold. An old entry must leave all
 //!   those fields at their defaults, since another replica may start from a snapshot that lacks them.
 //!   The test in [`format3`](crate::format3) holds the code to entries that were recorded at the time.
 //!
@@ -20,7 +20,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::{append, format1, format2};
 
 /// The format that is written.
-const CURRENT: u8 = 7;
+const CURRENT: u8 = 8;
 /// Format 1 has no mark, and starts with a varint. This is a zero in two bytes, which it never wrote.
 const ESCAPE: [u8; 2] = [0x80, 0x00];
 /// Goes before a snapshot, and before an entry's commands.
@@ -44,6 +44,7 @@ impl<'a> Stored<'a> {
             Some([4, rest @ ..]) => Some(Self::Live(Rules::Format4, rest)),
             Some([5, rest @ ..]) => Some(Self::Live(Rules::Format5, rest)),
             Some([6, rest @ ..]) => Some(Self::Live(Rules::Format6, rest)),
+            Some([7, rest @ ..]) => Some(Self::Live(Rules::Format7, rest)),
             Some([CURRENT, rest @ ..]) => Some(Self::Live(Rules::Current, rest)),
             Some(_) => None,
         }
@@ -57,6 +58,7 @@ pub(crate) enum Rules {
     Format4,
     Format5,
     Format6,
+    Format7,
     Current,
 }
 
@@ -74,6 +76,10 @@ impl Rules {
     }
 
     pub fn are_since_7(self) -> bool {
+        self >= Self::Format7
+    }
+
+    pub fn are_since_8(self) -> bool {
         self >= Self::Current
     }
 
@@ -126,6 +132,7 @@ fields_since!(since_4, Rules::are_since_4);
 fields_since!(since_5, Rules::are_since_5);
 fields_since!(since_6, Rules::are_since_6);
 fields_since!(since_7, Rules::are_since_7);
+fields_since!(since_8, Rules::are_since_8);
 
 /// The rules of the bytes that are being read or written.
 pub(crate) fn converting() -> Rules {

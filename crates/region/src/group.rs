@@ -153,7 +153,8 @@ pub(crate) fn arrivals<'a>(
         above.extend(transform.map(|it| (id, it)));
         let (bounds, layer) = *of_root.get_or_insert_with(|| record.outline());
         let place = transform.map(|it| it.place(&land));
-        let group = InGroup { after: place.zip(bounds), layer, ..InGroup::default() };
+        let is_away = record.anchor().is_some();
+        let group = InGroup { after: place.zip(bounds), layer, is_away, ..InGroup::default() };
         Transition { group: Some(group), ..record.arrival(id, departure) }
     })
 }

@@ -60,11 +60,6 @@ impl Horizon {
         }
     }
 
-    /// The region's stamp so many collections ago, or 0.
-    pub fn stamp_before(&self, collections: usize) -> Stamp {
-        self.recent.iter().rev().nth(collections).copied().unwrap_or_default()
-    }
-
     /// Notes the last version of an id whose record is being dropped.
     pub fn cover(&mut self, version: Version) {
         self.version = self.version.max(version);

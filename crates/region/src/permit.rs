@@ -112,7 +112,7 @@ impl<'a> Permit<'a> {
     /// Makes the change, and returns the object's version. Nothing may have altered `forest` since
     /// the permit was granted.
     #[inline]
-    pub fn carry_out(self, forest: &mut Forest, land: &Land, now: Uptime) -> Version {
+    pub fn carry_out(self, forest: &mut Forest, land: &Land, now: Uptime, rules: Rules) -> Version {
         let Self { attempt, plan, charges } = self;
         for (payer, gait) in charges {
             **forest[payer].gait.get_or_insert_default() = gait;
@@ -137,6 +137,9 @@ impl<'a> Permit<'a> {
             }
             Plan::Put(state) => {
                 let (version, old_parent, parent) = (state.version, record.parent(), state.parent);
+                if record.body.is_none() && rules.are_since_8() {
+                    record.created = version;
+                }
                 put(record, state, attempt, now);
                 forest.relink(id, old_parent, parent);
                 version

@@ -13,11 +13,11 @@ use crate::{
     absence::{Absence, Ticket},
     anchor::Anchor,
     expiry::{Silence, Uptime},
-    format::{Rules, since_4, since_5, since_6, since_7},
+    format::{Rules, since_4, since_5, since_6, since_7, since_8},
     format2,
     format3::Rounds,
     format4::RetiredNews,
-    former_children::{FormerChild, FormerChildren},
+    format7::{FormerChildren, Retired},
     gait::Gait,
     hold::Lease,
     horizon::Retention,
@@ -48,6 +48,9 @@ pub(crate) struct Record {
     pub progress_on_arrival: Version,
     #[serde(with = "since_4")]
     pub retention: Retention,
+    /// The version at which its object was last created, or 0 if that is not known. It tells a new life from a move.
+    #[serde(with = "since_8")]
+    pub created: Version,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -84,7 +87,7 @@ pub(crate) struct Links {
     #[serde(with = "since_4")]
     pub retired: RetiredNews,
     #[serde(with = "since_5")]
-    pub former_children: FormerChildren,
+    pub former_children: Retired<FormerChildren>,
     /// Present while it is away from its parent, on an [excursion](crate::excursion).
     #[serde(with = "since_5")]
     pub anchor: Option<Box<Anchor>>,
@@ -103,15 +106,17 @@ pub(crate) struct Links {
     /// In format 6: since when a change to it has been waiting for word of absent children that are long overdue.
     #[serde(with = "since_6")]
     pub inquiry: Option<Lease>,
-    /// It has visited a new parent in vain, since [a child of its own is absent](crate::stranding).
+    /// In formats 6 and 7: it has visited a new parent in vain, since [a child of its own is absent](crate::stranding).
     #[serde(with = "since_6")]
     pub was_turned_back: bool,
-    /// If this is its version, that has been seen on [only one layer](crate::sole_layer).
     #[serde(with = "since_6")]
-    pub sole_layer_version: Version,
+    pub sole_layer_version: Retired<Version>,
     /// It has visited this parent in vain, for want of word of this child of the parent's group.
     #[serde(with = "since_7")]
     pub obstacle: Option<Box<(ObjectId, Absentee)>>,
+    /// Word of any of these might have done as well.
+    #[serde(with = "since_8")]
+    pub other_obstacles: Vec<Absentee>,
 }
 
 impl Record {
@@ -209,17 +214,11 @@ impl Record {
         self.links.as_ref().map_or(&[], |links| &links.children)
     }
 
-    #[inline]
-    pub fn former_children(&self) -> &[FormerChild] {
-        self.links.as_ref().map_or(&[], |links| links.former_children.all())
-    }
-
-    /// The size of all that can make it large: its data and properties, its events and its former children.
+    /// The size of all that can make it large: its data and properties, and its events.
     pub fn carried_bytes(&self) -> usize {
         let own =
             self.body.as_ref().map_or(0, |it| it.data.len() + it.data.extras().properties.bytes());
-        let events = self.events.all().iter().map(Emitted::bytes);
-        events.chain(self.former_children().iter().map(FormerChild::bytes)).sum::<usize>() + own
+        own + self.events.all().iter().map(Emitted::bytes).sum::<usize>()
     }
 
     pub fn links_mut(&mut self) -> &mut Links {
@@ -276,11 +275,11 @@ impl Record {
                 && links.handoffs < 1 << 62
                 && links.anchor.iter().all(|it| self.parent().is_some() && it.fits(land))
                 && links.obstacle.iter().all(|it| land.has(it.1.region))
+                && links.other_obstacles.iter().all(|it| land.has(it.region))
                 && links.absences.values().all(|it| it.fits(land))
         };
         self.body.iter().all(|body| body.pose.fits_with(&body.data, land))
             && self.links.as_deref().is_none_or(are_sound)
-            && self.former_children().iter().all(|it| it.fits(land))
             && self.events.all().iter().all(|event| event.fits(land))
             && self.gait.iter().flat_map(|it| it.last_place).all(|place| land.contains(place))
     }
@@ -297,7 +296,8 @@ impl Record {
             sets_data: true,
             session: self.login().map(|login| login.writer),
             events: self.events.all(),
-            former_children: self.links.as_ref().map_or(&[], |it| it.former_children.newest()),
+            created: self.created,
+            children: self.children(),
             departure,
             group: None,
         }
@@ -374,7 +374,6 @@ impl Record {
         if self.retention.is_spared_from(horizon) {
             return false;
         }
-        self.links.iter_mut().for_each(|links| links.former_children.forget_before(horizon));
         self.receipts.forget_before(horizon);
         self.body.is_none()
             && self.retention.is_deletion_behind(horizon)

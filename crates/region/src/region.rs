@@ -214,6 +214,11 @@ impl Region {
         contents
     }
 
+    /// Panics unless its records make whole groups that belong here.
+    pub fn check_invariants(&self) {
+        self.forest.check_invariants(self.id, &self.land);
+    }
+
     /// Plants a bug.
     #[cfg(feature = "planted-bugs")]
     pub fn plant(&mut self, bug: crate::Bug) {

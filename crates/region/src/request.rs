@@ -64,7 +64,7 @@ pub enum Operation {
     ReadWithRevocations(ObjectId),
     /// Read the next page of a scan.
     ContinueScan(Cursor),
-    /// Read what has become of the objects that once hung from this one, which may be deleted.
+    /// Only entries of formats 5 to 7 have it. It alters nothing.
     ReadFormerChildren(ObjectId),
     /// Say which region has a parent, or is about to. That is only a lead, so a host may answer without a
     /// commit. If there seems to be no such object, this is served as a read.

@@ -3,8 +3,8 @@
 use meridian_world::{Edit, Emission, ObjectId, Outcome, Refusal};
 
 use crate::{
-    Answer, Batch, ChildNews, Command, Effects, Emitted, Emitter, FormerChild, Merged, Operation,
-    Origin, Request, Submission, WriterId, absence, attaching,
+    Answer, Batch, Command, Effects, Emitted, Emitter, Merged, Operation, Origin, Request,
+    Submission, WriterId, absence, attaching,
     batch_reader::{BatchReader, Heading},
     commit::{Commit, Unpublished},
     hold,
@@ -12,9 +12,6 @@ use crate::{
     request::Attempt,
     rights, stranding,
 };
-
-/// Beyond this, a batch's reads of former children find none. A view that still waits asks again.
-const MAX_NEWS_BYTES: usize = 1 << 20;
 
 /// Serves a batch that is about one object, or sends it on after the object.
 pub(crate) fn pursue(commit: &mut Commit<impl Effects>, batch: Batch, hops_left: u8) {
@@ -52,8 +49,6 @@ struct Serving<'a, 'b, E> {
     /// crosses borders faster than it can be handed off goes straight to where it ends up.
     unpublished: Option<Unpublished>,
     deferred: Option<Deferred>,
-    /// The size of the former children in its answers.
-    news_bytes: usize,
 }
 
 /// A change that must be sent again, such as once its parent has been found. Its writer's later
@@ -67,7 +62,7 @@ struct Deferred {
 impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
     fn new(commit: &'a mut Commit<'b, E>, heading: Heading, requests: usize) -> Self {
         let answers = Vec::with_capacity(if E::HEARD { requests } else { 0 });
-        Self { commit, heading, answers, unpublished: None, deferred: None, news_bytes: 0 }
+        Self { commit, heading, answers, unpublished: None, deferred: None }
     }
 
     /// Each record is cold, and sending for several in a row lets their cache misses overlap.
@@ -127,22 +122,12 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
                 let object = record.and_then(|it| it.object(*id));
                 Answer::ReadWithRevocations(Box::new((object, revoked.unwrap_or_default())))
             }
-            Operation::ReadFormerChildren(id) => self.read_former_children(*id),
+            Operation::ReadFormerChildren(_) => Answer::Unavailable,
             // A follower's answer goes nowhere, and this one would be costly.
             Operation::Scan if !E::HEARD || exchange.is_missing_records() => Answer::Unavailable,
             Operation::ContinueScan(cursor) => Answer::ScanNotKept(*cursor),
             Operation::Scan => Answer::Scanned(Box::new(exchange.contents_with(forest))),
         }
-    }
-
-    fn read_former_children(&mut self, id: ObjectId) -> Answer {
-        let record = self.commit.forest.get(id).filter(|_| self.news_bytes < MAX_NEWS_BYTES);
-        let news = record.map_or(&[][..], Record::former_children);
-        self.news_bytes += news.iter().map(FormerChild::bytes).sum::<usize>();
-        let absences = record.into_iter().flat_map(Record::absences);
-        let absences = absences.filter_map(|(_, it)| Some((it, it.sole_layer?)));
-        let absent = absences.flat_map(|(it, layer)| it.ids().map(move |id| (id, layer))).collect();
-        Answer::FormerChildren(Box::new(ChildNews { former: news.into(), absent }))
     }
 
     fn touch(&mut self, writer: WriterId, id: ObjectId) -> Answer {
@@ -203,7 +188,7 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
     }
 
     fn note_if_deferred(&mut self, attempt: Attempt, answer: Answer) -> Answer {
-        if matches!(answer, Answer::Seek(_) | Answer::ChildOverdue(_))
+        if matches!(answer, Answer::Seek(_) | Answer::ChildrenOverdue(_))
             || answer == Answer::Elsewhere(self.commit.here)
         {
             let (writer, id) = (attempt.writer, attempt.id());

@@ -1,9 +1,8 @@
-//! Putting off the changes that viewers could not be shown while a child is on an [excursion](crate::excursion).
+//! Putting off the changes whose outcome depends on a child that is on an [excursion](crate::excursion).
 //!
-//! A viewer that holds the child keeps its old ancestors until it has the child's news, since the child may be
-//! in sight on its new parent. If the region with that news has stopped, a deleted or hidden ancestor would
-//! be *stranded* in that viewer's set. So no ancestor is deleted, and none takes the child to another layer,
-//! until the excursion is known to be over.
+//! Most of this is only for entries of formats 6 and 7. Viewers then kept a child's old ancestors until they had its
+//! news, so a deleted or hidden ancestor would have been *stranded* in their sets. Those formats delete no ancestor, and
+//! let none take the child to another layer, until the excursion is known to be over.
 
 use std::time::Duration;
 
@@ -24,11 +23,11 @@ const LONG_INQUIRY: Duration = Duration::from_secs(4);
 /// A later change waited only for so long.
 const SHORT_INQUIRY: Duration = Duration::from_millis(80);
 
-/// The absent children under `top`, each after its parent. Those whose stand-ins have come off count too, since
-/// no viewer has been told of that.
+/// The absent children that could strand `top`, each after its parent. Those whose stand-ins have come off count too,
+/// since no viewer has been told of that.
 pub(crate) fn absent_under(commit: &Commit<impl Effects>, top: ObjectId) -> Absent {
     let forest = &*commit.forest;
-    if forest[top].links.is_none() || !commit.rules.are_since_6() {
+    if forest[top].links.is_none() || !commit.rules.are_since_6() || commit.rules.are_since_8() {
         return Absent::new();
     }
     let members = forest.downward(top);
@@ -46,12 +45,16 @@ pub(crate) fn awaited(commit: &Commit<impl Effects>, id: ObjectId, permit: &Perm
     if is_grave { absent_under(commit, id) } else { Absent::new() }
 }
 
-/// Asks after the `absent` children, and returns one of them if none is still worth waiting for.
-pub(crate) fn overdue(commit: &mut Commit<impl Effects>, absent: Absent) -> Option<Absentee> {
+/// Asks after the `absent` children, and returns them if none is still worth waiting for.
+pub(crate) fn overdue(
+    commit: &mut Commit<impl Effects>,
+    absent: Absent,
+) -> Option<Box<[Absentee]>> {
     let region = commit.here;
-    let first = absent.first().map(|&(parent, ticket)| Absentee { parent, ticket, region });
+    let all =
+        Vec::from_iter(absent.iter().map(|&(parent, ticket)| Absentee { parent, ticket, region }));
     let waits = hold::wait_for(commit, absent);
-    first.filter(|_| !waits)
+    (!waits && !all.is_empty()).then(|| all.into())
 }
 
 /// Asks after the `awaited` children, and answers the change. Only its gateway can find out whether a child is in a
@@ -61,10 +64,10 @@ pub(crate) fn put_off(commit: &mut Commit<impl Effects>, id: ObjectId, awaited: 
     let ends =
         absences.map(|it| hold::after(it.began, timing::EXCURSION_HOLD + LONG_INQUIRY)).min();
     let inquiry = if ends < Some(commit.stamp) { SHORT_INQUIRY } else { LONG_INQUIRY };
-    let absentee = overdue(commit, awaited).filter(|_| {
+    let absentees = overdue(commit, awaited).filter(|_| {
         commit.rules.are_since_7() || !hold::is_inquiring(commit, id, inquiry.as_millis() as u32)
     });
-    absentee.map_or(Answer::Elsewhere(commit.here), |it| Answer::ChildOverdue(Box::new(it)))
+    absentees.map_or(Answer::Elsewhere(commit.here), Answer::ChildrenOverdue)
 }
 
 /// Whether any of the `absent` children has set out so lately that its region can't count as stopped yet.

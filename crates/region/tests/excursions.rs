@@ -141,13 +141,14 @@ fn patiently(stage: &mut Stage, id: u64, edit: Edit) -> Answer {
     }
 }
 
-/// The child that an answer names as overdue.
-fn overdue(answer: Answer) -> Option<u64> {
-    if let Answer::ChildOverdue(it) = answer { Some(it.child().0) } else { None }
+/// The children that an answer names as overdue.
+fn overdue(answer: Answer) -> Vec<u64> {
+    let Answer::ChildrenOverdue(absentees) = answer else { return Vec::new() };
+    absentees.iter().map(|it| it.child().0).collect()
 }
 
 #[test]
-fn no_ancestor_is_deleted_or_takes_the_crate_to_another_layer_until_its_fate_is_known() {
+fn an_ancestor_is_deleted_or_goes_to_another_layer_though_the_fate_of_the_crate_is_not_known() {
     let [bus, cargo, ship, train, ferry] = ids();
     let edits = [Edit::Delete, Edit::DeleteWithChildren, attach(ferry)];
     let hiding = [(train, extras(|it| it.layer = Some(ROOM)))];
@@ -159,12 +160,9 @@ fn no_ancestor_is_deleted_or_takes_the_crate_to_another_layer_until_its_fate_is_
         stage.edit(ferry, create_in(B)).unwrap();
         stage.edit(ferry, extras(|it| it.layer = Some(ROOM))).unwrap();
         stranded(&mut stage, cargo, ship);
-        assert_eq!(overdue(patiently(&mut stage, id, edit.clone())), Some(cargo));
-        for harmless in [extras(|it| it.layer = Some(Layer::PUBLIC)), attach(CART), move_to(HOME)] {
-            assert_eq!(outcome(patiently(&mut stage.clone(), train, harmless)), Ok(()));
-        }
+        assert_eq!(outcome(patiently(&mut stage, id, edit.clone())), Ok(()));
         settle(&mut stage.regions);
-        assert_eq!(stage.edit(id, edit), Ok(()));
+        assert_eq!(stage.find(cargo).is_none(), edit == Edit::DeleteWithChildren);
     }
 }
 
@@ -174,11 +172,11 @@ fn the_region_holds_such_a_change_up_no_longer_than_any_other() {
     without_port(&mut stage, cargo, attach(ship));
     assert_eq!(without_port(&mut stage, bus, Edit::Delete), Answer::Elsewhere(B));
     pass_time(&mut stage.regions, timing::EXCURSION_HOLD);
-    assert_eq!(overdue(without_port(&mut stage, bus, Edit::Delete)), Some(cargo));
+    assert_eq!(outcome(without_port(&mut stage, bus, Edit::Delete)), Ok(()));
 }
 
 #[test]
-fn nor_by_boarding_a_hidden_ferry_in_another_region() {
+fn the_bus_may_also_board_a_hidden_ferry_in_another_region() {
     for layer in [ROOM, Layer::PUBLIC] {
         let ((mut stage, [bus, cargo, ship]), [.., ferry]) = (harbour(), ids::<4>());
         stage.edit(ferry, create_in(HOME)).unwrap();
@@ -188,58 +186,30 @@ fn nor_by_boarding_a_hidden_ferry_in_another_region() {
         let (writer, boarding) = stage.request(bus, attach(ferry), Lead::In(HOME));
         commit(&mut stage.regions[B.index()], &batch(writer, [boarding]));
         hand_off_without_port(&mut stage);
-        if layer == ROOM {
-            assert_eq!(overdue(patiently(&mut stage, bus, attach(ferry))), Some(cargo));
-            settle(&mut stage.regions);
-            stage.edit(bus, attach(ferry)).unwrap();
-        }
         assert_eq!(stage.at(bus).unwrap().1, ferry);
     }
 }
 
 #[test]
-fn nor_does_an_avatar_expire_until_then() {
+fn and_an_avatar_expires() {
     let (mut stage, [avatar, cargo, ship]) = (Stage::new(), ids());
     stage.edit(avatar, Edit::Login(pose_in(B), Data::default())).unwrap();
     stage.edit(ship, create_in(PORT)).and(stage.hang(cargo, avatar, 10)).unwrap();
     stranded(&mut stage, cargo, ship);
-    for is_left in [true, false] {
-        (0..10)
-            .for_each(|_| _ = commit(&mut stage.regions[B.index()], &absence_of(ObjectId(avatar))));
-        settle(&mut stage.regions);
-        assert_eq!(stage.find(avatar).is_some(), is_left);
-    }
+    (0..10).for_each(|_| _ = commit(&mut stage.regions[B.index()], &absence_of(ObjectId(avatar))));
+    assert!(stage.find(avatar).is_none());
+    settle(&mut stage.regions);
+    assert_eq!(stage.at(cargo).map(|it| it.1), Some(0));
 }
 
 #[test]
-fn but_a_deletion_is_not_refused_merely_because_the_word_of_that_fate_was_lost() {
-    let (mut stage, [bus, cargo, ship]) = harbour();
-    without_port(&mut stage, cargo, attach(ship));
-    let shipment = stage.regions[B.index()].ship(PORT, 0).unwrap();
-    commit(&mut stage.regions[PORT.index()], &Command::Admit(shipment));
-    pass_time(&mut stage.regions, timing::EXCURSION_HOLD);
-    stage.sequence += 1;
-    let (writer, deletion) = stage.request(bus, Edit::Delete, Lead::Unknown);
-    let heard = commit(&mut stage.regions[B.index()], &batch(writer, [deletion]));
-    assert_eq!(Vec::from_iter(heard.answers.into_iter().map(overdue)), [Some(cargo)]);
-    check_absences(&mut stage.regions, heard.passed_on);
-    assert_eq!(outcome(without_port(&mut stage, bus, Edit::Delete)), Ok(()));
-}
-
-/// Entries of format 5 did delete such a bus, and are replayed as they were.
-#[test]
-fn an_old_crate_shares_the_fate_of_its_bus_even_if_that_id_is_in_use_again() {
+fn a_crate_that_comes_back_shares_the_fate_of_its_bus_even_if_that_id_is_in_use_again() {
     for (deletion, fate) in
         [(Edit::Delete, Some((B, 0, [1010, 0]))), (Edit::DeleteWithChildren, None)]
     {
         let (mut stage, [bus, cargo, ship]) = harbour();
         stranded(&mut stage, cargo, ship);
-        stage.sequence += 1;
-        let (writer, deletion) = stage.request(bus, deletion, Lead::Unknown);
-        let mut entry = Entry::encode(Stamp(0), &batch(writer, [deletion]).encode());
-        entry[Entry::encode(Stamp(0), &[]).len() - 1] = 5;
-        stage.regions[B.index()].apply(&entry, &mut Unheard);
-        hand_off_without_port(&mut stage);
+        assert_eq!(outcome(without_port(&mut stage, bus, deletion)), Ok(()));
         assert_eq!(stage.at(bus), None);
         [B, HOME].into_iter().for_each(|it| wait(&mut stage.regions[it.index()], 30));
         let (writer, creation) = (4, change_to(ObjectId(bus), 1, create_in(HOME), Lead::Unknown));
@@ -261,7 +231,7 @@ fn a_change_that_fits_only_without_the_crate_is_made_once_that_is_known_to_have_
     let shipment = stage.regions[B.index()].ship(PORT, 0).unwrap();
     commit(&mut stage.regions[PORT.index()], &Command::Admit(shipment));
     pass_time(&mut stage.regions, timing::EXCURSION_HOLD);
-    assert_eq!(overdue(patiently(&mut stage, bus, attach(top))), Some(cargo));
+    assert_eq!(overdue(patiently(&mut stage, bus, attach(top))), [cargo]);
 
     assert!(stage.regions[B.index()].wants_roll_call());
     let checks = commit(&mut stage.regions[B.index()], &absence_of(ObjectId(ship))).passed_on;
@@ -271,9 +241,8 @@ fn a_change_that_fits_only_without_the_crate_is_made_once_that_is_known_to_have_
 }
 
 /// The port has made the crate's change, and its word of that is lost. No region can tell that from a port that has stopped.
-/// Its gateway looks only for the child that is named, and refuses the change if that is in a stopped region.
+/// Its gateway looks only for the children that are named, and refuses the change if they are in stopped regions.
 #[test]
-#[should_panic(expected = "known issue W24")]
 fn if_either_of_two_crates_would_make_room_the_one_that_has_gone_is_named_too() {
     let (mut stage, [bus, cargo, ship]) = harbour();
     let [_, _, _, barrel, newcomer, seats @ ..] = ids::<{ 2 + MAX_GROUP_OBJECTS }>();
@@ -284,8 +253,20 @@ fn if_either_of_two_crates_would_make_room_the_one_that_has_gone_is_named_too() 
     let shipment = stage.regions[B.index()].ship(PORT, 0).unwrap();
     commit(&mut stage.regions[PORT.index()], &Command::Admit(shipment));
     stranded(&mut stage, cargo, ship);
-    let named = [(); 3].map(|()| overdue(patiently(&mut stage, newcomer, attach(bus))).unwrap());
-    assert!(named.contains(&barrel), "known issue W24: only {named:?}");
+    assert_eq!(overdue(patiently(&mut stage, newcomer, attach(bus))), [cargo, barrel]);
+
+    // A visitor is turned back, and brings both names.
+    assert_eq!(outcome(without_port(&mut stage, newcomer, move_to(HOME))), Ok(()));
+    stage.sequence += 1;
+    let (writer, boarding) = stage.request(newcomer, attach(bus), Lead::In(B));
+    let boarding = batch(writer, [boarding]);
+    commit(&mut stage.regions[HOME.index()], &boarding);
+    for (from, to) in [(HOME, B), (B, HOME)] {
+        let shipment = stage.regions[from.index()].ship(to, 0).unwrap();
+        commit(&mut stage.regions[to.index()], &Command::Admit(shipment));
+    }
+    let answer = commit(&mut stage.regions[HOME.index()], &boarding).answers.remove(0);
+    assert_eq!(overdue(answer), [cargo, barrel]);
 }
 
 #[test]
@@ -314,9 +295,9 @@ fn a_visitor_that_fits_only_without_the_crate_is_refused_by_nobody_but_its_gatew
         pass_time(&mut stage.regions, timing::EXCURSION_HOLD + timing::REGION_STOPPED_AFTER);
         assert_eq!(send(&mut stage, &boarding), Answer::Forwarded(B));
         let answer = send(&mut stage, &boarding);
-        assert_eq!(overdue(answer.clone()), Some(cargo), "{answer:?}");
-        if let (true, Answer::ChildOverdue(absentee)) = (is_found, answer) {
-            let (region, word) = absentee.word();
+        assert_eq!(overdue(answer.clone()), [cargo], "{answer:?}");
+        if let (true, Answer::ChildrenOverdue(absentees)) = (is_found, answer) {
+            let (region, word) = absentees[0].word();
             commit(&mut stage.regions[region.index()], &word);
             assert_eq!(send(&mut stage, &boarding), Answer::Forwarded(B));
             assert_eq!(stage.at(visitor).unwrap().1, bus);
@@ -360,18 +341,6 @@ fn nor_is_that_forbidden_because_the_crate_is_overdue() {
 }
 
 #[test]
-fn a_bus_keeps_the_news_of_a_crate_that_has_stayed_on_the_ship() {
-    let (mut stage, [bus, cargo, ship]) = harbour();
-    // Only a real host sees to it that stamps rise from region to region.
-    pass_time(&mut stage.regions, Duration::from_millis(1));
-    stage.edit(cargo, attach(ship)).and(stage.edit(bus, Edit::Delete)).unwrap();
-    let answer = serve(&mut stage.regions, 2, Operation::ReadFormerChildren(ObjectId(bus)));
-    let Answer::FormerChildren(news) = answer else { panic!("{answer:?}") };
-    let lines = Vec::from_iter(news.former.iter().flat_map(|it| &it.line.0).map(|it| it.id.0));
-    assert_eq!(lines, [cargo, ship]);
-}
-
-#[test]
 fn a_copy_that_is_salvaged_has_the_crate_where_it_was() {
     let (mut stage, [_, cargo, ship]) = harbour();
     without_port(&mut stage, cargo, attach(ship));
@@ -404,26 +373,6 @@ fn nor_does_it_hold_up_a_new_life_of_its_id() {
     serve(&mut stage.regions, 2, Operation::Summon { id: ObjectId(bus), for_ms: 100 });
     for edit in [Edit::Delete, create_in(HOME)] {
         assert_eq!(outcome(without_port(&mut stage, bus, edit)), Ok(()));
-    }
-}
-
-#[test]
-fn a_bus_names_the_layer_of_an_absent_crate_only_if_its_version_can_have_been_on_no_other() {
-    let put_on = |layer| extras(|it| it.layer = Some(layer));
-    let resize = Edit::Update(Patch { size_mm: Some(7), ..Patch::default() });
-    for (is_changed_in_private, is_published) in [(true, false), (false, false), (true, true)] {
-        let (mut stage, [bus, cargo, ship]) = harbour();
-        stage.edit(bus, put_on(ROOM)).unwrap();
-        is_changed_in_private.then(|| stage.edit(cargo, resize.clone()).unwrap());
-        let edits = is_published.then(|| [put_on(Layer::PUBLIC), put_on(ROOM)]);
-        edits.into_iter().flatten().for_each(|edit| stage.edit(bus, edit).unwrap());
-        stranded(&mut stage, cargo, ship);
-        outcome(without_port(&mut stage, bus, move_to(HOME))).unwrap();
-        let home = &mut stage.regions[HOME.index()];
-        let read = batch(2, [Operation::ReadFormerChildren(ObjectId(bus))]);
-        let Answer::FormerChildren(news) = commit(home, &read).answers.remove(0) else { panic!() };
-        let expected = (is_changed_in_private && !is_published).then_some((ObjectId(cargo), ROOM));
-        assert_eq!(news.absent, expected.as_slice());
     }
 }
 
@@ -528,7 +477,7 @@ fn excursions_that_are_not_made_leave_no_trace_whatever_happens_meanwhile() {
             (stage.player, twin.player) = (player.clone(), player);
             let answer = patiently(&mut stage, id, edit.clone());
             let may_strand = edit.is_deletion() || edit.layer().is_some();
-            undecided += usize::from(overdue(answer.clone()).is_some() && !may_strand);
+            undecided += usize::from(!overdue(answer.clone()).is_empty() && !may_strand);
             // Or the object may have been dropped over the port's border.
             let Some((answer, _)) = answer.outcome() else { continue };
             let theirs = outcome(without_port(&mut twin, id, edit.clone()));

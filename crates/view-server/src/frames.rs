@@ -5,10 +5,9 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use meridian_relay::{FromView, ViewId};
 use meridian_view::{Scratch, prefetch};
-use meridian_world::{ServerId, Workers};
+use meridian_world::{ObjectId, ServerId, Workers};
 
 use crate::{
-    Query,
     hosted_view::{HostedView, Mirrored},
     mirror_state::MirrorState,
     view_table::name_of,
@@ -39,7 +38,7 @@ struct Job {
     frame: Vec<u8>,
     frames: Vec<Letter>,
     /// For each view that lacks any.
-    missing: Vec<Vec<Query>>,
+    missing: Vec<Vec<ObjectId>>,
 }
 
 /// What some views' turns came to.
@@ -104,9 +103,7 @@ impl Job {
             });
             self.frames
                 .extend(view.take_earlier().map(|it| (it, FromView::Reopened(name_of(session)))));
-            let mut missing =
-                Vec::from_iter(self.scratch.drain_parents().map(Query::FormerChildren));
-            missing.extend(self.scratch.drain_missing().filter(|_| *is_fed).map(Query::State));
+            let missing = Vec::from_iter(self.scratch.drain_missing().filter(|_| *is_fed));
             self.missing.extend(Some(missing).filter(|it| !it.is_empty()));
         }
     }

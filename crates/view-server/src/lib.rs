@@ -15,6 +15,5 @@ mod review;
 mod server;
 mod view_table;
 
-pub use lookups::Query;
 pub use review::Review;
 pub use server::{Conditions, ViewCounters, ViewServer};

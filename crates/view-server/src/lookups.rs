@@ -27,17 +27,6 @@ const MAX_UNANSWERED: usize = 1 << 20;
 const UNWANTED_STEPS: Step = 50;
 /// An orphan that turns out to be alive and in reach, or that can't be read, is left alone this long.
 const REST_STEPS: Step = 10;
-/// A parent's former children are read again after this long, while some viewer still waits for one.
-const PARENT_REST_STEPS: Step = 25;
-
-/// What is read of an object.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Query {
-    /// Its state.
-    State(ObjectId),
-    /// What has become of the objects that once hung from it.
-    FormerChildren(ObjectId),
-}
 
 /// One read that is under way.
 #[derive(Clone, Copy)]
@@ -50,55 +39,55 @@ pub(crate) struct Lookup {
 #[derive(Default)]
 pub(crate) struct Lookups {
     /// With the repeats that are still in line.
-    under_way: HashMap<Query, Lookup>,
+    under_way: HashMap<ObjectId, Lookup>,
     /// The first reads among those that began lately, each with that step.
-    recent: HashMap<Query, Step>,
+    recent: HashMap<ObjectId, Step>,
     /// First reads that have yet to be given to the gateway.
-    unsent: Vec<Query>,
+    unsent: Vec<ObjectId>,
     /// Until which step each that was made lately is left alone.
-    resting: HashMap<Query, Step>,
+    resting: HashMap<ObjectId, Step>,
     /// Those that last ended with no answer, each with the step in which it was last wanted.
-    unanswered: HashMap<Query, Step>,
+    unanswered: HashMap<ObjectId, Step>,
     /// Repeats of those: the ones that wait for their turns, and the ones that the gateway has.
-    line: VecDeque<Query>,
-    repeating: HashSet<Query>,
+    line: VecDeque<ObjectId>,
+    repeating: HashSet<ObjectId>,
 }
 
 impl Lookups {
     /// Asks for one of the mirror's orphans.
-    pub fn ask(&mut self, query: Query, lookup: Lookup) {
-        self.ask_within(query, lookup, LARGE_SHARE);
+    pub fn ask(&mut self, id: ObjectId, lookup: Lookup) {
+        self.ask_within(id, lookup, LARGE_SHARE);
     }
 
     /// Asks for the objects that one view lacks.
-    pub fn ask_for_view(&mut self, missing: &[Query], asked: Step) {
+    pub fn ask_for_view(&mut self, missing: &[ObjectId], asked: Step) {
         let quarters = if missing.len() > FEW { LARGE_SHARE } else { 4 };
-        for &query in missing {
-            self.ask_within(query, Lookup { asked, orphan: None }, quarters);
+        for &id in missing {
+            self.ask_within(id, Lookup { asked, orphan: None }, quarters);
         }
     }
 
     /// A first read begins only if less than so many `quarters` of the room are taken.
-    fn ask_within(&mut self, query: Query, lookup: Lookup, quarters: usize) {
-        let wanted = self.unanswered.get_mut(&query).map(|wanted| *wanted = lookup.asked);
-        if self.under_way.contains_key(&query) || self.resting.contains_key(&query) {
+    fn ask_within(&mut self, id: ObjectId, lookup: Lookup, quarters: usize) {
+        let wanted = self.unanswered.get_mut(&id).map(|wanted| *wanted = lookup.asked);
+        if self.under_way.contains_key(&id) || self.resting.contains_key(&id) {
             return;
         }
         let first_reads = self.under_way.len() - self.line.len() - self.repeating.len();
         if wanted.is_some() {
-            self.line.push_back(query);
+            self.line.push_back(id);
         } else if self.recent.len() < MAX_RECENT / 4 * quarters
             && first_reads < MAX_FIRST_READS / 4 * quarters
         {
-            self.recent.insert(query, lookup.asked);
-            self.unsent.push(query);
+            self.recent.insert(id, lookup.asked);
+            self.unsent.push(id);
         } else {
             return;
         }
-        self.under_way.insert(query, lookup);
+        self.under_way.insert(id, lookup);
     }
 
-    pub fn poll(&mut self) -> Option<Query> {
+    pub fn poll(&mut self) -> Option<ObjectId> {
         self.unsent.pop().or_else(|| {
             let repeat = self.line.pop_front_if(|_| self.repeating.len() < MAX_REPEATS)?;
             self.repeating.insert(repeat);
@@ -107,20 +96,18 @@ impl Lookups {
     }
 
     /// A read has ended. It is not made again at once if it has had no answer, or would only have the same.
-    pub fn finish(&mut self, query: Query, now: Step, is_answered: bool) -> Option<Lookup> {
-        let lookup = self.under_way.remove(&query)?;
-        self.recent.remove(&query);
-        self.repeating.remove(&query);
+    pub fn finish(&mut self, id: ObjectId, now: Step, is_answered: bool) -> Option<Lookup> {
+        let lookup = self.under_way.remove(&id)?;
+        self.recent.remove(&id);
+        self.repeating.remove(&id);
         if is_answered {
-            self.unanswered.remove(&query);
+            self.unanswered.remove(&id);
         } else if self.unanswered.len() < MAX_UNANSWERED {
-            self.unanswered.insert(query, now);
+            self.unanswered.insert(id, now);
         }
-        let rest = match query {
-            Query::FormerChildren(_) => Some(PARENT_REST_STEPS),
-            Query::State(_) => (!is_answered || lookup.orphan.is_some()).then_some(REST_STEPS),
-        };
-        self.resting.extend(rest.map(|rest| (query, now + rest)));
+        if !is_answered || lookup.orphan.is_some() {
+            self.resting.insert(id, now + REST_STEPS);
+        }
         Some(lookup)
     }
 
@@ -141,16 +128,16 @@ mod tests {
 
     use super::*;
 
-    fn states(ids: Range<u64>) -> Vec<Query> {
-        ids.map(ObjectId).map(Query::State).collect()
+    fn states(ids: Range<u64>) -> Vec<ObjectId> {
+        ids.map(ObjectId).collect()
     }
 
     #[test]
     fn views_that_lack_very_many_objects_leave_room_for_one_that_lacks_few() {
         let mut lookups = Lookups::default();
         lookups.ask_for_view(&states(2..60_000), 0);
-        lookups.ask_for_view(&[Query::State(ObjectId(1))], 0);
-        assert_eq!(lookups.poll(), Some(Query::State(ObjectId(1))));
+        lookups.ask_for_view(&[ObjectId(1)], 0);
+        assert_eq!(lookups.poll(), Some(ObjectId(1)));
     }
 
     /// One view lacks 20,000 objects of a stopped region, whose reads end with no answer after a second. From
@@ -162,14 +149,14 @@ mod tests {
             lookups.forget_old(now);
             let lacking = stopped.iter().chain(others.iter().filter(|_| now >= from));
             lookups.ask_for_view(&Vec::from_iter(lacking.copied()), now);
-            while let Some(query) = lookups.poll() {
-                match now >= from && others.remove(&query) {
-                    true => _ = lookups.finish(query, now, true),
-                    false => waiting.push_back((now + 50, query)),
+            while let Some(id) = lookups.poll() {
+                match now >= from && others.remove(&id) {
+                    true => _ = lookups.finish(id, now, true),
+                    false => waiting.push_back((now + 50, id)),
                 }
             }
-            while let Some((_, query)) = waiting.pop_front_if(|(until, _)| *until <= now) {
-                lookups.finish(query, now, false);
+            while let Some((_, id)) = waiting.pop_front_if(|(until, _)| *until <= now) {
+                lookups.finish(id, now, false);
             }
             if others.is_empty() {
                 return now - from;

@@ -3,15 +3,15 @@
 use std::time::Duration;
 
 use meridian_feed::{Delivery, Mirror, Observation};
-use meridian_region::{Answer, Found};
+use meridian_region::Answer;
 use meridian_relay::Clearance;
-use meridian_view::{Config, DigestKey, FormerChildren, HeldSet, Key, Reading, Step, View, Viewer};
+use meridian_view::{Config, DigestKey, HeldSet, Key, Reading, Step, View, Viewer};
 use meridian_world::{Moment, ObjectId, RegionId, ServerId, Stamp, World, timing};
 
 use crate::{
     coverage::Coverage,
     hosted_view::HostedView,
-    lookups::{Lookup, Lookups, Query},
+    lookups::{Lookup, Lookups},
 };
 
 /// All that this server's views share.
@@ -82,6 +82,7 @@ impl MirrorState {
             self.outage_ended = self.outage_ended.max(clock);
         }
         self.last_step = (now, clock);
+        self.view.set_cut_off(self.mirror.lacks_only_stopped_regions(now, 2 * self.feed_silence));
     }
 
     /// Whether the last step is still under way, so that a new view can join it.
@@ -153,47 +154,31 @@ impl MirrorState {
     }
 
     /// Asks for the mirror's orphans, and for the objects that each viewer holds and the mirror lacks.
-    pub fn look_up(&mut self, missing: impl Iterator<Item = Vec<Query>>) {
+    pub fn look_up(&mut self, missing: impl Iterator<Item = Vec<ObjectId>>) {
         let asked = self.view.steps();
         self.lookups.forget_old(asked);
         for orphan in self.mirror.orphans() {
-            self.lookups.ask(Query::State(orphan.id), Lookup { asked, orphan: Some(orphan) });
+            self.lookups.ask(orphan.id, Lookup { asked, orphan: Some(orphan) });
         }
         missing.for_each(|all| self.lookups.ask_for_view(&all, asked));
     }
 
     /// There is no `answer` if the object's region has stopped.
-    pub fn handle_lookup(&mut self, clocks: (Moment, Stamp), query: Query, answer: Option<Answer>) {
-        match (query, answer) {
-            (Query::State(id), Some(Answer::Read(found))) => {
-                self.handle_state(clocks, id, Some(found.as_deref()))
-            }
-            (Query::State(id), _) => self.handle_state(clocks, id, None),
-            (Query::FormerChildren(parent), answer) => {
-                let lookup = self.lookups.finish(query, self.view.steps(), answer.is_some());
-                if let Some((Lookup { asked, .. }, Answer::FormerChildren(found))) =
-                    lookup.zip(answer)
-                {
-                    self.view
-                        .handle_former_children(parent, FormerChildren { found: *found, asked });
-                }
-            }
-        }
-    }
-
-    fn handle_state(
+    pub fn handle_lookup(
         &mut self,
         (now, clock): (Moment, Stamp),
         id: ObjectId,
-        found: Option<Option<&Found>>,
+        answer: Option<Answer>,
     ) {
-        let lookup = self.lookups.finish(Query::State(id), self.view.steps(), found.is_some());
+        let found =
+            if let Some(Answer::Read(found)) = &answer { Some(found.as_deref()) } else { None };
+        let lookup = self.lookups.finish(id, self.view.steps(), found.is_some());
         let Some((Lookup { asked, orphan }, found)) = lookup.zip(found) else {
             return;
         };
         tracing::debug!(%id, is_found = found.is_some(), "has read an object by id");
         let reading = Reading { found: Observation::of_read(found), asked, clock };
-        self.view.handle_reading(id, reading, found.map(|it| it.object.clone()));
+        self.view.handle_reading(id, reading);
         if let Some(orphan) = orphan {
             self.has_changed = true;
             self.mirror.resolve(now, orphan, (found, clock), &mut self.view);

@@ -13,10 +13,10 @@ use meridian_mesh::Health;
 use meridian_region::{Answer, WriterId};
 use meridian_relay::{Ending, FromView, Opening, ToView, ViewId};
 use meridian_view::{Config, DigestKey, Key, View, Viewer};
-use meridian_world::{Moment, RegionId, ServerId, Stamp, Workers, World, timing};
+use meridian_world::{Moment, ObjectId, RegionId, ServerId, Stamp, Workers, World, timing};
 
 use crate::{
-    Query, Review,
+    Review,
     frames::{Due, FrameWriter, Letter, Written, neighbours},
     hosted_view::{Footing, HostedView},
     mirror_state::MirrorState,
@@ -425,6 +425,12 @@ impl ViewServer {
         &mut self.state.view
     }
 
+    /// Panics unless the invariants of the mirror and of the view hold.
+    pub fn check_invariants(&self) {
+        self.state.mirror.check_invariants();
+        self.state.view.check_invariants();
+    }
+
     /// These are all the servers that can be reached, this one included.
     pub fn set_publishers(&mut self, now: Moment, servers: &[ServerId]) {
         self.state.mirror.set_publishers(now, servers);
@@ -471,14 +477,14 @@ impl ViewServer {
     }
 
     /// The next read by id.
-    pub fn poll_lookup(&mut self) -> Option<Query> {
+    pub fn poll_lookup(&mut self) -> Option<ObjectId> {
         self.state.lookups.poll().inspect(|_| self.counters.lookups += 1)
     }
 
     /// The answer to such a read, or `None` if the object's region has stopped. The cluster's clock
     /// is at least the stamp at which it was served.
-    pub fn handle_lookup(&mut self, clocks: (Moment, Stamp), query: Query, answer: Option<Answer>) {
-        self.state.handle_lookup(clocks, query, answer);
+    pub fn handle_lookup(&mut self, clocks: (Moment, Stamp), id: ObjectId, answer: Option<Answer>) {
+        self.state.handle_lookup(clocks, id, answer);
     }
 }
 

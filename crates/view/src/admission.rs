@@ -4,8 +4,8 @@
 //! client's last one, so an object is held back until it is known to be current as of the floor.
 //!
 //! A brought object is dropped only on evidence: a version, no older than the client's, that is
-//! deleted or out of sight. That comes from the last view, from this mirror, from a read by id,
-//! or from [a former parent](former_parents).
+//! deleted or out of sight. That comes from the last view, from this mirror, or from a read by id.
+//! The one exception is [a lost child](lost_children).
 //!
 //! A client may bring the same set again and again, so the moment of a drop must not tell it that
 //! an object is hidden rather than gone. A hidden object is therefore read by id like any that the
@@ -15,31 +15,25 @@
 //!
 //! Whatever is held back or kept, the client never has a child without its parent.
 
-mod former_parents;
 mod held_groups;
-mod kept_parents;
+mod lost_children;
 
-use std::num::{NonZeroU32, NonZeroU64};
+use std::num::NonZeroU32;
 
 use meridian_feed::Observation;
 use meridian_index::{Eye, Index, Look, Slot};
-use meridian_protocol::frame::{Carry, Handle};
-use meridian_region::FormerChild;
-use meridian_world::{HashMap, HashSet, Land, Object, ObjectId, RegionId, Stamp, Viewpoint};
+use meridian_protocol::frame::Carry;
+use meridian_world::{HashMap, HashSet, Object, ObjectId, RegionId, Stamp, Viewpoint};
 
-pub(crate) use self::kept_parents::Newest;
-use self::{held_groups::HeldGroups, kept_parents::Sent};
+use self::held_groups::HeldGroups;
 use crate::{
     HeldObjects, HeldSet, Key, Known, Source, Step,
-    extra_frame::{Member, Name},
-    objects::{Entry, LINGER, Objects},
+    objects::{Entry, Objects},
     readings::{Reading, Readings},
 };
 
 /// Time enough for a read that goes to an id's home and on from there, and still within the deadline.
-const READ_STEPS: Step = 8;
-/// By then a child's own read has been answered, unless something has failed.
-pub(crate) const PATIENCE_STEPS: Step = 25;
+pub(crate) const READ_STEPS: Step = 8;
 /// A search of the brought objects costs about as much as looking up so many ids in the mirror.
 const SEARCH_OVER_LOOKUP: usize = 2;
 
@@ -54,8 +48,6 @@ pub(crate) struct Awaited {
     pub floors: HashMap<RegionId, Stamp>,
     /// Held objects that must be read by id.
     pub missing: Vec<ObjectId>,
-    /// Held parents whose former children must be read.
-    pub parents: Vec<ObjectId>,
 }
 
 /// The changes to one viewer's set in one frame.
@@ -63,8 +55,6 @@ pub(crate) struct Awaited {
 pub(crate) struct Moves {
     pub drops: Vec<u32>,
     pub dropped_ids: Vec<ObjectId>,
-    /// Brought parents that leave, and that have been given handles which are no keys.
-    pub released: Vec<(ObjectId, Handle)>,
     /// The brought children that are dropped or rebound, each with the parent that the client has for it.
     pub named_children: Vec<(ObjectId, ObjectId)>,
     pub leaves: Vec<Key>,
@@ -72,10 +62,8 @@ pub(crate) struct Moves {
     pub enters: Vec<Key>,
     /// Objects that stay, with another parent than before.
     pub restated: Vec<Key>,
-    /// For the frames after the main one: later states of pinned parents that are out of view.
-    pub kept_parents: Vec<Newest>,
-    /// Those that no longer hang where the client has them, each with its new ancestors.
-    pub rehung_parents: Vec<Vec<Newest>>,
+    /// Those of the restated and the rebound of which the client has [an earlier life](crate::respawns).
+    pub respawned: Vec<Key>,
 }
 
 impl Moves {
@@ -87,14 +75,7 @@ impl Moves {
         self.rebinds.clear();
         self.enters.clear();
         self.restated.clear();
-        self.released.clear();
-        self.kept_parents.clear();
-        self.rehung_parents.clear();
-    }
-
-    /// The brought objects that leave.
-    pub fn gone_ids(&self) -> impl Iterator<Item = ObjectId> {
-        self.dropped_ids.iter().copied().chain(self.released.iter().map(|&(id, _)| id))
+        self.respawned.clear();
     }
 }
 
@@ -140,10 +121,6 @@ impl Claims {
 #[derive(Debug)]
 pub(crate) struct Admission {
     floor: Stamp,
-    /// What that was as the viewer came.
-    first_floor: Stamp,
-    /// The highest floor of any kept parent. It holds up no other object in this view.
-    read_floor: Stamp,
     /// The objects that the viewer came with, until frames have named them all.
     held: HeldObjects,
     /// Those that no frame has named yet, in order of id. They are listed only at the first look,
@@ -153,12 +130,7 @@ pub(crate) struct Admission {
     groups: Option<Box<HeldGroups>>,
     /// The last step before the viewer came.
     began: Step,
-    /// It came with a child that had already waited too long for its news.
-    has_waited_before: bool,
-    is_reading_parents: bool,
     is_replayable: bool,
-    /// Of a replayable set's children that still wait, those that an earlier view has shown.
-    shown_children: HashSet<ObjectId>,
     is_holding_back: bool,
 }
 
@@ -171,24 +143,15 @@ struct Brought {
     /// The mirror has shown it to be in view.
     is_in_view: bool,
     is_rebound: bool,
-    /// It is gone if it is not in view, since the mirror's state is fit to send, or its parent has said that it
-    /// is on a layer that the viewer has lost. Only for children.
+    /// It is gone if it is not in view, since the mirror's state is fit to send, or it is lost. Only for children.
     is_settled: bool,
-    /// The last step in which the client was sent something that it hangs from. It may then not be where it
-    /// was last seen.
-    carried: Option<NonZeroU64>,
+    /// The client has been sent something that it hangs from, so it may not be where it was last seen.
+    is_carried: bool,
     /// For a probe: the step at which a read of it was first needed, and the last reading.
     read: Option<Box<(Step, Option<Reading>)>>,
-    /// What a former parent knows of it, which is no older than what the client has.
-    news: Option<Box<FormerChild>>,
-    /// That news puts it in sight by the later states that the client has of its new ancestors.
-    is_carried_into_sight: bool,
-    /// For a parent that is [kept up to date](kept_parents) while it is out of view.
-    sent: Option<Box<Sent>>,
 }
 
-/// A pinned parent has gone out of view or come into it, and has a handle of the wrong kind for that. Only a
-/// new view can keep it in the set.
+/// A pinned parent that has a handle has gone out of view. Only a new view can keep it in the set.
 pub(crate) struct MustReopen;
 
 /// What admission needs to know of the mirror, and where it notes what it waits for.
@@ -197,7 +160,8 @@ pub(crate) struct Gate<'a> {
     pub index: &'a Index,
     pub feeds: &'a Feeds,
     pub readings: &'a Readings,
-    pub land: &'a Land,
+    /// Whether news that doesn't come must be in a stopped region.
+    pub is_cut_off: bool,
     pub avatar: Key,
     pub from: Viewpoint,
     pub now: Step,
@@ -226,13 +190,8 @@ impl Admission {
     pub fn new(held: &HeldSet, now: Step) -> Self {
         Self {
             floor: held.floor,
-            first_floor: held.floor,
-            read_floor: Stamp(0),
-            has_waited_before: held.has_overdue_child,
-            is_reading_parents: false,
-            groups: HeldGroups::new(&held.parents),
+            groups: HeldGroups::new(held),
             is_replayable: held.is_replayable,
-            shown_children: held.shown_children.iter().copied().collect(),
             held: held.objects.clone(),
             brought: Vec::new(),
             began: now,
@@ -246,37 +205,11 @@ impl Admission {
     }
 
     pub fn floor(&self) -> Stamp {
-        self.floor.max(self.read_floor)
-    }
-
-    /// Whether a brought child has waited for so long that something must have failed.
-    pub fn has_overdue_child(&self, now: Step) -> bool {
-        self.has_unnamed_children()
-            && (self.has_waited_before || now >= self.began + PATIENCE_STEPS)
-    }
-
-    /// The floor that the viewer came with.
-    pub fn first_floor(&self) -> Stamp {
-        self.first_floor
-    }
-
-    /// Whether the mirror still remembers all that this view has shown, even what is gone.
-    pub fn is_all_remembered(&self, now: Step) -> bool {
-        now < self.began + LINGER
-    }
-
-    /// The client has been shown something of this `stamp`.
-    pub fn raise_floor(&mut self, stamp: Stamp) {
-        self.floor = self.floor.max(stamp);
+        self.floor
     }
 
     pub fn is_replayable(&self) -> bool {
         self.is_replayable && self.unnamed_count() > 0
-    }
-
-    /// The unnamed children that have been shown since the `Watch`.
-    pub fn shown_children(&self) -> impl Iterator<Item = ObjectId> {
-        self.shown_children.iter().copied()
     }
 
     pub fn is_complete(&self) -> bool {
@@ -294,21 +227,6 @@ impl Admission {
         self.position_of(id).is_some()
     }
 
-    /// One of them, as the client has it.
-    pub fn member(&self, id: ObjectId) -> Option<Member> {
-        let brought = &self.brought[self.position_of(id)?];
-        let name = match brought.sent {
-            Some(_) => Name::Handle(brought.spare_handle()),
-            None => Name::Position(brought.position),
-        };
-        Some(Member { name, parent: self.groups.as_ref().and_then(|it| it.parent_of(id)) })
-    }
-
-    /// What was known of an object as it was brought, for as long as any is unnamed. This searches them all.
-    pub fn brought_as(&self, id: ObjectId) -> Option<Known> {
-        self.held.ids().position(|it| it == id).map(|position| self.held.known(position))
-    }
-
     /// Those of them that have a parent, each with it.
     pub fn unnamed_parents(&self) -> impl Iterator<Item = (ObjectId, ObjectId)> {
         self.groups.iter().flat_map(|groups| groups.parents())
@@ -317,11 +235,6 @@ impl Admission {
     /// Whether any brought child has yet to be named.
     pub fn has_unnamed_children(&self) -> bool {
         self.groups.is_some()
-    }
-
-    /// Whether [`Self::admit`] may fail.
-    pub fn may_fail(&self) -> bool {
-        self.has_unnamed_children() || self.brought.iter().any(|it| it.sent.is_some())
     }
 
     /// Works out which brought children the mirror can speak for. Call it before each look.
@@ -334,9 +247,6 @@ impl Admission {
                 .find(gate)
                 .filter(|&key| gate.objects.placed(key, gate.index).is_some());
             self.brought[at].is_settled = key.is_some_and(|key| self.allows(key, eye, gate));
-        }
-        if self.has_overdue_child(gate.now) {
-            self.ask_former_parents(gate);
         }
     }
 
@@ -355,11 +265,8 @@ impl Admission {
             is_in_view: false,
             is_rebound: false,
             is_settled: false,
-            carried: None,
+            is_carried: false,
             read: None,
-            news: None,
-            is_carried_into_sight: false,
-            sent: None,
         }));
     }
 
@@ -369,8 +276,7 @@ impl Admission {
             let entry = gate.objects.entry(key);
             let brought = self.position_of(entry.object.id).map(|at| &self.brought[at]);
             let known = brought.map(|it| it.known(&self.held));
-            let floor = brought.map_or(self.floor, |it| it.floor(self.floor));
-            is_current((key, entry), known, floor, gate) || known.is_none() && eye.has(key)
+            is_current((key, entry), known, self.floor, gate) || known.is_none() && eye.has(key)
         })
     }
 
@@ -388,8 +294,7 @@ impl Admission {
         gate: &mut Gate,
         (claims, moves): (&mut Claims, &mut Moves),
     ) -> Result<(), MustReopen> {
-        (self.is_holding_back, self.is_reading_parents) = (false, false);
-        let mut has_wrong_handle = false;
+        self.is_holding_back = false;
         let entered = look.entered_slots();
         if !entered.is_empty() && !self.brought.is_empty() {
             claims.note(&self.brought, entered, gate.objects);
@@ -399,9 +304,12 @@ impl Admission {
             if let Some(brought) = claims.find(key).map(|at| &mut self.brought[at]) {
                 let known = brought.known(&self.held);
                 brought.is_in_view = true;
-                if is_current((key, entry), Some(known), brought.floor(self.floor), gate) {
-                    has_wrong_handle |= brought.sent.is_some();
-                    moves.rebinds.push((brought.position, key, lack(known, entry)));
+                if is_current((key, entry), Some(known), self.floor, gate) {
+                    let lacks = lack(known, entry);
+                    moves.rebinds.push((brought.position, key, lacks));
+                    if lacks == Carry::StateAndData && known.is_before(gate.objects.created(key)) {
+                        moves.respawned.push(key);
+                    }
                     brought.is_rebound = true;
                     continue;
                 }
@@ -419,41 +327,47 @@ impl Admission {
         if self.brought.is_empty() {
             return Ok(());
         }
-        self.place_by_held_ancestors(eye, gate);
-        let pinned = self.pinned(gate);
+        let pinned = self.pinned(moves, gate);
         let is_pinned = |&key: &Key| pinned.contains(&gate.objects.entry(key).object.id);
-        if has_wrong_handle || !pinned.is_empty() && moves.leaves.iter().any(is_pinned) {
+        if !pinned.is_empty() && moves.leaves.iter().any(is_pinned) {
             return Err(MustReopen);
         }
         self.drop_what_is_gone(&pinned, gate, moves);
-        self.forget_named_children(moves, gate.now);
-        if self.has_overdue_child(gate.now) {
-            self.seek_news_of_parents(pinned, eye, gate, moves);
-        }
+        self.forget_named_children(moves);
         Ok(())
     }
 
     /// The parents that must stay, for children that this frame can neither rebind nor drop.
-    fn pinned(&mut self, gate: &mut Gate) -> HashSet<ObjectId> {
-        let mut waiting = Vec::new();
+    fn pinned(&mut self, moves: &Moves, gate: &mut Gate) -> HashSet<ObjectId> {
+        let mut waiting = HashSet::default();
         for at in self.unnamed_children() {
             let child = &mut self.brought[at];
             if !child.is_rebound
                 && child.gone_by(&self.held, self.floor, self.began, gate).is_none()
             {
-                waiting.push(child.id);
+                waiting.insert(child.id);
             }
         }
-        if !self.shown_children.is_empty() {
-            let is_shown = |id: &ObjectId| self.shown_children.contains(id);
-            self.shown_children = waiting.iter().copied().filter(is_shown).collect();
+        if gate.is_cut_off && !waiting.is_empty() {
+            self.give_up_lost_children(&mut waiting, moves, gate);
         }
         self.pinned_by(waiting)
     }
 
-    fn pinned_by(&self, waiting: Vec<ObjectId>) -> HashSet<ObjectId> {
-        let is_rebound = |id| self.position_of(id).is_some_and(|at| self.brought[at].is_rebound);
+    fn pinned_by(&self, waiting: impl IntoIterator<Item = ObjectId>) -> HashSet<ObjectId> {
+        let is_rebound = |id| self.is_rebound(id);
         self.groups.as_ref().map(|it| it.pinned_by(waiting, is_rebound)).unwrap_or_default()
+    }
+
+    fn is_rebound(&self, id: ObjectId) -> bool {
+        self.position_of(id).is_some_and(|at| self.brought[at].is_rebound)
+    }
+
+    /// Whether this frame drops a brought object, unless that is pinned.
+    fn is_gone(&mut self, id: ObjectId, gate: &mut Gate) -> bool {
+        let Some(at) = self.position_of(id) else { return false };
+        let brought = &mut self.brought[at];
+        !brought.is_rebound && brought.gone_by(&self.held, self.floor, self.began, gate).is_some()
     }
 
     /// These objects were in view only together with one that is held back.
@@ -484,12 +398,8 @@ impl Admission {
                 return true;
             };
             self.floor = self.floor.max(gone_by);
-            if brought.sent.is_some() {
-                moves.released.push((brought.id, brought.spare_handle()));
-            } else {
-                moves.drops.push(brought.position);
-                moves.dropped_ids.push(brought.id);
-            }
+            moves.drops.push(brought.position);
+            moves.dropped_ids.push(brought.id);
             false
         });
         if self.brought.is_empty() {
@@ -497,39 +407,23 @@ impl Admission {
         }
     }
 
-    fn forget_named_children(&mut self, moves: &mut Moves, now: Step) {
+    fn forget_named_children(&mut self, moves: &mut Moves) {
         let Some(mut groups) = self.groups.take() else { return };
         moves.named_children.extend(groups.forget(|id| !self.has_unnamed(id)));
-        let carried = groups.hanging_from(|id| !self.has_unnamed(id));
-        self.mark_carried(carried, now);
-        self.groups = Some(groups).filter(|it| !it.is_empty());
-    }
-
-    /// The client has been sent a later state of `id`, which may have carried the children that wait below it.
-    pub fn note_moved(&mut self, id: ObjectId, now: Step) {
-        let carried = self.groups.as_ref().map(|groups| groups.hanging_from(|it| it == id));
-        self.mark_carried(carried.unwrap_or_default(), now);
-    }
-
-    fn mark_carried(&mut self, children: Vec<ObjectId>, now: Step) {
-        for id in children {
-            self.position_of(id)
-                .into_iter()
-                .for_each(|at| self.brought[at].carried = NonZeroU64::new(now));
+        for id in groups.hanging_from(|id| !self.has_unnamed(id)) {
+            if let Some(at) = self.position_of(id) {
+                self.brought[at].is_carried = true;
+            }
         }
+        self.groups = Some(groups).filter(|it| !it.is_empty());
     }
 }
 
 impl Brought {
     #[inline(always)]
     fn known(&self, held: &HeldObjects) -> Known {
-        if let Some(sent) = &self.sent {
-            return sent.known();
-        }
         match held.known(self.position as usize) {
-            known @ Known::Observed { last, .. }
-                if self.carried.is_some() && last.pose.is_some() =>
-            {
+            known @ Known::Observed { last, .. } if self.is_carried && last.pose.is_some() => {
                 Known::AtLeast(known.least_version())
             }
             known => known,
@@ -561,13 +455,9 @@ impl Brought {
         began: Step,
         gate: &mut Gate,
     ) -> Option<Stamp> {
-        let (floor, began) = (self.floor(floor), self.held_since(began));
         match self.is_settled || self.is_out_of_sight(held, gate) {
             true => Some(floor),
-            false => self.seek_evidence(held, floor, began, gate).or_else(|| {
-                let news = self.news.as_ref().filter(|it| !gate.sees(Observation::of_former(it)));
-                news.filter(|_| !self.is_carried_into_sight).map(|it| it.stamp.max(floor))
-            }),
+            false => self.seek_evidence(held, floor, began, gate),
         }
     }
 

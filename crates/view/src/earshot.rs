@@ -152,7 +152,7 @@ impl Earshot<'_> {
         };
         self.objects.last_key(id).is_some_and(is_named)
             || self.admission.has_unnamed(id)
-            || self.moves.gone_ids().any(|it| it == id)
+            || self.moves.dropped_ids.contains(&id)
     }
 
     /// One that the mirror has lost is in no set, though it may last have been in sight.

@@ -18,7 +18,7 @@ impl View {
         }
         let mut floor = floor.max(viewer.floor());
         let mut parents: Vec<_> = admission.unnamed_parents().collect();
-        let unnamed_children = parents.len();
+        let mut waits = Vec::from_iter(admission.waits(self.now));
         let (old_parents, oldest) = (self.groups.parents_at(*looked), viewer.ration.oldest());
         let mut are_owed = eye.seen().iter().map(|slot| owed.contains(slot));
         let named =
@@ -27,26 +27,17 @@ impl View {
                 floor = floor.max(entry.source.stamp);
                 let parent = old_parents.get(&key).copied().unwrap_or(entry.object.data.parent());
                 parents.extend(parent.map(|parent| (entry.object.id, parent)));
+                if let Some(since) = parent.and_then(|_| self.groups.awaited_since(key)) {
+                    waits.push((entry.object.id, self.now.saturating_sub(since)));
+                }
                 let is_owed = are_owed.next() == Some(true);
                 let since = if is_owed { oldest } else { *looked };
                 (entry.object.id, self.known((key, entry), [*looked, since], is_owed))
             });
-        let is_as_known = |id| viewer.corrected.iter().all(|it| it.id != id);
-        let corrected = viewer.corrected.iter().map(|it| (it.id, Known::AtLeast(it.version)));
-        let all = admission.unnamed().chain(named).filter(|&(id, _)| is_as_known(id));
-        let objects = all.chain(corrected).collect();
+        let objects = admission.unnamed().chain(named).collect();
         let is_replayable = admission.is_replayable();
-        let named_children = parents[unnamed_children..].iter().map(|&(id, _)| id);
-        let shown_children = match is_replayable {
-            true => named_children.chain(admission.shown_children()).collect(),
-            false => Vec::new(),
-        };
-        parents.retain(|&(id, _)| is_as_known(id));
-        parents.extend(viewer.corrected.iter().filter_map(|it| Some((it.id, it.parent?))));
         let heard = Some(viewer.hearing.export(&self.events));
         let (trail, versions) = (viewer.trail, viewer.sent_versions.export());
-        let has_overdue_child =
-            admission.has_overdue_child(self.now) || self.has_overdue_child_among(&keys);
         Some(HeldSet {
             floor,
             objects,
@@ -55,8 +46,7 @@ impl View {
             trail,
             versions,
             is_replayable,
-            shown_children,
-            has_overdue_child,
+            waits,
             bookmark: None,
         })
     }
@@ -70,7 +60,10 @@ impl View {
         [looked, since]: [Step; 2],
         is_owed: bool,
     ) -> Known {
-        let last = self.last_true_observation(key, looked);
+        if self.objects.respawned(key) > looked {
+            return Known::deleted_before(self.objects.created(key));
+        }
+        let last = self.objects.observe_key(key, &self.index);
         let is_gone = self.objects.is_removed(key);
         // One that was only carried out of the mirror's reach is still as the mirror last had it.
         let is_as_it_was = last.pose.is_some() && last.version == entry.object.version;
@@ -82,7 +75,7 @@ impl View {
             Carry::Nothing
         };
         match (last.pose, lacks) {
-            // One whose parent the mirror lacks may be anywhere, so the next view must find out.
+            // One that has no place may be anywhere, so the next view must find out.
             (None, Carry::Nothing) => Known::AtLeast(last.version),
             (None, _) if !is_gone => Known::AtLeast(Version(0)),
             _ => Known::Observed { last, lacks },

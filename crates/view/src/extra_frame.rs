@@ -1,8 +1,8 @@
-//! A frame with states that the mirror doesn't have, since they came with an event or from a read.
+//! A frame with states that the mirror doesn't have, since they came with an event.
 
 use std::ops::Range;
 
-use meridian_protocol::frame::{Carry, Drift, Handle, Rebind, Writer};
+use meridian_protocol::frame::{Carry, Handle, Rebind, Writer};
 use meridian_world::{Object, ObjectId};
 
 use crate::{DigestKey, Features};
@@ -28,8 +28,6 @@ pub(crate) struct ExtraFrame<'a> {
     restated: Vec<(Handle, &'a Object)>,
     rebinds: Vec<Rebind<'a>>,
     enters: Vec<(Handle, &'a Object)>,
-    /// Each with how far it has moved, and whether its data has changed.
-    updates: Vec<(Handle, &'a Object, Drift, bool)>,
     /// What it adds to the client's digest.
     digest: u64,
 }
@@ -58,12 +56,6 @@ impl<'a> ExtraFrame<'a> {
         member.into_iter().for_each(|it| self.subtract(object.id, it, key));
         self.digest = self.digest.wrapping_add(key.terms(object));
         Member { name: Name::Handle(handle), parent: object.data.parent() }
-    }
-
-    /// Takes an object from the `old` state that the client has to a `new` one, with the same parent.
-    pub fn update(&mut self, handle: Handle, old: &Object, new: &'a Object) {
-        let drift = Drift::between(old, new.version, &new.pose);
-        self.updates.push((handle, new, drift, old.data != new.data));
     }
 
     /// Has a `member` leave.
@@ -95,10 +87,7 @@ impl<'a> ExtraFrame<'a> {
             .leaves(&self.leaves)
             .rebinds_and_restatements(self.rebinds.iter().copied(), self.restated.iter().copied())
             .enters(self.enters.iter().copied())
-            .updates(self.updates.len());
-        for &(handle, object, drift, with_data) in &self.updates {
-            writer.update(handle, object, drift, with_data);
-        }
+            .updates(0);
         // It may be the first frame of a view, or the first from this version of the avatar.
         writer.settings(&avatar.data.extras().settings);
         *digest = digest.wrapping_add(self.digest);

@@ -40,9 +40,15 @@ impl Filling<'_> {
 
     /// No frame may have half a group. So each enters with its nearest object, or at once if the
     /// client has some of it already.
-    fn gather_groups(self, Moves { enters, rebinds, restated, .. }: &mut Moves) -> usize {
+    fn gather_groups(
+        self,
+        Moves { enters, rebinds, restated, respawned, .. }: &mut Moves,
+    ) -> usize {
         let entering = HashSet::from_iter(enters.iter().copied());
-        let held = rebinds.iter().map(|&(_, key, _)| key).chain(restated.iter().copied());
+        let held = rebinds
+            .iter()
+            .map(|&(_, key, _)| key)
+            .chain(restated.iter().chain(&*respawned).copied());
         let mut turns = HashMap::from_iter(held.map(|key| (self.root_of(key), 0)));
         for (&key, turn) in enters.iter().zip(1..) {
             let root = self.root_of(key);

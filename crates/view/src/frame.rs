@@ -68,12 +68,6 @@ impl Scratch {
     pub fn drain_missing(&mut self) -> impl Iterator<Item = ObjectId> {
         self.awaited.missing.drain(..)
     }
-
-    /// Held parents of children that have long had no news. Read their former children, for
-    /// [`View::handle_former_children`].
-    pub fn drain_parents(&mut self) -> impl Iterator<Item = ObjectId> {
-        self.awaited.parents.drain(..)
-    }
 }
 
 /// What a frame held, or a run of them. All is 0 if there was nothing to say, and so no frame.
@@ -115,7 +109,7 @@ impl View {
             index: &self.index,
             feeds: &self.feeds,
             readings: &self.readings,
-            land: &self.land,
+            is_cut_off: self.is_cut_off(),
             avatar,
             now: self.now,
             from: Viewpoint::of(&self.objects.entry(avatar).object, from, self.threshold),
@@ -128,21 +122,15 @@ impl View {
         let is_newcomer = self.objects.born(avatar) > viewer.looked;
         let is_riding = self.objects.entry(avatar).object.data.parent().is_some();
         viewer.admission.prepare(&viewer.eye, &mut gate);
-        if is_newcomer || is_riding {
-            if !viewer.admission.allows(avatar, &viewer.eye, &mut gate) {
-                return Written::default();
-            } else if !self.may_see_from(avatar, &gate.from) {
-                // That usually lasts for a commit, and a whole tick more would make it late.
-                viewer.due = self.now + 1;
-                return Written::default();
-            }
+        if (is_newcomer || is_riding) && !viewer.admission.allows(avatar, &viewer.eye, &mut gate) {
+            return Written::default();
         }
         // Only an object that has no handle can wait for its new parent, so the view must start again.
         if viewer.must_reopen || self.holds_a_waiting_child(viewer, &mut gate) {
             viewer.reopen();
             return Written::default();
         }
-        let eye_before = viewer.admission.may_fail().then(|| viewer.eye.clone());
+        let eye_before = viewer.admission.has_unnamed_children().then(|| viewer.eye.clone());
         scratch.moves.clear();
         self.index.look_and_fetch(&mut viewer.eye, &mut scratch.look, &viewer.owed);
         scratch.moves.leaves.extend(scratch.look.left());
@@ -170,7 +158,7 @@ impl View {
         self.list_updates(viewer, since, scratch);
         self.choose_events(viewer, from, scratch);
         let (start, sent) = (out.len(), SentParents::new(self, viewer.looked));
-        let has_drops = scratch.moves.gone_ids().next().is_some();
+        let has_drops = !scratch.moves.dropped_ids.is_empty();
         let mut digest = viewer.digest.wrapping_add(self.digest_of_moves(&scratch.moves, &sent));
         match from.area {
             Some(_) => {
@@ -178,23 +166,17 @@ impl View {
             }
             None => viewer.sent_versions = SentVersions::default(),
         }
+        if !scratch.moves.respawned.is_empty() {
+            digest = digest.wrapping_sub(self.end_earlier_lives(&mut scratch.moves));
+        }
         (viewer.looked, viewer.digest) = (self.now, digest);
         viewer.hearing.listened = viewer.hearing.listened.max(self.horizon);
         if has_drops {
             viewer.hearing.shown = viewer.hearing.shown.max(viewer.admission.floor());
         }
-        // From here on, leaves are only handles.
-        scratch.moves.leaves.extend(scratch.moves.released.iter().map(|&(_, handle)| handle));
         let written = self.write(viewer, (avatar, from.place), since, scratch, out);
-        if viewer.admission.has_overdue_child(self.now) {
-            let updates = self.write_kept_parents(viewer, &scratch.moves.kept_parents, out);
-            scratch.frames.extend(updates.map(|range| (range, viewer.digest)));
-            let corrections = self.write_corrections(viewer, from, &scratch.moves, out);
-            scratch.frames.extend(corrections.map(|range| (range, viewer.digest)));
-        }
         if out.len() > start {
-            let is_mirrored =
-                viewer.admission.unnamed_count() <= MAX_UNNAMED && viewer.corrected.is_empty();
+            let is_mirrored = viewer.admission.unnamed_count() <= MAX_UNNAMED;
             viewer.bookmark = is_mirrored.then_some(self.now);
         }
         viewer.ration.spend(out.len() - start);
@@ -316,12 +298,14 @@ impl View {
         }
     }
 
-    /// A new parent can't wait its turn, since the old one may be leaving in this very frame.
+    /// A new parent can't wait its turn, since the old one may be leaving in this very frame. Nor can a new life.
     fn restate_reparented(&self, viewer: &mut Viewer, scratch: &mut Scratch) {
         let Scratch { look, fresh, aged, reparented, moves, .. } = scratch;
         reparented.copy(fresh);
         self.index.keep_reparented(&viewer.eye, look, reparented);
         moves.restated.extend(reparented.iter().map(|slot| viewer.eye.key(slot)));
+        let is_respawned = |key: &&Key| self.objects.respawned(**key) > viewer.looked;
+        moves.respawned.extend(moves.restated.iter().filter(is_respawned));
         [fresh, aged, &mut viewer.owed].into_iter().for_each(|mask| mask.subtract(reparented));
     }
 
@@ -413,7 +397,7 @@ impl View {
         let (start, updates) = (out.len(), keys.iter().map(Vec::len).sum());
         let written = Written {
             bytes: 0,
-            enters: moves.enters.len(),
+            enters: moves.enters.len() + moves.respawned.len(),
             updates: updates + moves.rebinds.len() + moves.restated.len(),
             leaves: moves.drops.len() + moves.leaves.len(),
             events: audible.len(),
@@ -429,6 +413,9 @@ impl View {
             let urgent = filling.sort(moves, viewpoint);
             count = filling.cut(&moves.enters, urgent + FIRST_ENTERS);
         }
+        // What hangs from these may be in the set already, so they enter in the frame in which they leave.
+        count += moves.respawned.len();
+        moves.enters.splice(..0, moves.respawned.iter().copied());
         let (first, mut rest) = moves.enters.split_at(count);
         let digest = Cell::from_mut(&mut viewer.digest);
         let enters = |keys| {

@@ -1,18 +1,20 @@
 //! Places attached objects in the index, by the newest state of each of their ancestors.
 //!
-//! Feeds lag one another, so the mirror may have a child and lack its parent. Such an object is
-//! *unplaced*: it is left out of the index until the parent comes, and so is in nobody's set.
+//! Feeds lag one another, so the mirror's states of a child and of its parent may be from different times. A region
+//! tells of all changes to a group in one page, and lists an object's children whenever they change. So the two
+//! states were once true together if **both agree**: the child names the parent, and the parent lists the child.
 //!
-//! The mirror may also have an old child under a newer parent, though the two never were together.
-//! So each object keeps the layer that its own version was on, and is shown only to viewers who may
-//! see both that and its parent's. When a root changes layer, its region tells of each of its group.
+//! A child that sets out for another parent is told of alone, by each region that it passes through. It keeps the
+//! place that it had, if any, until it or one of its ancestors is at another version.
+//!
+//! Any other child is *unplaced*: it is left out of the index. Whoever holds it keeps it as it is, and nobody else is sent it.
 
 use std::collections::VecDeque;
 
 use meridian_index::{Index, prefetch};
 use meridian_world::{
     HashMap, Land, Layer, MAX_GROUP_DEPTH, Object, ObjectId, Offset, Place, Pose, Threshold,
-    Transform,
+    Transform, Version,
 };
 
 use crate::{
@@ -27,14 +29,24 @@ const ROUNDING_MM: u32 = 4;
 pub(crate) struct Groups {
     land: Land,
     threshold: Threshold,
-    /// By the parent, which need not be in the mirror.
+    /// By the parent that they name, which need not be in the mirror.
     children: HashMap<ObjectId, Vec<Child>>,
-    /// The layer that each object's version is known to have been on, unless that is public.
-    private: HashMap<Key, Layer>,
+    /// The children that each object lists, in rising order.
+    listed: HashMap<ObjectId, Box<[ObjectId]>>,
+    /// Of each child that is away.
+    trips: HashMap<Key, Trip>,
     /// Each recent change of parent, with the parent before it.
     reparented: VecDeque<(Step, Key, Option<ObjectId>)>,
     /// The square of the longest way that an avatar has been carried in one change, of late.
     longest_ride: u64,
+}
+
+/// A child's way to another parent, or back.
+#[derive(Clone, Copy, Debug)]
+struct Trip {
+    /// When the mirror first heard of it.
+    began: Step,
+    keeps_its_place: bool,
 }
 
 /// All that is needed to carry a child along, so that its entry isn't fetched.
@@ -43,7 +55,10 @@ struct Child {
     key: Key,
     id: ObjectId,
     pose: Pose,
-    layer: Layer,
+    /// The last version of which a region told that also had the parent.
+    told_with_parent: Option<Version>,
+    /// Whether it goes where the parent does.
+    is_tied: bool,
     /// From how far from the parent it, or anything that hangs from it, may be seen.
     cover_mm: u32,
     has_children: bool,
@@ -52,8 +67,8 @@ struct Child {
 
 impl Groups {
     pub fn new(land: Land, threshold: Threshold) -> Self {
-        let (children, private, reparented) = Default::default();
-        Self { land, threshold, children, private, reparented, longest_ride: 0 }
+        let (children, listed, trips, reparented) = Default::default();
+        Self { land, threshold, children, listed, trips, reparented, longest_ride: 0 }
     }
 
     /// Whether an object's changes need [`Groups::place`].
@@ -68,7 +83,7 @@ impl Groups {
     }
 
     /// Visits all that hangs from `id`, so many `levels` down.
-    pub fn visit_descendants(&self, id: ObjectId, levels: usize, visit: &mut impl FnMut(Key)) {
+    fn visit_descendants(&self, id: ObjectId, levels: usize, visit: &mut impl FnMut(Key)) {
         for child in self.children.get(&id).into_iter().flatten().filter(|_| levels > 0) {
             visit(child.key);
             if child.has_children {
@@ -86,42 +101,135 @@ impl Groups {
             // It has only gone out of the mirror's reach.
             return None;
         }
-        let (Object { pose, data, .. }, layer) = (&objects.entry(key).object, self.layer_of(key));
+        let (Object { pose, data, .. }, layer) = (&objects.entry(key).object, index.layer(key));
         let Some(parent) = data.parent() else { return Some((*pose, layer)) };
-        let (parent, above, _) = transform_of(parent, MAX_GROUP_DEPTH, objects)?;
+        let (parent, above, _) = self.transform_of(parent, MAX_GROUP_DEPTH, objects)?;
         let place = above.place_at(pose.place.into(), &self.land);
-        Some((Pose { place, ..*pose }, narrower(layer, index.layer(parent))))
+        (layer == index.layer(parent)).then_some((Pose { place, ..*pose }, layer))
     }
 
-    fn layer_of(&self, key: Key) -> Layer {
-        self.private.get(&key).copied().unwrap_or(Layer::PUBLIC)
-    }
-
-    /// Notes the layer that an object's version is on. Returns whether it must be placed again.
-    pub fn set_layer(&mut self, key: Key, layer: Layer) -> bool {
-        if self.layer_of(key) == layer {
-            return false;
-        } else if layer == Layer::PUBLIC {
-            self.private.remove(&key);
-        } else {
-            self.private.insert(key, layer);
+    /// Whether a child is known to have been on its `parent`, as the mirror has the two.
+    fn is_tied(&self, key: Key, id: ObjectId, parent: ObjectId) -> bool {
+        match self.trips.get(&key) {
+            Some(trip) => trip.keeps_its_place,
+            None => self.listed.get(&parent).is_some_and(|all| all.binary_search(&id).is_ok()),
         }
-        true
     }
 
-    /// `key` stands for a new object now.
-    pub fn forget_layer(&mut self, key: Key) {
-        self.private.remove(&key);
+    /// Since when a child has been away, if it is.
+    pub fn awaited_since(&self, key: Key) -> Option<Step> {
+        self.trips.get(&key).map(|trip| trip.began)
+    }
+
+    /// Takes the list of an object's children.
+    pub fn set_children(
+        &mut self,
+        id: ObjectId,
+        listed: &[ObjectId],
+        now: Step,
+        objects: &Objects,
+        index: &mut Index,
+    ) {
+        if self.listed.get(&id).map_or(&[][..], |old| old) == listed {
+            return;
+        }
+        match listed {
+            [] => self.listed.remove(&id),
+            _ => self.listed.insert(id, listed.into()),
+        };
+        let children = self.children.get(&id).into_iter().flatten();
+        let changed =
+            children.filter(|child| child.is_tied != self.is_tied(child.key, child.id, id));
+        for key in Vec::from_iter(changed.map(|child| child.key)) {
+            self.place_again(key, now, objects, index);
+        }
+    }
+
+    /// Takes whether the state of a child that has just been given is from a trip.
+    pub fn set_away(
+        &mut self,
+        key: Key,
+        is_away: bool,
+        now: Step,
+        objects: &Objects,
+        index: &mut Index,
+    ) {
+        let Object { id, version, ref data, .. } = objects.entry(key).object;
+        let Some(parent) = data.parent() else { return };
+        let mut siblings = self.children.get_mut(&parent).into_iter().flatten();
+        let Some(child) = siblings.find(|child| child.key == key) else { return };
+        let was_tied = child.is_tied;
+        if is_away {
+            let keeps_its_place = was_tied && child.told_with_parent == Some(version);
+            let began = self.trips.get(&key).map_or(now, |trip| trip.began);
+            self.trips.insert(key, Trip { began, keeps_its_place });
+        } else {
+            child.told_with_parent = Some(version);
+            self.trips.remove(&key);
+        }
+        if was_tied != self.is_tied(key, id, parent) {
+            self.place_again(key, now, objects, index);
+        }
+    }
+
+    /// An object is at another version, or gone. Any child that is away from under it may have had another parent by then.
+    #[inline]
+    pub fn untie_the_absent(
+        &mut self,
+        id: ObjectId,
+        now: Step,
+        objects: &Objects,
+        index: &mut Index,
+    ) {
+        if self.trips.is_empty() {
+            return;
+        }
+        let mut absent = Vec::new();
+        self.visit_descendants(id, MAX_GROUP_DEPTH, &mut |key| {
+            absent.extend(
+                self.trips
+                    .get(&key)
+                    .filter(|trip| trip.keeps_its_place)
+                    .map(|trip| (key, trip.began)),
+            );
+        });
+        for (key, began) in absent {
+            self.trips.insert(key, Trip { began, keeps_its_place: false });
+            self.place_again(key, now, objects, index);
+        }
+    }
+
+    /// A child has been tied to its parent, or untied.
+    fn place_again(&mut self, key: Key, now: Step, objects: &Objects, index: &mut Index) {
+        let Object { id, ref data, .. } = objects.entry(key).object;
+        self.reparented.push_back((now, key, data.parent()));
+        self.note_changed_parent(id, now);
+        self.place(key, objects, index);
+    }
+
+    /// Takes out an object that has left the mirror. What still names it as a parent is unplaced.
+    pub fn remove(&mut self, key: Key, now: Step, objects: &Objects, index: &mut Index) {
+        let Object { id, ref data, .. } = objects.entry(key).object;
+        self.trips.remove(&key);
+        self.set_children(id, &[], now, objects, index);
+        if !self.includes(&objects.entry(key).object) {
+            return index.remove(key);
+        }
+        self.untie_the_absent(id, now, objects, index);
+        self.unplace(key, id, index);
+        if let Some(parent) = data.parent() {
+            self.unlist(key, parent, objects, index);
+        }
     }
 
     /// An object that is in the mirror has stopped hanging from `old`, or started to hang.
     pub fn note_new_parent(&mut self, key: Key, old: Option<ObjectId>, now: Step) {
         self.reparented.push_back((now, key, old));
+        self.trips.remove(&key);
         self.longest_ride = u64::MAX;
     }
 
-    /// A parent is on another layer, or is gone. Until its descendants are told of too, it is as if each
-    /// had a new parent.
+    /// A parent has lost its place or got one, which for its descendants is as if each had a new parent.
     pub fn note_changed_parent(&mut self, parent: ObjectId, now: Step) {
         let mut level = vec![parent];
         for _ in 0..MAX_GROUP_DEPTH {
@@ -174,17 +282,18 @@ impl Groups {
         self.list(key, objects, index);
         let above = match data.parent() {
             None => None,
-            Some(parent) => match transform_of(parent, MAX_GROUP_DEPTH, objects) {
-                None => return self.unplace(key, id, MAX_GROUP_DEPTH, index),
+            Some(parent) if !self.is_tied(key, id, parent) => return self.unplace(key, id, index),
+            Some(parent) => match self.transform_of(parent, MAX_GROUP_DEPTH, objects) {
+                None => return self.unplace(key, id, index),
                 found => found,
             },
         };
         let place =
             above.map_or(pose.place, |(_, it, _)| it.place_at(pose.place.into(), &self.land));
         index.carry(key, above.map(|(parent, ..)| parent), place, pose.size_mm);
-        above.into_iter().for_each(|(parent, ..)| {
-            index.set_layer(key, narrower(self.layer_of(key), index.layer(parent)))
-        });
+        if let Some((parent, ..)) = above {
+            index.set_layer(key, index.layer(parent));
+        }
         if self.children.contains_key(&id) {
             let (own, room) = match above {
                 None => (Transform::of_root(&pose), MAX_GROUP_DEPTH),
@@ -196,10 +305,10 @@ impl Groups {
         }
     }
 
-    /// Takes an object out of the index, and its descendants so many levels down.
-    pub fn unplace(&mut self, key: Key, id: ObjectId, levels: usize, index: &mut Index) {
+    /// Takes an object out of the index, with its descendants.
+    fn unplace(&mut self, key: Key, id: ObjectId, index: &mut Index) {
         self.longest_ride = u64::MAX;
-        self.remove_tree(key, id, levels, index);
+        self.remove_tree(key, id, MAX_GROUP_DEPTH, index);
     }
 
     fn remove_tree(&self, key: Key, id: ObjectId, levels: usize, index: &mut Index) {
@@ -229,7 +338,7 @@ impl Groups {
         index: &mut Index,
     ) -> u64 {
         let (children, layer, mut ride) = (&self.children[&id], index.layer(parent), 0);
-        for child in children {
+        for child in children.iter().filter(|child| child.is_tied) {
             if room == 0 {
                 self.remove_tree(child.key, child.id, MAX_GROUP_DEPTH, index);
                 ride = u64::MAX;
@@ -241,7 +350,7 @@ impl Groups {
                 ride = ride.max(index.place_of(child.key).map_or(0, way));
             }
             index.carry(child.key, Some(parent), place, child.pose.size_mm);
-            index.set_layer(child.key, narrower(child.layer, layer));
+            index.set_layer(child.key, layer);
             if child.has_children && self.children.contains_key(&child.id) {
                 let own = transform.of_child(&child.pose);
                 ride = ride.max(self.carry_children((child.key, child.id), &own, room - 1, index));
@@ -262,41 +371,86 @@ impl Groups {
             let cover_mm =
                 sight_mm.saturating_add(Offset::from(pose.place).length_mm() + ROUNDING_MM);
             let (has_children, is_avatar) = (below.is_some(), data.extras().is_avatar);
+            let (is_tied, told_with_parent) = (self.is_tied(key, id, parent), None);
             let child = Child {
                 key,
                 id,
                 pose,
-                layer: self.layer_of(key),
+                told_with_parent,
+                is_tied,
                 cover_mm,
                 has_children,
                 is_avatar,
             };
             let siblings = self.children.entry(parent).or_default();
             match siblings.iter_mut().find(|it| it.key == key) {
-                Some(line) => *line = child,
+                Some(line) => *line = Child { told_with_parent: line.told_with_parent, ..child },
                 None => siblings.push(child),
             }
             let Some(next) = objects.find(parent, None) else { return };
             key = next;
         }
     }
-}
 
-/// A layer whose viewers may all see both of these. Nobody may see the cameras'.
-fn narrower(a: Layer, b: Layer) -> Layer {
-    match (a, b) {
-        (Layer::PUBLIC, other) | (other, Layer::PUBLIC) => other,
-        _ if a == b => a,
-        _ => Layer::CAMERA,
+    /// An object's key and transform, and how many levels may hang below its children. It has none if it is
+    /// unplaced, or if it has `levels` ancestors or more.
+    fn transform_of(
+        &self,
+        id: ObjectId,
+        levels: usize,
+        objects: &Objects,
+    ) -> Option<(Key, Transform, usize)> {
+        let (key, levels) = (objects.find(id, None)?, levels.checked_sub(1)?);
+        let Object { pose, data, .. } = &objects.entry(key).object;
+        let Some(parent) = data.parent() else {
+            return Some((key, Transform::of_root(pose), levels));
+        };
+        let (_, above, room) = self.transform_of(parent, levels, objects)?;
+        self.is_tied(key, id, parent).then(|| (key, above.of_child(pose), room))
     }
-}
 
-/// An object's key and transform, and how many levels may hang below its children. It has none if an
-/// ancestor is missing, or if it has `levels` of them or more.
-fn transform_of(id: ObjectId, levels: usize, objects: &Objects) -> Option<(Key, Transform, usize)> {
-    let (key, levels) = (objects.find(id, None)?, levels.checked_sub(1)?);
-    let Object { pose, data, .. } = &objects.entry(key).object;
-    let Some(parent) = data.parent() else { return Some((key, Transform::of_root(pose), levels)) };
-    let (_, above, room) = transform_of(parent, levels, objects)?;
-    Some((key, above.of_child(pose), room))
+    /// Panics unless the index has just those objects whose ancestors all agree, where those put them, and on their layer.
+    pub fn check_invariants(&self, objects: &Objects, index: &Index) {
+        let mut child_count = 0;
+        for (object, key) in objects.by_key(0).zip(0..) {
+            let Some(&Object { id, pose, ref data, .. }) = object else {
+                assert_eq!(index.place_of(key), None, "an object that is gone is in the index");
+                continue;
+            };
+            let Some(parent) = data.parent() else {
+                assert_eq!(index.place_of(key), Some(pose.place), "{id} is where it says");
+                continue;
+            };
+            let is_tied = self.is_tied(key, id, parent);
+            let line = self.children[&parent].iter().find(|child| child.key == key);
+            assert_eq!(
+                line.map(|it| (it.pose, it.is_tied)),
+                Some((pose, is_tied)),
+                "{parent} has {id} as it is"
+            );
+            let above = self.transform_of(parent, MAX_GROUP_DEPTH, objects).filter(|_| is_tied);
+            let due = above.map(|(parent, it, _)| {
+                (it.place_at(pose.place.into(), &self.land), index.layer(parent))
+            });
+            assert_eq!(
+                index.place_of(key).map(|it| (it, index.layer(key))),
+                due,
+                "{id} is on {parent}"
+            );
+            child_count += 1;
+        }
+        assert_eq!(
+            self.children.values().map(Vec::len).sum::<usize>(),
+            child_count,
+            "each child has one line"
+        );
+        assert!(
+            self.listed.keys().all(|&id| objects.find(id, None).is_some()),
+            "a list outlives its object"
+        );
+        let is_a_child = |&key: &Key| {
+            !objects.is_removed(key) && objects.entry(key).object.data.parent().is_some()
+        };
+        assert!(self.trips.keys().all(is_a_child), "only a child can be away");
+    }
 }

@@ -8,7 +8,7 @@ use meridian_world::{ObjectId, Place, Stamp, Threshold, Version};
 use serde::{Deserialize, Serialize};
 
 pub use self::objects::HeldObjects;
-use crate::{Bookmark, Heard};
+use crate::{Bookmark, Heard, Step};
 
 /// A client's set between two views.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,10 +27,8 @@ pub struct HeldSet {
     pub versions: Vec<(ObjectId, Version)>,
     /// Whether it came in a `Watch`, which a client may keep and send again to see what is dropped.
     pub is_replayable: bool,
-    /// If so, the children that a view has shown since. Unlike the others, they are known to have been in sight.
-    pub shown_children: Vec<ObjectId>,
-    /// Whether one of its children has waited for news for so long that something must have failed.
-    pub has_overdue_child: bool,
+    /// For how many steps each of its children has been waiting for news, if it has.
+    pub waits: Vec<(ObjectId, Step)>,
     /// The frame that left it so, if it is straight from a `Watch` whose floor says that.
     pub bookmark: Option<Bookmark>,
 }
@@ -69,8 +67,7 @@ impl HeldSet {
             trail: [None; 2],
             versions: Vec::new(),
             is_replayable: false,
-            shown_children: Vec::new(),
-            has_overdue_child: false,
+            waits: Vec::new(),
             bookmark: None,
         }
     }

@@ -33,6 +33,8 @@ pub(crate) struct Prelude<'a> {
     sent: HashMap<ObjectId, Version>,
     /// The version at which it has let each parent go.
     left: HashMap<ObjectId, Version>,
+    /// Of these objects, the client still has an earlier life.
+    respawned: Vec<Key>,
     parts: Vec<Part<'a>>,
     /// A handle that is no key and has not been given out.
     spare: Handle,
@@ -71,14 +73,14 @@ impl<'a> Prelude<'a> {
         let brought_parents = HashMap::from_iter(moves.named_children.iter().copied());
         let rebound = moves.rebinds.iter().map(|&(position, key, _)| (id_of(key), position));
         let dropped = moves.dropped_ids.iter().copied().zip(moves.drops.iter().copied());
-        let by_position = rebound.chain(dropped).map(|(id, it)| (id, Name::Position(it)));
-        let released = moves.released.iter().map(|&(id, handle)| (id, Name::Handle(handle)));
-        for (id, name) in by_position.chain(released) {
-            members.insert(id, Member { name, parent: brought_parents.get(&id).copied() });
+        for (id, position) in rebound.chain(dropped) {
+            let parent = brought_parents.get(&id).copied();
+            members.insert(id, Member { name: Name::Position(position), parent });
         }
         let staying = staying.into_iter().map(id_of).collect();
         let ((sent, left, parts), spare) = (Default::default(), view.objects.key_count() as Handle);
-        Self { view, viewer, from, members, staying, sent, left, parts, spare }
+        let respawned = moves.respawned.clone();
+        Self { view, viewer, from, members, staying, sent, left, respawned, parts, spare }
     }
 
     /// Whether an event may be sent, and the prelude has not done that.
@@ -136,10 +138,24 @@ impl<'a> Prelude<'a> {
         self.children_of(id).next().is_some()
     }
 
+    /// Whether a member would still carry something that is in the set for its own sake, if this `line` were shown.
+    /// What hung from it may have become its parent.
+    fn keeps_a_reason(&self, id: ObjectId, line: &[Object]) -> bool {
+        let mut staying =
+            self.children_of(id).filter(|&child| line.iter().all(|it| it.id != child));
+        staying.any(|child| {
+            !self.has_children(child) || self.is_in_area(child) || self.keeps_a_reason(child, line)
+        })
+    }
+
+    fn is_in_area(&self, id: ObjectId) -> bool {
+        let View { groups, objects, index, .. } = self.view;
+        let last_seen = objects.last_key(id).and_then(|key| groups.last_seen(key, objects, index));
+        last_seen.is_some_and(|(pose, _)| self.from.reaches(&pose))
+    }
+
     fn may_show(&self, logged: &Logged, line: &[Object]) -> bool {
-        // A child of the emitter's may have become its parent.
-        let stays_below = |child| line.iter().all(|it| it.id != child);
-        (self.from.reaches(&logged.event.pose) || self.children_of(logged.id).any(stays_below))
+        (self.from.reaches(&logged.event.pose) || self.keeps_a_reason(logged.id, line))
             && line.iter().all(|it| {
                 self.version_held(it.id) == Some(it.version)
                     || self.is_news(it, logged) && self.is_followed_up(it)
@@ -215,6 +231,15 @@ impl<'a> Prelude<'a> {
     fn send(&mut self, state: &'a Object) {
         let Some(Part { frame, .. }) = self.parts.last_mut() else { return };
         let key = self.view.objects.last_key(state.id).filter(|_| self.staying.contains(&state.id));
+        let objects = &self.view.objects;
+        let is_new_life = |key: &mut Key| {
+            objects.entry(*key).object.id == state.id && objects.created(*key) <= state.version
+        };
+        if self.respawned.extract_if(.., is_new_life).count() > 0
+            && let Some(old) = self.members.remove(&state.id)
+        {
+            frame.remove(state.id, old, self.view.digest_key);
+        }
         self.spare += 1;
         let (member, handle) = (self.members.get(&state.id).copied(), key.unwrap_or(self.spare));
         self.members.insert(state.id, frame.send(state, member, handle, self.view.digest_key));
@@ -224,13 +249,10 @@ impl<'a> Prelude<'a> {
     /// A parent that is in the set only for one child's sake must leave in the frame in which that comes off.
     /// It enters again if it is needed later. Unless the main frame has it, its `events` go with it.
     fn let_go(&mut self, id: ObjectId, events: impl Iterator<Item = &'a Logged> + Clone) {
-        let View { groups, objects, index, .. } = self.view;
-        let last_seen = objects.last_key(id).and_then(|key| groups.last_seen(key, objects, index));
-        let is_in_area = last_seen.is_some_and(|(pose, _)| self.from.reaches(&pose));
         let is_pinned = || self.viewer.admission.unnamed_parents().any(|(_, parent)| parent == id);
         // No state may follow a leave unless it is at least as new as the leave's cause.
         let is_shown_inside = |it: &Logged| !self.has_state_of(it) && self.puts_inside(it, id);
-        if is_in_area
+        if self.is_in_area(id)
             || self.is_placed(id)
             || self.has_children(id)
             || is_pinned()
@@ -292,7 +314,8 @@ impl<'a> Prelude<'a> {
         let digest = digest_of(&planned).wrapping_sub(digest_of(&moves.enters));
         moves.rebinds.retain(|(_, key, _)| is_untouched(key));
         updates.iter_mut().chain([&mut moves.restated]).for_each(|keys| keys.retain(is_untouched));
-        (moves.drops, moves.leaves, moves.released) = Default::default();
+        (moves.drops, moves.leaves) = Default::default();
+        moves.respawned.clone_from(&self.respawned);
         for (id, member) in &self.members {
             match (member.name, self.staying.contains(id)) {
                 (Name::Position(position), false) => moves.drops.push(position),

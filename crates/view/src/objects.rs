@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use meridian_feed::Observation;
 use meridian_index::{Index, prefetch, prefetch_at};
 use meridian_protocol::frame::Drift;
-use meridian_world::{Data, HashMap, Layer, Object, ObjectId, Place, Pose, Stamp, Version};
+use meridian_world::{Data, HashMap, Object, ObjectId, Pose, Stamp, Version};
 
 use crate::{Key, Source, Step, records::History};
 
@@ -39,10 +39,10 @@ struct Life {
     was_read: bool,
     /// Whether a viewer has ever stood at it.
     is_avatar: bool,
-    /// If it has a parent: that has since been told of by another region.
-    is_left_behind: bool,
-    /// If it has a parent and no region: the parent had none either, and has been told of since.
-    is_outrun: bool,
+    /// The version at which its object was created, once the feed has said.
+    created: Option<Version>,
+    /// When that last rose, or 0.
+    respawned: Step,
     /// When it last got another parent or lost the one that it had, or 0.
     reparented: Step,
     exposure: Exposure,
@@ -187,25 +187,12 @@ impl Objects {
         }
     }
 
-    /// An object's pose with its place in the world, unless the mirror lacks one of its ancestors,
-    /// or has one from a time when the two can't have been together.
+    /// An object's pose with its place in the world, unless it is [unplaced](crate::groups).
     #[inline(always)]
     pub fn placed(&self, key: Key, index: &Index) -> Option<Pose> {
         let Object { pose, ref data, .. } = self.entry(key).object;
-        let place =
-            if data.parent().is_some() { self.place_of_child(key, index)? } else { pose.place };
+        let place = if data.parent().is_some() { index.place_of(key)? } else { pose.place };
         Some(Pose { place, ..pose })
-    }
-
-    fn place_of_child(&self, key: Key, index: &Index) -> Option<Place> {
-        // Only what really hangs from a camera is on the cameras' layer.
-        let is_no_part_of_a_camera = |key: Key| match self.entry(key).object.data.parent() {
-            Some(_) => self.lives[key as usize].is_left_behind,
-            None => index.layer(key) != Layer::CAMERA,
-        };
-        let is_torn =
-            index.layer(key) == Layer::CAMERA && index.upward(key).any(is_no_part_of_a_camera);
-        index.place_of(key).filter(|_| !is_torn)
     }
 
     pub fn is_removed(&self, key: Key) -> bool {
@@ -250,8 +237,8 @@ impl Objects {
             removed: None,
             was_read: false,
             is_avatar: false,
-            is_left_behind: false,
-            is_outrun: false,
+            created: None,
+            respawned: 0,
             reparented: 0,
             exposure: Exposure::Secret,
         };
@@ -273,17 +260,25 @@ impl Objects {
         self.lives[key as usize].reparented = now;
     }
 
-    pub fn set_left_behind(&mut self, key: Key, is_left_behind: bool) {
-        self.lives[key as usize].is_left_behind = is_left_behind;
+    /// The version at which an object was created, or 0 if that is not known.
+    pub fn created(&self, key: Key) -> Version {
+        self.lives[key as usize].created.unwrap_or_default()
     }
 
-    /// Whether its parent has been told of since a time when neither of them had a region.
-    pub fn is_outrun(&self, key: Key) -> bool {
-        self.lives[key as usize].is_outrun
+    /// The step in which the object took the place of an earlier one with its id, or 0.
+    pub fn respawned(&self, key: Key) -> Step {
+        self.lives[key as usize].respawned
     }
 
-    pub fn set_outrun(&mut self, key: Key, is_outrun: bool) {
-        self.lives[key as usize].is_outrun = is_outrun;
+    /// Returns whether that has happened `now`.
+    pub fn set_created(&mut self, key: Key, created: Version, now: Step) -> bool {
+        let life = &mut self.lives[key as usize];
+        let is_respawn = life.created.is_some_and(|old| old < created);
+        life.created = life.created.max(Some(created));
+        if is_respawn {
+            life.respawned = now;
+        }
+        is_respawn
     }
 
     /// Notes that an object is in the mirror on the public layer.

@@ -75,12 +75,7 @@ impl View {
         let Note { looked, unnamed } = self.frame_notes.0.get(&(avatar, frame)).unwrap_or(&plain);
         self.now.checked_sub(*looked).filter(|&age| age < YOUNG_STEPS)?;
         let observed = |(id, claimed)| {
-            (
-                id,
-                self.observed(id, claimed, *looked)
-                    .filter(|_| !unnamed.contains(&id))
-                    .unwrap_or(claimed),
-            )
+            (id, self.observed(id, claimed).filter(|_| !unnamed.contains(&id)).unwrap_or(claimed))
         };
         Some(HeldSet {
             // The next view may drop an object for this news, and must then not show it as it was before.
@@ -92,13 +87,15 @@ impl View {
         })
     }
 
-    fn observed(&self, id: ObjectId, claimed: Known, looked: Step) -> Option<Known> {
+    fn observed(&self, id: ObjectId, claimed: Known) -> Option<Known> {
         let key = self.objects.last_key(id)?;
-        let last = self.last_true_observation(key, looked);
+        let last = self.objects.observe_key(key, &self.index);
         if self.objects.is_removed(key) {
             return Some(Known::Observed { last, lacks: Carry::StateAndData });
+        } else if claimed.is_before(self.objects.created(key)) {
+            return Some(Known::deleted_before(self.objects.created(key)));
         }
-        // One whose parent the mirror lacks may be anywhere.
+        // One that has no place may be anywhere.
         last.pose.map(|_| Known::Observed { last, lacks: lack(claimed, self.objects.entry(key)) })
     }
 }

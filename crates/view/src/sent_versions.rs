@@ -32,11 +32,6 @@ impl SentVersions {
         left.iter().for_each(|id| _ = versions.remove(id));
         versions.extend(sent);
     }
-
-    /// Forgets an object whose version is no longer known.
-    pub fn forget(&mut self, id: ObjectId) {
-        self.0.iter_mut().for_each(|versions| _ = versions.remove(&id));
-    }
 }
 
 /// What one frame does to them.
@@ -56,7 +51,8 @@ impl View {
     ) -> VersionChanges {
         let state =
             |key| (self.objects.entry(key).object.id, self.objects.entry(key).object.version);
-        let left = moves.leaves.iter().map(|&key| state(key).0).chain(moves.gone_ids());
+        let left =
+            moves.leaves.iter().map(|&key| state(key).0).chain(moves.dropped_ids.iter().copied());
         let sent = if viewer.sent_versions.0.is_some() {
             let rebound = moves.rebinds.iter().map(|(_, key, _)| key);
             let keys = updates.iter().flatten().chain(&moves.enters).chain(&moves.restated);

@@ -1,8 +1,6 @@
 //! The mirror's objects, indexed and encoded for all of a server's viewers.
 
-use std::collections::{BTreeMap, BTreeSet};
-
-use meridian_feed::{Observation, Scene};
+use meridian_feed::{Hanging, Observation, Scene};
 use meridian_index::{Eye, Index, Mask, prefetch};
 use meridian_region::{Emitted, Line};
 use meridian_world::{
@@ -11,13 +9,11 @@ use meridian_world::{
 };
 
 use crate::{
-    Bug, Config, DigestKey, Features, FormerChildren, Heard, HeldSet, Key, Reading, Source, Step,
-    Viewer,
-    admission::{Admission, Feeds, PATIENCE_STEPS},
+    Bug, Config, DigestKey, Features, Heard, HeldSet, Key, Reading, Source, Step, Viewer,
+    admission::{Admission, Feeds, READ_STEPS},
     event_log::{EventLog, Logged},
     groups::Groups,
     hearing::Hearing,
-    last_places::LastPlaces,
     objects::{LINGER, Objects},
     property_changes::PropertyChanges,
     ration::{Delays, Ration},
@@ -41,8 +37,6 @@ const JUMP_MM: u64 = 4_000;
 const EVENTS_KEPT_MS: u32 = 1_000;
 /// In normal operation, an event reaches two mirrors and their viewers within this much of each other.
 const MIRRORS_DIFFER_MS: u32 = 160;
-/// The tick of a viewer whose frames each send what the last one has had read.
-const READING_TICK: Step = 3;
 /// So many viewers are fetched at a time.
 const LOOKAHEAD: usize = 16;
 
@@ -62,17 +56,10 @@ pub struct View {
     pub(crate) feeds: Feeds,
     /// The highest stamp that any feed has passed.
     pub(crate) horizon: Stamp,
-    /// For each region, the stamp at which its newest snapshot began.
-    snapshots: Vec<Stamp>,
     pub(crate) readings: Readings,
     pub(crate) frame_notes: FrameNotes,
-    /// Parents that are gone, with the news of it. They stay until the next step, for their children's news to come.
-    leaving: BTreeMap<Key, (Observation, Stamp)>,
-    /// Parents that another region or a snapshot has told of since the last step. Their children should have come too.
-    arrived_parents: Vec<ObjectId>,
-    /// Children that are in mid-handoff without their parents, on the way to another parent or back.
-    lone_children: BTreeSet<Key>,
-    last_places: LastPlaces,
+    /// Since which step all news that doesn't come must have been in stopped regions.
+    cut_off_since: Option<Step>,
     /// One for each length of tick, from 1 step up.
     staggers: Vec<Stagger>,
     has_an_avatar_jumped: bool,
@@ -100,13 +87,9 @@ impl View {
             events: EventLog::default(),
             feeds: Feeds(vec![Stamp(0); world.land.region_count()]),
             horizon: Stamp(0),
-            snapshots: vec![Stamp(0); world.land.region_count()],
             readings: Readings::default(),
             frame_notes: FrameNotes::default(),
-            leaving: BTreeMap::new(),
-            arrived_parents: Vec::new(),
-            lone_children: BTreeSet::new(),
-            last_places: LastPlaces::default(),
+            cut_off_since: None,
             staggers: (1..=config.tick()).map(Stagger::new).collect(),
             has_an_avatar_jumped: false,
             came_back_unchanged: 0,
@@ -138,26 +121,14 @@ impl View {
     }
 
     /// Takes the answer to a read that [`Scratch::drain_missing`](crate::Scratch::drain_missing)
-    /// asked for, with the `state` that it has found.
-    pub fn handle_reading(&mut self, id: ObjectId, reading: Reading, state: Option<Object>) {
-        self.readings.insert(id, (reading, state), self.now + 2 * self.config.tick());
-    }
-
-    /// Takes the answer to a read that [`Scratch::drain_parents`](crate::Scratch::drain_parents)
     /// asked for.
-    pub fn handle_former_children(&mut self, parent: ObjectId, children: FormerChildren) {
-        self.readings.insert_former_children(parent, children, self.now + 2 * self.config.tick());
-    }
-
-    /// Nobody sees from an avatar that is gone, even before the next step takes it out.
-    #[inline]
-    fn find_avatar(&self, id: ObjectId, guess: Option<Key>) -> Option<Key> {
-        self.objects.find(id, guess).filter(|key| !self.leaving.contains_key(key))
+    pub fn handle_reading(&mut self, id: ObjectId, reading: Reading) {
+        self.readings.insert(id, reading, self.now + 2 * self.config.tick());
     }
 
     /// Where the viewer's avatar is, if it is in the mirror.
     pub fn place_of(&self, viewer: &Viewer) -> Option<Place> {
-        let key = self.find_avatar(viewer.avatar, viewer.avatar_key)?;
+        let key = self.objects.find(viewer.avatar, viewer.avatar_key)?;
         Some(self.objects.placed(key, &self.index)?.place)
     }
 
@@ -168,72 +139,32 @@ impl View {
 
     /// An avatar's place and settings, and whether `id` is in its sight, if the mirror has the avatar.
     pub fn sight_of(&self, avatar: ObjectId, id: ObjectId) -> Option<(Viewpoint, bool)> {
-        let key = self.find_avatar(avatar, None).filter(|&key| self.has_true_place(key))?;
+        let key = self.objects.find(avatar, None)?;
         let place = self.objects.placed(key, &self.index)?.place;
         let from = Viewpoint::of(self.get(avatar)?, place, self.threshold);
         let is_seen = id == avatar || self.is_in_sight(id, &from, MAX_GROUP_DEPTH);
-        self.may_see_from(key, &from).then_some((from, is_seen))
+        Some((from, is_seen))
     }
 
     /// The private layers that an avatar sees, and the layer that it is seen on.
     pub fn layers_of(&self, avatar: ObjectId, viewer: Option<&Viewer>) -> Option<(&Layers, Layer)> {
-        let key = self.find_avatar(avatar, viewer.and_then(|it| it.avatar_key))?;
+        let key = self.objects.find(avatar, viewer.and_then(|it| it.avatar_key))?;
         Some((&self.objects.entry(key).object.data.extras().settings.layers, self.index.layer(key)))
     }
 
     /// Whether the object is visible, or anything that hangs from it so many levels down.
     fn is_in_sight(&self, id: ObjectId, from: &Viewpoint, levels: usize) -> bool {
         let Some(key) = self.objects.find(id, None) else { return false };
-        self.objects.observe_key(key, &self.index).is_visible(from) && self.has_true_place(key)
+        self.objects.observe_key(key, &self.index).is_visible(from)
             || levels > 0
                 && self.groups.children_of(id).any(|it| self.is_in_sight(it, from, levels - 1))
     }
 
-    /// Whether the mirror knows where the object is. A child that was left behind is not marked until
-    /// the next step, and questions may come before that.
-    pub(crate) fn has_true_place(&self, key: Key) -> bool {
-        self.objects.placed(key, &self.index).is_some()
-            && !self.index.upward(key).any(|it| self.is_left_behind(it))
-    }
-
-    /// The newest news of an object that a viewer held when it last `looked`. For a child that has lost its
-    /// place since, that is where it last really was.
-    #[inline(always)]
-    pub(crate) fn last_true_observation(&self, key: Key, looked: Step) -> Observation {
-        let last = self.objects.observe_key(key, &self.index);
-        match last.pose.is_none() && !self.objects.is_removed(key) {
-            true => self.last_places.since(looked, key, &self.objects).unwrap_or(last),
-            false => last,
-        }
-    }
-
-    /// Whether any of these has been on its way to another parent for so long that something must have failed.
-    pub(crate) fn has_overdue_child_among(&self, keys: &[Key]) -> bool {
-        let patience_us = PATIENCE_STEPS * u64::from(self.config.step_ms) * 1000;
-        let is_overdue =
-            |key| self.objects.entry(key).source.stamp.0 + patience_us < self.horizon.0;
-        self.lone_children.iter().any(|key| is_overdue(*key) && keys.contains(key))
-    }
-
     /// Whether the viewer's client holds this object, and the mirror can't yet say where it is.
     pub fn awaits_news_of(&self, viewer: &Viewer, id: ObjectId) -> bool {
-        let is_lost = |key| !self.has_true_place(key) && self.is_held(viewer, id);
+        let is_lost =
+            |key| self.objects.placed(key, &self.index).is_none() && self.is_held(viewer, id);
         viewer.awaits_news_of(id) || self.objects.find(id, None).is_some_and(is_lost)
-    }
-
-    /// Whether a viewer may be told where its avatar is, and be sent all that the avatar rides.
-    ///
-    /// A rider is sent its vehicle even if that is hidden from it. But the mirror may have a newer
-    /// vehicle than the avatar has ever ridden. So the same feed must vouch for both.
-    pub(crate) fn may_see_from(&self, avatar: Key, from: &Viewpoint) -> bool {
-        let source = |key| self.objects.entry(key).source;
-        let is_ridden = |it: Source| match source(avatar).region {
-            // During a snapshot, which passes no stamp, the feed has yet to say what is gone.
-            Some(region) => it.region == Some(region) && it.stamp <= self.feeds.0[region.index()],
-            None => it == source(avatar),
-        };
-        from.allows(self.index.layer(avatar))
-            || self.index.upward(avatar).skip(1).map(source).all(is_ridden)
     }
 
     /// A hint that [`View::place_of`] is about to be asked.
@@ -266,6 +197,21 @@ impl View {
         self.delays.catch_up_at = self.now + self.config.steps_in(LATE_CHANGES_MS);
     }
 
+    /// Says whether all news that doesn't come must be in regions that have stopped. Only then is a child given up.
+    pub fn set_cut_off(&mut self, is_cut_off: bool) {
+        self.cut_off_since = is_cut_off.then(|| self.cut_off_since.unwrap_or(self.now));
+    }
+
+    /// Whether that has been so for long enough to hear from any region that was failing over before.
+    pub(crate) fn is_cut_off(&self) -> bool {
+        self.cut_off_since.is_some_and(|since| self.now >= since + READ_STEPS)
+    }
+
+    /// Panics unless the index has each object just where the mirror's states put it.
+    pub fn check_invariants(&self) {
+        self.groups.check_invariants(&self.objects, &self.index);
+    }
+
     /// Whether the object is in the viewer's set under a handle. This searches the set.
     pub fn is_held(&self, viewer: &Viewer, id: ObjectId) -> bool {
         let key =
@@ -290,7 +236,6 @@ impl View {
                 self.now.saturating_sub(self.config.steps_in(MIRRORS_DIFFER_MS)),
             ),
             sent_versions: SentVersions::new(&held.versions),
-            corrected: Box::default(),
             has_layers: false,
             digest: self.digest_key.digest(held),
             eye: Eye::default(),
@@ -348,10 +293,7 @@ impl View {
     ///
     /// A viewer that is due may be left out until it is overdue, and then gets the newest state.
     pub fn step(&mut self, due: &mut [&mut Viewer]) {
-        self.remove_leaving_parents();
-        self.unplace_children_left_behind();
         self.now += 1;
-        self.keep_last_places();
         for viewers in due.chunks_mut(LOOKAHEAD) {
             viewers.iter().for_each(|viewer| prefetch::<Viewer>(viewer));
             viewers.iter().for_each(|viewer| self.expect_place_of(viewer));
@@ -385,7 +327,6 @@ impl View {
     fn shrink_if_unused(&mut self) {
         if self.viewer_count == 0 && self.objects.are_all_gone() {
             self.objects = Objects::default();
-            self.last_places = LastPlaces::default();
             self.index.clear();
             self.records.clear();
             self.property_changes = PropertyChanges::default();
@@ -393,7 +334,7 @@ impl View {
     }
 
     fn aim(&mut self, viewer: &mut Viewer) {
-        viewer.avatar_key = self.find_avatar(viewer.avatar, viewer.avatar_key);
+        viewer.avatar_key = self.objects.find(viewer.avatar, viewer.avatar_key);
         viewer.avatar_key.into_iter().for_each(|key| self.objects.mark_avatar(key));
         let tick = viewer.ration.tick();
         viewer.due = self.now + tick;
@@ -418,19 +359,13 @@ impl View {
         if self.is_riding(viewer, place) && tick == self.config.tick() {
             viewer.due = self.now + tick - 1;
         }
-        if viewer.admission.is_reading_parents() {
-            viewer.due = viewer.due.min(self.now + READING_TICK);
-        }
     }
 
     fn index_layer(&mut self, key: Key) {
         let data = &self.objects.entry(key).object.data;
-        // The feed says which layer one that has a parent is on.
+        // One that has a parent is on that one's layer.
         let (None, layer) = (data.parent(), data.extras().layer) else { return };
         self.note_exposure(key, layer);
-        if self.groups.set_layer(key, layer) {
-            self.groups.note_changed_parent(self.objects.entry(key).object.id, self.now + 1);
-        }
         #[cfg(feature = "planted-bugs")]
         if self.config.bug == Some(crate::Bug::ShowCameras) && layer == Layer::CAMERA {
             return self.index.set_layer(key, Layer::PUBLIC);
@@ -472,16 +407,6 @@ impl View {
         }
     }
 
-    /// A parent goes only with its children or after them. So a child that is still here has news on
-    /// its way, perhaps from a region that has stopped. Until that comes the child is unplaced, so
-    /// whoever holds it keeps it as it is, with its parent, and nobody else is sent either.
-    fn remove_leaving_parents(&mut self) {
-        for (key, end) in std::mem::take(&mut self.leaving) {
-            self.groups.note_changed_parent(self.objects.entry(key).object.id, self.now + 1);
-            self.take_out(key, end);
-        }
-    }
-
     /// Keeps an event that takes so many `bytes`, with what must be known of the mirror at this moment.
     fn log_event(&mut self, id: ObjectId, bytes: usize, event: Emitted, is_repeat: bool) {
         self.horizon = self.horizon.max(event.order.stamp);
@@ -494,138 +419,11 @@ impl View {
         self.events.push(Logged { id, event, bytes, came, is_repeat, is_in_step, is_fresh });
     }
 
-    /// Call it before the news is taken in. The object has a `key` unless it is new to the mirror.
-    fn note_arrival(&mut self, id: ObjectId, key: Option<Key>) {
-        if self.groups.children_of(id).next().is_some() {
-            self.arrived_parents.push(id);
-            key.into_iter().for_each(|key| self.note_places_below(key));
-        }
-    }
-
-    fn note_places_below(&mut self, parent: Key) {
-        self.last_places.note_below(parent, &self.groups, &self.objects, &self.index);
-    }
-
-    /// Keeps the places that children have lost in this step. Those that are on their own may lose theirs
-    /// at any news of an ancestor.
-    fn keep_last_places(&mut self) {
-        let Self { last_places, lone_children, groups, objects, index, .. } = self;
-        last_places.settle(self.now, objects, index);
-        for &key in &*lone_children {
-            last_places.note(key, objects, index);
-            last_places.note_below(key, groups, objects, index);
-        }
-    }
-
-    /// There is news of an object that had no region. Whatever set out with it must have news too.
-    #[cold]
-    fn note_end_of_handoff(&mut self, key: Key) {
-        let id = self.objects.entry(key).object.id;
-        self.objects.set_outrun(key, false);
-        for child in self.groups.children_of(id) {
-            let Some(child) = self.objects.find(child, None) else { continue };
-            self.objects.set_outrun(child, self.objects.entry(child).source.region.is_none());
-        }
-        self.note_arrival(id, Some(key));
-    }
-
-    /// An object has gone into a handoff, or come out of one. A parent that went with it was told of first.
-    #[cold]
-    fn note_company(&mut self, key: Key) {
-        let child = self.objects.entry(key);
-        let parent = child.object.data.parent().map(|id| self.objects.find(id, None));
-        let is_apart =
-            |it: Option<Key>| it.is_none_or(|it| self.objects.entry(it).source != child.source);
-        match child.source.region.is_none() && parent.is_some_and(is_apart) {
-            true => self.lone_children.insert(key),
-            false => self.lone_children.remove(&key),
-        };
-    }
-
-    /// Whether it set out on its own, and one of its ancestors has been told of since. Those wait for
-    /// its outcome, so by then it may have had another parent.
-    fn is_alone_and_overtaken(&self, key: Key) -> bool {
-        let stamp = |key| self.objects.entry(key).source.stamp;
-        let parent =
-            |&key: &Key| self.objects.find(self.objects.entry(key).object.data.parent()?, None);
-        let upward = std::iter::successors(Some(key), parent).take(MAX_GROUP_DEPTH + 1);
-        self.lone_children.contains(&key) && upward.skip(1).any(|it| stamp(it) > stamp(key))
-    }
-
-    /// A group is handed off whole. So if another region has told of an object's parent since, the
-    /// object had left that parent by then, and its own region's feed is late. A snapshot tells of
-    /// a group whole too, so the same holds if one has told of the parent and not of the object.
-    fn is_left_behind(&self, key: Key) -> bool {
-        let child = self.objects.entry(key);
-        let parent = child.object.data.parent().and_then(|id| self.objects.find(id, None));
-        parent.map(|key| self.objects.entry(key).source).is_some_and(|parent| {
-            // A parent in mid-handoff has no region. A child that went with it would have none either.
-            let is_apart = match child.source.region {
-                Some(old) => parent.region != Some(old),
-                None => self.objects.is_outrun(key),
-            };
-            is_apart && parent.stamp > child.source.stamp
-                || self.is_alone_and_overtaken(key)
-                || self.is_snapshot_between(child.source.stamp, parent)
-        })
-    }
-
-    /// Whether the region that gave this news began a snapshot after `older`, and before the news.
-    #[inline]
-    fn is_snapshot_between(&self, older: Stamp, news: Source) -> bool {
-        let began = news.region.map(|region| self.snapshots[region.index()]);
-        began.is_some_and(|began| older < began && began <= news.stamp)
-    }
-
-    /// Such a child would be carried to where it never was. On the layer that nobody sees it counts as
-    /// unplaced, so whoever holds it keeps it as it is, with its parent, until its own news comes.
-    fn unplace_children_left_behind(&mut self) {
-        for parent in std::mem::take(&mut self.arrived_parents) {
-            let children = self.groups.children_of(parent);
-            let keys = children.filter_map(|id| self.objects.find(id, None));
-            for key in Vec::from_iter(keys.filter(|&key| self.is_left_behind(key))) {
-                self.place_on_layer(key, Layer::CAMERA);
-            }
-        }
-        let overtaken = self.lone_children.iter().filter(|&&key| self.is_alone_and_overtaken(key));
-        for key in Vec::from_iter(overtaken.copied()) {
-            self.place_on_layer(key, Layer::CAMERA);
-        }
-    }
-
-    /// Puts a child on its group's `layer`, unless it has been left behind.
-    fn place_on_layer(&mut self, key: Key, layer: Layer) {
-        let is_left_behind = self.is_left_behind(key);
-        self.objects.set_left_behind(key, is_left_behind);
-        if self.groups.set_layer(key, if is_left_behind { Layer::CAMERA } else { layer }) {
-            if is_left_behind {
-                let parent = self.objects.entry(key).object.data.parent();
-                self.groups.note_new_parent(key, parent, self.now + 1);
-            }
-            self.groups.note_changed_parent(self.objects.entry(key).object.id, self.now + 1);
-            // It may have the version that its viewers hold, so this is no edit.
-            self.groups.place(key, &self.objects, &mut self.index);
-        }
-    }
-
-    fn take_out(&mut self, key: Key, (last, stamp): (Observation, Stamp)) {
-        self.objects.entry_mut(key).source = Source { region: None, stamp };
-        self.objects.remove(key, last, self.now + 1);
-        self.lone_children.remove(&key);
-        let object = &self.objects.entry(key).object;
-        if !self.groups.includes(object) {
-            return self.index.remove(key);
-        }
-        self.groups.unplace(key, object.id, MAX_GROUP_DEPTH, &mut self.index);
-        if let Some(parent) = object.data.parent() {
-            self.groups.unlist(key, parent, &self.objects, &mut self.index);
-        }
-    }
-
     /// The object no longer hangs from `old`.
     #[cold]
     fn reparent(&mut self, key: Key, old: Option<ObjectId>) {
         self.groups.note_new_parent(key, old, self.now + 1);
+        self.groups.note_changed_parent(self.objects.entry(key).object.id, self.now + 1);
         self.objects.note_new_parent(key, self.now + 1);
         self.index.note_new_parent(key);
         old.into_iter()
@@ -642,16 +440,12 @@ impl Scene for View {
             if object.version == self.objects.entry(key).object.version {
                 self.came_back_unchanged = self.now + 1;
             }
-            self.leaving.remove(&key);
             self.update(key, object.version, &object.pose, Some(object.data), source);
             key
         } else {
-            self.note_arrival(object.id, None);
             let key = self.objects.add(object, source, self.now + 1);
             self.records.add(key);
             self.property_changes.forget(key);
-            self.groups.forget_layer(key);
-            source.region.is_none().then(|| self.note_company(key));
             key
         };
         self.index_layer(key);
@@ -668,12 +462,6 @@ impl Scene for View {
 
     fn update(&mut self, key: Key, to: Version, pose: &Pose, data: Option<Data>, source: Source) {
         self.horizon = self.horizon.max(source.stamp);
-        let old = self.objects.entry(key).source;
-        if old.region.is_none() && old != source {
-            self.note_end_of_handoff(key);
-        } else if old.region != source.region || self.is_snapshot_between(old.stamp, source) {
-            self.note_arrival(self.objects.entry(key).object.id, Some(key));
-        }
         let entry = self.objects.entry_mut(key);
         let old_parent = entry.object.data.parent();
         let parent = data.as_ref().map_or(old_parent, Data::parent);
@@ -706,32 +494,31 @@ impl Scene for View {
                 self.reparent(key, old_parent);
             }
             // An object with children has a cover once it has been placed, which spares a search.
-            match parent.is_some() || self.index.has_cover(key) {
-                true => self.place(key),
-                false => self.index.set(key, pose.place, pose.size_mm),
+            if parent.is_some() || self.index.has_cover(key) {
+                self.place(key);
+                let id = self.objects.entry(key).object.id;
+                self.groups.untie_the_absent(id, self.now + 1, &self.objects, &mut self.index);
+            } else {
+                self.index.set(key, pose.place, pose.size_mm);
             }
-        }
-        if old.region.is_none() || source.region.is_none() {
-            self.note_company(key);
         }
     }
 
-    fn set_group_layer(&mut self, key: Key, layer: Layer) {
-        // A former parent may have told of its detachment before its own feed tells of earlier versions.
-        if self.objects.entry(key).object.data.parent().is_some() {
-            self.note_exposure(key, layer);
-            self.place_on_layer(key, layer);
+    fn set_details(&mut self, key: Key, created: Version, children: &[ObjectId]) {
+        if self.objects.set_created(key, created, self.now + 1) {
+            // Whoever holds it is then told at once, however low its budget.
+            self.index.note_new_parent(key);
         }
+        let id = self.objects.entry(key).object.id;
+        self.groups.set_children(id, children, self.now + 1, &self.objects, &mut self.index);
+    }
+
+    fn set_hanging(&mut self, key: Key, Hanging { layer, is_away }: Hanging) {
+        self.note_exposure(key, layer);
+        self.groups.set_away(key, is_away, self.now + 1, &self.objects, &mut self.index);
     }
 
     fn orphan(&mut self, key: Key) {
-        // Once it has no region, nothing else would show the next step that its parent has gone on without it.
-        let has_arrived = |parent| self.arrived_parents.contains(&parent);
-        if self.is_left_behind(key)
-            && self.objects.entry(key).object.data.parent().is_some_and(has_arrived)
-        {
-            self.objects.set_outrun(key, true);
-        }
         self.objects.entry_mut(key).source.region = None;
     }
 
@@ -739,13 +526,9 @@ impl Scene for View {
         self.has_an_avatar_jumped |= self.objects.is_avatar(key);
         self.objects.set_was_read(key, false);
         self.objects.note_vanished(key, stamp, self.now + 1);
-        if self.groups.children_of(self.objects.entry(key).object.id).next().is_some() {
-            self.note_places_below(key);
-            self.orphan(key);
-            self.leaving.insert(key, (last, stamp));
-        } else {
-            self.take_out(key, (last, stamp));
-        }
+        self.objects.entry_mut(key).source = Source { region: None, stamp };
+        self.objects.remove(key, last, self.now + 1);
+        self.groups.remove(key, self.now + 1, &self.objects, &mut self.index);
     }
 
     fn remove_again(&mut self, id: ObjectId, last: Observation, stamp: Stamp) -> bool {
@@ -771,10 +554,6 @@ impl Scene for View {
             event.origin.line = Line(states.into_iter().cloned().collect());
         }
         self.log_event(id, bytes, event, false);
-    }
-
-    fn begin_snapshot(&mut self, region: RegionId, stamp: Stamp) {
-        self.snapshots[region.index()] = stamp;
     }
 
     fn set_passed(&mut self, region: RegionId, stamp: Stamp) {

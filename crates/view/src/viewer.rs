@@ -4,8 +4,8 @@ use meridian_index::{Eye, Mask, Slot};
 use meridian_world::{ObjectId, Place, Stamp};
 
 use crate::{
-    Features, Key, Standpoint, Step, admission::Admission, corrections::Corrected,
-    hearing::Hearing, ration::Ration, sent_versions::SentVersions, stagger::Turn,
+    Features, Key, Standpoint, Step, admission::Admission, hearing::Hearing, ration::Ration,
+    sent_versions::SentVersions, stagger::Turn,
 };
 
 /// One client's set. Made by [`View::add_viewer`](crate::View::add_viewer).
@@ -20,8 +20,6 @@ pub struct Viewer {
     pub(crate) ration: Ration,
     pub(crate) hearing: Hearing,
     pub(crate) sent_versions: SentVersions,
-    /// What its last frame has sent beside the mirror. It has no more frames after that.
-    pub(crate) corrected: Box<[Corrected]>,
     /// Whether the settings in its last frame had any private layer.
     pub(crate) has_layers: bool,
     /// Of the set that the client holds.

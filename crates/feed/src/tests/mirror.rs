@@ -9,7 +9,7 @@ use super::{SILENCE, Versions, at, world};
 use crate::{
     Delivery, Interest, Mirror, Observation, Takeover, ToPublisher,
     message::{
-        Event, Page,
+        Details, Event, Page,
         PageKind::{self, Changes, Replayed, Resigned},
     },
 };
@@ -78,12 +78,11 @@ fn page(region: u32, stamp: u64, kind: PageKind, events: &[Event]) -> Page {
 
 fn event(pose: Pose, data: &[u8], departure: Option<Departure>) -> Event<'_> {
     Event::Present {
-        session: None,
-        group_layer: None,
+        hanging: None,
         id: ObjectId(7),
         version: Version(1),
         pose,
-        data: Some(Cow::Owned(data.into())),
+        details: Some(Details { data: Cow::Owned(data.into()), ..Details::default() }),
         departure,
     }
 }
@@ -91,13 +90,12 @@ fn event(pose: Pose, data: &[u8], departure: Option<Departure>) -> Event<'_> {
 fn present(id: u64, version: u64) -> Event<'static> {
     let (id, version) = (ObjectId(id), Version(version));
     Event::Present {
-        session: None,
         id,
         version,
         pose: POSE,
-        data: Some(Cow::default()),
+        details: Some(Details::default()),
         departure: None,
-        group_layer: None,
+        hanging: None,
     }
 }
 
@@ -175,102 +173,6 @@ fn a_departed_object_stays_until_its_own_target_has_admitted_it() {
         stage.read_orphans(NOTHING, 9);
         assert_eq!(!stage.shown.list().is_empty(), stays, "region {region}, source {source}");
     }
-}
-
-/// Object 7 at this version, under object 8.
-fn child(version: u64, departure: Option<Departure>) -> Event<'static> {
-    child_of(8, version, departure)
-}
-
-fn child_of(parent: u64, version: u64, departure: Option<Departure>) -> Event<'static> {
-    Event::Present {
-        session: None,
-        group_layer: Some(Layer::PUBLIC),
-        id: ObjectId(7),
-        version: Version(version),
-        pose: POSE,
-        data: Some(Cow::Owned(Data::default().with_parent(Some(ObjectId(parent))))),
-        departure,
-    }
-}
-
-/// Region 0 has moved object 8, hung object 7 on it, and sent that on an excursion. Its feed lags.
-#[test]
-fn a_region_that_a_child_passes_through_does_not_hang_it_on_a_parent_that_is_missing_or_older() {
-    for before in [&[present(7, 1)][..], &[present(7, 1), present(8, 1)]] {
-        let mut stage = Stage::new();
-        stage.tell(0, page(0, 2, Changes, before));
-        stage.tell(1, page(1, 5, Changes, &[child(2, departure_to(2))]));
-        assert_eq!(stage.shown.list()[0], (7, 1));
-        stage.tell(0, page(0, 4, Changes, &[present(8, 2), child(2, None)]));
-        assert_eq!(stage.shown.list(), [(7, 2), (8, 2)]);
-        assert_eq!(stage.mirror.orphans().count(), 0);
-    }
-}
-
-/// Whatever a viewer holds might have come to hang from that child, and would be misplaced with it.
-#[test]
-fn nor_a_child_that_is_new_to_the_mirror() {
-    let mut stage = Stage::new();
-    stage.tell(0, page(0, 2, Changes, &[present(8, 1)]));
-    stage.tell(1, page(1, 5, Changes, &[child(2, departure_to(2))]));
-    assert_eq!(stage.shown.list(), [(8, 1)]);
-    stage.tell(0, page(0, 4, Changes, &[present(8, 2), child(2, departure_to(1))]));
-    assert_eq!(stage.shown.list(), [(7, 2), (8, 2)]);
-}
-
-/// The view must learn that the child has set out, before it takes any later state of the parent.
-#[test]
-fn the_region_that_it_came_from_is_still_listened_to() {
-    let mut stage = Stage::new();
-    stage.tell(0, page(0, 2, Changes, &[present(8, 1), child(1, None)]));
-    stage.tell(1, page(1, 9, Changes, &[child(2, departure_to(2))]));
-    let mut leaving = child(2, departure_to(1));
-    if let Event::Present { data, .. } = &mut leaving {
-        *data = None;
-    }
-    stage.tell(0, page(0, 5, Changes, &[leaving]));
-    assert_eq!(stage.shown.list(), [(7, 2), (8, 1)]);
-}
-
-#[test]
-fn but_a_child_is_followed_from_one_region_to_the_next() {
-    let mut stage = Stage::new();
-    let onward = departure_to(2).map(|it| Departure { stamp: Stamp(9), ..it });
-    stage.tell(0, page(0, 2, Changes, &[present(8, 1), child(1, None)]));
-    stage.tell(0, page(0, 5, Changes, &[child(2, departure_to(1))]));
-    stage.tell(1, page(1, 9, Changes, &[child(2, onward)]));
-    assert_eq!((stage.shown.list(), stage.mirror.orphans().count()), (vec![(7, 2), (8, 1)], 0));
-}
-
-/// The mirror has missed the pages in which object 8 moved, and object 7 was hung on it.
-#[test]
-fn a_snapshot_does_not_hang_a_child_that_has_set_out_on_a_parent_from_before_the_gap() {
-    let mut on_its_way = present(7, 1);
-    if let Event::Present { departure, .. } = &mut on_its_way {
-        *departure = departure_to(1);
-    }
-    for (region, before) in [(0, on_its_way), (1, present(7, 1))] {
-        let mut stage = Stage::new();
-        stage.tell(1, page(1, 2, Changes, &[present(8, 1)]));
-        stage.tell(region, page(region, 5, Changes, &[before]));
-        let later = departure_to(2).map(|it| Departure { stamp: Stamp(8), ..it });
-        stage.tell(1, page(1, 9, SNAPSHOT, &[child(2, later)]));
-        assert_eq!(stage.shown.list(), [(7, 1), (8, 1)]);
-        stage.tell(2, page(2, 12, Changes, &[present(8, 2), child(2, None)]));
-        assert_eq!(stage.shown.list(), [(7, 2), (8, 2)]);
-    }
-}
-
-/// Region 2 has moved object 8, and hung object 7 on it. Its feed lags, and so does region 0's.
-#[test]
-fn nor_does_a_region_that_the_child_was_expected_in_on_an_earlier_way() {
-    let mut stage = Stage::new();
-    stage.tell(2, page(2, 2, Changes, &[present(8, 1)]));
-    stage.tell(0, page(0, 5, Changes, &[present(9, 1), child_of(9, 1, departure_to(1))]));
-    let later = departure_to(0).map(|it| Departure { stamp: Stamp(8), ..it });
-    stage.tell(1, page(1, 9, Changes, &[child(2, later)]));
-    assert_eq!(stage.shown.list(), [(7, 1), (8, 1), (9, 1)]);
 }
 
 /// Object 7 was deleted at stamp 20. At this time, a lagging feed tells of it, and of object 8.
@@ -356,9 +258,8 @@ fn a_move_without_data_is_not_applied_to_a_copy_that_its_region_had_given_up() {
     departed.tell(0, page(0, 10, Changes, &[event(POSE, &[], departure_to(1))]));
     for mut stage in [with_an_orphan(), departed] {
         let (id, version) = (ObjectId(7), Version(3));
-        let (data, departure, group_layer) = (None, None, None);
-        let moved =
-            Event::Present { id, version, pose: POSE, data, departure, group_layer, session: None };
+        let (details, departure, hanging) = (None, None, None);
+        let moved = Event::Present { id, version, pose: POSE, details, departure, hanging };
         stage.tell(0, page(0, 20, Changes, &[moved]));
         assert_eq!(stage.shown.list(), [(7, 1)]);
     }

@@ -169,7 +169,8 @@ fn an_object_that_comes_into_reach_brings_its_recent_events() {
     };
     let mut edition = publisher.edition(region.id());
     edition.add(&Transition {
-        former_children: &[],
+        children: &[],
+        created: Version(1),
         session: None,
         id: ObjectId(7),
         version: Version(2),

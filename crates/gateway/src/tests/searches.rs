@@ -1,6 +1,6 @@
 //! A writer whose objects' last known region has stopped. Each server owns one region, and region 0 has none.
 
-use meridian_region::Survey;
+use meridian_region::{Absentee, Survey};
 
 use super::*;
 
@@ -288,4 +288,44 @@ fn a_first_search_does_not_wait_behind_its_writers_repeats() {
     outage.read(ids[0]);
     outage.answer(&[]);
     assert!(outage.surveys[0].1.ids.contains(&ids[0]));
+}
+
+/// A change in region 1 depends on two absent children. The first is in the stopped region.
+#[test]
+fn a_change_is_vetoed_only_once_each_overdue_child_has_been_sought_in_vain() {
+    for is_second_found in [true, false] {
+        let mut outage = Outage::new(LAND);
+        let [own, first, second] =
+            [0, 1, 2].map(|nth| outage.ids_of(RegionId(1)).nth(nth).unwrap());
+        // Only a region can make one: its parent, its child with that one's progress, and its region.
+        let absentees = [first, second].map(|child| -> Absentee {
+            let mut bytes = Vec::new();
+            meridian_region::append(&(own, child, Version(1), RegionId(1)), &mut bytes);
+            postcard::from_bytes(&bytes).unwrap()
+        });
+        outage.change(1, own, Edit::Update(Patch::default()), false, RegionId(1));
+        let has_sent_word = (0..1000).find_map(|_| {
+            let Outage { gateway, cluster, now, .. } = &mut outage;
+            *now = *now + timing::STEP;
+            for (_, region, command) in gateway.flush((*now, Stamp(0)), cluster) {
+                let (Command::Serve(batch) | Command::Pursue { batch, .. }) = command else {
+                    return Some(command == absentees[1].word().1);
+                };
+                let answer = match &batch.requests[0].operation {
+                    Operation::Change(it) if it.veto.is_some() => return Some(false),
+                    Operation::Change(_) => Answer::ChildrenOverdue(absentees.into()),
+                    Operation::Read(id) if *id == second && is_second_found => Answer::Read(None),
+                    _ => Answer::Elsewhere(STOPPED),
+                };
+                gateway.handle_answers(*now, region, batch.number, vec![answer], cluster);
+            }
+            for (server, Survey { number, .. }) in gateway.poll_surveys(*now, cluster) {
+                let regions = vec![RegionId(server.0 as _)];
+                gateway.handle_findings(Findings { number, regions, traces: Vec::new() }, cluster);
+            }
+            gateway.check_invariants();
+            None
+        });
+        assert_eq!(has_sent_word, Some(is_second_found));
+    }
 }

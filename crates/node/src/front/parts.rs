@@ -10,7 +10,6 @@ use meridian_placement::Map;
 use meridian_region::{Answer, Operation, WriterId};
 use meridian_relay::{Body, FromView, Message, Received, Relay, ViewId};
 use meridian_session::{Context, Outlet, Sessions, Signer};
-use meridian_view_server::Query;
 use meridian_world::{Moment, ObjectId, RegionId, ServerId, Stamp, TimeoutClock, World};
 
 use super::mirror_digest::MirrorDigest;
@@ -183,12 +182,8 @@ impl<O: Outlet> Parts<O> {
     }
 
     /// Has the gateway read an object that the views need news of.
-    pub fn look_up(&mut self, now: Moment, query: Query) {
-        let (id, operation) = match query {
-            Query::State(id) => (id, Operation::Read(id)),
-            Query::FormerChildren(id) => (id, Operation::ReadFormerChildren(id)),
-        };
-        let pending = Pending::new(operation, 0, false);
+    pub fn look_up(&mut self, now: Moment, id: ObjectId) {
+        let pending = Pending::new(Operation::Read(id), 0, false);
         let seen_in = |id| self.mirror.locate(id);
         self.gateway.submit(now, (ConnectionId::SERVER, Subject::Object(id)), pending, seen_in);
     }
@@ -207,12 +202,10 @@ pub(super) struct Recipients<'a, O> {
 
 impl<O: Outlet> Clients for Recipients<'_, O> {
     fn reply(&mut self, to: ConnectionId, pending: Pending, answer: Option<Answer>) -> u64 {
-        let query = match (to, &pending.operation) {
-            (ConnectionId::SERVER, &Operation::Read(id)) => Query::State(id),
-            (ConnectionId::SERVER, &Operation::ReadFormerChildren(id)) => Query::FormerChildren(id),
-            _ => return self.sessions.handle_answer((self.now, self.world), to, (pending, answer)),
+        let (ConnectionId::SERVER, &Operation::Read(id)) = (to, &pending.operation) else {
+            return self.sessions.handle_answer((self.now, self.world), to, (pending, answer));
         };
-        self.to_views.push_back(Request::Reading(query, answer, self.clock));
+        self.to_views.push_back(Request::Reading(id, answer, self.clock));
         0
     }
 

@@ -1,23 +1,27 @@
 //! The groups that a client has brought from another view.
 //!
 //! A brought child stays as it is until there is news of it, and so it goes on needing its parent.
-//! That parent is *pinned*: it may not leave the set. In all else it is like any other object, since
-//! the child's news may be held up for as long as some far region is stopped.
+//! That parent is *pinned*: it leaves the set only [together with the child](super::lost_children).
 
 use std::iter::successors;
 
 use meridian_world::{HashMap, HashSet, MAX_GROUP_DEPTH, ObjectId};
 
+use crate::{HeldSet, Step};
+
 #[derive(Debug, Default)]
 pub(super) struct HeldGroups {
     /// As the client has them, for the children that no frame has named yet.
     parents: HashMap<ObjectId, ObjectId>,
+    /// How long some of those had waited in earlier views.
+    waits: HashMap<ObjectId, Step>,
 }
 
 impl HeldGroups {
-    pub fn new(parents: &[(ObjectId, ObjectId)]) -> Option<Box<Self>> {
-        let parents = HashMap::from_iter(parents.iter().copied());
-        (!parents.is_empty()).then(|| Box::new(Self { parents }))
+    pub fn new(held: &HeldSet) -> Option<Box<Self>> {
+        let parents = HashMap::from_iter(held.parents.iter().copied());
+        let waits = HashMap::from_iter(held.waits.iter().copied());
+        (!parents.is_empty()).then(|| Box::new(Self { parents, waits }))
     }
 
     /// Each child, with its parent.
@@ -25,21 +29,15 @@ impl HeldGroups {
         self.parents.iter().map(|(&child, &parent)| (child, parent))
     }
 
-    pub fn parent_of(&self, child: ObjectId) -> Option<ObjectId> {
-        self.parents.get(&child).copied()
-    }
-
-    /// The child of `ancestor` that `id` is or hangs from.
-    pub fn branch_of(&self, ancestor: ObjectId, id: ObjectId) -> Option<ObjectId> {
-        let mut line = successors(Some(id), |&it| self.parent_of(it)).take(MAX_GROUP_DEPTH);
-        line.find(|&it| self.parent_of(it) == Some(ancestor))
+    pub fn earlier_wait(&self, child: ObjectId) -> Step {
+        self.waits.get(&child).copied().unwrap_or(0)
     }
 
     /// All that the `waiting` children hang from. The line ends at a parent that `is_rebound`, since
     /// the index keeps the ancestors of that one.
     pub fn pinned_by(
         &self,
-        waiting: Vec<ObjectId>,
+        waiting: impl IntoIterator<Item = ObjectId>,
         is_rebound: impl Fn(ObjectId) -> bool,
     ) -> HashSet<ObjectId> {
         let mut pinned = HashSet::default();
@@ -59,13 +57,13 @@ impl HeldGroups {
         self.parents.extract_if(|&child, _| is_named(child)).collect()
     }
 
-    /// The children that hang from something that a frame has named.
-    pub fn hanging_from(&self, is_named: impl Fn(ObjectId) -> bool) -> Vec<ObjectId> {
-        let hangs_from_named = |child: &ObjectId| {
+    /// The children that hang from something that `is_meant`.
+    pub fn hanging_from(&self, is_meant: impl Fn(ObjectId) -> bool) -> Vec<ObjectId> {
+        let hangs_from_one = |child: &ObjectId| {
             let line = successors(self.parents.get(child), |it| self.parents.get(it));
-            line.take(MAX_GROUP_DEPTH).any(|&it| is_named(it))
+            line.take(MAX_GROUP_DEPTH).any(|&it| is_meant(it))
         };
-        self.parents.keys().copied().filter(hangs_from_named).collect()
+        self.parents.keys().copied().filter(hangs_from_one).collect()
     }
 
     pub fn is_empty(&self) -> bool {

@@ -139,7 +139,7 @@ fn what_a_client_brings_stays_until_the_mirror_can_be_believed() {
 
     stage.put(4, east(0));
     stage.remove(4);
-    stage.view.handle_reading(ObjectId(4), stage.reading(ObjectId(4), stage.view.steps()), None);
+    stage.view.handle_reading(ObjectId(4), stage.reading(ObjectId(4), stage.view.steps()));
     stage.step([&mut client]);
     assert_eq!(client.ids(), [1, 2, 3]);
     assert_eq!(client.set.get(ObjectId(2)).unwrap().pose.place, east(0));

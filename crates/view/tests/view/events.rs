@@ -276,7 +276,7 @@ fn a_subscriber_hears_its_own_camera() {
 }
 
 /// Takes a step, and returns each update and leave, and with version 0 each event.
-fn story_of_a_step(stage: &mut Stage, client: &mut Client) -> Vec<(u64, Option<u64>)> {
+pub fn story_of_a_step(stage: &mut Stage, client: &mut Client) -> Vec<(u64, Option<u64>)> {
     let (mut frames, mut story) = (Vec::new(), Vec::new());
     stage.view.step(&mut [&mut client.viewer]);
     stage.view.write_frame(&mut client.viewer, &mut stage.scratch, &mut frames);
@@ -618,9 +618,8 @@ fn nor_are_its_ancestors_if_the_highest_has_just_been_shown_for_its_own_event() 
     assert!([rope, BELL, tower].iter().all(|&id| at((id, None)) < at((clapper, Some(2)))));
 }
 
-/// The bell's event needs its state, and that needs something that hangs from it. The journal has the argument.
+/// Nothing in the area hung from the bell as it rang. So no set may have that state, and the event is not for this one.
 #[test]
-#[should_panic(expected = "known issue D17")]
 fn nor_is_a_child_of_one_that_emits_just_after_it_has_been_hung_on_its_own_grandchild() {
     let [clapper, rope] = [3, 4];
     let (mut stage, mut client) = scene();
@@ -635,10 +634,10 @@ fn nor_is_a_child_of_one_that_emits_just_after_it_has_been_hung_on_its_own_grand
     let ringing = event(&stage, BELL, 9, 1);
     let group = Bounds { radius_mm: 9000, ..ringing.pose.into() };
     stage.view.hear(ObjectId(BELL), Emitted { group: Some(group), ..ringing }, false);
-    let story = story_of_a_step(&mut stage, &mut client);
-    let at = |what| story.iter().position(|it| *it == what).unwrap();
-    assert!(at((BELL, Some(2))) < at((BELL, Some(0))));
-    assert!(at((rope, None)) < at((clapper, Some(2))), "known issue D17");
+    let mut story = story_of_a_step(&mut stage, &mut client);
+    story.sort_unstable();
+    assert_eq!(story, [BELL, clapper, rope].map(|id| (id, None)));
+    assert_eq!(stage.scratch.frames().len(), 1);
 }
 
 #[test]
@@ -658,7 +657,7 @@ fn but_a_parent_stays_if_it_has_yet_to_be_shown_inside_the_area() {
     assert_eq!(of_bell, [Some(2), None, Some(0)]);
 }
 
-fn hang(stage: &mut Stage, id: u64, parent: u64, x_mm: i32) {
+pub fn hang(stage: &mut Stage, id: u64, parent: u64, x_mm: i32) {
     stage.edit(id, |it| {
         it.pose.place = Offset::new(x_mm, 0, 0).into();
         it.data = it.data.clone().with_parent(Some(ObjectId(parent)));

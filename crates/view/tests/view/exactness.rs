@@ -144,7 +144,7 @@ impl Cluster {
         for (at, ids) in missing.iter().enumerate() {
             for &id in ids {
                 let reading = self.stages[0].reading(id, self.stages[at].view.steps());
-                self.stages[at].view.handle_reading(id, reading, None);
+                self.stages[at].view.handle_reading(id, reading);
             }
         }
         missing.iter().any(|ids| !ids.is_empty())
@@ -191,7 +191,7 @@ fn pair() -> (Stage, Client) {
 }
 
 #[test]
-fn an_object_that_is_removed_and_put_back_between_frames_does_not_flicker() {
+fn an_object_that_is_deleted_and_created_between_frames_leaves_and_enters_in_one() {
     let (mut stage, mut client) = pair();
     for steps_away in [0, 1, 4, 100] {
         stage.remove(2);
@@ -200,7 +200,7 @@ fn an_object_that_is_removed_and_put_back_between_frames_does_not_flicker() {
         stage.step([&mut client]);
         assert_eq!(
             (client.written.enters, client.written.updates, client.written.leaves),
-            (0, 1, 0)
+            (1, 0, 1)
         );
     }
 }

@@ -3,11 +3,12 @@
 mod arrivals;
 mod events;
 mod exactness;
-mod kept_parents;
 mod late_children;
+mod lost_children;
 mod moves;
 mod properties;
 mod rationing;
+mod respawns;
 mod riders;
 mod stage;
 mod subscriptions;

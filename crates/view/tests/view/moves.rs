@@ -151,7 +151,7 @@ fn what_the_mirror_lacks_stays_until_a_read_finds_it_deleted_or_out_of_sight() {
             assert_eq!((client.ids().len(), new.missing()), (3, vec![ObjectId(3)]));
             new.step([&mut client]);
         }
-        new.view.handle_reading(ObjectId(3), old.reading(ObjectId(3), new.view.steps()), None);
+        new.view.handle_reading(ObjectId(3), old.reading(ObjectId(3), new.view.steps()));
         new.step([&mut client]);
         assert_eq!(client.ids().contains(&3), stays);
     }
@@ -161,7 +161,7 @@ fn what_the_mirror_lacks_stays_until_a_read_finds_it_deleted_or_out_of_sight() {
 fn a_read_that_began_before_the_view_did_is_no_evidence() {
     let (old, mut new, mut client) = scene_with_a_stranger();
     new.step([]);
-    new.view.handle_reading(ObjectId(3), new.reading(ObjectId(3), new.view.steps()), None);
+    new.view.handle_reading(ObjectId(3), new.reading(ObjectId(3), new.view.steps()));
     hand_over(&old, &mut new, &mut client);
     assert_eq!(client.ids(), [AVATAR, THING, 3]);
 }
@@ -172,7 +172,7 @@ fn an_object_that_a_read_found_deleted_does_not_come_back_with_an_older_version(
     hand_over(&old, &mut new, &mut client);
     old.tick_clock();
     old.remove(3);
-    new.view.handle_reading(ObjectId(3), old.reading(ObjectId(3), new.view.steps()), None);
+    new.view.handle_reading(ObjectId(3), old.reading(ObjectId(3), new.view.steps()));
     new.step([&mut client]);
     new.tick_clock();
     new.put(3, east(5));
@@ -192,7 +192,7 @@ fn nor_does_one_that_was_deleted_and_made_again_out_of_sight() {
         old.tick_clock();
         old.put(3, east(200));
         if is_found_by_a_read {
-            new.view.handle_reading(ObjectId(3), old.reading(ObjectId(3), new.view.steps()), None);
+            new.view.handle_reading(ObjectId(3), old.reading(ObjectId(3), new.view.steps()));
             new.step([&mut client]);
         } else {
             hand_over(&old, &mut new, &mut client);

@@ -22,7 +22,6 @@ pub fn ride(layer: Layer) -> (Stage, Viewer) {
             it.pose.place = Offset::new(rider as i32 * 100, 0, 0).into();
             it.data = it.data.clone().with_parent(Some(ObjectId(VAN)));
         });
-        stage.view.set_group_layer(stage.live[&rider].0, layer);
     }
     let viewer = stage.connect(AVATAR, 0, Set::default()).viewer;
     (stage, viewer)
@@ -31,6 +30,7 @@ pub fn ride(layer: Layer) -> (Stage, Viewer) {
 /// Takes a step, and returns the objects that the viewer is sent and how many events it hears.
 pub fn step(stage: &mut Stage, viewer: &mut Viewer, set: &mut Set) -> (Vec<Object>, usize) {
     stage.view.step(&mut [viewer]);
+    stage.view.check_invariants();
     let (mut frame, mut sent, mut heard) = (Vec::new(), Vec::new(), 0);
     stage.view.write_frame(viewer, &mut stage.scratch, &mut frame);
     for (range, digest) in stage.scratch.frames() {
@@ -55,6 +55,7 @@ fn a_former_rider_is_sent_no_hidden_version_of_the_vehicle_however_late_its_own_
         let ((mut stage, mut viewer), mut set) = (ride(layer), Set::default());
         assert!(step(&mut stage, &mut viewer, &mut set).0.iter().any(|it| it.id.0 == VAN));
         // The feed that would say that the avatar has stepped off is late.
+        stage.parted.extend([AVATAR, FRIEND]);
         stage.source = Source { region: Some(RegionId(1)), stamp: Stamp(9) };
         stage.view.set_passed(RegionId(1), Stamp(9));
         stage.edit(VAN, |van| {
@@ -170,7 +171,7 @@ fn heard_after_following_the_van(then: impl FnOnce(&mut Stage)) -> usize {
 
     let mut new = Stage::new().fed_by(Source { region: Some(RegionId(0)), stamp: Stamp(9) });
     for id in [VAN, AVATAR, FRIEND] {
-        new.view.insert(old.live[&id].1.clone(), new.source);
+        new.insert(old.live[&id].1.clone());
     }
     new.view.hear(ObjectId(FRIEND), whisper, true);
     for id in [FRIEND, AVATAR] {
@@ -239,11 +240,7 @@ fn frame_of_the_drop(wait: u64, delay: u64) -> Option<u64> {
         reads.extend(stage.missing().pop().filter(|_| reads.is_empty()).map(|_| now));
         if let Some(asked) = reads.pop_if(|asked| now >= *asked + delay) {
             let found = Observation { version: Version(2), ..Observation::of(None) };
-            stage.view.handle_reading(
-                ObjectId(VAN),
-                Reading { found, asked, clock: Stamp(1) },
-                None,
-            );
+            stage.view.handle_reading(ObjectId(VAN), Reading { found, asked, clock: Stamp(1) });
         }
         viewer.set_size() == 1
     })
@@ -387,6 +384,7 @@ fn a_late_child_stays_when_its_former_parent_goes_from_one_of_the_viewers_layers
     step(&mut stage, &mut client.viewer, &mut client.set);
     assert_eq!(client.viewer.set_size(), 4);
     // The riders have stepped off into another region, so nothing says that they are on the new layer.
+    stage.parted.extend([AVATAR, FRIEND]);
     stage.edit(VAN, |van| van.data.edit_extras(|extras| extras.layer = Layer(8)));
     step(&mut stage, &mut client.viewer, &mut client.set);
     assert!(stage.view.is_overdue(&client.viewer));
@@ -406,11 +404,13 @@ fn a_late_grandchild_stays_when_its_former_root_goes_to_another_of_the_viewers_l
     let mut client = stage.connect(4, 0, Set::default());
     step(&mut stage, &mut client.viewer, &mut client.set);
     // The friend has left for another region, whose feed is late. The van is published.
+    stage.parted.insert(FRIEND);
+    stage.tell_of_ties(AVATAR);
     stage.edit(VAN, |van| van.data.edit_extras(|extras| extras.layer = Layer::PUBLIC));
-    stage.view.set_group_layer(stage.live[&AVATAR].0, Layer::PUBLIC);
     step(&mut stage, &mut client.viewer, &mut client.set);
     assert_eq!(client.viewer.set_size(), 4);
     // Its former parent has left too, and the van goes to another layer.
+    stage.parted.insert(AVATAR);
     stage.edit(VAN, |van| van.data.edit_extras(|extras| extras.layer = Layer(8)));
     step(&mut stage, &mut client.viewer, &mut client.set);
     assert_eq!(client.viewer.set_size(), 4);
@@ -425,6 +425,7 @@ fn a_late_child_stays_when_its_former_parent_goes_to_another_layer_while_it_is_b
     let mut client = stage.connect(4, 0, Set::default());
     step(&mut stage, &mut client.viewer, &mut client.set);
     let held = stage.export(&client);
+    stage.parted.extend([AVATAR, FRIEND]);
     stage.edit(VAN, |van| van.data.edit_extras(|extras| extras.layer = Layer(8)));
     stage.open(&mut client, &held);
     step(&mut stage, &mut client.viewer, &mut client.set);
@@ -482,6 +483,7 @@ fn a_late_child_is_not_carried_out_of_sight_by_a_former_parent_that_is_in_anothe
     let (mut stage, mut client) = watch_a_large_van();
     assert_eq!(size_after_a_step(&mut stage, &mut client), 4);
     // The riders have stepped off, but their region's feed is late. The van has gone on without them.
+    stage.parted.extend([AVATAR, FRIEND]);
     let late = stage.source;
     stage.source = Source { region: Some(RegionId(1)), stamp: Stamp(9) };
     stage.view.set_passed(RegionId(1), Stamp(9));
@@ -491,7 +493,6 @@ fn a_late_child_is_not_carried_out_of_sight_by_a_former_parent_that_is_in_anothe
     stage.source = late;
     stage.tick_clock();
     stage.edit(FRIEND, |it| it.pose.size_mm += 1);
-    stage.view.set_group_layer(stage.live[&FRIEND].0, Layer::PUBLIC);
     assert_eq!(size_after_a_step(&mut stage, &mut client), 4);
     (0..9).for_each(|_| stage.tick_clock());
     for rider in [AVATAR, FRIEND] {
@@ -514,7 +515,7 @@ fn a_group_that_arrives_whole_from_another_region_needs_no_new_view() {
     for rider in [AVATAR, FRIEND] {
         let (key, Object { version, pose, .. }) = stage.live[&rider];
         stage.view.update(key, version, &pose, None, stage.source);
-        stage.view.set_group_layer(key, Layer::PUBLIC);
+        stage.tell_of_ties(rider);
     }
     assert_eq!(step(&mut stage, &mut viewer, &mut set).0.len(), 1);
     assert!(!stage.view.is_overdue(&viewer));
@@ -530,6 +531,7 @@ fn set_size_once_the_van_is_made_again(source: Source, edit: impl FnOnce(&mut Ob
     step(&mut stage, &mut client.viewer, &mut client.set);
     assert_eq!(client.viewer.set_size(), 4);
     stage.source = source;
+    stage.parted.extend([AVATAR, FRIEND]);
     stage.view.set_passed(RegionId(1), source.stamp);
     stage.edit(VAN, edit);
     step(&mut stage, &mut client.viewer, &mut client.set);
@@ -563,6 +565,7 @@ fn a_child_in_mid_handoff_is_not_carried_out_of_sight_by_a_parent_that_has_gone_
         step(&mut stage, &mut client.viewer, &mut client.set);
         assert_eq!(client.viewer.set_size(), 4);
         stage.source = Source { region, stamp: Stamp(9) };
+        stage.parted.extend([AVATAR, FRIEND]);
         region.into_iter().for_each(|it| stage.view.set_passed(it, Stamp(9)));
         stage.put(VAN, east(300));
         step(&mut stage, &mut client.viewer, &mut client.set);
@@ -592,6 +595,7 @@ fn a_former_rider_sees_nothing_from_where_its_vehicle_has_gone_even_before_the_n
         stage.view.sight_of(ObjectId(avatar), ObjectId(id)).is_some_and(|(_, is_seen)| is_seen)
     };
     assert!(!sees(&stage, AVATAR, 4) && !sees(&stage, 4, FRIEND));
+    stage.parted.extend([AVATAR, FRIEND]);
     stage.source = Source { region: Some(RegionId(1)), stamp: Stamp(9) };
     stage.put(VAN, east(300));
     stage.view.set_passed(RegionId(1), Stamp(9));
@@ -603,8 +607,8 @@ fn a_former_rider_is_not_carried_out_of_sight_while_it_waits_for_its_slice_of_a_
     let (mut stage, mut client) = watch_a_large_van();
     assert_eq!(size_after_a_step(&mut stage, &mut client), 4);
     // The feed has missed the riders' stepping off. The first slice has the van, which has gone on.
+    stage.parted.extend([AVATAR, FRIEND]);
     stage.source.stamp = Stamp(9);
-    stage.view.begin_snapshot(RegionId(0), Stamp(9));
     stage.put(VAN, east(300));
     assert_eq!(size_after_a_step(&mut stage, &mut client), 4);
     stage.tick_clock();
@@ -623,13 +627,16 @@ fn a_brought_child_stays_when_the_new_mirror_has_its_version_on_an_older_layer()
     for stage in [&mut ahead, &mut behind] {
         stage.put(4, east(1));
         stage.tick_clock();
+        stage.parted.extend([AVATAR, FRIEND]);
         stage.edit(VAN, |van| van.data.edit_extras(|extras| extras.layer = Layer::PUBLIC));
     }
     let publish_riders = |stage: &mut Stage| {
+        stage.parted.clear();
+        stage.tell_of_ties(VAN);
         for rider in [AVATAR, FRIEND] {
             let (key, Object { version, pose, .. }) = stage.live[&rider];
             stage.view.update(key, version, &pose, None, stage.source);
-            stage.view.set_group_layer(key, Layer::PUBLIC);
+            stage.tell_of_ties(rider);
         }
     };
     publish_riders(&mut ahead);

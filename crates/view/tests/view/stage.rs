@@ -7,15 +7,15 @@ use std::{
     rc::Rc,
 };
 
-use meridian_feed::Scene;
+use meridian_feed::{Hanging, Scene};
 use meridian_protocol::frame::{Event, Set};
 use meridian_region::{Emitted, Line, Origin};
 use meridian_view::{
     Config, DigestKey, HeldSet, Key, Observation, Reading, Scratch, Source, View, Viewer, Written,
 };
 use meridian_world::{
-    EventOrder, HashMap, Layer, Object, ObjectId, Place, Pose, RegionId, Stamp, Version, World,
-    world_pose,
+    EventOrder, HashMap, Layer, MAX_GROUP_DEPTH, Object, ObjectId, Place, Pose, RegionId, Stamp,
+    Version, World, world_pose,
 };
 
 pub const AVATAR: u64 = 1;
@@ -32,6 +32,11 @@ pub struct Stage {
     pub live: BTreeMap<u64, (Key, Object)>,
     pub world: World,
     pub versions: HashMap<u64, Version>,
+    created: HashMap<u64, Version>,
+    /// All that have ever had a parent.
+    attached: BTreeSet<u64>,
+    /// Children that have come off their parents, though the view has yet to be told of that.
+    pub parted: BTreeSet<u64>,
     /// Shared by the mirrors of one world.
     accepted: Rc<RefCell<Accepted>>,
 }
@@ -82,6 +87,9 @@ impl Stage {
             live: BTreeMap::new(),
             world,
             versions: HashMap::default(),
+            created: HashMap::default(),
+            attached: BTreeSet::new(),
+            parted: BTreeSet::new(),
             accepted: Rc::default(),
         }
     }
@@ -111,6 +119,7 @@ impl Stage {
     /// Makes the next version of an object, creating it if need be.
     pub fn edit(&mut self, id: u64, edit: impl FnOnce(&mut Object)) {
         let version = self.next_version(id);
+        let old_parent = self.live.get(&id).and_then(|(_, object)| object.data.parent());
         if let Some((key, object)) = self.live.get_mut(&id) {
             let old_data = object.data.clone();
             edit(object);
@@ -121,7 +130,14 @@ impl Stage {
             let pose = Pose { place: east(0), size_mm: 1_800, ..Pose::default() };
             let mut object = Object { id: ObjectId(id), version, pose, data: [7; 24][..].into() };
             edit(&mut object);
+            self.created.insert(id, version);
             self.insert(object);
+        }
+        self.tell_of_ties(id);
+        let parent = self.live[&id].1.data.parent();
+        if parent != old_parent {
+            self.parted.remove(&id);
+            old_parent.into_iter().chain(parent).for_each(|parent| self.list_children(parent.0));
         }
         self.accepted.borrow_mut().insert((id, version), Some(self.live[&id].1.pose));
     }
@@ -130,8 +146,53 @@ impl Stage {
         self.edit(id, |object| object.pose.place = place);
     }
 
-    fn insert(&mut self, object: Object) {
-        self.live.insert(object.id.0, (self.view.insert(object.clone(), self.source), object));
+    pub fn insert(&mut self, object: Object) {
+        let id = object.id.0;
+        self.live.insert(id, (self.view.insert(object.clone(), self.source), object));
+        self.tell_of_ties(id);
+    }
+
+    fn list_children(&mut self, id: u64) {
+        let Some(&(key, _)) = self.live.get(&id) else { return };
+        let objects =
+            self.attached.iter().filter_map(|it| self.live.get(it)).map(|(_, object)| object);
+        let children = objects
+            .filter(|it| it.data.parent() == Some(ObjectId(id)) && !self.parted.contains(&it.id.0));
+        let created = self.created.get(&id).copied().unwrap_or_default();
+        self.view.set_details(key, created, &Vec::from_iter(children.map(|it| it.id)));
+    }
+
+    /// Says what a feed does with each whole state of an object that is in its region.
+    pub fn tell_of_ties(&mut self, id: u64) {
+        self.list_children(id);
+        if let Some(parent) = self.live[&id].1.data.parent()
+            && self.attached.insert(id)
+        {
+            self.list_children(parent.0);
+        }
+        let (key, object) = &self.live[&id];
+        let parent_of = |it: &&Object| self.live.get(&it.data.parent()?.0).map(|(_, it)| it);
+        if object.data.parent().is_some() {
+            let root =
+                successors(Some(object), parent_of).take(MAX_GROUP_DEPTH + 1).last().unwrap();
+            self.view
+                .set_hanging(*key, Hanging { layer: root.data.extras().layer, is_away: false });
+        }
+    }
+
+    /// Says that a child is on its way to another parent, in this `state`.
+    pub fn tell_of_trip(&mut self, state: Object) {
+        let source = Source { region: None, ..self.source };
+        let key = match self.live.get(&state.id.0) {
+            Some(&(key, _)) => {
+                self.view.update(key, state.version, &state.pose, Some(state.data.clone()), source);
+                key
+            }
+            None => self.view.insert(state.clone(), source),
+        };
+        self.view.set_hanging(key, Hanging { is_away: true, ..Hanging::default() });
+        self.versions.insert(state.id.0, state.version);
+        self.live.insert(state.id.0, (key, state));
     }
 
     /// Deletes an object, if there is one.
@@ -139,6 +200,9 @@ impl Stage {
         let Some((key, _)) = self.live.remove(&id) else { return };
         let version = self.next_version(id);
         self.accepted.borrow_mut().insert((id, version), None);
+        let children =
+            self.live.iter().filter(|(_, (_, it))| it.data.parent() == Some(ObjectId(id)));
+        self.parted.extend(children.map(|(child, _)| child));
         self.view.remove(key, Observation { version, ..Observation::of(None) }, self.source.stamp);
     }
 
@@ -190,8 +254,7 @@ impl Stage {
     }
 
     pub fn answer_read(&mut self, id: ObjectId) {
-        let state = self.live.get(&id.0).map(|(_, object)| object.clone());
-        self.view.handle_reading(id, self.reading(id, self.view.steps()), state);
+        self.view.handle_reading(id, self.reading(id, self.view.steps()));
     }
 
     /// Connects a client that holds `set`.

@@ -107,6 +107,9 @@ impl Commits {
                     has_ended_census: false,
                 };
                 owner.apply(&entry, &mut listener);
+                if !is_repeat {
+                    owner.check_invariants();
+                }
                 if listener.has_ended_census {
                     stock.note_census(now, owner);
                 }

@@ -16,6 +16,10 @@ impl Simulation<'_> {
     pub(super) fn note_contacts(&mut self) {
         self.agenda.after(GLANCE, Event::Contacts);
         self.note_outages();
+        for process in self.servers.iter().filter_map(|it| it.process.as_ref()) {
+            process.front.check_invariants();
+            process.views.server().check_invariants();
+        }
         let mut owners = vec![Vec::new(); self.scenario.world.land.region_count()];
         for server in (0..self.servers.len()).filter(|&it| self.host_wakes_at(it).is_none()) {
             let regions =

@@ -1,5 +1,5 @@
 //! A part comes off its cart in the yard, and the yard stops before the viewer has heard of that. The cart goes
-//! on and is deleted. It must leave the set, and the part must stay for as long as it is in sight.
+//! on and is deleted. It must leave the set with the part, which must be back once the yard is, if it is in sight.
 
 use std::{ops::Range, time::Duration};
 
@@ -107,16 +107,18 @@ fn check(fate: Part, way: Cart) {
         scenario.faults.push(lose_the_yards_feed(&placement));
     }
     scenario.strike(Blow::Kill, &yard[..2], after_opening(2200), Duration::from_secs(14));
-    scenario.quiet = scenario.healed;
+    scenario.quiet = after_opening(21_000);
 
     let mut simulation = Simulation::new(&scenario);
     simulation.open();
     simulation.play_until(after_opening(1900));
     assert!([cart, part, label, barge].iter().all(|&id| simulation.clients.holds(1, id)));
     simulation.play_until(after_opening(13_000));
-    let is_kept = matches!(fate, Part::Detached | Part::Moved);
-    let held = [cart, part, label].map(|id| simulation.clients.holds(1, id));
-    assert_eq!(held, [false, is_kept, is_kept], "{fate:?}, {way:?}");
+    let held = |it: &Simulation| [cart, part, label].map(|id| it.clients.holds(1, id));
+    assert_eq!(held(&simulation), [false; 3], "{fate:?}, {way:?}");
+    simulation.play_until(after_opening(21_000));
+    let is_back = matches!(fate, Part::Detached | Part::Moved);
+    assert_eq!(held(&simulation), [false, is_back, is_back], "{fate:?}, {way:?}");
     let verdict = simulation.finish();
     assert_kept(&verdict.history.unwrap(), &verdict.complaints, &scenario.to_string());
 }

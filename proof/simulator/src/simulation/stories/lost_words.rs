@@ -1,5 +1,5 @@
-//! A crate has gone from a bus to a ship in another region, and the word of that is lost. The bus can't be
-//! deleted without that word, but the deletion is refused only if the crate is in a region that has stopped.
+//! A crate has gone from a bus to a ship in another region, and the word of that is lost. Nobody can take
+//! its seat without that word, but that is refused only if the crate is in a region that has stopped. A deletion never is.
 
 use meridian_world::MAX_GROUP_OBJECTS;
 use rayon::prelude::*;
@@ -26,7 +26,7 @@ enum Obstacle {
     StoppedPort,
 }
 
-/// What needs the word.
+/// What is asked while the word is missing.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Errand {
     /// The bus is deleted so many times at once.
@@ -155,13 +155,19 @@ fn and_although_the_home_of_its_crate_has_stopped() {
 }
 
 #[test]
-fn but_twenty_deletions_are_refused_within_a_second_if_the_crate_is_in_a_stopped_region() {
-    check(Obstacle::StoppedPort, Errand::Deletions(20), 20);
+fn and_although_the_crate_is_in_a_stopped_region() {
+    check(Obstacle::StoppedPort, Errand::Deletions(20), 0);
 }
 
 #[test]
 fn a_passenger_takes_the_place_of_the_crate_although_the_home_of_the_bus_has_stopped() {
     check(Obstacle::HomeOfBus, Errand::Boarding, 0);
+}
+
+#[test]
+fn or_that_of_the_crate_or_a_region_that_has_nothing_to_do_with_either() {
+    check(Obstacle::HomeOfCrate, Errand::Boarding, 0);
+    check(Obstacle::SlowPort, Errand::Boarding, 0);
 }
 
 #[test]

@@ -331,7 +331,7 @@ fn cross_borders(
 }
 
 #[test]
-fn and_it_is_deleted_or_hidden_only_if_its_viewers_can_drop_it() {
+fn and_it_may_be_deleted_or_hidden_and_then_leaves_in_time() {
     let hiding = Edit::Update(ExtrasPatch { layer: Some(Layer(7)), ..<_>::default() }.into());
     let edits = [Edit::Delete, Edit::DeleteWithChildren, hiding];
     let cases = (0..60).step_by(4).flat_map(|ms| edits.clone().map(|edit| (ms, edit)));
@@ -339,43 +339,45 @@ fn and_it_is_deleted_or_hidden_only_if_its_viewers_can_drop_it() {
     journey::with_luck(cases.collect(), |_, ((early_ms, edit), patch)| {
         let mut outage = Outage::new();
         let (mut roles, bus) = cross_borders(patch, &outage, early_ms);
-        for ms in [LATER_MS + 2000, STOPS_MS + 25_000] {
-            roles[0].submit(after_opening(ms), bus, edit.clone());
-        }
+        roles[0].submit(after_opening(LATER_MS + 2000), bus, edit.clone());
         outage.scenario.roles = roles;
-        outage.scenario.quiet = after_opening(STOPS_MS + 26_000);
         let mut simulation = Simulation::new(&outage.scenario);
         simulation.open();
-        let [before, meanwhile, after] =
-            [LATER_MS + 2000, LATER_MS + 7000, STOPS_MS + 25_250].map(|ms| {
-                simulation.play_until(after_opening(ms));
-                simulation.clients.holds(1, bus)
-            });
+        let [before, after] = [LATER_MS + 2000, LATER_MS + 2250].map(|ms| {
+            simulation.play_until(after_opening(ms));
+            simulation.clients.holds(1, bus)
+        });
         let verdict = simulation.finish();
         assert!(verdict.harms().iter().all(|it| *it == crate::Harm::MissedDeadline), "{verdict}");
         let refused = verdict.coverage.get(REFUSALS).copied().unwrap_or(0);
-        assert!(before && !after && refused == u64::from(meanwhile), "{early_ms} ms: {edit:?}");
-        assert!(refused == 0 || early_ms < 40, "the bus has had the crate's news");
+        assert!(before && !after && refused == 0, "{early_ms} ms: {edit:?}");
     });
 }
 
 /// The ship's region loses its two followers, so its owner claims it for a second more.
 #[test]
-#[should_panic(expected = "known issue D20")]
-fn and_its_moves_behind_a_refused_deletion_are_made_once_the_fault_is_five_seconds_old() {
-    let mut outage = Outage::in_strip_of(7, Blow::Cut, 1);
-    let ((mut writer, bus), goal) = (crate_in_doubt(&outage, 0), spot(outage.running[0], 500));
-    writer.submit(after_opening(STOPS_MS + 700), bus, Edit::Delete);
-    writer.move_to(after_opening(STOPS_MS + 800), bus, goal);
-    outage.scenario.roles = vec![writer];
-    let mut simulation = Simulation::new(&outage.scenario);
-    simulation.open();
-    let [is_in_time, is_made] = [5250, 7000].map(|ms| {
-        simulation.play_until(after_opening(STOPS_MS + ms));
-        simulation.commits.stock.object(bus).is_some_and(|it| it.pose.place == goal)
-    });
-    assert!(is_made, "the deletion was not refused, or the move waits on");
-    assert!(is_in_time, "known issue D20");
+fn and_its_moves_behind_such_a_change_are_made_before_the_fault_is_five_seconds_old() {
+    for is_deleted in [true, false] {
+        let mut outage = Outage::in_strip_of(7, Blow::Cut, 1);
+        let ((mut writer, bus), goal) = (crate_in_doubt(&outage, 0), spot(outage.running[0], 500));
+        let at = after_opening(STOPS_MS + 700);
+        if is_deleted {
+            writer.submit(at, bus, Edit::Delete);
+            writer.create(at, bus, spot(outage.running[0], 0), 100);
+        } else {
+            writer.submit(
+                at,
+                bus,
+                Edit::Update(ExtrasPatch { layer: Some(Layer(7)), ..<_>::default() }.into()),
+            );
+        }
+        writer.move_to(after_opening(STOPS_MS + 800), bus, goal);
+        outage.scenario.roles = vec![writer];
+        let mut simulation = Simulation::new(&outage.scenario);
+        simulation.open();
+        simulation.play_until(after_opening(STOPS_MS + 5000));
+        assert_eq!(simulation.commits.stock.object(bus).map(|it| it.pose.place), Some(goal));
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -429,7 +431,7 @@ fn a_viewer_sees_the_bus_drive_on() {
 
 /// The bus itself is too small to be seen from there.
 #[test]
-fn and_so_does_one_that_has_the_bus_only_for_the_sake_of_the_crate() {
+fn and_one_that_has_the_bus_only_for_the_sake_of_the_crate_keeps_no_old_state_of_it() {
     for route in [Route::BesideBorder, Route::OverBorder, Route::FarAndBack] {
         let report = watch_the_bus(route, 0, 20_000);
         assert!(report.broken().next().is_none(), "{route:?}: {report}");

@@ -1,0 +1,86 @@
+//! A child of which nothing can be learned leaves with its former parent.
+//!
+//! A parent that is deleted or out of sight must leave, and no client may hold a child without its parent. Usually
+//! the child's own news comes in a moment, and the parent waits for that. But if a stopped region has the news,
+//! the child is *lost*: it leaves in the same frame as the parent, and enters again when the mirror can place it.
+
+use meridian_world::{HashSet, ObjectId};
+
+use super::{Admission, Gate, Moves};
+use crate::{Known, Step};
+
+/// By then a child's own read has been answered, unless something has failed.
+const PATIENCE_STEPS: Step = 25;
+
+impl Admission {
+    /// For how many steps each child that no frame has named has been waiting.
+    pub fn waits(&self, now: Step) -> impl Iterator<Item = (ObjectId, Step)> {
+        self.unnamed_parents().map(move |(child, _)| (child, self.wait_of(child, now)))
+    }
+
+    fn wait_of(&self, child: ObjectId, now: Step) -> Step {
+        let earlier = self.groups.as_ref().map_or(0, |groups| groups.earlier_wait(child));
+        earlier.saturating_add(now - self.began)
+    }
+
+    /// Gives up those of the `waiting` children that are lost, and takes them off that list.
+    #[cold]
+    pub(super) fn give_up_lost_children(
+        &mut self,
+        waiting: &mut HashSet<ObjectId>,
+        moves: &Moves,
+        gate: &mut Gate,
+    ) {
+        let pinned = self.pinned_by(waiting.iter().copied());
+        let leaving =
+            HashSet::from_iter(moves.leaves.iter().map(|&key| gate.objects.entry(key).object.id));
+        let mut breaks = Vec::from_iter(self.unnamed_parents());
+        breaks.retain(|&(child, parent)| {
+            (waiting.contains(&child) || pinned.contains(&child) && !self.is_rebound(child))
+                && self.wait_of(child, gate.now) >= PATIENCE_STEPS
+                && (leaving.contains(&parent) || self.is_gone(parent, gate))
+                && self.has_gone_on_without(parent, child, gate)
+        });
+        // No child is given up for the sake of a parent that must stay for another.
+        while let Some(groups) = self.groups.as_ref().filter(|_| !breaks.is_empty()) {
+            let mut lost = HashSet::from_iter(breaks.iter().map(|&(child, _)| child));
+            lost.extend(groups.hanging_from(|id| lost.contains(&id)));
+            let pinned = self.pinned_by(waiting.difference(&lost).copied());
+            if breaks.extract_if(.., |(_, parent)| pinned.contains(parent)).count() == 0 {
+                // One that the client has on a parent which stays is not lost with that parent's former ancestors.
+                let kept = groups.hanging_from(|id| lost.contains(&id) && self.is_rebound(id));
+                for id in waiting.extract_if(|id| lost.contains(id) && !kept.contains(id)) {
+                    if let Some(at) = self.position_of(id) {
+                        self.brought[at].is_settled = true;
+                    }
+                }
+                return;
+            }
+        }
+    }
+
+    /// Whether `parent` is known to show the viewer no such `child` any more. A tiny parent that is merely as silent
+    /// as its child may well still carry it.
+    fn has_gone_on_without(&self, parent: ObjectId, child: ObjectId, gate: &mut Gate) -> bool {
+        let known = self.position_of(parent).map(|at| self.brought[at].known(&self.held));
+        if let Some(Known::Observed { last, .. }) = known
+            && (last.pose.is_none() || !gate.from.allows(last.layer))
+        {
+            return true;
+        }
+        let Some(key) = gate.objects.find(parent, None) else {
+            // A group goes out of the mirror's reach whole, and one region answers for all of it.
+            let has_news = gate.objects.has_news_after(parent, self.floor)
+                || gate.readings.after(parent, self.began).is_some();
+            if !has_news {
+                gate.awaited.missing.push(parent);
+            }
+            return has_news;
+        };
+        let is_carried = gate.objects.find(child, None).is_some_and(|child| {
+            gate.index.place_of(child).is_some() && gate.index.upward(child).nth(1) == Some(key)
+        });
+        gate.passes(gate.objects.entry(key).source, self.floor)
+            && !(is_carried && gate.from.allows(gate.index.layer(key)))
+    }
+}

@@ -1,0 +1,217 @@
+//! A stopped region has all news of a van's former rider.
+
+use meridian_feed::{Observation, Scene};
+use meridian_world::{Layer, ObjectId, Offset};
+
+use crate::{
+    events::hang,
+    late_children::{BYSTANDER, assert_current, lose_the_friend, reconnect, watch},
+    riders::{FRIEND, ROOM, VAN, ride, size_after_a_step},
+    stage::{AVATAR, Client, Stage, east},
+};
+
+const FERRY: u64 = 6;
+const HAT: u64 = 7;
+
+/// A bystander holds a van on this layer, and the friend in it.
+fn scene(layer: Layer) -> (Stage, Client) {
+    let (mut stage, _) = ride(layer);
+    stage.remove(AVATAR);
+    stage.put(BYSTANDER, east(1));
+    set_layers(&mut stage, vec![ROOM]);
+    let client = watch(&mut stage, BYSTANDER);
+    (stage, client)
+}
+
+/// The same, but the friend has set out for a parent in a region that has stopped.
+fn in_doubt(layer: Layer) -> (Stage, Client) {
+    let (mut stage, mut client) = scene(layer);
+    stage.tick_clock();
+    stage.tell_of_trip(stage.live[&FRIEND].1.clone());
+    stage.view.set_cut_off(true);
+    pass(&mut stage, &mut client, 30);
+    stage.tick_clock();
+    (stage, client)
+}
+
+fn set_layers(stage: &mut Stage, layers: Vec<Layer>) {
+    stage.edit(BYSTANDER, |it| it.data.edit_extras(|it| it.settings.layers = layers.into()));
+}
+
+fn put_on_layer(stage: &mut Stage, id: u64, layer: Layer) {
+    stage.edit(id, |it| it.data.edit_extras(|extras| extras.layer = layer));
+}
+
+/// Takes so many steps. Every read is answered but the friend's and its hat's.
+fn pass(stage: &mut Stage, client: &mut Client, steps: usize) {
+    for _ in 0..steps {
+        size_after_a_step(stage, client);
+        stage
+            .missing()
+            .into_iter()
+            .filter(|it| ![FRIEND, HAT].contains(&it.0))
+            .for_each(|id| stage.answer_read(id));
+    }
+}
+
+fn board_the_ferry(stage: &mut Stage) {
+    stage.put(FERRY, east(300));
+    stage.edit(VAN, |it| {
+        it.pose.place = Offset::default().into();
+        it.data = it.data.clone().with_parent(Some(ObjectId(FERRY)));
+    });
+}
+
+/// The van goes on where only a read can find it.
+fn drive_beyond_reach(stage: &mut Stage, metres: i32) {
+    stage.tick_clock();
+    let (key, van) = stage.live.get_mut(&VAN).unwrap();
+    (van.version, van.pose.place) = (van.version.next(), east(metres));
+    stage.versions.insert(VAN, van.version);
+    if stage.view.get(van.id).is_some() {
+        stage.view.remove(*key, Observation::of(Some(van)), stage.source.stamp);
+    }
+}
+
+/// Each takes a van on [`ROOM`] out of the bystander's sight.
+const ENDS: [fn(&mut Stage); 6] = [
+    |it| it.remove(VAN),
+    |it| put_on_layer(it, VAN, Layer(8)),
+    |it| it.put(VAN, east(300)),
+    |it| drive_beyond_reach(it, 400),
+    board_the_ferry,
+    |it| {
+        it.put(VAN, east(2));
+        set_layers(it, vec![]);
+    },
+];
+
+#[test]
+fn a_parent_leaves_at_once_though_nothing_is_known_of_its_child_which_enters_again_with_its_news() {
+    for (end, number) in ENDS.into_iter().zip(0..) {
+        let (mut stage, mut client) = in_doubt(ROOM);
+        end(&mut stage);
+        pass(&mut stage, &mut client, 2);
+        assert_eq!(client.ids(), [BYSTANDER], "end {number}");
+        stage.tick_clock();
+        stage.edit(FRIEND, |it| {
+            (it.pose.place, it.data) = (east(2), it.data.clone().with_parent(None))
+        });
+        pass(&mut stage, &mut client, 1);
+        assert_current(&stage, &client, FRIEND);
+    }
+}
+
+#[test]
+fn but_not_while_that_news_may_only_be_late() {
+    for end in ENDS {
+        let (mut stage, mut client) = in_doubt(ROOM);
+        let last_seen = stage.live[&VAN].1.clone();
+        stage.view.set_cut_off(false);
+        end(&mut stage);
+        pass(&mut stage, &mut client, 100);
+        assert_eq!((client.ids().len(), client.set.get(last_seen.id)), (3, Some(&last_seen)));
+        stage.view.set_cut_off(true);
+        pass(&mut stage, &mut client, 10);
+        assert_eq!(client.ids(), [BYSTANDER]);
+    }
+}
+
+#[test]
+fn nor_before_each_of_its_children_has_had_time_to_be_read() {
+    let (mut stage, mut client) = in_doubt(Layer::PUBLIC);
+    hang(&mut stage, HAT, VAN, 0);
+    pass(&mut stage, &mut client, 1);
+    stage.tick_clock();
+    stage.view.orphan(stage.live[&HAT].0);
+    stage.remove(VAN);
+    pass(&mut stage, &mut client, 20);
+    assert_eq!(client.ids(), [VAN, FRIEND, BYSTANDER, HAT]);
+    pass(&mut stage, &mut client, 10);
+    assert_eq!(client.ids(), [BYSTANDER]);
+}
+
+#[test]
+fn what_hangs_from_the_child_goes_too_however_often_the_view_moves() {
+    let (mut stage, mut client) = scene(Layer::PUBLIC);
+    hang(&mut stage, HAT, FRIEND, 0);
+    stage.view.set_cut_off(true);
+    pass(&mut stage, &mut client, 1);
+    stage.remove(VAN);
+    for _ in 0..6 {
+        pass(&mut stage, &mut client, 5);
+        let held = stage.export(&client);
+        stage.open(&mut client, &held);
+    }
+    assert_eq!(client.ids(), [BYSTANDER]);
+}
+
+#[test]
+fn the_child_stays_for_as_long_as_its_parent_is_in_sight() {
+    let (mut stage, mut client) = in_doubt(Layer::PUBLIC);
+    for metres in 2..6 {
+        stage.put(VAN, east(metres));
+        pass(&mut stage, &mut client, 30);
+        [VAN, FRIEND].into_iter().for_each(|id| assert_current(&stage, &client, id));
+    }
+}
+
+#[test]
+fn and_so_does_one_on_a_tiny_parent_that_is_in_the_stopped_region_too() {
+    let (mut stage, mut client) = scene(Layer::PUBLIC);
+    stage.edit(VAN, |van| van.pose.size_mm = 1);
+    pass(&mut stage, &mut client, 1);
+    let mut next = stage.twin();
+    next.tick_clock();
+    next.insert(stage.live[&BYSTANDER].1.clone());
+    next.view.set_cut_off(true);
+    let held = stage.export(&client);
+    next.open(&mut client, &held);
+    (0..100).for_each(|_| assert_eq!(size_after_a_step(&mut next, &mut client), 3));
+}
+
+#[test]
+fn a_watch_that_is_sent_again_does_not_find_out_where_a_van_has_gone() {
+    let (mut stage, mut client) = scene(Layer::PUBLIC);
+    let (floor, last_seen) = (stage.source.stamp, stage.live[&VAN].1.clone());
+    stage.tick_clock();
+    lose_the_friend(&mut stage);
+    stage.put(VAN, east(300));
+    reconnect(&mut stage, &mut client, floor);
+    for _ in 0..30 {
+        size_after_a_step(&mut stage, &mut client);
+        stage.answer_reads();
+        assert!(client.set.get(ObjectId(VAN)).is_none_or(|it| *it == last_seen));
+    }
+    assert_eq!(client.ids(), [BYSTANDER]);
+}
+
+/// The rider may have been deleted long ago, and the van may have been in sight as the Watch came.
+#[test]
+fn nor_does_it_if_no_read_of_the_rider_is_answered() {
+    for metres in [2, 300] {
+        let (mut stage, mut client) = scene(Layer::PUBLIC);
+        let floor = stage.source.stamp;
+        stage.tick_clock();
+        lose_the_friend(&mut stage);
+        stage.put(VAN, east(metres));
+        reconnect(&mut stage, &mut client, floor);
+        pass(&mut stage, &mut client, 30);
+        stage.put(VAN, east(301));
+        pass(&mut stage, &mut client, 60);
+        assert!(client.set.get(ObjectId(VAN)).is_none_or(|it| it.pose.place.x < east(300).x));
+    }
+}
+
+#[test]
+fn a_viewer_that_has_reconnected_keeps_no_old_state_of_the_van() {
+    let (mut stage, mut client) = in_doubt(Layer::PUBLIC);
+    let floor = stage.source.stamp;
+    reconnect(&mut stage, &mut client, floor);
+    stage.put(VAN, east(2));
+    pass(&mut stage, &mut client, 30);
+    assert_current(&stage, &client, VAN);
+    stage.put(VAN, east(300));
+    pass(&mut stage, &mut client, 1);
+    assert_eq!(client.ids(), [BYSTANDER]);
+}

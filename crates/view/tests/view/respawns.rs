@@ -1,0 +1,74 @@
+//! An id that is deleted and created again between two frames leaves and enters.
+
+use meridian_feed::Scene;
+use meridian_world::{ObjectId, Stamp, Version};
+
+use crate::{
+    events::{hang, story_of_a_step},
+    late_children::{assert_current, reconnect, watch},
+    stage::{AVATAR, Client, Stage, east},
+    subscriptions::subscribe,
+};
+
+const MONSTER: u64 = 2;
+const CLUB: u64 = 3;
+
+fn scene() -> (Stage, Client) {
+    let mut stage = Stage::new();
+    [AVATAR, MONSTER].into_iter().for_each(|id| stage.put(id, east(0)));
+    let client = watch(&mut stage, AVATAR);
+    stage.tick_clock();
+    (stage, client)
+}
+
+fn respawn(stage: &mut Stage) {
+    stage.remove(MONSTER);
+    stage.put(MONSTER, east(40));
+}
+
+/// The client keeps its view, or that moves, or the client reconnects.
+const WAYS: [fn(&mut Stage, &mut Client); 3] = [
+    |_, _| {},
+    |stage, client| _ = stage.open(client, &stage.export(client)),
+    |stage, client| reconnect(stage, client, Stamp(1)),
+];
+
+#[test]
+fn a_new_life_is_no_move_whatever_becomes_of_the_view() {
+    for go_on in WAYS {
+        let (mut stage, mut client) = scene();
+        respawn(&mut stage);
+        go_on(&mut stage, &mut client);
+        assert_eq!(story_of_a_step(&mut stage, &mut client), [(MONSTER, None)]);
+        assert_current(&stage, &client, MONSTER);
+
+        stage.edit(MONSTER, |it| it.data = b"angry"[..].into());
+        go_on(&mut stage, &mut client);
+        assert_eq!(story_of_a_step(&mut stage, &mut client), [(MONSTER, Some(4))]);
+    }
+}
+
+#[test]
+fn nor_if_the_mirror_never_hears_of_the_deletion() {
+    let (mut stage, mut client) = scene();
+    let (key, monster) = stage.live[&MONSTER].clone();
+    stage.view.update(key, Version(3), &monster.pose, Some(monster.data), stage.source);
+    stage.view.set_details(key, Version(3), &[]);
+    assert_eq!(story_of_a_step(&mut stage, &mut client), [(MONSTER, None)]);
+    assert_eq!(client.set.get(monster.id).map(|it| it.version), Some(Version(3)));
+}
+
+#[test]
+fn a_subscriber_is_told_once_even_if_an_event_needs_the_new_life_shown_first() {
+    let (mut stage, mut client) = scene();
+    subscribe(&mut stage, [-9, 200]);
+    stage.put(CLUB, east(1));
+    story_of_a_step(&mut stage, &mut client);
+    respawn(&mut stage);
+    hang(&mut stage, CLUB, MONSTER, 0);
+    stage.view.hear(ObjectId(CLUB), stage.emission(CLUB, 10, None), false);
+    stage.remove(CLUB);
+    let expected = [(MONSTER, None), (CLUB, Some(2)), (CLUB, None), (CLUB, Some(0))];
+    assert_eq!(story_of_a_step(&mut stage, &mut client), expected);
+    assert_current(&stage, &client, MONSTER);
+}
