@@ -1,11 +1,15 @@
 //! What a run found, for programs and for people.
 
-use std::{collections::BTreeMap, fmt, time::Duration};
+mod bots;
+mod network;
 
-use hdrhistogram::Histogram;
-use meridian_checker::{Percentiles, Report, Run};
+use std::{collections::BTreeMap, fmt, ops::Range};
+
+use meridian_checker::{Report, Run};
+use meridian_world::Moment;
 use serde::Serialize;
 
+pub use self::{bots::BotFigures, network::NetworkFigures};
 use crate::{
     Bench, Cause, FaultCosts, LoadSample, MirrorSizes, ServerCores, Tally, Usage, Verdict,
     attackers::AttackTallies,
@@ -14,20 +18,15 @@ use crate::{
     metrics::Summary,
     slowdown,
     thread_meter::{BusyShares, ThreadUsage},
-    worker::MAX_UNREAD,
 };
 
-/// A run says nothing about the servers if over one change in a hundred left later than this.
-const MAX_LATENESS_MS: f64 = 20.0;
-/// Nor if any one worker was behind with its reading for more than this share of the timed part.
-const MAX_SHARE_BEHIND: f64 = 0.01;
 const PRINTED_MISSES: usize = 8;
 
 /// What was counted outside the history.
 pub(crate) struct Observed {
     pub servers: usize,
     pub viewers: u64,
-    pub timed: Duration,
+    pub timed: Range<Moment>,
     pub totals: Vec<Totals>,
     pub usage: Option<Usage>,
     pub unsettled_changes: u64,
@@ -41,6 +40,12 @@ pub(crate) struct Observed {
     pub fault_costs: Option<FaultCosts>,
 }
 
+impl Observed {
+    fn timed_s(&self) -> f64 {
+        (self.timed.end - self.timed.start).as_secs_f64().max(0.001)
+    }
+}
+
 /// A run's figures. docs/testing/benchmarking.md defines each; rates are means over the timed part.
 #[derive(Clone, Debug, Serialize)]
 #[allow(missing_docs, reason = "the names are the keys of the JSON, which has its own document")]
@@ -51,6 +56,7 @@ pub struct Figures {
     pub servers: usize,
     pub links: String,
     pub real_round_trip_ms: f64,
+    pub beside_servers: bool,
     pub stay: bool,
     pub give_up: bool,
     pub wobble_mm: u16,
@@ -79,10 +85,12 @@ pub struct Figures {
     pub views_displaced: Option<u64>,
     pub views_opened_while_idle: Option<u64>,
     pub bytes_per_update: f64,
+    pub viewer_bytes_per_s: f64,
     pub viewer_bytes_per_s_max: f64,
-    pub bot_lateness_ms: Percentiles,
-    pub bot_unread_ms_max: f64,
-    pub bot_share_behind: f64,
+    #[serde(flatten)]
+    pub network: NetworkFigures,
+    #[serde(flatten)]
+    pub bots: BotFigures,
     pub clock_error_ms: f64,
     pub broken_sessions: BTreeMap<String, u64>,
     pub avatars_lost: u64,
@@ -99,33 +107,31 @@ pub struct Figures {
 
 impl Figures {
     pub(crate) fn new(bench: &Bench, run: &Run, observed: Observed, report: Report) -> Self {
-        let Observed { timed, totals, usage, metrics, mut threads, .. } = observed;
+        let (bots, timed_s) = (BotFigures::new(&observed), observed.timed_s());
+        let network = NetworkFigures::new(&observed, report.timed_changes);
+        let Observed { totals, usage, metrics, mut threads, .. } = observed;
         let (distances, local) = (bench.distances, bench.target.local());
         let (tally, broken_sessions) = add_up(&totals);
-        let per_s = |count: u64| count as f64 / timed.as_secs_f64().max(0.001);
-        let bot_lateness_ms = lateness(&totals);
-        let backlogs = || totals.iter().map(|worker| worker.backlog);
-        let longest_wait = backlogs().map(|it| it.longest_wait).max().unwrap_or_default();
-        let time_behind = backlogs().map(|it| it.time_behind).max().unwrap_or_default();
-        let bot_share_behind = time_behind.as_secs_f64() / timed.as_secs_f64().max(0.001);
+        let per_s = |count: u64| count as f64 / timed_s;
         threads.extend(totals.iter().flat_map(|meter| meter.threads.clone()));
         let busiest_thread = threads.iter().max_by(|one, other| one.cores.total_cmp(&other.cores));
         let slowness = |server: &str| Some(local?.slowness(server.parse().ok()?));
         let faults = run.faults.iter();
         Self {
-            valid: bot_lateness_ms.p99 <= MAX_LATENESS_MS && bot_share_behind <= MAX_SHARE_BEHIND,
+            valid: bots.flaws().chain(network.flaw()).next().is_none(),
             workload: run.world.name.clone(),
             seed: bench.seed,
             servers: observed.servers,
             links: distances.profile().to_string(),
             real_round_trip_ms: distances.real_round_trip.as_secs_f64() * 1000.0,
+            beside_servers: bench.hiring.beside_servers,
             stay: bench.stays,
             give_up: bench.gives_up,
             wobble_mm: bench.wobble.mm,
             uneven: local.is_some_and(|it| it.is_uneven),
             slow_time: slowdown(),
-            workers: totals.len(),
-            timed_s: timed.as_secs_f64(),
+            workers: network.machines.iter().map(|machine| machine.workers).sum(),
+            timed_s,
             viewers: observed.viewers,
             changes_per_s: per_s(report.timed_changes),
             handoffs_per_s: per_s(report.timed_handoffs),
@@ -152,12 +158,12 @@ impl Figures {
             views_displaced: metrics.map(|it| it.views_displaced),
             views_opened_while_idle: observed.idle_metrics.map(|it| it.views_opened),
             bytes_per_update: tally.bytes as f64 / tally.updates.max(1) as f64,
+            viewer_bytes_per_s: per_s(tally.bytes) / observed.viewers.max(1) as f64,
             viewer_bytes_per_s_max: per_s(
                 totals.iter().map(|it| it.busiest_viewer_bytes).max().unwrap_or(0),
             ),
-            bot_lateness_ms,
-            bot_unread_ms_max: longest_wait.as_secs_f64() * 1000.0,
-            bot_share_behind,
+            network,
+            bots,
             clock_error_ms: run.clock_error_us as f64 / 1000.0,
             broken_sessions,
             avatars_lost: totals.iter().map(|worker| worker.avatars_lost).sum(),
@@ -192,26 +198,10 @@ impl Figures {
             }),
             self.report.overload.complaint(),
             (!self.broken_sessions.is_empty()).then(|| "sessions ended unasked".to_owned()),
-            (self.bot_lateness_ms.p99 > MAX_LATENESS_MS).then(|| {
-                format!(
-                    "the run is invalid, since the bots fell behind their schedule (p99 {:.0} ms, \
-                     limit {MAX_LATENESS_MS}); lighten the load, or add --workers",
-                    self.bot_lateness_ms.p99
-                )
-            }),
-            (self.bot_share_behind > MAX_SHARE_BEHIND).then(|| {
-                format!(
-                    "the run is invalid, since a worker left the servers' messages unread for over \
-                     {} ms during {:.1}% of the timed part (limit {}%), and for up to {:.0} ms; \
-                     lighten the load, or add --workers",
-                    MAX_UNREAD.as_millis(),
-                    self.bot_share_behind * 100.0,
-                    MAX_SHARE_BEHIND * 100.0,
-                    self.bot_unread_ms_max,
-                )
-            }),
         ];
-        failures.into_iter().flatten().reduce(|first, next| format!("{first}; {next}"))
+        let flaws = self.bots.flaws().chain(self.network.flaw());
+        let flaws = flaws.map(|flaw| format!("the run is invalid, since {flaw}"));
+        failures.into_iter().flatten().chain(flaws).reduce(|first, next| format!("{first}; {next}"))
     }
 
     fn write_worst_misses(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -280,15 +270,6 @@ fn add_up(totals: &[Totals]) -> (Tally, BTreeMap<String, u64>) {
     (tally, broken_sessions)
 }
 
-fn lateness(totals: &[Totals]) -> Percentiles {
-    let mut all = Histogram::<u64>::new(2).expect("two digits is a legal precision");
-    for &(lateness_us, count) in totals.iter().flat_map(|worker| &worker.lateness_us) {
-        // The histogram grows to take any value.
-        _ = all.record_n(lateness_us, count);
-    }
-    Percentiles::of(&all, 1000.0)
-}
-
 impl fmt::Display for Figures {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { workload, servers, seed, timed_s, viewers, workers, links, .. } = self;
@@ -305,6 +286,13 @@ impl fmt::Display for Figures {
                 self.slow_time
             )?;
         }
+        if self.beside_servers {
+            writeln!(
+                f,
+                "  THE BOTS RAN BESIDE THEIR SERVERS. Most of the viewers' traffic never left a machine, so \
+                 these figures don't\n  show that the network could carry it. The bots also shared the servers' cores.\n"
+            )?;
+        }
         writeln!(
             f,
             "  load     {viewers} viewers; {} changes, {} handoffs and {} moved connections a second",
@@ -314,17 +302,22 @@ impl fmt::Display for Figures {
         )?;
         writeln!(
             f,
-            "  sent     {} updates a second, of {:.1} bytes; the busiest viewer got {:.1} kB/s",
+            "  sent     {} updates a second, of {:.1} bytes; {:.1} kB/s a viewer, and {:.1} to the busiest",
             short(self.updates_per_s),
             self.bytes_per_update,
+            self.viewer_bytes_per_s / 1000.0,
             self.viewer_bytes_per_s_max / 1000.0,
         )?;
         self.write_servers(f)?;
+        self.network.fmt(f)?;
         writeln!(
             f,
-            "  bots     {workers} workers, {:.1} ms behind schedule at p99, and at most {:.0} ms behind in \
+            "  bots     {workers} workers on {:.2} cores, {:.1} ms behind schedule at p99, and at most {:.0} ms behind in \
              reading; clocks agree within {:.2} ms",
-            self.bot_lateness_ms.p99, self.bot_unread_ms_max, self.clock_error_ms,
+            self.bots.bot_cores,
+            self.bots.bot_lateness_ms.p99,
+            self.bots.bot_unread_ms_max,
+            self.clock_error_ms,
         )?;
         self.faults.iter().try_for_each(|fault| writeln!(f, "  fault    at {fault}"))?;
         if self.hiccups > 0 {
