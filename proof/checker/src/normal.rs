@@ -135,7 +135,12 @@ impl<'a> Normal<'a> {
             Scope::Overload | Scope::Objects(_) => false,
         };
         self.run.excuses.iter().any(|it| has_lasted(it.from, it.until) && stops_it(it))
-            || self.run.splits.iter().any(|&(from, until)| has_lasted(from, until))
+            || self
+                .run
+                .splits
+                .iter()
+                .chain(&self.run.stops)
+                .any(|&(from, until)| has_lasted(from, until))
     }
 
     /// When whatever involves these objects is excused.

@@ -43,6 +43,10 @@ pub struct Run {
     /// and it may be why a change is refused as unavailable.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub splits: Vec<(Moment, Moment)>,
+    /// From when until when several machines were down, if no excuse says which regions that stopped. It excuses no
+    /// deadline, and only lets a child leave with its former parent.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub stops: Vec<(Moment, Moment)>,
 }
 
 /// The operator's caps on players, as docs/operating/security.md describes them. By default there are none.
@@ -131,6 +135,7 @@ impl Run {
             faults: Vec::new(),
             excuses: Vec::new(),
             splits: Vec::new(),
+            stops: Vec::new(),
         }
     }
 }

@@ -144,6 +144,13 @@ impl Simulation<'_> {
             .collect();
         let cuts = self.scenario.faults.iter().filter(|(_, it)| matches!(it, Fault::Cut { .. }));
         run.splits = cuts.map(|(span, _)| (span.start, span.end)).collect();
+        for (span, fault) in &self.scenario.faults {
+            let (Fault::Crash { servers, .. } | Fault::Pause { servers }) = fault else { continue };
+            let machine = |server: &usize| self.scenario.machines[*server];
+            if servers.iter().map(machine).min() != servers.iter().map(machine).max() {
+                run.stops.push((span.start, span.end));
+            }
+        }
         if let (Weather::Storm, Some(first)) = (self.scenario.weather, run.faults.first()) {
             run.excuses.push(Excuse {
                 from: first.at,
