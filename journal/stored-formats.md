@@ -65,3 +65,8 @@ It is made in the same way again, with `since_6`. It adds [the checksums of hand
 It adds a field with `since_7`: [the claims that a home has heard in a census](bugs/l23-recovery-hides-different-moments.md). An older entry never fills it, and the one new rule does nothing while it is absent. The test on real processes opens a recovered world that b03d9c58 wrote.
 
 It also adds the absent child for which a visitor was sent back, and [leaves each refusal for such a child to a gateway](bugs/w24-refused-for-a-region-that-is-not-needed.md#a-region-refused-a-visitor-by-itself). The test replays 13 entries of format 6, among which are some that the two new rules would treat otherwise.
+
+## Format 8
+
+A record gains [the version of its creation](respawns.md), and a visitor the names of all the absent children that turned it back. [An ancestor of an absent child may be deleted or hidden again](parents-and-children.md), as in format 5.
+The news of former children and the sole layers are dropped as they are read (`region/src/format7.rs`), since no change ever depended on them. The test replays entries that were recorded in format 7 too.

@@ -35,7 +35,7 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | **Wrong answers** | | |
 | [W1](w1-flipped-ledger-spreads.md) | One flipped bit in a ledger changes the world's threshold on every server. | fixed |
 | [W2](w2-two-servers-one-id.md) | An old or stale directory gives two servers one id. | fixed |
-| [W3](w3-deleted-parent-stays.md) | A deleted parent stayed in sets, and entered newcomers' sets. | partly fixed |
+| [W3](w3-deleted-parent-stays.md) | A deleted parent stayed in sets, and entered newcomers' sets. | fixed |
 | [W4](w4-stale-route-refuses-healthy-object.md) | An object in a running region was refused as `UNAVAILABLE`. | fixed |
 | [W5](w5-refused-term-is-made-later.md) | A change that was refused as `NOT_IN_CONTROL` was made afterwards. | fixed |
 | [W6](w6-forgotten-too-early.md) | `FORGOTTEN` answered changes that were well inside the retry limit. | fixed |
@@ -56,7 +56,7 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [W21](w21-dropped-for-an-old-place.md) | A child was dropped for where its new parent had once been. | fixed |
 | [W22](w22-refused-before-any-region-has-stopped.md) | A change was refused for an absent child before any region had stopped. | fixed |
 | [W23](w23-parent-and-child-change-places.md) | An object out of sight was sent when it had changed places with its child. | fixed |
-| [W24](w24-refused-for-a-region-that-is-not-needed.md) | A change can be refused for a stopped region that it doesn't need. | partly fixed |
+| [W24](w24-refused-for-a-region-that-is-not-needed.md) | A change can be refused for a stopped region that it doesn't need. | fixed |
 | [W25](w25-parent-leaves-before-its-last-state.md) | A parent left a subscriber's set too early, and came back. | fixed |
 | [W26](w26-child-on-a-parent-from-before-a-gap.md) | A child was placed on its parent as that was before a gap in the feed. | fixed |
 | [W27](w27-forbidden-for-a-parent-that-may-return.md) | A passenger was forbidden to board a crate on its own vehicle. | fixed |
@@ -118,10 +118,10 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [D14](d14-search-for-an-object-is-slow.md) | The first change to an object whose home had stopped was late. | fixed |
 | [D15](d15-claim-waits-for-a-moving-connection.md) | A claim can be late if the avatar jumps just as the connection moves. | fixed |
 | [D16](d16-stopping-server-keeps-its-regions.md) | A server that was told to stop kept regions that it had just been handed. | fixed |
-| [D17](d17-ancestors-outlast-their-child-by-a-frame.md) | Ancestors from outside a subscriber's area stayed for one frame too long. | partly fixed |
+| [D17](d17-ancestors-outlast-their-child-by-a-frame.md) | Ancestors from outside a subscriber's area stayed for one frame too long. | fixed |
 | [D18](d18-kept-parent-stands-still-after-a-reconnect.md) | After a reconnect in a split, a parent that was shown only later stood still. | fixed |
 | [D19](d19-low-budget-after-a-stalled-writer.md) | A low budget adds its wait to that of a stalled writer. | open |
-| [D20](d20-moves-wait-behind-a-refused-deletion.md) | A vehicle's moves wait behind a deletion that is refused for its cargo. | open |
+| [D20](d20-moves-wait-behind-a-refused-deletion.md) | A vehicle's moves wait behind a deletion that is refused for its cargo. | fixed |
 | **Holes in the tests** | | |
 | [T1](t1-failing-seeds-were-swapped.md) | Failing seeds were swapped, and not fixed. | partly fixed |
 | [T2](t2-checker-overlooks-a-lost-object.md) | The checker passed the loss of an object that it could not trace. | fixed |

@@ -1,6 +1,6 @@
 # D17. Ancestors from outside a subscriber's area stayed for one frame too long
 
-State: partly fixed. The rest can't be, without losing an event.
+State: fixed. In [the last case](#the-last-case) the subscriber no longer gets the event.
 
 **How it showed.** The seeds 618, 1360, 2155 and 2921 with `--tumble` had an object wrongly in a subscriber's set for a microsecond. Those four were the checker's mistake, but reading the code for them showed a real case.
 
@@ -16,10 +16,14 @@ It now counts them as a microsecond apart.
 
 **Cost.** One more extra frame in that case.
 
-## What is left
+## The last case
 
 An object from outside the area can be hung on one of its own former descendants, the one that was inside, and emit just then. If it has another child, then both stay for one frame more, which is sent together with the next. Four of 8,000 seeds with `--tumble` do that, such as 5529 and 6409.
 
 Three promises conflict there. The subscriber gets the event, since the emitter's group was in reach. It gets the emitter's state first, in a frame before the one in which that leaves. And a state from outside the area is sent only while something in the set hangs from it.
-So the child must stay for that frame, though it is outside the area too. We keep the event, since a client can hardly notice the frame. If the emitter has no other child, the event is not sent.
-`nor_is_a_child_of_one_that_emits_just_after_it_has_been_hung_on_its_own_grandchild`, in `events.rs`, shows it, and is expected to fail.
+So the child must stay for that frame, though it is outside the area too. At first we kept the event, though not if the emitter had no other child.
+
+**Fix.** The first promise was wrong. As it emitted, the object was outside the area and carried nothing inside it, so it was no longer the subscriber's. Its state is now shown only if something would still hang from it that is in the set
+for its own sake (`keeps_a_reason`, in `view/src/last_states.rs`). Otherwise the event is not sent, whether or not there is another child. [Sending the state inside the event](../parents-and-children.md#where-the-plan-changed) was ruled out.
+
+**Test.** `nor_is_a_child_of_one_that_emits_just_after_it_has_been_hung_on_its_own_grandchild`, in `events.rs`.

@@ -1,6 +1,6 @@
 # W24. A change can be refused for a stopped region that it doesn't need
 
-State: partly fixed. Every case that a run has shown is fixed, and [one that we found by reading](#what-is-left) is not.
+State: fixed.
 
 ## A second election
 
@@ -70,10 +70,14 @@ The simulator [now reads](../test-changes.md#the-word-of-an-excursion) from the 
 
 **Test.** `but_not_a_child_that_was_sent_before_the_refused_creation`, in `gateway/src/tests.rs`.
 
-## What is left
+## Only the first of several children was named
 
-An attachment to a full group may fit without any one of several absent children. The region names only the first, and the change is refused if that one is in a stopped region.
+An attachment to a full group may fit without any one of several absent children. The region named only the first, and the change was refused if that one was in a stopped region.
 That refusal is needless if another of them has left for good, its word was lost, and the region's own questions about it lead through a stopped region too. The refusal has no effect, and the change can be sent again.
 
-No fix has been built. The region would have to name them all, and say whether the change needs all or any.
-`if_either_of_two_crates_would_make_room_the_one_that_has_gone_is_named_too`, in `region/tests/excursions.rs`, shows the cause, and is expected to fail.
+**Fix.** The region names them all, and a visitor that is turned back carries all the names. The gateway looks for each in turn, and sends the change again after each search. It vetoes the change only when every child that is
+still overdue has been sought in vain. We had thought that the region must also say whether the change needs all of them or any. It needn't, since it judges the change afresh each time.
+
+**Cost.** A refusal that is due takes one search for each absent child.
+
+**Tests.** `if_either_of_two_crates_would_make_room_the_one_that_has_gone_is_named_too`, in `region/tests/excursions.rs`, and `a_change_is_vetoed_only_once_each_overdue_child_has_been_sought_in_vain`, in `gateway/src/tests/searches.rs`.

@@ -1,6 +1,7 @@
 # W3. A deleted parent stayed in sets, and entered newcomers' sets
 
-State: partly fixed. No server with bounded memory can fix all of what is left.
+State: fixed, by [letting a lost child leave with its parent](../parents-and-children.md). That changed a promise, since the argument at the end shows that no server could keep them all.
+Every mechanism below has been removed. The two tests that were expected to fail pass in `view/tests/view/lost_children.rs`.
 
 **How it showed.** A crate came off a cart, and its region stopped before a neighbouring mirror had heard of that. The cart went on, and was deleted in a running region. It stayed in its viewers' sets, and was sent to players who logged in later.
 A viewer that was reconnecting also kept a deleted bus, if a crate had been thrown from the bus into a stopped region.

@@ -112,6 +112,11 @@ fn a_cluster_is_soon_itself_again_after_three_disks_have_been_slow_for_a_moment(
 }
 
 #[test]
+fn no_crate_leaves_a_set_as_a_stopped_region_comes_back() {
+    check_recipes(vec!["771000011 --hostile --links internet".parse().unwrap()]);
+}
+
+#[test]
 fn no_change_is_refused_for_a_region_that_its_object_has_left() {
     check_recipes(vec!["262006927 --hostile".parse().unwrap()]);
 }

@@ -27,6 +27,12 @@ fn and_each_of_format_6() {
     replay(include_bytes!("recorded_in_format_6.bin"));
 }
 
+/// In these, a region kept news of former children, and let no ancestor of an absent child be deleted, hidden or expire.
+#[test]
+fn and_each_of_format_7() {
+    replay(include_bytes!("recorded_in_format_7.bin"));
+}
+
 fn replay(recorded: &[u8]) {
     let recorded: Vec<[Vec<u8>; 3]> = postcard::from_bytes(recorded).unwrap();
     for (number, [before, entry, after]) in recorded.iter().enumerate() {

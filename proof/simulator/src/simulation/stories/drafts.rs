@@ -175,8 +175,7 @@ fn a_late_part_that_stays_in_sight_can_be_claimed_at_any_moment() {
 /// the viewer's server has heard of any of that. The cart is then deleted beside the viewer.
 #[test]
 fn a_deleted_parent_leaves_though_the_region_in_which_its_child_came_off_has_stopped() {
-    let with_children = Edit::DeleteWithChildren;
-    for (removal, is_kept) in [(Edit::Update(Patch::detach()), true), (with_children, false)] {
+    for removal in [Edit::Update(Patch::detach()), Edit::DeleteWithChildren] {
         let mut scenario = Scenario::strip(5, 15, 1);
         let placement = scenario.placement();
         let [gallery, lookout] = [GALLERY, LOOKOUT].map(|it| placement[it.index()][0]);
@@ -209,8 +208,7 @@ fn a_deleted_parent_leaves_though_the_region_in_which_its_child_came_off_has_sto
         assert!([cart, part, label].iter().all(|&id| simulation.clients.holds(1, id)));
         simulation.play_until(after_opening(11_000));
         assert_eq!([1, 2].map(|client| simulation.clients.holds(client, cart)), [false; 2]);
-        assert_eq!([part, label].map(|id| simulation.clients.holds(1, id)), [is_kept; 2]);
-        let verdict = simulation.finish();
-        assert_kept(&verdict.history.unwrap(), &verdict.complaints, &scenario.to_string());
+        assert_eq!([part, label].map(|id| simulation.clients.holds(1, id)), [false; 2]);
+        super::former_children::assert_kept_but_for(vec![part, label], simulation);
     }
 }

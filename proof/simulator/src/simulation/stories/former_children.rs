@@ -3,6 +3,7 @@
 
 use std::{ops::Range, time::Duration};
 
+use meridian_checker::{Excuse, Scope};
 use meridian_world::{
     Data, Edit, Extras, Moment, ObjectId, Offset, Patch, Place, Properties, RegionId,
 };
@@ -119,8 +120,16 @@ fn check(fate: Part, way: Cart) {
     simulation.play_until(after_opening(21_000));
     let is_back = matches!(fate, Part::Detached | Part::Moved);
     assert_eq!(held(&simulation), [false, is_back, is_back], "{fate:?}, {way:?}");
+    assert_kept_but_for(vec![part, label], simulation);
+}
+
+/// These `parts` are in the yard, and are excused while it is stopped. The cart is not.
+pub(super) fn assert_kept_but_for(parts: Vec<ObjectId>, simulation: Simulation) {
+    let scenario = simulation.scenario;
     let verdict = simulation.finish();
-    assert_kept(&verdict.history.unwrap(), &verdict.complaints, &scenario.to_string());
+    let (mut history, scope) = (verdict.history.unwrap(), Scope::Objects(parts));
+    history.run.excuses.push(Excuse { from: after_opening(2200), until: scenario.healed, scope });
+    assert_kept(&history, &verdict.complaints, &scenario.to_string());
 }
 
 const FATES: [Part; 4] = [Part::Detached, Part::Moved, Part::OutOfSight, Part::Deleted];

@@ -165,12 +165,6 @@ fn a_passenger_takes_the_place_of_the_crate_although_the_home_of_the_bus_has_sto
 }
 
 #[test]
-fn or_that_of_the_crate_or_a_region_that_has_nothing_to_do_with_either() {
-    check(Obstacle::HomeOfCrate, Errand::Boarding, 0);
-    check(Obstacle::SlowPort, Errand::Boarding, 0);
-}
-
-#[test]
 fn but_it_is_refused_within_a_second_if_the_crate_is_in_a_stopped_region() {
     check(Obstacle::StoppedPort, Errand::Boarding, 1);
 }
