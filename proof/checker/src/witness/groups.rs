@@ -3,7 +3,7 @@
 use meridian_world::{HashMap, Land, ObjectId};
 
 use crate::{
-    spans::{NEVER, Spans, Time},
+    spans::{NEVER, Span, Spans, Time},
     truth::{MAX_DEPTH, State, compose},
 };
 
@@ -25,6 +25,8 @@ pub(crate) struct HeldGroups {
     before: HashMap<ObjectId, Option<Held>>,
     /// For each parent, how many of its children are in the set, and from when until when any were.
     children: HashMap<ObjectId, (u32, Vec<[Time; 2]>)>,
+    /// The ancestors of the viewer's own avatar, from each time at which they changed.
+    rides: Vec<(Time, Vec<u64>)>,
 }
 
 impl HeldGroups {
@@ -77,6 +79,22 @@ impl HeldGroups {
     pub fn supported(&self, id: ObjectId) -> Spans {
         let spans = self.children.get(&id).into_iter().flat_map(|(_, spans)| spans);
         spans.map(|&[from, until]| from..until).collect()
+    }
+
+    /// Notes what the viewer's `avatar` hangs from, after the frame that was read `at`.
+    pub fn note_ride(&mut self, at: Time, avatar: ObjectId) {
+        let ancestors =
+            Vec::from_iter(self.upward(avatar).map(|it| it.parent).filter(|&it| it != 0));
+        if self.rides.last().is_none_or(|(_, last)| *last != ancestors) {
+            self.rides.push((at, ancestors));
+        }
+    }
+
+    /// When the set had the viewer's avatar hanging from `id`.
+    pub fn ridden(&self, id: ObjectId) -> impl Iterator<Item = Span> {
+        let ends = self.rides.iter().skip(1).map(|(at, _)| *at).chain([NEVER]);
+        let rides = self.rides.iter().zip(ends).filter(move |((_, all), _)| all.contains(&id.0));
+        rides.map(|((from, _), until)| *from..until)
     }
 
     /// Where the set puts an object that is in `state`, unless that can't be told.

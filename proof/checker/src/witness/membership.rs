@@ -89,9 +89,7 @@ impl Witness<'_> {
         times.sort_unstable();
         let is_gone = |at: Time| {
             let [eye, state] = [pair.viewer, pair.object].map(|it| &it.states[it.version_at(at)]);
-            // A rider is on the layer of its vehicle, and is always sent that.
-            let is_hidden =
-                || eye.layer != state.layer && !pair.viewer.may_see_layer(eye, state.layer);
+            let is_hidden = || !pair.viewer.may_see_layer(eye, state.layer);
             state.presence == Presence::Absent
                 || eye.is_present() && state.is_present() && is_hidden()
         };
@@ -102,7 +100,9 @@ impl Witness<'_> {
             .collect();
         let overdue: Spans =
             gone.iter().map(|it| pair.start(it.start).owed + pair.deadline..it.end).collect();
-        supported.iter().flat_map(|span| overdue.outside(span)).collect()
+        // A rider is always sent its vehicle.
+        let ridden = self.sights.groups.ridden(pair.object.id);
+        supported.iter().flat_map(|span| overdue.outside(span)).chain(ridden).collect()
     }
 
     /// `miss` is a time in which the set disagreed with a verdict of over 250 ms' standing.
