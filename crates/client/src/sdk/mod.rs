@@ -1,10 +1,13 @@
 //! The SDK: a shell of tokio tasks around one [`Session`](crate::Session).
 
 mod client;
+#[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "the shell's real clocks")]
+mod clock;
 mod driver;
 mod moves;
 mod news;
 mod socket;
+mod tcp;
 
 pub use client::Client;
 pub use news::{Listener, News, Observer};
