@@ -3,7 +3,6 @@
 use std::{
     fs::{self, File, TryLockError},
     io,
-    os::unix::fs::FileExt,
     path::Path,
 };
 
@@ -61,16 +60,4 @@ pub(crate) fn save_in(format: Format, path: &Path, body: &impl Serialize) -> Res
         .into_iter()
         .try_for_each(|copy| meridian_files::replace(copy, |file| file.write_all(text.as_bytes())))
         .map_err(Error::file(path))
-}
-
-/// Writes over the file at `path` in one call, and doesn't wait for the disk. It is for what changes
-/// all the time, since a file that came and went would trip up whoever is copying the folder.
-pub(crate) fn overwrite(path: &Path, body: &impl Serialize) -> Result<(), Error> {
-    let write = || {
-        let file = File::options().write(true).create(true).truncate(false).open(path)?;
-        let mut bytes = document::encode(body).into_bytes();
-        bytes.resize(bytes.len().max(file.metadata()?.len() as usize), b' ');
-        file.write_all_at(&bytes, 0)
-    };
-    write().map_err(Error::file(path))
 }
