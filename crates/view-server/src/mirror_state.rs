@@ -1,5 +1,7 @@
 //! The mirror, the index over it, and what keeps both fed.
 
+use std::time::Duration;
+
 use meridian_feed::{Delivery, Mirror, Observation};
 use meridian_region::Answer;
 use meridian_relay::Clearance;
@@ -22,6 +24,8 @@ pub(crate) struct MirrorState {
     deliveries: Vec<(ServerId, Delivery)>,
     /// Whether the mirror may have changed since the views last took a step.
     pub has_changed: bool,
+    /// A publisher that is well speaks at least this often.
+    pub feed_silence: Duration,
     /// When the last step began, and the cluster's clock then.
     last_step: (Moment, Stamp),
     /// The mirror may hold objects from before an outage that ended at about this stamp.
@@ -44,6 +48,7 @@ impl MirrorState {
             lookups: Lookups::default(),
             deliveries: Vec::new(),
             has_changed: true,
+            feed_silence: timing::LINK_SILENCE,
             last_step: (now, Stamp(0)),
             outage_ended: Stamp(0),
             first_bookmark: seed as u32,

@@ -475,6 +475,7 @@ impl ViewServer {
         now: Moment,
         silence: Duration,
     ) -> Vec<(ServerId, ToPublisher)> {
+        self.state.feed_silence = silence;
         self.state.mirror.poll_requests(now, silence)
     }
 
