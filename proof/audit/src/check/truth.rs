@@ -46,7 +46,7 @@ impl Truth {
         let Record { world, settled_us, .. } = *record;
         let (sieve, emissions) = (Sieve::new(record, &histories), events::gather(transcripts));
         let changes = transcripts.iter().flat_map(|it| &it.changes);
-        let hung = changes.filter_map(|it| Some((it.question.id, it.question.parent?)));
+        let hung = changes.clone().filter_map(|it| Some((it.question.id, it.question.parent?)));
         let children = hung.clone().filter(|it| it.1 != 0).map(|it| it.0).collect();
         let parents = hung.map(|it| it.1).collect();
         let mut attempts: HashMap<_, Vec<_>> = HashMap::default();
