@@ -28,6 +28,8 @@ Not every rival was built, so the last column says what each choice rests on.
 | [The job](the-job.md) | The number to watch is sight lag, at its worst. | argued |
 | **Keeping the world** | | |
 | [Handoff](handoff.md) | One record for each id, which moves through an outbox with its receipts. | argued; the choice is model-checked |
+| [Parents and children](parents-and-children.md) | A view places a child only when both agree, and a lost child leaves with its parent. | simulated |
+| [Respawns](respawns.md) | Each state names the version of its creation, so a new life is a leave and an enter. | simulated |
 | [Attachments](attachments.md) | A group travels to its new parent with the request, and only views compose places. | argued; the choice is model-checked and measured |
 | [Rights](rights.md) | A region judges a change by all that it would do, and a player's attachment ends with its control. | argued; each attack is a test |
 | [One birth](one-birth.md) | Every record begins in one place, above its id's earlier lives. Two that meet are both kept. | argued; the choice is simulated |
@@ -37,6 +39,9 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Pursuit](pursuit.md) | Regions pass a change on after its object, from the first miss. | simulated |
 | [Replication](replication.md) | The Raft library votes and matches logs. Time, the disk and learners are ours. | argued; the choice is measured |
 | [Rejoining](rejoining.md) | No replica outlives its process, since a disk may lie. | model-checked |
+| [Damaged logs](damaged-logs.md) | Each copy is judged by itself, and kept only if it has provably lost nothing. | argued; the choice is tested with random damage |
+| [Upgrades](upgrades.md) | A server converts nothing until no older one runs, and most run its release. | argued |
+| [Fitting into etcd](etcd-capacity.md) | Long lists leave the reports, and history lasts a minute. | measured |
 | [Forced recovery](forced-recovery.md) | The world begins a new epoch, and each home takes a census of its ids. | simulated for versions, argued for the rest; the choice is model-checked |
 | [The write path](write-path.md) | Followers apply in batches, a slot has one fsync, and small writers spread out. | measured together; two rivals argued |
 | [Partial partitions](partial-partitions.md) | Relay through a third server. | argued |
