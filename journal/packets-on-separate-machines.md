@@ -1,8 +1,79 @@
 # A quarter of the world on machines that carry few packets
 
-## The question that one machine can't answer
+## The problem
 
-On separate machines, `city --side 16` collapsed with 75,000 viewers, and nearly held with 7,500. Was that only the machines' limit of about 30,000 packets a second, or do
-64 servers have trouble of their own at full speed? One machine can run that world only in slowed time, which makes its network and its disks seem many times faster than they are.
+On 48 virtual machines, `city --side 16 --links 40 --wobble 20` with TLS collapsed with 75,000 viewers: 6 to 12 million missed deadlines, and answers that took 51 s. With 7,500 viewers it nearly held.
+Each machine sent its packets through a tunnel of one thread, which was full at about 30,000 a second, and a viewer makes 30. The bench called every run valid. Its two tests ask only whether the workers kept up, and a worker whose packets are in a queue has little to do.
 
-The first run was invalid: the rush of logins had servers shed their views, whose bots then crossed the network. Does a gentler set-up, on machines of 8 cores, give a valid one?
+**The question that one machine can't answer:** was that only the limit on packets, or do 64 servers have trouble of their own at full speed? One machine can run that world only in slowed time, which makes its network and its disks seem many times faster than they are.
+
+## How to tell that a network is full
+
+| option | |
+| --- | --- |
+| Compare packets with a limit that the user gives | Nobody knows the limit. Below, one machine carried 64,000 a second with no queue, and another queued at 14,000. |
+| TCP's own round trip, from the kernel | It includes delayed acknowledgements: idle loopback connections showed 9 to 11 ms. |
+| Pings on the workers' connections to the conductor | They wait for the worker's turn, and TCP hides a loss. |
+| **UDP pings from a thread of their own** | Chosen. They cost a machine 160 packets a second. |
+
+A ping crosses two machines' queues, so half of them go to the checker's machine, which is nearly idle, and only those judge the sender. The quickest is taken from before set-up, or a network that was full throughout would seem merely long.
+The limits were set before any run on separate machines, from the earlier measurements: half of the tunnel's limit gave round trips of 3 to 9 ms, and all of it 25. So a ping is queued from 15 ms.
+
+In a rehearsal with three network namespaces, one was held to 1 Mbit/s for 6 s of 12. It was called full for 50% of the time, and the run invalid, though the workers were only 4 ms late.
+The first version also called the checker's machine full, since a third of its pings went to that one. It is now judged by the best of three in a row.
+
+The servers' traffic with each other comes from the kernel's counters for the connections accepted on their peer ports. Metrics in the servers would have been simpler, but the last release has none, and a server can't count acknowledgements.
+
+## Where to play a bot
+
+The plan was to play each beside the server whose land it starts on. The share of avatars that are in another region, for seed 1:
+
+| seconds into the script | 10 | 25 | 40 | 55 | 70 |
+| --- | --- | --- | --- | --- | --- |
+| than the one where they began | 8% | 14% | 18% | 22% | 25% |
+| **than the one where they spend most of the timed part** | 13% | 8% | 4% | 8% | 13% |
+
+A viewer that is away costs two machines 30 packets a second each. Even 9% of two servers' viewers would be 13,000, and the busiest server has up to three times the mean. So the runs had one server a machine.
+
+## The runs
+
+64 machines with one server each, and one for the checker and etcd. All had TLS, 75,000 viewers and 1.6 million changes a second, **with the bots beside their servers**. The machines were virtual (AMD EPYC), and shared their hosts with others.
+
+    scripts/cluster-bench --workers-each 5 --etcd checker HOST keys 64 320 results city --side 16 --links 40 --wobble 20 --seed 4 --seconds 30
+
+| run | cores a machine | seed, seconds | cores of servers, bots | missed deadlines | sight lag, p99.9 | busiest machine's packets a second | machines full for over 5% |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1, e585bbaf | 6 | 1438300937, 30 | 60.2, 34.0 | 1.4M, and 2.0M refused | 34 s | 86,000 | 100% and 30% of the time |
+| 2, 41ad43c3 | 8 | the same | 56.2, 30.5 | 1.1M, and 4,765 refused | 4.4 s | 112,000 | 63%, 17%, 7%, 7% |
+| 3 | 8 | 4, 60 | 56.4, 32.4 | 818,000 | 2.9 s | 31,000 | 43%, 40%, 12% |
+| 4 | 8 | 4, 30 | 54.5, 31.5 | 2,323, the worst by 88 ms | 193 ms | 25,000 | 13%, 7% |
+
+**None was valid.** In the first two a worker also fell behind with its reading. In none was anything lost or wrong.
+Run 4 was helped in three ways: its seed was the most even of nine that were looked at, it was half as long, and the five worst machines of run 3 were swapped for others. It would have been valid with a limit of 15%, and the limit stays at 5.
+Workers' clocks agreed only within 13 to 15 ms in all four, so the smallest misses are within the error.
+
+### Each kind of miss
+
+- **A rush of logins (run 1).** Set-up kept 144 logins under way for each worker, which was meant for workers that share many servers. Within 2 s the servers had enlisted 49 helpers, and 1,569 views were shed before the script began.
+  A shed view's bot follows it over the network, so shedding adds work for the tunnel on the very machine that is short of cores. Server 44's links timed out, and changes spent 40 s committing. Set-up is now twelve times gentler beside the servers.
+  Run 2 had that, two more cores and cheaper bots, so its gain is of all three together.
+- **One server with three times the mean (runs 1 and 2).** That seed puts 3,579 viewers on server 44. In run 2 it held them until they moved, and then shed 2,300, at which its machine had up to 134,000 packets a second. The worst miss spent 6.2 s between a helper and a bot on that machine.
+  This is the limit of playing bots beside servers. The busiest block of four regions had 2,570 to 3,860 avatars over nine seeds, so most seeds need machines of more than 8 such cores.
+- **A machine that loses half of its CPU for 6 s (run 3).** The hypervisor took 51 to 54% from server 18, which had been at a load of 35%. It went to 257%, rationed its frames, and shed 1,450 of 1,913 views in 6 s. Misses of up to 3.6 s were nearly all "waiting for the viewer's turn".
+  98% of the run's `late` and `leaked` began in those 8 s. The views came back within 14 s.
+- **Machines that always lack a third (run 4).** 28 misses were explained, the worst three of each second, and all are `stale`. 26 came out at servers 54 and 13, whose machines lost 29% and 38% of their CPU, where the median lost 5%.
+  In each of those, a thread of that server stalled for 28 to 83 ms. One more was on a machine that lost 22%, with a write of 35 ms on the owner's disk, and one was 1 ms late. The 26 `late` and `leaked` fall in the seconds of server 54's worst stalls, but none was among the explained.
+  The controls: server 0 had 2,470 viewers against server 54's 1,510, lost 2%, and is in no explained miss. And the misses end at 55 s, as server 54 sheds 490 views and its loss begins to fall from 45% to 2%.
+
+A machine that loses that much CPU also delays its tunnel, so its network is called full at 15,000 packets a second. That is true, and misleading. The bench now reads the stolen time, and names it in the verdict and in a miss. That came after these runs.
+
+### What else they showed
+
+- **A server exchanges 12,100 to 12,800 packets a second with its 63 peers, and not the 2,400 that we had believed.** The interfaces agree: the quietest machine of run 4 had 10,400 in all, and the median 15,900. A change takes 130 bytes between servers.
+- The median round trip was 2 ms.
+- With even machines and an even crowd, nothing in these runs suggests trouble of the servers' own at this size. That is short of showing it.
+
+## Next
+
+Start a few spare machines, run for ten seconds, and drop those with a high `stolen_cpu_share` before the real run. For uneven seeds, use larger machines, or deal a crowded server's bots out to quiet ones.
+Plans of faults have run only in network namespaces: a kill, a restart, a cut and its healing on six servers broke no promise.

@@ -105,7 +105,7 @@ It stays for crowds alone. There it takes a seventh off the one thread that limi
 
 **Later correction:** these machines were probably [short of packets](separate-machines.md#a-later-correction-the-machines-were-short-of-packets), so the causes given here are our guesses of the time.
 
-These had 24 servers and 24 machines of bots, all of 4 virtual cores, with TLS and a real 40 ms round trip. Packets went through tunnels that took 0.5 to 1.5 cores of each machine. [The guide](../docs/testing/benchmarking.md#several-machines) has the commands; the workload was `concert --real-round-trip 40 --seconds 20`.
+These had 24 servers and 24 machines of bots, all of 4 virtual cores, with TLS and a real 40 ms round trip. Packets went through tunnels that took 0.5 to 1.5 cores of each machine. [The guide](../docs/testing/several-machines.md) has the commands; the workload was `concert --real-round-trip 40 --seconds 20`.
 
 | servers | machines | seed | `late` | `leaked` | `stale` | `refused` | sight lag at p99.9 |
 | --- | --- | --- | --- | --- | --- | --- | --- |

@@ -99,7 +99,13 @@ impl Evidence {
             );
         }
         let workers = Vec::from_iter([writer, viewer].into_iter().flatten().map(|it| it.0));
-        let queue = self.worst_queue(&on_the_way, &workers, &span);
+        let machines = self.machines_of(&on_the_way, &workers);
+        delays.extend(machines.iter().filter_map(|it| {
+            let percent = 100.0 * it.most_stolen(&span)?;
+            Some(format!("the hypervisor of {} withheld {percent:.0}% of its CPU", it.address))
+        }));
+        let waits = machines.iter().filter_map(|it| Some((it.longest_wait(&span)?, it)));
+        let queue = waits.max_by_key(|(wait, _)| *wait);
         delays.extend(queue.map(|(wait, it)| format!("the network of {} {wait}", it.address)));
         Cause {
             promise: miss.promise,
@@ -155,18 +161,12 @@ impl Evidence {
         steps.chain(hiccups.map(stop)).collect()
     }
 
-    /// The worst that a ping fared, on the machine of one of these servers or workers.
-    fn worst_queue(
-        &self,
-        servers: &[usize],
-        workers: &[&Whereabouts],
-        span: &Range<Moment>,
-    ) -> Option<(Wait, &Machine)> {
-        let on_the_way = self.machines.iter().enumerate().filter(|(number, machine)| {
+    /// The machines of these servers and workers.
+    fn machines_of(&self, servers: &[usize], workers: &[&Whereabouts]) -> Vec<&Machine> {
+        let machines = self.machines.iter().enumerate().filter(|(number, machine)| {
             machine.has_any_of(servers) || workers.iter().any(|worker| worker.machine == *number)
         });
-        let waits = on_the_way.filter_map(|(_, it)| Some((it.longest_wait(span)?, it)));
-        waits.max_by_key(|(wait, _)| *wait)
+        machines.map(|(_, machine)| machine).collect()
     }
 
     /// The longest stall that a separate process saw, on the machine of one of these servers.

@@ -5,7 +5,7 @@ use std::fmt;
 use serde::Serialize;
 
 use super::{Observed, short};
-use crate::machines::{MachineFigures, QUEUED, Traffic};
+use crate::machines::{MUCH_STOLEN, MachineFigures, QUEUED, Traffic};
 
 /// A run says nothing about the servers if the network of any machine with bots was full for more
 /// than this share of the timed part.
@@ -38,10 +38,16 @@ impl NetworkFigures {
         let too_full =
             self.machines.iter().filter(|it| it.workers > 0 && it.full_share > MAX_SHARE_FULL);
         let fullest = too_full.max_by(|one, other| one.full_share.total_cmp(&other.full_share))?;
+        let advice = match fullest.stolen_cpu_share {
+            MUCH_STOLEN.. => format!(
+                "replace that machine, whose hypervisor withheld {:.0}% of its CPU",
+                fullest.stolen_cpu_share * 100.0
+            ),
+            _ => "spread the bots over more machines, and let UDP pass between all".to_owned(),
+        };
         Some(format!(
             "the bots' network was full: on {}, at up to {:.0} packets a second, pings waited for \
-             over {} ms or were lost during {:.0}% of the timed part (limit {}%); spread the bots \
-             over more machines, and let UDP pass between all of them",
+             over {} ms or were lost during {:.0}% of the timed part (limit {}%); {advice}",
             fullest.address,
             fullest.packets_per_s_max,
             QUEUED.as_millis(),

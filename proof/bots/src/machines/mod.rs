@@ -4,6 +4,7 @@
 //! are dropped. So each machine pings the conductor's, which is nearly idle, and whatever a ping
 //! takes beyond the quickest one is put down to the machine that sent it.
 
+mod counters;
 mod monitor;
 mod peer_traffic;
 mod pinger;
@@ -26,6 +27,8 @@ pub(crate) use self::{
 pub(crate) const QUEUED: Duration = Duration::from_millis(15);
 /// A network is full in a second in which one ping in this many was queued or lost.
 const FULL_AT_ONE_IN: usize = 3;
+/// Servers on machines that lost less of their CPU than this have seldom missed a deadline.
+pub(crate) const MUCH_STOLEN: f64 = 0.2;
 
 /// One machine of a run.
 #[derive(Debug, Default)]
@@ -38,7 +41,7 @@ pub(crate) struct Machine {
     pub log: MachineLog,
 }
 
-/// What one machine's network did in the timed part. docs/testing/benchmarking.md defines each key.
+/// What one machine's network did in the timed part. docs/testing/several-machines.md has the keys.
 #[derive(Clone, Debug, Serialize)]
 #[allow(missing_docs, reason = "the names are the keys of the JSON, which has its own document")]
 pub struct MachineFigures {
@@ -50,6 +53,7 @@ pub struct MachineFigures {
     pub round_trip_ms: Percentiles,
     pub pings_lost_share: f64,
     pub full_share: f64,
+    pub stolen_cpu_share: f64,
 }
 
 impl Machine {
@@ -58,10 +62,8 @@ impl Machine {
     }
 
     pub fn figures(&self, timed: &Range<Moment>) -> MachineFigures {
-        let rate = |from: &(Moment, u64), to: &(Moment, u64)| {
-            to.1.saturating_sub(from.1) as f64 / (to.0 - from.0).as_secs_f64().max(0.001)
-        };
-        let counts = &self.log.packets;
+        let counters = &self.log.counters;
+        let ends = counters.first().zip(counters.last());
         let pings = Vec::from_iter(self.log.pings.iter().filter(|it| timed.contains(&it.sent)));
         let mut round_trips_us = Histogram::<u64>::new(2).expect("two digits is a legal precision");
         for took in pings.iter().filter_map(|ping| ping.took) {
@@ -79,12 +81,24 @@ impl Machine {
             address: self.address.clone(),
             servers: self.servers.clone(),
             workers: self.workers,
-            packets_per_s: counts.first().zip(counts.last()).map_or(0.0, |(a, b)| rate(a, b)),
-            packets_per_s_max: counts.windows(2).map(|it| rate(&it[0], &it[1])).fold(0.0, f64::max),
+            packets_per_s: ends.map_or(0.0, |(first, last)| first.packets_per_s_until(last)),
+            packets_per_s_max: counters
+                .windows(2)
+                .map(|it| it[0].packets_per_s_until(&it[1]))
+                .fold(0.0, f64::max),
+            stolen_cpu_share: ends.map_or(0.0, |(first, last)| first.stolen_share_until(last)),
             round_trip_ms: Percentiles::of(&round_trips_us, 1000.0),
             pings_lost_share: share(pings.len() - round_trips_us.len() as usize, pings.len()),
             full_share: share(seconds.clone().filter(is_full).count(), seconds.count()),
         }
+    }
+
+    /// The largest share of its CPU that a hypervisor withheld around `span`, if that was much.
+    pub fn most_stolen(&self, span: &Range<Moment>) -> Option<f64> {
+        let around =
+            self.log.counters.windows(2).filter(|it| it[0].at < span.end && span.start < it[1].at);
+        let shares = around.map(|it| it[0].stolen_share_until(&it[1]));
+        shares.filter(|&share| share >= MUCH_STOLEN).reduce(f64::max)
     }
 
     /// The worst that this machine's network did to a ping sent during `span`, if that was bad.
@@ -135,7 +149,7 @@ impl fmt::Display for Wait {
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use super::{counters::Counters, *};
 
     /// The figures of ten seconds, in which a ping to machine 0 or 2 that is sent at some
     /// millisecond takes `took_ms`. The second before them is not timed.
@@ -144,9 +158,7 @@ mod tests {
             let (to, ms) = (number as usize % 2 * 2, number * 25);
             Ping { to, sent: Moment(ms * 1000), took: took_ms(to, ms).map(Duration::from_millis) }
         };
-        let packets = [(1, 500), (9, 8500), (11, 20_500)].map(|(s, n)| (Moment(s * 1_000_000), n));
-        let (pings, packets) = ((0..440).map(ping).collect(), packets.into());
-        let log = MachineLog { pings, packets, peer_traffic: None };
+        let log = MachineLog { pings: (0..440).map(ping).collect(), ..MachineLog::default() };
         Machine { log, ..Machine::default() }.figures(&(Moment(1_000_000)..Moment(11_000_000)))
     }
 
@@ -154,7 +166,6 @@ mod tests {
     fn a_network_is_full_while_its_pings_wait_or_are_lost() {
         let queued = figures(|_, ms| Some(if ms < 8000 { 1 } else { 25 }));
         assert_eq!((queued.full_share, queued.pings_lost_share), (0.3, 0.0));
-        assert_eq!((queued.packets_per_s, queued.packets_per_s_max), (2000.0, 6000.0));
         let dropping = figures(|_, ms| (ms % 100 < 50).then_some(1));
         assert_eq!((dropping.full_share, dropping.pings_lost_share), (1.0, 0.5));
     }
@@ -177,6 +188,26 @@ mod tests {
                 .full_share
         };
         assert_eq!([full_share(|to| to == 2), full_share(|_| true)], [0.0, 1.0]);
+    }
+
+    #[test]
+    fn counters_give_means_and_the_worst_times() {
+        let counters =
+            [(1, 500, 70), (9, 8500, 70), (11, 20_500, 170)].map(|(s, packets, stolen_ticks)| {
+                Counters { at: Moment(s * 1_000_000), packets, cpu_ticks: 100 * s, stolen_ticks }
+            });
+        let log = MachineLog { counters: counters.into(), ..MachineLog::default() };
+        let (machine, [start, middle, end]) =
+            (Machine { log, ..Machine::default() }, counters.map(|it| it.at));
+        let figures = machine.figures(&(start..end));
+        assert_eq!(
+            [figures.packets_per_s, figures.packets_per_s_max, figures.stolen_cpu_share],
+            [2000.0, 6000.0, 0.1]
+        );
+        assert_eq!(
+            [start..middle, middle..end].map(|it| machine.most_stolen(&it)),
+            [None, Some(0.5)]
+        );
     }
 
     #[test]

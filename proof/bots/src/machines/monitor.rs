@@ -15,6 +15,7 @@ use meridian_world::Moment;
 use serde::{Deserialize, Serialize};
 
 use super::{
+    counters::Counters,
     peer_traffic::{Traffic, TrafficCounter},
     pinger::{Ping, Pinger},
 };
@@ -69,13 +70,13 @@ impl MonitorPlan {
 pub struct MachineLog {
     /// From before set-up, when the network is still quiet, until the end.
     pub pings: Vec<Ping>,
-    /// Through the timed part: how many packets the machine had sent and received by each moment.
-    pub packets: Vec<(Moment, u64)>,
+    /// From the start of the timed part to its end.
+    pub counters: Vec<Counters>,
     /// What the links that its servers accepted carried in the timed part, if the kernel tells.
     pub peer_traffic: Option<Traffic>,
 }
 
-type Counts = (Vec<(Moment, u64)>, Option<Traffic>);
+type Counts = (Vec<Counters>, Option<Traffic>);
 
 /// Two threads, so that counting never delays a ping. Both end when this is dropped.
 pub struct Monitor {
@@ -111,8 +112,8 @@ impl Monitor {
 
     pub fn finish(self) -> Result<MachineLog> {
         let pings = join(self.pinging).context("can't ping the other machines")?;
-        let (packets, peer_traffic) = join(self.counting);
-        Ok(MachineLog { pings, packets, peer_traffic })
+        let (counters, peer_traffic) = join(self.counting);
+        Ok(MachineLog { pings, counters, peer_traffic })
     }
 }
 
@@ -139,22 +140,15 @@ fn count<M>(
     let warn = |error: &io::Error| tracing::warn!("can't count what the servers exchange: {error}");
     let (mut due, mut traffic) = (timed.start, None);
     wait_until(due);
-    let mut packets = vec![(clock.now(), machine_packets())];
+    let mut counters = vec![Counters::read(clock.now())];
     let mut counter = ports.and_then(|it| TrafficCounter::start(it).inspect_err(warn).ok());
     while due < timed.end {
         due = timed.end.min(due + SAMPLE_EVERY);
         if !wait_until(due) {
             break;
         }
-        packets.push((clock.now(), machine_packets()));
+        counters.push(Counters::read(clock.now()));
         traffic = counter.as_mut().and_then(|it| it.read().inspect_err(warn).ok());
     }
-    (packets, traffic)
-}
-
-/// Those of the busiest interface but loopback. A sum would count a tunnel's or a bond's twice.
-fn machine_packets() -> u64 {
-    let interfaces = procfs::net::dev_status().unwrap_or_default().into_values();
-    let outward = interfaces.filter(|it| it.name != "lo");
-    outward.map(|it| it.recv_packets + it.sent_packets).max().unwrap_or(0)
+    (counters, traffic)
 }
