@@ -3,7 +3,7 @@
 use meridian_world::{HashMap, Land, ObjectId};
 
 use crate::{
-    spans::{NEVER, Spans, Time},
+    spans::{NEVER, Span, Spans, Time},
     truth::{MAX_DEPTH, State, compose},
 };
 
@@ -25,6 +25,8 @@ pub(crate) struct HeldGroups {
     before: HashMap<ObjectId, Option<Held>>,
     /// For each parent, how many of its children are in the set, and from when until when any were.
     children: HashMap<ObjectId, (u32, Vec<[Time; 2]>)>,
+    /// The ancestors of the viewer's own avatar, from each time at which they changed.
+    rides: Vec<(Time, Vec<u64>)>,
 }
 
 impl HeldGroups {
@@ -79,6 +81,22 @@ impl HeldGroups {
         spans.map(|&[from, until]| from..until).collect()
     }
 
+    /// Notes what the viewer's `avatar` hangs from, after the frame that was read `at`.
+    pub fn note_ride(&mut self, at: Time, avatar: ObjectId) {
+        let ancestors =
+            Vec::from_iter(self.upward(avatar).map(|it| it.parent).filter(|&it| it != 0));
+        if self.rides.last().is_none_or(|(_, last)| *last != ancestors) {
+            self.rides.push((at, ancestors));
+        }
+    }
+
+    /// When the set had the viewer's avatar hanging from `id`.
+    pub fn ridden(&self, id: ObjectId) -> impl Iterator<Item = Span> {
+        let ends = self.rides.iter().skip(1).map(|(at, _)| *at).chain([NEVER]);
+        let rides = self.rides.iter().zip(ends).filter(move |((_, all), _)| all.contains(&id.0));
+        rides.map(|((from, _), until)| *from..until)
+    }
+
     /// Where the set puts an object that is in `state`, unless that can't be told.
     pub fn place(&self, state: &State, land: &Land) -> Option<State> {
         if state.parent == 0 {
@@ -103,6 +121,14 @@ impl HeldGroups {
     pub fn version_held(&self, id: ObjectId) -> u64 {
         let before = self.before.get(&id).and_then(Option::as_ref);
         before.or(self.held.get(&id)).map_or(0, |it| it.version)
+    }
+
+    /// The parent that `id` had in the set, if both have left in the last frame.
+    pub fn parent_that_left_with(&self, id: ObjectId) -> Option<ObjectId> {
+        let left =
+            |id| self.before.get(&id).copied().flatten().filter(|_| !self.held.contains_key(&id));
+        let parent = ObjectId(left(id)?.parent);
+        left(parent).and(Some(parent))
     }
 
     /// Whether the last frame has named `id`, which the set didn't have before.
