@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 pub struct Features(u64);
 
 impl Features {
-    /// Frames may carry an object's extras with its data.
+    /// Frames may carry an object's extras with its data. They do whether or not a client names this.
     pub const EXTRAS: Self = Self(1);
-    /// Frames may carry events.
+    /// Frames may carry events. They too do so for every client.
     pub const EVENTS: Self = Self(32);
     /// A long message may come in parts, and a large scan in pages.
     pub const PARTS: Self = Self(64);

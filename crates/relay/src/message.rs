@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use meridian_gateway::ConnectionId;
 use meridian_region::WriterId;
-use meridian_view::{Features, HeldSet, Observation};
+use meridian_view::{HeldSet, Observation};
 use meridian_world::{Land, ObjectId, Place, ServerId, Stamp, Version, Viewpoint};
 use serde::{Deserialize, Serialize};
 
@@ -115,8 +115,6 @@ pub struct Terms {
     pub spends_budget: bool,
     /// The steps from one of its frames to the next.
     pub steps_per_tick: u32,
-    /// The optional parts of the protocol that it understands.
-    pub features: Features,
 }
 
 /// From a view to its session.

@@ -69,21 +69,20 @@ pub(crate) fn welcome(
         return Err(Farewell::new(Reason::Busy, "the server is overloaded; try again shortly"));
     }
 
-    let features = Features::known(hello.features);
     notice.servers = cx.urls(cx.balancer.fallbacks());
     notice.welcome = Some(wire::Welcome {
         ticket: shared.signer.sign_ticket(Ticket { bearer: Some(bearer), ..ticket }),
         world: Some((&cx.map.world).into()),
         window: who.window(),
         copies: cx.map.copies() as u32,
-        features: features.bits(),
+        features: Features::known(hello.features).bits(),
     });
     let writer = WriterId::new(shared.signer.writer(ticket.number, bearer), who.is_player());
     let mut viewing = avatar.map(|avatar| {
         shared.attendance.arrive(writer);
         let round_trip = RoundTrip::new(cx.now, cx.now - greeted_at);
         let avatar = Avatar::new(cx.now, avatar, near);
-        let mut viewing = Viewing::new(cx.now, (id, writer), avatar, round_trip, features);
+        let mut viewing = Viewing::new(cx.now, (id, writer), avatar, round_trip);
         viewing.restrict_to(who.grant());
         viewing.fit_tick(&shared.view);
         viewing

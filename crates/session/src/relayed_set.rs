@@ -62,7 +62,7 @@ fn read<'a>(
 
 #[cfg(test)]
 mod tests {
-    use meridian_protocol::{Features, frame::Writer};
+    use meridian_protocol::frame::Writer;
     use meridian_world::{Object, ObjectId, Pose, Version};
 
     use super::*;
@@ -73,7 +73,7 @@ mod tests {
         let object = Object { id: ObjectId(id.into()), version: Version(3), pose, data };
         let (drops, leaves): (&[u32], &[u32]) =
             if id == 1 { (&[0], &[]) } else { (&[], &[id - 1]) };
-        Writer::new(&mut frame, Version(1), Features::ALL)
+        Writer::new(&mut frame, Version(1))
             .drops(drops)
             .leaves(leaves)
             .rebinds(std::iter::empty())

@@ -5,7 +5,7 @@ use std::ops::Range;
 use meridian_protocol::frame::{Carry, Handle, Rebind, Writer};
 use meridian_world::{Object, ObjectId};
 
-use crate::{DigestKey, Features};
+use crate::DigestKey;
 
 /// What a client calls an object of its set.
 #[derive(Clone, Copy, Debug)]
@@ -73,15 +73,9 @@ impl<'a> ExtraFrame<'a> {
     }
 
     /// Appends it, as seen from `avatar`, and brings the client's `digest` up to date. Returns where it is.
-    pub fn write(
-        &self,
-        avatar: &Object,
-        features: Features,
-        digest: &mut u64,
-        out: &mut Vec<u8>,
-    ) -> Range<usize> {
+    pub fn write(&self, avatar: &Object, digest: &mut u64, out: &mut Vec<u8>) -> Range<usize> {
         let start = out.len();
-        let mut writer = Writer::new(out, avatar.version, features)
+        let mut writer = Writer::new(out, avatar.version)
             .for_viewer(avatar.id)
             .drops(&self.drops)
             .leaves(&self.leaves)

@@ -11,7 +11,7 @@ use meridian_protocol::frame::{Rebind, Writer};
 use meridian_world::{HashSet, ObjectId, Place, Pose, RegionId, Stamp, ViewSettings, Viewpoint};
 
 use crate::{
-    Bug, Features, Standpoint, Step, View, Viewer,
+    Bug, Standpoint, Step, View, Viewer,
     admission::{Awaited, Claims, Gate, Moves},
     digest::SentParents,
     earshot::{Earshot, mask_of},
@@ -326,7 +326,7 @@ impl View {
     }
 
     fn choose_events(&self, viewer: &mut Viewer, from: &Viewpoint, scratch: &mut Scratch) {
-        let Viewer { avatar, hearing, eye, admission, ration, features, trail, .. } = viewer;
+        let Viewer { avatar, hearing, eye, admission, ration, trail, .. } = viewer;
         let Scratch { moves, audible, .. } = scratch;
         let here = Standpoint { place: from.place, threshold: from.threshold };
         let earshot = Earshot {
@@ -345,8 +345,7 @@ impl View {
             latecomer_until: self.now.saturating_sub(self.config.tick()),
             lists: Default::default(),
         };
-        let understands = features.has(Features::EVENTS);
-        let distance_to = |it: &_| earshot.distance_to(it).filter(|_| understands);
+        let distance_to = |it: &_| earshot.distance_to(it);
         // A subscriber is promised an object's state before the events that came from that state.
         let is_ahead = |it: &Logged| {
             let own = self.get(it.id).map(|own| own.version);
@@ -426,7 +425,7 @@ impl View {
             })
         };
         let restated = moves.restated.iter().map(|&key| (key, &self.objects.entry(key).object));
-        let mut writer = Writer::new(out, avatar.version, viewer.features)
+        let mut writer = Writer::new(out, avatar.version)
             .for_viewer(avatar.id)
             .drops(&moves.drops)
             .leaves(&moves.leaves)
@@ -448,7 +447,7 @@ impl View {
         while !rest.is_empty() {
             count = filling.cut(rest, filling.count_to_fill(rest, 2 * count));
             let (start, next) = (out.len(), rest.split_off(..count).unwrap_or_default());
-            let writer = Writer::new(out, avatar.version, viewer.features).for_viewer(avatar.id);
+            let writer = Writer::new(out, avatar.version).for_viewer(avatar.id);
             writer.drops(&[]).leaves(&[]).rebinds(iter::empty()).enters(enters(next)).updates(0);
             if let Some(events) = last_events.as_ref().filter(|_| rest.is_empty()) {
                 events.append_to(&self.events, out);

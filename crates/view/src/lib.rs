@@ -44,7 +44,6 @@ pub use held::{HeldObjects, HeldSet, Known, Standpoint};
 pub use inspection::Prospect;
 pub use meridian_feed::{Observation, Source};
 pub use meridian_index::{Edge, Key, prefetch};
-pub use meridian_protocol::Features;
 pub use readings::Reading;
 pub use resumption::Bookmark;
 pub use view::View;

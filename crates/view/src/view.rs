@@ -9,7 +9,7 @@ use meridian_world::{
 };
 
 use crate::{
-    Bug, Config, DigestKey, Features, Heard, HeldSet, Key, Reading, Source, Step, Viewer,
+    Bug, Config, DigestKey, Heard, HeldSet, Key, Reading, Source, Step, Viewer,
     admission::{Admission, Feeds, READ_STEPS},
     event_log::{EventLog, Logged},
     groups::Groups,
@@ -228,7 +228,6 @@ impl View {
             avatar,
             avatar_key: None,
             avatar_slot: 0,
-            features: Features::ALL,
             admission: Admission::new(loose.as_ref().unwrap_or(held), self.now),
             ration: Ration::new(self.config, 0, self.now),
             hearing: Hearing::new(

@@ -4,7 +4,7 @@ use meridian_index::{Eye, Mask, Slot};
 use meridian_world::{ObjectId, Place, Stamp};
 
 use crate::{
-    Features, Key, Standpoint, Step, admission::Admission, hearing::Hearing, ration::Ration,
+    Key, Standpoint, Step, admission::Admission, hearing::Hearing, ration::Ration,
     sent_versions::SentVersions, stagger::Turn,
 };
 
@@ -15,7 +15,6 @@ pub struct Viewer {
     /// Where the avatar was last found, in the mirror and in the eye's list.
     pub(crate) avatar_key: Option<Key>,
     pub(crate) avatar_slot: Slot,
-    pub(crate) features: Features,
     pub(crate) admission: Admission,
     pub(crate) ration: Ration,
     pub(crate) hearing: Hearing,
@@ -69,11 +68,6 @@ impl Viewer {
     pub fn prefetch(&self) {
         [self.eye.seen(), &self.owed].into_iter().for_each(Mask::prefetch);
         self.ration.prefetch();
-    }
-
-    /// Says which optional parts of frames its client understands. At first that is all of them.
-    pub fn set_features(&mut self, features: Features) {
-        self.features = features;
     }
 
     /// Lowers the budget. 0, or anything above the default, means the default.

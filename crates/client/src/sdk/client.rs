@@ -317,7 +317,7 @@ impl Client {
         async move {
             match answer.await? {
                 (_, Some(revoked)) => Ok(revoked),
-                // It is a player who asks, or the server is of a release that can't say.
+                // It is a player who asks.
                 (Ok(_) | Err(Refusal::UnknownId), None) => Err(Refusal::Forbidden.into()),
                 (Err(refusal), None) => Err(refusal.into()),
             }

@@ -27,19 +27,17 @@ const HAS_HOLDER: u32 = 2;
 #[inline(always)]
 pub(super) fn append_data(
     data: &Data,
-    with_extras: bool,
     viewer: ObjectId,
     frame: &mut Vec<u8>,
     start: impl FnOnce(&mut Packer),
 ) {
     let extras = data.extras();
     let bit = |bit: u32, is_set: bool| if is_set { bit } else { 0 };
-    let optional = bit(AVATAR, extras.is_avatar)
+    let mask = bit(AVATAR, extras.is_avatar)
+        | bit(PARENT, extras.parent.is_some())
         | bit(PROPERTIES, !extras.properties.is_empty())
         | bit(LAYER, extras.layer != Layer::PUBLIC)
         | bit(CONTROL, extras.control != Control::NONE);
-    // No client can place an object without knowing its parent.
-    let mask = bit(PARENT, extras.parent.is_some()) | bit(optional, with_extras);
     Packer::append(
         frame,
         #[inline(always)]

@@ -21,7 +21,7 @@ struct Frame<'a> {
 impl Frame<'_> {
     fn bytes(&self) -> Vec<u8> {
         let mut bytes = Vec::new();
-        let mut writer = Writer::new(&mut bytes, Version(7), crate::Features::ALL)
+        let mut writer = Writer::new(&mut bytes, Version(7))
             .drops(self.drops)
             .leaves(self.leaves)
             .rebinds(self.rebinds.iter().copied())

@@ -9,7 +9,6 @@ use super::{
     members::RESTATEMENT,
     properties, settings, update,
 };
-use crate::Features;
 
 /// Gives a handle to an object that the client brought from an earlier view.
 #[derive(Clone, Copy, Debug)]
@@ -38,16 +37,13 @@ pub enum Carry {
 /// Appends a frame to a buffer. Write all five sections, in the order of their methods.
 pub struct Writer<'a> {
     out: &'a mut Vec<u8>,
-    has_extras: bool,
     viewer: ObjectId,
 }
 
 impl<'a> Writer<'a> {
-    /// Starts a frame as seen from this version of the viewer's avatar, for a client that has
-    /// these `features`.
-    pub fn new(out: &'a mut Vec<u8>, avatar_version: Version, features: Features) -> Self {
-        let mut writer =
-            Self { out, has_extras: features.has(Features::EXTRAS), viewer: ObjectId(0) };
+    /// Starts a frame as seen from this version of the viewer's avatar.
+    pub fn new(out: &'a mut Vec<u8>, avatar_version: Version) -> Self {
+        let mut writer = Self { out, viewer: ObjectId(0) };
         writer.varint(avatar_version.0);
         writer
     }
@@ -165,9 +161,7 @@ impl<'a> Writer<'a> {
 
     /// After the updates: the threshold and the layers that this frame and the next are made with.
     pub fn settings(&mut self, settings: &ViewSettings) {
-        if self.has_extras {
-            self.extension(settings::KIND, &settings::encode(settings));
-        }
+        self.extension(settings::KIND, &settings::encode(settings));
     }
 
     fn extension(&mut self, kind: u32, content: &[u8]) {
@@ -178,17 +172,15 @@ impl<'a> Writer<'a> {
 
     /// Has the next update carry these properties of its object, and clear those that it lacks.
     pub fn properties(&mut self, object: &Object, numbers: impl Iterator<Item = u8> + Clone) {
-        if self.has_extras {
-            let held = &object.data.extras().properties;
-            self.out.push(properties::PREFIX);
-            properties::append(numbers.map(|number| (number, held.get(number))), self.out);
-        }
+        let held = &object.data.extras().properties;
+        self.out.push(properties::PREFIX);
+        properties::append(numbers.map(|number| (number, held.get(number))), self.out);
     }
 
     /// Appends the `start` of a record, and ends the record with its object's data.
     #[inline(always)]
     fn with_data(&mut self, object: &Object, start: impl FnOnce(&mut Packer)) {
-        extras::append_data(&object.data, self.has_extras, self.viewer, self.out, start);
+        extras::append_data(&object.data, self.viewer, self.out, start);
     }
 
     #[inline]

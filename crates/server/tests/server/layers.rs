@@ -1,7 +1,7 @@
 //! What a player can learn of hidden objects, and do to objects that are not its own.
 
 use meridian_access::{Caps, Grant, Role};
-use meridian_protocol::{Features, wire};
+use meridian_protocol::wire;
 use meridian_world::{
     Access, Change, Control, ControlChange, Data, Edit, Extras, ExtrasPatch, Layer, Object,
     ObjectId, Patch, Pose, Refusal, Tenure, Version,
@@ -46,7 +46,7 @@ pub fn on(layer: Layer) -> Data {
 
 fn bearing(grant: Grant) -> wire::Hello {
     let hello = hello(grant.avatar.unwrap_or_default().0);
-    wire::Hello { token: token(grant, 3600), features: Features::EXTRAS.bits(), ..hello }
+    wire::Hello { token: token(grant, 3600), ..hello }
 }
 
 /// Bob's token grants the room.

@@ -3,7 +3,7 @@
 use meridian_feed::{Observation, Scene};
 use meridian_protocol::frame::{Event, Set};
 use meridian_region::Emitted;
-use meridian_view::{Features, HeldSet};
+use meridian_view::HeldSet;
 use meridian_world::{Bounds, Layer, ObjectId, Offset, Place, RegionId, Stamp};
 
 use crate::{
@@ -106,14 +106,13 @@ fn an_event_goes_by_where_its_object_was_and_last_words_arrive() {
 }
 
 #[test]
-fn a_latecomer_and_a_client_without_the_feature_get_nothing() {
-    let (mut stage, mut deaf) = scene();
-    deaf.viewer.set_features(Features::EXTRAS);
+fn a_latecomer_gets_nothing() {
+    let (mut stage, mut early) = scene();
     ring(&mut stage, 10);
-    (0..6).for_each(|_| stage.step([&mut deaf]));
+    (0..6).for_each(|_| stage.step([&mut early]));
     let mut latecomer = stage.connect(AVATAR, 0, Set::default());
     (0..2).for_each(|_| stage.step([&mut latecomer]));
-    assert_eq!((heard(&deaf), heard(&latecomer)), (vec![], vec![]));
+    assert_eq!((heard(&early), heard(&latecomer)), (vec![10], vec![]));
 }
 
 #[test]
