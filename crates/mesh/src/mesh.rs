@@ -79,7 +79,7 @@ pub struct Envelope<M> {
 struct Beat {
     /// Servers that the sender doesn't hear directly.
     deaf_to: Vec<ServerId>,
-    /// Servers with which it has no direct link that works both ways.
+    /// Servers with which it has no direct link that works both ways, in rising order.
     cut_from: Vec<ServerId>,
     /// Servers from which an envelope has lately gone missing.
     missed: Vec<ServerId>,
@@ -99,12 +99,20 @@ struct Peer<M> {
     last_sent: u64,
     last_received: u64,
     beat: Beat,
+    /// Whether that says that it doesn't hear this server directly.
+    is_deaf_to_me: bool,
     /// Whether it has been silent, and has been overloaded ever since.
     was_lost: bool,
     /// The process last heard from.
     incarnation: Option<u64>,
     duplicates: DuplicateFilter,
     outbox: Vec<M>,
+}
+
+impl<M> Peer<M> {
+    fn is_linked(&self) -> bool {
+        self.link_credit > 0 && !self.is_deaf_to_me
+    }
 }
 
 impl<M> Default for Peer<M> {
@@ -116,6 +124,7 @@ impl<M> Default for Peer<M> {
             last_sent: 0,
             last_received: 0,
             beat: Beat::default(),
+            is_deaf_to_me: false,
             was_lost: false,
             incarnation: None,
             duplicates: DuplicateFilter::default(),
@@ -232,7 +241,7 @@ impl<M: Payload> Mesh<M> {
             self.peers.iter().filter(|(_, peer)| is_lost(peer)).map(|(id, _)| *id).collect()
         };
         let deaf_to = those(&|peer| peer.link_credit == 0);
-        let cut_from = those(&|peer| !self.is_linked(peer));
+        let cut_from = those(&|peer| !peer.is_linked());
         let missed = those(&|peer| peer.loss_credit > 0);
         self.beat = Beat { deaf_to, cut_from, missed, revision: self.revision, presence };
         self.tell_all();
@@ -327,6 +336,7 @@ impl<M: Payload> Mesh<M> {
         }
         if let Some(beat) = envelope.beat {
             self.has_heard_of_teams |= beat.presence.has_other_teams(&peer.beat.presence);
+            peer.is_deaf_to_me = beat.deaf_to.contains(&self.me);
             peer.beat = beat;
         }
         peer.incarnation = Some(envelope.incarnation);
@@ -425,15 +435,11 @@ impl<M: Payload> Mesh<M> {
         self.packets.push_back((to, bytes.into()));
     }
 
-    fn is_linked(&self, peer: &Peer<M>) -> bool {
-        peer.link_credit > 0 && !peer.beat.deaf_to.contains(&self.me)
-    }
-
     /// The first hop toward `to`. The search starts there, which spreads relaying around.
     fn path(&self, to: ServerId) -> Option<ServerId> {
         let mut hops = self.peers.range(to..).chain(self.peers.range(..to));
         let leads_there =
-            |peer: &Peer<M>| self.is_linked(peer) && !peer.beat.cut_from.contains(&to);
+            |peer: &Peer<M>| peer.is_linked() && peer.beat.cut_from.binary_search(&to).is_err();
         hops.find(|(_, peer)| leads_there(peer)).map(|(hop, _)| *hop)
     }
 }
