@@ -85,8 +85,12 @@ impl<'a> Prelude<'a> {
 
     /// Whether an event may be sent, and the prelude has not done that.
     pub fn is_for_main_frame(&self, logged: &Logged) -> bool {
-        let mut early = self.parts.iter().flat_map(|part| &part.events);
-        self.has_state_of(logged) && !early.any(|&it| std::ptr::eq(it, logged))
+        self.has_state_of(logged) && !self.has_sent(logged)
+    }
+
+    /// Whether an event has gone with its emitter's leave. Nothing may bring the emitter back for it.
+    fn has_sent(&self, logged: &Logged) -> bool {
+        self.parts.iter().flat_map(|part| &part.events).any(|&it| std::ptr::eq(it, logged))
     }
 
     /// Whether the client will have the state that an event came from, or a later one, by the main frame's end.
@@ -104,7 +108,7 @@ impl<'a> Prelude<'a> {
         lines
             .sort_by_key(|(it, line)| (it.event.order.stamp, line.last().map(|root| root.version)));
         for (logged, line) in lines {
-            if self.has_state_of(logged) || !self.may_show(logged, line) {
+            if self.has_state_of(logged) || self.has_sent(logged) || !self.may_show(logged, line) {
                 continue;
             }
             let former_parent = |it: &Object| {
