@@ -6,14 +6,15 @@ A revoked layer must close within 300 ms, whatever fails. A view trusted its ava
 server beyond that. So on 256 servers the trust lasted up to 1,152 ms. No test had more than a dozen servers.
 
 The story `a_split_closes_a_layer_as_soon_in_a_large_cluster_as_in_a_small_one` makes a hidden object beside a player every 20 ms, cuts the avatar's region off, and notes when the last one is shown.
-It also holds each object before the split to 250 ms. `SERVERS=1000` gives it another size.
+It also holds each object before the split to 250 ms. It has 7 and 128 servers, and `SERVERS=1000` gives it another size, which takes 7 minutes and 11 GB.
 
 | simulated servers | before | with leases |
 | --- | --- | --- |
 | 7 | 170 ms | 170 ms |
 | 256 | 1,025 ms | 125 ms |
+| 1,000 | not run to its end | 105 ms |
 
-Each figure is one split, and depends on where in a tick that falls.
+Each figure is one split, and depends on where in a tick that falls. On 128 servers it was 265 ms.
 
 ## Options
 
@@ -50,6 +51,9 @@ One hole is left. A transfer that is given up after 500 ms restores the lease, t
 | A roll call waits for servers that were in reach in the last eighth of the grace period, or 700 ms | With 1,000 servers and a grace under 12 s, it could find a connected player away | It always waits for those in reach at the last heartbeat |
 | A server that is told to stop listens for 900 ms, to learn whether another has just died | From about 130 servers, a death takes longer to notice | It listens for as long as that takes |
 | A failover, and so the 5 s for recovery | 6.7 s at the heartbeat of 1,000 servers | Unchanged. It costs time and no right answer, and needs deaths to be noticed by neighbours |
+
+The run on 1,000 servers had not ended after 27 minutes, with 96% of its time in `Mesh::path`. While servers are out of touch, each heartbeat lists most of them, and each path searched every peer's lists.
+Those are now looked up, and the whole run takes 7 minutes.
 
 ## A wrong guess
 
