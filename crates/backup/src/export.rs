@@ -1,66 +1,92 @@
-//! Reading every object of a world that doesn't hold still.
-//!
-//! Regions are scanned one after another, so an object may cross from one not yet scanned into one
-//! that was, and be seen by neither. But its id's home always knows that it exists, and a read by
-//! id finds it wherever it has got to.
+//! Reading a world that doesn't hold still, as it was at one instant.
 
-use futures_util::{StreamExt, future::try_join, stream};
+use std::time::Duration;
+
 use meridian_client::{Client, Error};
-use meridian_world::{HashSet, ObjectId, Refusal};
+use tokio::time::Instant;
 
-use crate::{Backup, Item, patiently};
+use crate::{
+    Backup, Export, TempFileError,
+    assembly::Assembly,
+    cut::{Cut, CutError},
+};
 
-const SCANS_AT_ONCE: usize = 16;
-const IDS_AT_ONCE: usize = 64;
+/// How long an export goes on asking for a cut.
+const PATIENCE: Duration = Duration::from_secs(30);
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
+/// After so many, and no sooner than its patience ends, it stops starting again.
+const MAX_LOST_CUTS: u32 = 10;
 
-/// Every object that exists from start to end, once, and no older than it was at the start. The
-/// same goes for revocations.
-///
-/// `on_progress` is told how many regions have been scanned.
-pub async fn export(client: &Client, on_progress: impl Fn(u64)) -> Result<Backup, Error> {
-    let mut backup = Backup::default();
-    let missed = scan_regions(client, &mut backup, on_progress).await?;
-    read_by_id(client, &mut backup, missed).await?;
-    backup.detach_secrets();
-    Ok(backup)
+/// Why a world couldn't be read.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each message is its own documentation")]
+pub enum ExportError {
+    #[error(transparent)]
+    Client(#[from] Error),
+    #[error(transparent)]
+    TempFile(#[from] TempFileError),
+    #[error(
+        "for half a minute some region was stopped, or its server was too busy to answer in time; \
+         see `meridian status`"
+    )]
+    Unavailable,
+    #[error(
+        "regions changed owner during each of {0} attempts; try again once `meridian status` is settled"
+    )]
+    Unsettled(u32),
+    #[error("the servers are of an earlier release; use that release's `meridian`")]
+    OldServers,
 }
 
-/// Returns the ids that their homes know of, and that no scan has shown with an owner.
-async fn scan_regions(
+impl Export {
+    /// Reads the world as it was at one instant after this call. It starts again if a region changes owner.
+    ///
+    /// `on_progress` is told how many regions have been read.
+    pub async fn take(client: &Client, on_progress: impl Fn(u64)) -> Result<Self, ExportError> {
+        let (began, mut lost_cuts) = (Instant::now(), 0);
+        let mut asking_since = began;
+        loop {
+            match Cut::take(client).await {
+                Ok(cut) => {
+                    let outcome = read(client, &cut, &on_progress).await;
+                    cut.release().await;
+                    match outcome {
+                        Ok(export) => return Ok(export),
+                        Err(CutError::Failed(error)) => return Err(error),
+                        Err(CutError::Lost) => lost_cuts += 1,
+                    }
+                    if lost_cuts >= MAX_LOST_CUTS && began.elapsed() > PATIENCE {
+                        return Err(ExportError::Unsettled(lost_cuts));
+                    }
+                    asking_since = Instant::now();
+                }
+                Err(CutError::Failed(error)) => return Err(error),
+                Err(CutError::Lost) if asking_since.elapsed() > PATIENCE => {
+                    return Err(ExportError::Unavailable);
+                }
+                Err(CutError::Lost) => tokio::time::sleep(ASK_AGAIN_AFTER).await,
+            }
+        }
+    }
+}
+
+/// [`Export::take`], for a world that fits in memory.
+pub async fn export(client: &Client, on_progress: impl Fn(u64)) -> Result<Backup, ExportError> {
+    Ok(Export::take(client, on_progress).await?.load()?)
+}
+
+async fn read(
     client: &Client,
-    backup: &mut Backup,
+    cut: &Cut<'_>,
     on_progress: impl Fn(u64),
-) -> Result<Vec<ObjectId>, Error> {
-    let (land, mut away, mut owned) = (client.world().land, Vec::new(), HashSet::default());
-    let scans = stream::iter(land.regions()).map(|region| patiently(move || client.scan(region)));
-    let mut scans = scans.buffer_unordered(SCANS_AT_ONCE).zip(stream::iter(1..));
-    while let Some((scan, done)) = scans.next().await {
-        // Only an owner's copy is known to be current: one in an outbox may since have been deleted.
-        let scan = *scan?;
-        owned.extend(scan.owned.iter().map(|object| object.id));
-        backup.add_groups(&scan.owned, &land);
-        backup.revoked.extend(scan.revoked);
-        away.extend(scan.away);
-        on_progress(done);
-    }
-    away.retain(|id| !owned.contains(id));
-    Ok(away)
-}
-
-async fn read_by_id(client: &Client, backup: &mut Backup, ids: Vec<ObjectId>) -> Result<(), Error> {
-    let read = async |id| {
-        let chain = patiently(async move || match client.read_with_ancestors(id).await {
-            Err(Error::Refused(Refusal::UnknownId)) => Ok(Vec::new()),
-            chain => chain,
-        });
-        (id, try_join(chain, patiently(move || client.revocations(id))).await)
-    };
+) -> Result<Export, CutError> {
     let land = client.world().land;
-    let mut reads = stream::iter(ids).map(read).buffer_unordered(IDS_AT_ONCE);
-    while let Some((id, read)) = reads.next().await {
-        let (chain, revoked) = read?;
-        Item::of_groups(&chain, &land).take(1).for_each(|item| backup.keep_newest(item));
-        backup.revoked.extend((!revoked.is_empty()).then_some((id, revoked)));
-    }
-    Ok(())
+    let (mut assembly, mut regions_read) = (Assembly::new(land), 0);
+    cut.read(land.regions(), |region, page| {
+        regions_read += u64::from(page.next.is_none());
+        on_progress(regions_read);
+        Ok(assembly.add_page(region, page)?)
+    })
+    .await?;
+    assembly.finish().map_err(|error| CutError::Failed(error.into()))?.ok_or(CutError::Lost)
 }

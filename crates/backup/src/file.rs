@@ -1,241 +1,196 @@
-//! The backup file: a line of JSON that describes it, then one for each avatar that has revocations,
-//! and then one for each object.
+//! The backup file: a line of JSON that describes it, one for each avatar that has revocations, and one for
+//! each object. They are written in that order, and may be read in any.
 
-use std::{
-    collections::BTreeMap,
-    io::{self, BufRead, Read, Write},
+use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
+
+use encoding_rs_io::DecodeReaderBytes;
+use meridian_world::{Land, ObjectId, World};
+use serde::Serialize;
+
+use crate::{
+    Export, Item, Revoked, TempFileError,
+    line::{FORMAT, HeaderLine, Line, ObjectLine, RevocationsLine},
+    sorter::Sorter,
 };
 
-use base64::prelude::{BASE64_STANDARD, Engine};
-use meridian_world::{
-    Change, Control, Data, Edit, Land, Layer, Layers, MAX_REVOCATIONS, Object, ObjectId, Offset,
-    Place, Pose, Rotation, Version, World,
-};
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
-
-use crate::{Backup, Item};
-
-const FORMAT: u32 = 1;
 /// The longest object takes under 10 KiB.
-const MAX_LINE_BYTES: u64 = 64 << 10;
+const MAX_LINE_BYTES: usize = 64 << 10;
+const BUFFER_BYTES: usize = 256 << 10;
 
-/// What is wrong with a backup file, and where.
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
-#[error("line {line}: {problem}")]
-pub struct FileError {
-    /// Counted from 1.
-    pub line: usize,
-    /// What to mend.
-    pub problem: String,
+/// Why a backup file can't be read.
+#[derive(Debug, thiserror::Error)]
+pub enum FileError {
+    /// Something is wrong with it.
+    #[error("line {line}: {problem}")]
+    Mistake {
+        /// Counted from 1.
+        line: usize,
+        /// What to mend.
+        problem: String,
+    },
+    /// It couldn't be sorted.
+    #[error(transparent)]
+    TempFile(#[from] TempFileError),
 }
 
-#[derive(Serialize, Deserialize)]
-struct Header {
-    format: u32,
-    /// How many objects follow, so that a file that was cut short is noticed.
-    objects: Option<usize>,
-    /// How many lines of revocations come before those.
-    #[serde(default, skip_serializing_if = "is_default")]
-    revocations: usize,
-    /// The config of the world that it came from, for whoever must create that again.
-    config: Option<String>,
+fn mistake<T>(line: usize, problem: String) -> Result<T, FileError> {
+    Err(FileError::Mistake { line, problem })
 }
 
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Line {
-    id: ObjectId,
-    #[serde(default)]
-    version: Version,
-    place: [u32; 3],
-    size_mm: u32,
-    #[serde(default)]
-    rotation: [u16; 3],
-    #[serde(default)]
-    data: String,
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    avatar: bool,
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    properties: BTreeMap<u8, String>,
-    /// Like the place and rotation, it is what an attached object would have if it were detached.
-    #[serde(default, skip_serializing_if = "is_default")]
-    layer: Layer,
-    #[serde(default, skip_serializing_if = "is_default")]
-    claimable: bool,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    attached: Option<Attached>,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Attached {
-    parent: ObjectId,
-    offset: [i32; 3],
-    #[serde(default)]
-    rotation: [u16; 3],
-    /// Its own, which doesn't count while it is attached.
-    #[serde(default, skip_serializing_if = "is_default")]
-    layer: Layer,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Revocations {
-    avatar: ObjectId,
-    revoked: Layers,
-}
-
-fn is_default<T: Default + PartialEq>(value: &T) -> bool {
-    *value == T::default()
-}
-
-impl Backup {
+impl Export {
     /// Writes the file.
-    pub fn write(&self, world: &World, mut out: impl Write) -> io::Result<()> {
-        let (objects, config) = (Some(self.items.len()), Some(world.to_toml()));
-        serde_json::to_writer(
-            &mut out,
-            &Header { format: FORMAT, objects, revocations: self.revoked.len(), config },
-        )?;
-        for (&avatar, layers) in &self.revoked {
-            out.write_all(b"\n")?;
-            serde_json::to_writer(&mut out, &Revocations { avatar, revoked: layers.clone() })?;
+    pub fn write(&self, world: &World, out: impl Write) -> io::Result<()> {
+        let mut out = BufWriter::with_capacity(BUFFER_BYTES, out);
+        write_head(world, self.objects(), &self.revoked, &mut out)?;
+        let mut items = self.items.reader().map_err(io::Error::other)?;
+        while let Some(item) = items.next().map_err(io::Error::other)? {
+            write_item(&item, &mut out)?;
         }
-        for item in self.items.values() {
-            out.write_all(b"\n")?;
-            serde_json::to_writer(&mut out, &Line::from(item))?;
-        }
-        out.write_all(b"\n")?;
         out.flush()
     }
 
     /// Reads a whole file, and checks that every object in it is legal on `land`.
-    pub fn read(input: impl BufRead, land: &Land) -> Result<Self, FileError> {
-        let mut lines = Lines { input, text: String::new(), number: 0 };
-        lines.backup(land).map_err(|problem| FileError { line: lines.number, problem })
-    }
-}
-
-struct Lines<R> {
-    input: R,
-    text: String,
-    number: usize,
-}
-
-impl<R: BufRead> Lines<R> {
-    fn backup(&mut self, land: &Land) -> Result<Backup, String> {
-        let header: Header = self.next()?.ok_or("the file is empty")?;
-        if header.format != FORMAT {
-            return Err(format!(
-                "format {} is unknown; this release reads {FORMAT}",
-                header.format
-            ));
-        }
-        let mut backup = Backup::default();
-        for _ in 0..header.revocations {
-            let Revocations { avatar, revoked } =
-                self.next()?.ok_or("the file ends among its revocations")?;
-            revoked.validate(MAX_REVOCATIONS).map_err(|refusal| refusal.to_string())?;
-            if !avatar.is_legal() || backup.revoked.insert(avatar, revoked).is_some() {
-                return Err(format!("the avatar {avatar} is no legal id, or has an earlier line"));
-            }
-        }
-        while let Some(line) = self.next::<Line>()? {
-            let id = line.id;
-            if backup.items.insert(id, line.into_item(land)?).is_some() {
-                return Err(format!("an earlier line has the id {id} too"));
-            }
-        }
-        match header.objects {
-            Some(promised) if promised != backup.items.len() => {
-                Err(format!("the file ends after {} objects, not {promised}", backup.items.len()))
-            }
-            _ => Ok(backup),
-        }
-    }
-
-    fn next<T: DeserializeOwned>(&mut self) -> Result<Option<T>, String> {
+    pub fn read(input: impl Read, land: &Land) -> Result<Self, FileError> {
+        let mut input = BufReader::with_capacity(BUFFER_BYTES, DecodeReaderBytes::new(input));
+        let mut contents = Contents {
+            header: None,
+            revoked: Revoked::new(),
+            items: Sorter::new(),
+            lines_by_id: Sorter::new(),
+        };
+        let (mut bytes, mut number) = (Vec::new(), 0);
         loop {
-            self.number += 1;
-            self.text.clear();
-            let read = self.input.by_ref().take(MAX_LINE_BYTES).read_line(&mut self.text);
-            match read.map_err(|error| error.to_string())? as u64 {
-                0 => return Ok(None),
-                MAX_LINE_BYTES => return Err("the line is too long".to_owned()),
-                _ if self.text.trim().is_empty() => {}
-                _ => {
-                    let parsed = serde_json::from_str(self.text.trim_end());
-                    return parsed.map_err(|bad| bad.to_string().replace(" at line 1", " at"));
+            number += 1;
+            bytes.clear();
+            let line = match (&mut input).take(MAX_LINE_BYTES as u64).read_until(b'\n', &mut bytes)
+            {
+                Ok(0) => return contents.finish(number),
+                Ok(_) => parse(&bytes, land),
+                Err(error) => Err(error.to_string()),
+            };
+            match line {
+                Ok(Some(line)) => contents.add(number, line)?,
+                Ok(None) => {}
+                Err(problem) => return mistake(number, problem),
+            }
+        }
+    }
+}
+
+/// Writes the lines that come before the objects'.
+pub(crate) fn write_head(
+    world: &World,
+    objects: usize,
+    revoked: &Revoked,
+    out: &mut impl Write,
+) -> io::Result<()> {
+    write_line(&HeaderLine::new(world, objects, revoked.len()), out)?;
+    revoked.iter().try_for_each(|(&id, layers)| write_line(&RevocationsLine::new(id, layers), out))
+}
+
+pub(crate) fn write_item(item: &Item, out: &mut impl Write) -> io::Result<()> {
+    write_line(&ObjectLine::from(item), out)
+}
+
+fn write_line(line: &impl Serialize, out: &mut impl Write) -> io::Result<()> {
+    serde_json::to_writer(&mut *out, line)?;
+    out.write_all(b"\n")
+}
+
+/// `None` for a blank line.
+fn parse(bytes: &[u8], land: &Land) -> Result<Option<Line>, String> {
+    let problem = match str::from_utf8(bytes).ok().filter(|it| !it.contains('\0')).map(str::trim) {
+        None => {
+            "this is neither UTF-8 nor UTF-16 with a byte order mark; if the file is compressed, unpack it"
+        }
+        Some("") => return Ok(None),
+        Some(text) if text == "{" || !text.starts_with('{') => {
+            "each object must be whole on one line, as {…} with no list around it"
+        }
+        Some(_) if bytes.len() == MAX_LINE_BYTES => "the line is too long",
+        Some(text) => return Line::parse(text, land).map(Some),
+    };
+    Err(problem.to_owned())
+}
+
+/// What the lines so far have said.
+struct Contents {
+    header: Option<Header>,
+    revoked: Revoked,
+    items: Sorter<Item>,
+    lines_by_id: Sorter<(ObjectId, usize)>,
+}
+
+struct Header {
+    line: usize,
+    objects: Option<usize>,
+    revocations: Option<usize>,
+}
+
+impl Contents {
+    fn add(&mut self, number: usize, line: Line) -> Result<(), FileError> {
+        match line {
+            Line::Header { objects, revocations } => {
+                let header = Header { line: number, objects, revocations };
+                if let Some(Header { line, .. }) = self.header.replace(header) {
+                    let problem = format!("line {line} is a header too; import one file at a time");
+                    return mistake(number, problem);
                 }
             }
+            Line::Revocations(avatar, layers) => {
+                if self.revoked.insert(avatar, layers).is_some() {
+                    let problem = format!("an earlier line has the revocations of {avatar} too");
+                    return mistake(number, problem);
+                }
+            }
+            Line::Object(item) => {
+                self.items.push(item.object.id.0, &item)?;
+                self.lines_by_id.push(item.object.id.0, &(item.object.id, number))?;
+            }
         }
+        Ok(())
     }
-}
 
-impl From<&Item> for Line {
-    fn from(Item { object, is_avatar, world, layer }: &Item) -> Self {
-        let Pose { place, size_mm, rotation } = *world;
-        let attached = object.data.parent().map(|parent| {
-            let (Offset { x, y, z }, own) = (object.pose.place.into(), object.pose.rotation);
-            let (rotation, layer) = ([own.yaw, own.pitch, own.roll], object.data.extras().layer);
-            Attached { parent, offset: [x, y, z], rotation, layer }
-        });
-        Self {
-            id: object.id,
-            version: object.version,
-            place: [place.x, place.y, place.z],
-            size_mm,
-            rotation: [rotation.yaw, rotation.pitch, rotation.roll],
-            data: BASE64_STANDARD.encode(&*object.data),
-            avatar: *is_avatar,
-            properties: (object.data.extras().properties.iter())
-                .map(|(number, value)| (number, BASE64_STANDARD.encode(value)))
-                .collect(),
-            layer: *layer,
-            claimable: object.data.extras().control.is_claimable,
-            attached,
-        }
-    }
-}
-
-impl Line {
-    fn into_item(self, land: &Land) -> Result<Item, String> {
-        let Self { id, version, place: [x, y, z], size_mm, rotation: [yaw, pitch, roll], .. } =
-            self;
-        let rotation = Rotation { yaw, pitch, roll };
-        let pose = Pose { place: Place::new(x, y, z), size_mm, rotation };
-        let data = BASE64_STANDARD.decode(self.data).map_err(|_| "the data isn't base64")?;
-        let decode = |(number, value)| BASE64_STANDARD.decode(value).map(|value| (number, value));
-        let properties: Result<_, _> = self.properties.into_iter().map(decode).collect();
-        let properties = properties.map_err(|_| "a property isn't base64")?;
-        let mut data = Data::from(&data[..]);
-        data.edit_extras(|extras| {
-            extras.properties.apply(&properties);
-            (extras.layer, extras.control) =
-                (self.layer, Control::new(None, self.claimable, Version(0)));
-        });
-        let mut object = Object { id, version, pose, data };
-        let validate = |Object { pose, data, .. }: &Object| {
-            let make = if self.avatar { Edit::Login } else { Edit::Create };
-            let create = Change { id, edit: make(*pose, data.clone()), expected: None };
-            create.validate(land).map_err(|refusal| refusal.to_string())
+    /// Checks what no one line can show. `end` is the number after the last line's.
+    fn finish(self, end: usize) -> Result<Export, FileError> {
+        let export = Export { items: self.items.finish(), revoked: self.revoked };
+        let Some(header) = self.header else {
+            if export.objects() == 0 && export.revoked.is_empty() {
+                return mistake(1, "the file is empty".to_owned());
+            }
+            return mistake(
+                1,
+                format!(r#"the file has no header; begin it with {{"format":{FORMAT}}}"#),
+            );
         };
-        validate(&object)?;
-        if let Some(Attached { parent, offset: [x, y, z], rotation, layer }) = self.attached {
-            let [yaw, pitch, roll] = rotation;
-            object.pose.place = Offset { x, y, z }.into();
-            object.pose.rotation = Rotation { yaw, pitch, roll };
-            object.data.edit_extras(|extras| (extras.parent, extras.layer) = (Some(parent), layer));
-            validate(&object)?;
+        for (what, promised, found) in [
+            ("lines of revocations", header.revocations, export.revoked.len()),
+            ("objects", header.objects, export.objects()),
+        ] {
+            let promised = promised.unwrap_or(found);
+            if found < promised {
+                return mistake(end, format!("the file ends after {found} {what}, not {promised}"));
+            } else if found > promised {
+                let problem =
+                    format!("the header counts {promised} {what}, but the file has {found}");
+                return mistake(header.line, problem);
+            }
         }
-        object.data.edit_extras(|extras| extras.is_avatar = self.avatar);
-        Ok(Item { object, is_avatar: self.avatar, world: pose, layer: self.layer })
+        let lines = self.lines_by_id.finish();
+        let (mut lines, mut last) = (lines.reader()?, None);
+        while let Some((id, number)) = lines.next()? {
+            if let Some((_, earlier)) = last.replace((id, number)).filter(|last| last.0 == id) {
+                return mistake(number, format!("line {earlier} has the id {id} too"));
+            }
+        }
+        Ok(export)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Backup;
 
     const FILE: &str = r#"{"format":1,"objects":2}
 {"id":7,"place":[1,2,3],"size_mm":100,"properties":{"0":"AQ==","63":"AgM="},"attached":{"parent":9,"offset":[-4,5,6]}}
@@ -254,7 +209,7 @@ mod tests {
         assert_eq!(backup.items[&ObjectId(7)].object.data.extras().properties.get(63), [2, 3]);
         let mut file = Vec::new();
         backup.write(&plot(), &mut file).unwrap();
-        assert_eq!(Backup::read(&file[..], &plot().land), Ok(backup));
+        assert_eq!(Backup::read(&file[..], &plot().land).unwrap(), backup);
     }
 
     #[test]
@@ -270,9 +225,46 @@ mod tests {
             (r#""63""#, r#""64""#, 2, "numbered from 0 to 63"),
             ("AP8=", "!", 3, "isn't base64"),
             ("true}", "tr", 3, "EOF"),
+            ("255999", "255.5", 3, "`255.5`, expected a whole number"),
+            ("255999", "-1", 3, "-1 is out of range"),
+            (r#""id":9"#, r#""id":9007199254740993.0"#, 3, "may have been rounded"),
+            (r#""objects":2"#, r#""revocations":1"#, 4, "ends after 0 lines of revocations"),
+            (r#""objects":2"#, r#""objects":1"#, 1, "counts 1 objects, but the file has 2"),
+            (r#"{"format":1,"objects":2}"#, "", 1, r#"begin it with {"format":1}"#),
+            ("true}", "true}\n{\"format\":1}", 4, "line 1 is a header too"),
+            (r#"{"id":7,"#, "{\n\"id\":7,", 2, "on one line"),
+            (r#"{"format""#, r#"[{"format""#, 1, "on one line"),
+            (r#"{"format""#, "{\0\"\0f\0", 1, "UTF-16"),
         ] {
             let error = Backup::read(FILE.replace(good, bad).as_bytes(), &plot().land).unwrap_err();
-            assert!(error.line == line && error.problem.contains(words), "{error}");
+            let error = error.to_string();
+            assert!(
+                error.starts_with(&format!("line {line}: ")) && error.contains(words),
+                "{error}"
+            );
+        }
+    }
+
+    #[test]
+    fn a_file_means_the_same_however_it_was_saved() {
+        let file = format!("{FILE}{}\n", r#"{"avatar":9,"revoked":[7]}"#);
+        let marked = format!("\u{feff}{}", file.replace('\n', "\r\n"));
+        let read = |bytes: &[u8]| Backup::read(bytes, &plot().land).unwrap();
+        for saved in [
+            marked.encode_utf16().flat_map(u16::to_le_bytes).collect(),
+            marked.encode_utf16().flat_map(u16::to_be_bytes).collect(),
+            marked.into_bytes(),
+            format!("\n{}", file.replace('\n', " \n\t\n\n ")).into(),
+            file.trim_end().into(),
+            Vec::from_iter(file.lines().rev()).join("\n").into(),
+            file.replace("255999", "255999.0")
+                .replace("1800", "1.8e3")
+                .replace("-4", "-4.0")
+                .into(),
+            file.replace(":1,", ":1.0,").replace(":9,", ":9.0,").replace("[7]", "[7.0]").into(),
+            file.replace("true", r#"true,"layer":null,"attached":null"#).into(),
+        ] {
+            assert_eq!(read(&saved), read(file.as_bytes()));
         }
     }
 }

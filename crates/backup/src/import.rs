@@ -1,14 +1,14 @@
-//! Loading a backup into a live world.
+//! Loading an export into a live world.
 
-use futures_util::{StreamExt, stream};
 use meridian_client::{Client, Error};
-use meridian_world::{Access, Change, Edit, Object, ObjectId, Refusal};
+use meridian_world::{Access, Change, Edit, ExtrasPatch, Land, Object, ObjectId};
 
-use crate::{Backup, Item, export, patiently};
-
-/// Enough to keep every region's slots full, and too few to crowd out other writers.
-const CREATES_AT_ONCE: usize = 16_384;
-const REGIONS_AT_ONCE: u32 = 32;
+use crate::{
+    Export, ExportError, Item, Revoked, TempFileError,
+    depths::Depths,
+    pipeline::Pipeline,
+    sorter::{Sorted, Sorter},
+};
 
 /// What an import did with a backup's items.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -28,85 +28,125 @@ pub struct Imported {
 #[allow(missing_docs, reason = "each message is its own documentation")]
 pub enum ImportError {
     #[error("can't read the world ({0}); nothing was loaded")]
-    Unreadable(Error),
+    Unreadable(ExportError),
     #[error("the world already has another object with the id {0}; nothing was loaded")]
     Conflict(ObjectId),
     #[error("stopped at object {0} ({1}); the same command goes on from here")]
     Interrupted(ObjectId, Error),
+    #[error(transparent)]
+    TempFile(#[from] TempFileError),
 }
 
-/// Creates a backup's objects, or none if any id is taken. Their versions start afresh.
+/// Creates an export's objects, or none if any id is taken. Their versions start afresh.
 ///
 /// An object that is there already counts as loaded, so an interrupted import can be repeated.
 /// `on_progress` is told how many items are done.
 pub async fn import(
     client: &Client,
-    backup: &Backup,
+    export: &Export,
     on_progress: impl Fn(u64),
 ) -> Result<Imported, ImportError> {
-    let world = export(client, |_| ()).await.map_err(ImportError::Unreadable)?;
-    let mut imported = Imported::default();
-    let mut wanted: Vec<(usize, &Item)> = Vec::new();
-    for (id, item) in &backup.items {
-        match world.items.get(id).map(|there| &there.object) {
-            _ if item.is_avatar => imported.avatars += 1,
-            None => wanted.push((backup.depth_of(&item.object), item)),
-            Some(there) if is_same(there, &item.object) || is_same(there, &item.detached()) => {
-                imported.present += 1;
-            }
-            Some(_) => return Err(ImportError::Conflict(*id)),
-        }
-    }
-
+    let world = Export::take(client, |_| ()).await.map_err(ImportError::Unreadable)?;
+    let Plan { creations, per_depth, mut imported } =
+        Plan::new(export, &world, &client.world().land).await?;
     // These come first, so that no old token shows anything of a hidden object.
-    let revocations =
-        backup.revoked.iter().flat_map(|(&id, all)| all.iter().map(move |it| (id, it)));
-    let is_new = |&(id, layer): &_| !world.revoked.get(&id).is_some_and(|it| it.contains(layer));
-    let revoke = async |(id, layer)| {
-        let revoked = patiently(move || client.set_access(id, Access::Revoke(layer))).await;
-        revoked.map_err(|error| ImportError::Interrupted(id, error))
-    };
-    let mut revocations =
-        stream::iter(revocations.filter(is_new)).map(revoke).buffer_unordered(CREATES_AT_ONCE);
-    while revocations.next().await.transpose()?.is_some() {}
+    revoke(client, &export.revoked, &world.revoked).await?;
+    drop(world);
 
-    // A creation is a handoff from the id's home to the object's region. In any other order, every
-    // region of a large land would commit an entry in every slot, for one object or two.
-    let land = client.world().land;
-    wanted.sort_by_cached_key(|(depth, item)| {
-        let regions = [land.region_at(item.world.place), land.home_of(item.object.id)];
-        (*depth, regions.map(|it| it.0 / REGIONS_AT_ONCE))
-    });
-    for level in wanted.chunk_by(|one, next| one.0 == next.0) {
-        let creates = stream::iter(level).map(|&(depth, item)| create(client, item, depth > 0));
-        let mut creates = creates.buffer_unordered(CREATES_AT_ONCE);
-        while let Some(is_detached) = creates.next().await {
-            imported.detached += usize::from(is_detached?);
+    let mut creations = creations.reader()?;
+    for (depth, count) in per_depth.into_iter().enumerate() {
+        let mut pipeline = Pipeline::new(client);
+        for item in std::iter::from_fn(|| creations.next().transpose()).take(count) {
+            let item = item?;
+            let put_down = creation(item.detached());
+            if depth == 0 {
+                imported.detached += usize::from(item.object.data.parent().is_some());
+                pipeline.push(put_down, None).await?;
+            } else {
+                pipeline.push(creation(item.object), Some(put_down)).await?;
+            }
             imported.created += 1;
             on_progress((imported.created + imported.present + imported.avatars) as u64);
         }
+        imported.detached += pipeline.finish().await?;
     }
     Ok(imported)
+}
+
+fn knob(name: &str, or: u64) -> u64 {
+    std::env::var(name).map_or(or, |it| it.parse().unwrap())
+}
+
+/// What an import will do, worked out before it changes anything.
+struct Plan {
+    /// The objects that the world lacks: first the roots, then their children, and so on.
+    creations: Sorted<Item>,
+    /// How many there are of each of those.
+    per_depth: Vec<usize>,
+    imported: Imported,
+}
+
+impl Plan {
+    async fn new(export: &Export, world: &Export, land: &Land) -> Result<Self, ImportError> {
+        let depths = Depths::of(&export.items).await?;
+        let (mut creations, mut per_depth) = (Sorter::new(), Vec::new());
+        let (mut items, mut held) = (export.items.reader()?, world.items.reader()?);
+        let mut imported = Imported::default();
+        let k = (knob("T", 32), knob("H", 32), knob("M", 0));
+        while let Some(item) = items.next()? {
+            // Or the client would fall silent meanwhile.
+            tokio::task::coop::consume_budget().await;
+            match held.seek(item.object.id.0)?.map(|there| there.object) {
+                _ if item.is_avatar => imported.avatars += 1,
+                None => {
+                    let depth = depths.of_object(&item.object);
+                    per_depth.resize(per_depth.len().max(depth + 1), 0);
+                    per_depth[depth] += 1;
+                    creations.push((depth as u64) << 56 | turn(&item, land, k), &item)?;
+                }
+                Some(there)
+                    if is_same(&there, &item.object) || is_same(&there, &item.detached()) =>
+                {
+                    imported.present += 1;
+                }
+                Some(there) => return Err(ImportError::Conflict(there.id)),
+            }
+        }
+        Ok(Self { creations: creations.finish(), per_depth, imported })
+    }
+}
+
+fn turn(item: &Item, land: &Land, (t, h, m): (u64, u64, u64)) -> u64 {
+    let n = land.region_count() as u64;
+    let (target, home) =
+        (land.region_at(item.world.place).0 as u64, land.home_of(item.object.id).0 as u64);
+    let (tb, hb) = if m & 1 == 0 {
+        (target / t, home / h)
+    } else {
+        (target % n.div_ceil(t), home % n.div_ceil(h))
+    };
+    let inner = if m & 2 == 0 { 0 } else { home };
+    if m & 4 == 0 { tb << 32 | hb << 16 | inner } else { hb << 32 | tb << 16 | inner }
 }
 
 fn is_same(one: &Object, other: &Object) -> bool {
     (one.pose, &one.data) == (other.pose, &other.data)
 }
 
-/// Returns whether the object had to do without its parent.
-async fn create(client: &Client, item: &Item, has_parent: bool) -> Result<bool, ImportError> {
-    let create = |Object { id, pose, data, .. }: Object| {
-        let change = Change { id, edit: Edit::Create(pose, data), expected: None };
-        patiently(move || client.write(change.clone()))
-    };
-    let interrupted = |error| ImportError::Interrupted(item.object.id, error);
-    if has_parent {
-        match create(item.object.clone()).await {
-            // Objects that were never aboard at the same time may be too many for one group.
-            Err(Error::Refused(Refusal::GroupTooLarge)) => {}
-            outcome => return outcome.map(|_| false).map_err(interrupted),
+fn creation(Object { id, pose, data, .. }: Object) -> Change {
+    Change { id, edit: Edit::Create(pose, data), expected: None }
+}
+
+async fn revoke(client: &Client, wanted: &Revoked, held: &Revoked) -> Result<(), ImportError> {
+    let mut pipeline = Pipeline::new(client);
+    for (&id, layers) in wanted {
+        let is_new = |&layer: &_| !held.get(&id).is_some_and(|held| held.contains(layer));
+        for layer in layers.iter().filter(is_new) {
+            let patch = ExtrasPatch { access: Some(Access::Revoke(layer)), ..Default::default() };
+            pipeline
+                .push(Change { id, edit: Edit::Update(patch.into()), expected: None }, None)
+                .await?;
         }
     }
-    create(item.detached()).await.map_err(interrupted)?;
-    Ok(item.object.data.parent().is_some())
+    pipeline.finish().await.map(drop)
 }

@@ -1,211 +1,51 @@
-//! Backs up and restores a live world, as an ordinary client. `docs/operating/operations.md` has the format.
+//! Backs up and restores a live world, as an ordinary client. `docs/operating/backups.md` has the format.
 
+mod assembly;
+mod backup;
+mod cut;
+mod depths;
 mod export;
 mod file;
 #[cfg(test)]
 mod fuzz;
 mod import;
+mod item;
+mod line;
+mod pipeline;
+mod sorter;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
-pub use export::export;
+pub use backup::Backup;
+pub use export::{ExportError, export};
 pub use file::FileError;
 pub use import::{ImportError, Imported, import};
-use meridian_client::Error;
-use meridian_world::{
-    Control, Extras, HashMap, HashSet, Land, Layer, Layers, MAX_GROUP_DEPTH, Object, ObjectId,
-    Pose, Refusal, Version, ViewSettings, world_pose,
-};
+pub use item::Item;
+pub use line::FORMAT;
+use meridian_world::{Layers, ObjectId};
+pub use sorter::TempFileError;
 
-/// A world's objects, each once.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Backup {
-    /// In order of id.
-    pub items: BTreeMap<ObjectId, Item>,
-    /// The layers that are revoked for each avatar, whether or not it is logged in.
-    pub revoked: BTreeMap<ObjectId, Layers>,
+/// The layers that are revoked for each avatar, whether or not it is logged in.
+pub type Revoked = BTreeMap<ObjectId, Layers>;
+
+/// A world's objects, each once, in order of id. A large one is kept in a temporary file.
+pub struct Export {
+    items: sorter::Sorted<Item>,
+    revoked: Revoked,
 }
 
-impl Backup {
-    /// Adds an item, unless there is one of the same object that is as new.
-    fn keep_newest(&mut self, item: Item) {
-        let Object { id, version, .. } = item.object;
-        if self.items.get(&id).is_none_or(|seen| seen.object.version < version) {
-            self.items.insert(id, item);
+impl Export {
+    /// How many objects it has.
+    pub fn objects(&self) -> usize {
+        self.items.len()
+    }
+
+    /// Brings all of it into memory.
+    pub fn load(self) -> Result<Backup, TempFileError> {
+        let (mut items, mut reader) = (BTreeMap::new(), self.items.reader()?);
+        while let Some(item) = reader.next()? {
+            items.insert(item.object.id, item);
         }
-    }
-
-    /// The same for whole groups from one moment. A child keeps its version when an ancestor moves or changes
-    /// layer, so of two that are equally new, the one that came with the newest ancestors is kept.
-    pub fn add_groups(&mut self, objects: &[Object], land: &Land) {
-        let by_id = HashMap::from_iter(objects.iter().map(|it| (it.id, it)));
-        for item in Item::of_groups(objects, land) {
-            let is_newest = |it: &Object| {
-                self.items.get(&it.id).is_none_or(|seen| seen.object.version <= it.version)
-            };
-            let above = |it: &&Object| by_id.get(&it.data.parent()?).copied();
-            if std::iter::successors(Some(&item.object), above).all(is_newest) {
-                self.items.remove(&item.object.id);
-            }
-            self.keep_newest(item);
-        }
-    }
-
-    /// Detaches each object that was seen only on a private layer, if its parent is from a moment when
-    /// that was on another. The two were never together there, and an import would show the child.
-    pub fn detach_secrets(&mut self) {
-        let is_secret = |item: &&Item| {
-            let parent = item.object.data.parent().and_then(|it| self.items.get(&it));
-            item.layer.is_private()
-                && parent.is_some_and(|it| !it.is_avatar && it.layer != item.layer)
-        };
-        let secrets = self.items.values().filter(|it| !it.is_avatar).filter(is_secret);
-        for item in Vec::from_iter(secrets.map(|it| Item { object: it.detached(), ..it.clone() })) {
-            self.items.insert(item.object.id, item);
-        }
-    }
-
-    /// How many ancestors an import gives an object. It leaves avatars out. And two objects may be from
-    /// different moments, so a parent may be missing, or hang from its own child.
-    fn depth_of(&self, object: &Object) -> usize {
-        let parent_of = |below: &&Object| {
-            let parent = self.items.get(&below.data.parent()?)?;
-            (!parent.is_avatar).then_some(&parent.object)
-        };
-        let upward = std::iter::successors(Some(object), parent_of).skip(1);
-        Some(upward.take(MAX_GROUP_DEPTH + 1).count())
-            .filter(|&it| it <= MAX_GROUP_DEPTH)
-            .unwrap_or(0)
-    }
-}
-
-/// One object in a backup.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Item {
-    /// Its state.
-    pub object: Object,
-    /// Avatars belong to their clients, so an import leaves them out.
-    pub is_avatar: bool,
-    /// Where it was in the world, which is its own pose unless it has a parent.
-    pub world: Pose,
-    /// The layer that it would be on if it were detached: its group's, unless it is an avatar.
-    pub layer: Layer,
-}
-
-impl Item {
-    /// Each of `objects`, which are whole groups from one moment. What ends with a player's session
-    /// is left out: its control, and its settings.
-    fn of_groups<'a>(objects: &'a [Object], land: &'a Land) -> impl Iterator<Item = Self> {
-        let parents = HashSet::from_iter(objects.iter().filter_map(|it| it.data.parent()));
-        let parents = objects.iter().filter(|it| parents.contains(&it.id)).map(|it| (it.id, it));
-        let parents = HashMap::from_iter(parents);
-        objects.iter().filter_map(move |object| {
-            let world = world_pose(object, land, |id| parents.get(&id).copied())?;
-            let parent_of = |it: &&Object| parents.get(&it.data.parent()?).copied();
-            let upward = std::iter::successors(Some(object), parent_of);
-            let shared = upward.map(|it| it.data.extras().layer).filter(|&it| it != Layer::CAMERA);
-            let &Extras { is_avatar, layer, .. } = object.data.extras();
-            let layer = shared.last().filter(|_| !is_avatar).unwrap_or(layer);
-            let mut object = object.clone();
-            object.data.edit_extras(|extras| {
-                extras.control = Control::new(None, extras.control.is_claimable, Version(0));
-                extras.settings = ViewSettings::NONE;
-            });
-            Some(Self { object, is_avatar, world, layer })
-        })
-    }
-
-    /// The same object with no parent, where it was in the world.
-    fn detached(&self) -> Object {
-        let mut data = self.object.data.clone();
-        data.edit_extras(|extras| (extras.parent, extras.layer) = (None, self.layer));
-        Object { pose: self.world, data, ..self.object.clone() }
-    }
-}
-
-/// Repeats a request for half a minute while its region is stopped. A refused one did nothing.
-async fn patiently<T>(request: impl AsyncFn() -> Result<T, Error>) -> Result<T, Error> {
-    for _ in 0..30 {
-        match request().await {
-            Err(Error::Refused(Refusal::Unavailable)) => {
-                tokio::time::sleep(Duration::from_secs(1)).await;
-            }
-            outcome => return outcome,
-        }
-    }
-    request().await
-}
-
-#[cfg(test)]
-mod tests {
-    use meridian_world::{Data, World};
-
-    use super::*;
-
-    const ROOM: Layer = Layer(7);
-
-    /// An export of objects that were seen in these groups, each as its id, version, parent and layer.
-    fn export(scans: &[&[(u64, u64, u64, Layer)]]) -> Backup {
-        let config = "name = 'p'\nregions = [1, 1]\nregion_side_m = 256\nthreshold = 1";
-        let (land, mut backup) = (World::from_toml(config).unwrap().land, Backup::default());
-        for scan in scans {
-            let objects = Vec::from_iter(scan.iter().map(|&(id, version, parent, layer)| {
-                let parent = (parent > 0).then_some(ObjectId(parent));
-                let data =
-                    Data::default().with_extras(Extras { parent, layer, ..Extras::default() });
-                Object { id: ObjectId(id), version: Version(version), pose: Pose::default(), data }
-            }));
-            backup.add_groups(&objects, &land);
-        }
-        backup.detach_secrets();
-        backup
-    }
-
-    #[test]
-    fn a_child_that_was_seen_only_on_a_draft_is_not_hung_on_the_published_version() {
-        let draft = [(1, 1, 0, ROOM), (2, 1, 1, Layer::PUBLIC)];
-        let child = |backup: Backup| {
-            let data = &backup.items[&ObjectId(2)].object.data;
-            (data.parent(), data.extras().layer)
-        };
-        assert_eq!(child(export(&[&draft, &[(1, 2, 0, Layer::PUBLIC)]])), (None, ROOM));
-        let published = [(1, 2, 0, Layer::PUBLIC), draft[1]];
-        assert_eq!(child(export(&[&draft, &published])), (Some(ObjectId(1)), Layer::PUBLIC));
-    }
-
-    #[test]
-    fn a_group_that_was_seen_whole_on_two_layers_stays_whole_in_whichever_order() {
-        let on = |version, layer| [(2, 1, 1, Layer::PUBLIC), (1, version, 0, layer)];
-        for scans in [[on(1, ROOM), on(2, Layer(8))], [on(2, Layer(8)), on(1, ROOM)]] {
-            let backup = export(&[&scans[0], &scans[1]]);
-            assert_eq!(backup.items[&ObjectId(2)].object.data.parent(), Some(ObjectId(1)));
-        }
-    }
-
-    #[test]
-    fn a_part_that_was_taken_off_a_draft_and_published_keeps_its_child_in_whichever_order() {
-        let public = Layer::PUBLIC;
-        let draft = [(1, 1, 0, ROOM), (2, 1, 1, public), (3, 1, 2, public)];
-        let published = [(2, 2, 0, public), (3, 1, 2, public)];
-        for scans in [[&draft[..], &published], [&published, &draft]] {
-            let child = &export(&scans).items[&ObjectId(3)];
-            assert_eq!((child.object.data.parent(), child.layer), (Some(ObjectId(2)), public));
-        }
-    }
-
-    #[test]
-    fn a_group_that_hangs_from_a_camera_stays_whole_and_on_its_own_layer() {
-        let public = Layer::PUBLIC;
-        for (top, part) in [(ROOM, public), (public, ROOM)] {
-            let backup = export(&[&[(1, 1, 0, Layer::CAMERA), (2, 1, 1, top), (3, 1, 2, part)]]);
-            let child = &backup.items[&ObjectId(3)];
-            assert_eq!((child.object.data.parent(), child.layer), (Some(ObjectId(2)), top));
-        }
-    }
-
-    #[test]
-    fn a_gem_in_a_public_hand_would_be_put_down_in_public() {
-        let backup = export(&[&[(1, 1, 0, Layer::PUBLIC), (2, 1, 1, ROOM)]]);
-        assert_eq!(backup.items[&ObjectId(2)].detached().data.extras().layer, Layer::PUBLIC);
+        Ok(Backup { items, revoked: self.revoked })
     }
 }

@@ -1,37 +1,55 @@
-//! `meridian export`: writes every object of a live world to a file.
+//! `meridian export`: writes a live world to a file, as it was at one instant.
 
 use std::{
+    io::{self, Write},
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
 
 use anyhow::Context;
+use meridian_backup::Export;
 
 use crate::connection::{Connection, progress};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The file to write. An older one is replaced only once the new one is complete.
+    /// The file to write, or - for the standard output. An older file is replaced only once the new one is complete.
     file: PathBuf,
     #[command(flatten)]
     connection: Connection,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let (world, backup) = args.connection.run(async |client| {
+    let (world, export) = args.connection.run(async |client| {
         let bar = progress(client.world().land.region_count(), "regions");
-        let backup = meridian_backup::export(&client, |done| bar.set_position(done)).await;
+        let export = Export::take(&client, |done| bar.set_position(done)).await;
         bar.finish_and_clear();
-        Ok((client.world(), backup.context("can't read the whole world")?))
+        Ok((client.world(), export.context("can't read the whole world, so nothing was written")?))
     })?;
-    meridian_files::replace(&args.file, |file| backup.write(&world, file))
-        .with_context(|| format!("can't write {}", args.file.display()))?;
-    announce(&args.file, &format!("Exported {} objects", backup.items.len()));
+    save(&args.file, |file| export.write(&world, file))?;
+    announce(&args.file, &format!("Exported {} objects", export.objects()));
     Ok(())
+}
+
+/// The name that stands for the standard input or output.
+pub const STANDARD_STREAM: &str = "-";
+
+/// Creates or replaces `file` all at once, or else writes to the standard output.
+pub fn save(
+    file: &Path,
+    write: impl FnOnce(&mut dyn Write) -> io::Result<()>,
+) -> anyhow::Result<()> {
+    if file == STANDARD_STREAM {
+        return write(&mut io::stdout().lock()).context("can't write to the standard output");
+    }
+    meridian_files::replace(file, write).with_context(|| format!("can't write {}", file.display()))
 }
 
 /// Says that `file` has been written. It may be the standard output, which this line would spoil.
 pub fn announce(file: &Path, what: &str) {
+    if file == STANDARD_STREAM {
+        return eprintln!("{what}.");
+    }
     let line = format!("{what} to {}.", file.display());
     if is_standard_output(file) { eprintln!("{line}") } else { println!("{line}") }
 }

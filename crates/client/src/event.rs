@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use meridian_protocol::wire;
-use meridian_world::{Layers, Object, ObjectId, Outcome, Refusal, RegionId};
+use meridian_world::{CutAnswer, Layers, Object, ObjectId, Outcome, Refusal, RegionId};
 
 use crate::{CloseReason, Error};
 
@@ -95,6 +95,8 @@ pub struct Scan {
     pub avatars: Vec<ObjectId>,
     /// The layers that are revoked for each avatar that is here, or is logged out and has its home here.
     pub revoked: Vec<(ObjectId, Layers)>,
+    /// In place of all those, the answer to a request about a cut.
+    pub cut: Option<CutAnswer>,
 }
 
 impl From<wire::Reading> for Event {
@@ -118,6 +120,7 @@ impl From<wire::Scanned> for Event {
                 away: scanned.away.into_iter().map(ObjectId).collect(),
                 avatars: scanned.avatars.into_iter().map(ObjectId).collect(),
                 revoked: scanned.revoked.into_iter().map(Into::into).collect(),
+                cut: scanned.cut.map(Into::into),
             })),
         };
         Self::Scanned { request: scanned.request, result }

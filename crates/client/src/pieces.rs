@@ -21,10 +21,10 @@ impl Pieces {
 
     /// Returns the whole scan, with its last page.
     pub fn add_page(&mut self, page: Scanned) -> Option<Scanned> {
-        let Scanned { request, refusal, owned, departed, away, avatars, revoked, more_follow } =
+        let Scanned { request, refusal, owned, departed, away, avatars, revoked, more_follow, cut } =
             page;
         let mut all =
-            Scanned { request, refusal, ..self.scans.remove(&request).unwrap_or_default() };
+            Scanned { request, refusal, cut, ..self.scans.remove(&request).unwrap_or_default() };
         all.owned.extend(owned);
         all.departed.extend(departed);
         all.away.extend(away);

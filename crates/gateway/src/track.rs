@@ -139,8 +139,8 @@ impl Pending {
 
     /// Whether it is a read or a scan.
     pub(crate) fn is_read(&self) -> bool {
-        use Operation::{Read, ReadWithRevocations, Scan};
-        matches!(self.operation, Read(_) | ReadWithRevocations(_) | Scan)
+        use Operation::{Cut, Read, ReadWithRevocations, Scan};
+        matches!(self.operation, Read(_) | ReadWithRevocations(_) | Scan | Cut(_))
     }
 
     /// How much it carries besides its few fixed fields.

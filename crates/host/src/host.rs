@@ -1,6 +1,7 @@
 //! The half of a server that keeps regions.
 
 mod copies;
+mod cuts;
 mod leaders;
 mod log;
 mod membership;
@@ -28,6 +29,7 @@ use crate::{
     ForFront, ForHost, Instruction, Message, News, Peers, ToFront, ToHost,
     ceding::Ceding,
     courier::Window,
+    cuts::{Coordinator, Participant},
     disk_watch::DiskWatch,
     expiry::Reach,
     follower::Unapplied,
@@ -115,6 +117,8 @@ pub struct Host {
     stand_ins: StandIns,
     paces: Paces,
     scans: Scans,
+    cut_coordinator: Coordinator,
+    cut_participant: Participant,
     to_front: VecDeque<ToFront>,
     commits: VecDeque<Event>,
     /// A shell that takes none loses the oldest.
@@ -205,6 +209,8 @@ impl Host {
             stand_ins: StandIns::default(),
             paces: Paces::default(),
             scans: Scans::new(settings.incarnation),
+            cut_coordinator: Coordinator::new(settings.incarnation, map.world.land.region_count()),
+            cut_participant: Participant::new(settings.incarnation),
             to_front: VecDeque::new(),
             commits: VecDeque::new(),
             commit_times: Recent::default(),
@@ -346,7 +352,13 @@ impl Host {
             return self.timeouts.real_now();
         }
         let next_slot = self.has_waiting.then_some(self.next_slot);
-        next_slot.into_iter().chain(self.next_write).fold(self.next_tick, Moment::min)
+        let is_cutting = self.cut_participant.is_paused() || self.cut_coordinator.has_schedule();
+        let next_look = is_cutting.then(|| self.timeouts.real_now() + timing::HOP / 2);
+        next_slot
+            .into_iter()
+            .chain(self.next_write)
+            .chain(next_look)
+            .fold(self.next_tick, Moment::min)
     }
 
     /// Does what is due. The wall clock may be wrong, and may jump.
@@ -641,7 +653,9 @@ impl Host {
 
     /// Acts on all that replication and the publisher have ready.
     fn catch_up(&mut self) {
-        while self.applied_bytes < limits::APPLIED_BYTES_PER_TURN
+        self.tend_cuts();
+        while self.cut_participant.may_apply(self.now)
+            && self.applied_bytes < limits::APPLIED_BYTES_PER_TURN
             && let Some(event) = self.replicas.poll_event()
         {
             self.handle_replication(event);
@@ -699,6 +713,10 @@ impl Host {
             }
             Message::Host(ForHost::Search(region, search)) => self.search(region, search),
             Message::Host(ForHost::Survey(survey)) => self.answer_survey(from, &survey),
+            Message::Host(ForHost::CutOrder(cut, order)) => self.obey_cut_order(from, cut, order),
+            Message::Host(ForHost::CutReply(reply)) => {
+                self.cut_coordinator.handle_reply(self.now, from, reply)
+            }
             Message::Host(ForHost::Tallies(tallies)) => self.check_tallies(tallies),
             Message::Host(ForHost::OutOfStep { last_recovery }) => {
                 self.stop_until_recovered(last_recovery)

@@ -8,6 +8,7 @@
 
 mod ceding;
 mod courier;
+mod cuts;
 mod disk_watch;
 mod expiry;
 mod follower;

@@ -1,5 +1,6 @@
 //! Between the world's types and the schema's.
 
+mod cut;
 mod rights;
 
 use meridian_world::{

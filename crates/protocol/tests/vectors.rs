@@ -143,7 +143,7 @@ fn requests_are_encoded_as_the_vectors_say() {
         ("submit", Kind::Submit(submit)),
         ("empty_submit", Kind::Submit(wire::Submit { answers_read: 300, ..Default::default() })),
         ("read", Kind::Read(wire::Read { request: 1, id: 7 })),
-        ("scan", Kind::Scan(wire::Scan { request: 2, region: 0 })),
+        ("scan", Kind::Scan(wire::Scan { request: 2, region: 0, cut: None })),
         ("set_budget", Kind::SetBudget(wire::SetBudget::default())),
         ("spend_budget", Kind::SetBudget(wire::SetBudget { bytes_per_s: 99, spend_all: true })),
         ("pong", Kind::Pong(wire::Pong { ping: u32::MAX })),

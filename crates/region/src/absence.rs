@@ -64,6 +64,14 @@ impl Absence {
         self.hanging.is_some()
     }
 
+    /// Whether all that has left would come back just as it was.
+    pub fn is_intact(&self) -> bool {
+        let is_untouched = |(_, stand_in): &(ObjectId, Record)| {
+            stand_in.version == Version(0) && stand_in.absences().all(|(_, it)| it.is_intact())
+        };
+        self.parted.is_empty() && self.hanging.iter().any(|it| it.0.iter().all(is_untouched))
+    }
+
     /// Whether `id` would hang from its parent again, directly or not.
     pub fn includes(&self, id: ObjectId) -> bool {
         self.hanging.iter().flat_map(Group::ids).any(|it| it == id)

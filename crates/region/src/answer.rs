@@ -1,7 +1,8 @@
 //! What a region answers.
 
 use meridian_world::{
-    Bounds, Land, Layer, Layers, Object, ObjectId, Outcome, Place, Pose, Refusal, RegionId,
+    Bounds, CutAnswer, CutRequest, Land, Layer, Layers, Object, ObjectId, Outcome, Place, Pose,
+    Refusal, RegionId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +46,10 @@ pub enum Answer {
     /// Nothing was done, since the change needs word of this child, which has been absent for seconds. Look for the
     /// child, and ask again: after [the word](Absentee::word) if it is found, and with a veto if its region has stopped.
     ChildOverdue(Box<Absentee>),
+    /// A request about a cut has been committed. The host puts its own answer in place of this.
+    CutAsked(Box<CutRequest>),
+    /// That answer.
+    Cut(Box<CutAnswer>),
 }
 
 /// What one object knows of those that have left it.
@@ -98,6 +103,7 @@ impl Answer {
                 land.has(*region)
             }
             Self::Located(region) => land.has(*region),
+            Self::CutAsked(_) | Self::Cut(_) => true,
             Self::Merged(merged) => land.has(merged.region),
             Self::ScanPage(page) => land.has(page.next.region),
             Self::ScanNotKept(cursor) => land.has(cursor.region),

@@ -66,6 +66,10 @@ impl Forest {
         self.0.records()
     }
 
+    pub fn table(&self) -> &RecordTable {
+        &self.0
+    }
+
     /// The object, its parent, and so on up to its root.
     pub fn upward(&self, id: ObjectId) -> impl Iterator<Item = Member<'_>> {
         let first = Member { id, record: &self[id], depth: 0, path_mm: 0 };
@@ -286,6 +290,10 @@ impl Forest {
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = (ObjectId, &mut Record)> {
         self.0.iter_mut()
+    }
+
+    pub fn marks_mut(&mut self) -> &mut Vec<crate::cut::Mark> {
+        self.0.marks_mut()
     }
 
     pub fn begin_snapshot(&mut self, head: Vec<u8>, tail: Vec<u8>) {

@@ -32,6 +32,7 @@ mod bug;
 mod census;
 mod command;
 mod commit;
+mod cut;
 mod doubtful;
 mod effects;
 mod emitted;

@@ -168,22 +168,27 @@ impl Outbox {
         })
     }
 
+    /// Every waiting handoff, after its target and its number.
+    pub fn numbered(&self) -> impl Iterator<Item = (RegionId, u64, &Handoff)> {
+        self.waiting.iter().flat_map(|(&target, queue)| {
+            queue.iter().zip(self.confirmed(target)..).map(move |(it, number)| (target, number, it))
+        })
+    }
+
     /// Every object in it, as it was when it departed.
     pub fn objects(&self, land: Land) -> impl Iterator<Item = Transition<'_>> {
-        self.waiting.iter().flat_map(move |(&target, queue)| {
-            queue.iter().zip(self.confirmed(target)..).flat_map(move |(handoff, sequence)| {
-                let departure = |stamp: &Stamp| Departure { target, sequence, stamp: *stamp };
-                let (one, many) = match handoff {
-                    Handoff::Record { id, record, departed, .. } => {
-                        (Some(record.arrival(*id, Some(departure(departed)))), None)
-                    }
-                    Handoff::Group { group, departed, .. } => {
-                        (None, Some(group.arrivals(departure(departed), land)))
-                    }
-                    Handoff::Note(_) => (None, None),
-                };
-                one.into_iter().chain(many.into_iter().flatten())
-            })
+        self.numbered().flat_map(move |(target, sequence, handoff)| {
+            let departure = |stamp: &Stamp| Departure { target, sequence, stamp: *stamp };
+            let (one, many) = match handoff {
+                Handoff::Record { id, record, departed, .. } => {
+                    (Some(record.arrival(*id, Some(departure(departed)))), None)
+                }
+                Handoff::Group { group, departed, .. } => {
+                    (None, Some(group.arrivals(departure(departed), land)))
+                }
+                Handoff::Note(_) => (None, None),
+            };
+            one.into_iter().chain(many.into_iter().flatten())
         })
     }
 }
@@ -209,6 +214,11 @@ impl Inbox {
 
     pub fn admitted(&self, source: RegionId) -> u64 {
         self.admitted.get(&source).copied().unwrap_or(self.epoch)
+    }
+
+    /// The same for each source that has sent anything.
+    pub fn all_admitted(&self) -> impl Iterator<Item = (RegionId, u64)> {
+        self.admitted.iter().map(|(&source, &next)| (source, next))
     }
 
     /// Of all the handoffs that have been admitted from `source`.

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::Contents;
 
 /// About what an id or an object takes on the wire, without its data.
-const ID_BYTES: usize = 8;
+pub(crate) const ID_BYTES: usize = 8;
 const OBJECT_BYTES: usize = 64;
 
 /// Where the next page of a scan begins.
@@ -87,10 +87,10 @@ impl Cutter {
     }
 }
 
-fn object_bytes(object: &Object) -> usize {
+pub(crate) fn object_bytes(object: &Object) -> usize {
     OBJECT_BYTES + object.data.size_bytes()
 }
 
-fn revocation_bytes((_, layers): &(ObjectId, Layers)) -> usize {
+pub(crate) fn revocation_bytes((_, layers): &(ObjectId, Layers)) -> usize {
     ID_BYTES * (1 + layers.iter().count())
 }

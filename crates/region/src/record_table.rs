@@ -6,9 +6,9 @@
 use std::{num::NonZeroU32, ops::Range};
 
 use meridian_index::prefetch;
-use meridian_world::ObjectId;
+use meridian_world::{CutId, CutPage, ObjectId};
 
-use crate::{IdTable, paged_list::PagedList, record::Record, snapshot::PartialSnapshot};
+use crate::{IdTable, cut::Mark, paged_list::PagedList, record::Record, snapshot::PartialSnapshot};
 
 pub(crate) type Records = PagedList<(ObjectId, Record)>;
 
@@ -20,6 +20,8 @@ pub(crate) struct RecordTable {
     focus: usize,
     /// One that is under way. Nothing may change or move a record without [`Self::keep`].
     snapshot: Option<Box<PartialSnapshot>>,
+    /// The same goes for these.
+    marks: Vec<Mark>,
 }
 
 /// An index into the records, plus one. That lets the table mark its empty slots in no more room.
@@ -103,6 +105,14 @@ impl RecordTable {
         self.snapshot.take_if(|it| it.advance(&self.records)).map(|it| it.into_bytes())
     }
 
+    pub fn marks_mut(&mut self) -> &mut Vec<Mark> {
+        &mut self.marks
+    }
+
+    pub fn read_cut(&self, cut: CutId, from: u64, max_bytes: usize) -> Option<CutPage> {
+        Some(self.marks.iter().find(|mark| mark.cut() == cut)?.page(self, from, max_bytes))
+    }
+
     /// A hint that [`Self::prefetch_record`] will soon be called.
     #[inline]
     pub fn prefetch_position(&self, id: ObjectId) {
@@ -129,6 +139,9 @@ impl RecordTable {
 
     #[inline]
     fn keep(&mut self, positions: Range<usize>) {
+        for mark in &mut self.marks {
+            mark.keep(&self.records, positions.clone());
+        }
         if let Some(snapshot) = &mut self.snapshot {
             snapshot.keep(&self.records, positions);
         }

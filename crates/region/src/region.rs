@@ -1,6 +1,6 @@
 //! The region itself: applying entries, taking snapshots, and what its owner reads from it.
 
-use meridian_world::{Bounds, Land, Object, ObjectId, RegionId, Stamp, Version};
+use meridian_world::{Bounds, CutId, CutPage, Land, Object, ObjectId, RegionId, Stamp, Version};
 use serde::Deserialize;
 
 use crate::{
@@ -9,6 +9,7 @@ use crate::{
     arrival::{Arrivals, Duplicates},
     batch_reader::BatchReader,
     commit::Commit,
+    cut::Mark,
     exchange::Exchange,
     expiry::{Passers, Uptime},
     forest::Forest,
@@ -264,6 +265,31 @@ fn carry_out(command: Command, commit: &mut Commit<impl Effects>, duplicates: &m
             commit.forest.collect(commit.horizon, commit.stamp, commit.rules);
             commit.exchange.shrink();
         }
+    }
+}
+
+/// An owner's [marks](crate::cut).
+impl Region {
+    /// False while a census has yet to say which of its records are its own.
+    pub fn can_be_marked(&self) -> bool {
+        !self.exchange.is_missing_records() && self.exchange.doubtful().groups().next().is_none()
+    }
+
+    /// Keeps the present state readable as a part of `cut`, until that is forgotten.
+    pub fn mark(&mut self, cut: CutId) {
+        assert!(self.old.is_none() && self.can_be_marked(), "the records are all in the forest");
+        let mark = Mark::new(cut, self.forest.records().len(), &self.exchange);
+        self.forest.marks_mut().push(mark);
+    }
+
+    /// A page of about `max_bytes`, if the region is marked for `cut`.
+    pub fn read_cut(&self, cut: CutId, from: u64, max_bytes: usize) -> Option<CutPage> {
+        self.forest.table().read_cut(cut, from, max_bytes)
+    }
+
+    /// Drops the marks for some cuts.
+    pub fn forget_cuts(&mut self, is_meant: impl Fn(CutId) -> bool) {
+        self.forest.marks_mut().retain(|mark| !is_meant(mark.cut()));
     }
 }
 

@@ -1,6 +1,6 @@
 //! What a writer asks of a region.
 
-use meridian_world::{Change, Edit, Land, Layers, ObjectId, Refusal, RegionId, Stamp};
+use meridian_world::{Change, CutRequest, Edit, Land, Layers, ObjectId, Refusal, RegionId, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{Cursor, Pace, Replaced, format::Rules, receipts::Author};
@@ -76,6 +76,8 @@ pub enum Operation {
         /// How long it waits at most.
         for_ms: u32,
     },
+    /// Take, read or give up a cut of the whole world.
+    Cut(CutRequest),
 }
 
 impl Operation {
@@ -85,7 +87,7 @@ impl Operation {
             Self::Change(it) => Some(it.change.id),
             Self::Touch(id) | Self::Read(id) | Self::ReadWithRevocations(id) => Some(*id),
             Self::ReadFormerChildren(id) | Self::Locate(id) | Self::Summon { id, .. } => Some(*id),
-            Self::Scan | Self::ContinueScan(_) => None,
+            Self::Scan | Self::ContinueScan(_) | Self::Cut(_) => None,
         }
     }
 }

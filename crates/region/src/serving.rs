@@ -131,6 +131,7 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
             // A follower's answer goes nowhere, and this one would be costly.
             Operation::Scan if !E::HEARD || exchange.is_missing_records() => Answer::Unavailable,
             Operation::ContinueScan(cursor) => Answer::ScanNotKept(*cursor),
+            Operation::Cut(request) => Answer::CutAsked(Box::new(*request)),
             Operation::Scan => Answer::Scanned(Box::new(exchange.contents_with(forest))),
         }
     }

@@ -10,7 +10,8 @@ use meridian_protocol::{
 };
 use meridian_region::{Contents, Operation, Pace, Player, Submission};
 use meridian_world::{
-    Change, ControlChange, Edit, Layers, Moment, Object, ObjectId, Outcome, Patch, Refusal,
+    Change, ControlChange, CutAnswer, Edit, Layers, Moment, Object, ObjectId, Outcome, Patch,
+    Refusal,
 };
 
 use crate::{
@@ -284,7 +285,21 @@ impl Requests {
             away: away.iter().map(|id| id.0).collect(),
             avatars: avatars.iter().map(|id| id.0).collect(),
             revoked: revoked.iter().map(Into::into).collect(),
+            cut: None,
         });
+    }
+
+    /// With no `answer`, the cut has failed or is lost.
+    pub fn answer_cut(
+        &mut self,
+        request: u64,
+        answer: Option<CutAnswer>,
+        notice: &mut Notice,
+        counters: &mut SessionCounters,
+    ) {
+        let refusal = self.end_read(answer.is_none().then_some(Refusal::Unavailable), counters);
+        let cut = answer.map(Into::into);
+        notice.scans.push(wire::Scanned { request, refusal, cut, ..Default::default() });
     }
 
     /// Returns the refusal's code.

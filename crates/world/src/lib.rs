@@ -7,6 +7,7 @@
 mod change;
 mod config;
 mod control;
+mod cut;
 mod data;
 mod event;
 mod extras;
@@ -33,6 +34,7 @@ mod workers;
 pub use change::{Change, Edit, Outcome, Patch, Refusal};
 pub use config::{ConfigError, World};
 pub use control::{Control, ControlChange, Tenure};
+pub use cut::{CutAnswer, CutId, CutPage, CutRequest, Holdings, UnconfirmedHandoff};
 pub use data::{Blob, Data, MAX_DATA_BYTES};
 pub use event::{Emission, EventOrder};
 pub use extras::{Extras, ExtrasPatch};

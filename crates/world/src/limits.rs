@@ -41,6 +41,8 @@ pub const QUEUED_BATCHES_OF_FRAMES: usize = 4;
 pub const MAX_PEER_BACKLOG_BYTES: usize = 32 << 20;
 /// A larger scan goes in pages of about this size, between servers and to a client.
 pub const SCAN_PAGE_BYTES: usize = 1 << 20;
+/// A page of a cut has about this much, which is a millisecond or two of its owner's time.
+pub const CUT_PAGE_BYTES: usize = 512 << 10;
 
 // From a view to its client.
 

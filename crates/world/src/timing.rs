@@ -139,6 +139,17 @@ pub const LONGEST_LOGIN_PAUSE: Duration = times(4, HEARTBEAT);
 /// How often a region is asked where an avatar is that no view has found.
 pub const AVATAR_SEARCH: Duration = TICK;
 
+// Taking a cut.
+
+/// An owner that has paused for a cut goes on by itself, once its round trip to the coordinator is so much overdue.
+pub const CUT_PAUSE_MARGIN: Duration = times(2, STEP);
+/// The least time between two attempts at a cut.
+pub const REST_AFTER_CUT: Duration = DEADLINE;
+/// An attempt is given up after this long. It takes five round trips to the farthest owner.
+pub const LONGEST_CUT: Duration = RECOVERY;
+/// Owners forget a cut that nobody has renewed for this long.
+pub const CUT_KEPT_FOR: Duration = ms(60_000);
+
 // Giving up on a client or a view.
 
 /// How long a client has for its Hello.

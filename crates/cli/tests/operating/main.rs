@@ -6,6 +6,7 @@ mod failing_disk;
 mod histories;
 mod lifetime;
 mod monitoring;
+mod one_instant;
 mod recovery;
 mod stage;
 mod up;

@@ -4,7 +4,7 @@
 #[expect(dead_code, reason = "its main is not this one")]
 mod ride;
 
-use meridian_backup::{Backup, export, import};
+use meridian_backup::{Export, export, import};
 use meridian_client::{Error, News, ObjectId, Offset, Patch, Place, Pose, Refusal, Rotation};
 
 use crate::town::*;
@@ -77,7 +77,7 @@ async fn groups_survive_export_and_import_and_what_an_avatar_wore_stays_where_it
     let (mut file, world) = (Vec::new(), ada.world());
     soon(export(&ada, |_| ())).await.unwrap().write(&world, &mut file).unwrap();
 
-    let (client, backup) = (new.connect().await, Backup::read(&file[..], &world.land).unwrap());
+    let (client, backup) = (new.connect().await, Export::read(&file[..], &world.land).unwrap());
     let imported = soon(import(&client, &backup, |_| ())).await.unwrap();
     assert_eq!((imported.created, imported.detached), (3, 1));
     let [cart, hat] = [CART, HAT].map(|id| client.read(id));

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use meridian_protocol::frame::Set;
 use meridian_world::{
-    Access, Area, Change, ControlChange, Data, Edit, Emission, Extras, ExtrasPatch, Layer, Layers,
-    MAX_DATA_BYTES, MAX_GROUP_DEPTH, MAX_LAYERS, Object, ObjectId, Patch, Place, Pose, Properties,
-    Refusal, RegionId, Rotation, Tenure, Threshold, Version, World,
+    Access, Area, Change, ControlChange, CutAnswer, CutRequest, Data, Edit, Emission, Extras,
+    ExtrasPatch, Layer, Layers, MAX_DATA_BYTES, MAX_GROUP_DEPTH, MAX_LAYERS, Object, ObjectId,
+    Patch, Place, Pose, Properties, Refusal, RegionId, Rotation, Tenure, Threshold, Version, World,
 };
 use tokio::sync::{oneshot, watch};
 
@@ -328,6 +328,19 @@ impl Client {
     pub fn scan(&self, region: RegionId) -> impl Future<Output = Result<Box<Scan>, Error>> + use<> {
         let asked = self.ask(|state| state.session.scan(region), |state| &mut state.scans);
         answer(Arc::clone(&self.shared), asked)
+    }
+
+    /// Takes one step of reading the whole world as it was at one instant. Only a read goes to `region`.
+    ///
+    /// A server that knows nothing of cuts answers `None`.
+    pub fn cut(
+        &self,
+        region: RegionId,
+        request: CutRequest,
+    ) -> impl Future<Output = Result<Option<CutAnswer>, Error>> + use<> {
+        let asked = self.ask(|state| state.session.cut(region, request), |state| &mut state.scans);
+        let answer = answer(Arc::clone(&self.shared), asked);
+        async move { Ok(answer.await?.cut) }
     }
 
     /// Starts a queue of news. It begins with an enter for each object already in the set.

@@ -9,7 +9,7 @@ use meridian_protocol::{
     frame::Set,
     wire::{self, request::Kind},
 };
-use meridian_world::{Change, Moment, ObjectId, Refusal, RegionId, World};
+use meridian_world::{Change, CutRequest, Moment, ObjectId, Refusal, RegionId, World};
 use prost::Message;
 
 use crate::{
@@ -133,12 +133,29 @@ impl<S: Holder> Session<S> {
     }
 
     /// Queues a read of all that one region stores, and returns its request number.
-    pub fn scan(&mut self, RegionId(region): RegionId) -> Result<u64, Error> {
+    pub fn scan(&mut self, region: RegionId) -> Result<u64, Error> {
+        self.ask_region(region, None)
+    }
+
+    /// Queues a request about a cut, and returns its number. It is answered as a scan is.
+    pub fn cut(&mut self, region: RegionId, request: CutRequest) -> Result<u64, Error> {
+        let is_read = matches!(request, CutRequest::Read(..));
+        self.ask_region(
+            if is_read { region } else { CutRequest::COORDINATOR },
+            Some(request.into()),
+        )
+    }
+
+    fn ask_region(
+        &mut self,
+        RegionId(region): RegionId,
+        cut: Option<wire::CutRequest>,
+    ) -> Result<u64, Error> {
         self.check_room()?;
         if self.world.as_ref().is_some_and(|world| !world.land.has(RegionId(region))) {
             return Err(Refusal::OffLand.into());
         }
-        Ok(self.outbox.push_query(|request| Kind::Scan(wire::Scan { request, region })))
+        Ok(self.outbox.push_query(|request| Kind::Scan(wire::Scan { request, region, cut })))
     }
 
     /// Changes the most that this viewer wants to be sent. 0 means the server's default.

@@ -104,7 +104,14 @@ impl Story {
         entries.extend([
             (2500, Entry::Scheduled(wire::encode(Kind::Read(Read { request: 1, id: LAMP })))),
             (2510, received(Notice { readings: vec![reading], ..Notice::default() }, &[])),
-            (9000, Entry::Scheduled(wire::encode(Kind::Scan(Scan { request: 2, region: 0 })))),
+            (
+                9000,
+                Entry::Scheduled(wire::encode(Kind::Scan(Scan {
+                    request: 2,
+                    region: 0,
+                    cut: None,
+                }))),
+            ),
             (9010, received(Notice { scans, ..Notice::default() }, &[])),
         ]);
         log(0, self.round_trips_ms[1], 0..0, entries)

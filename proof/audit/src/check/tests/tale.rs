@@ -202,7 +202,7 @@ impl Tale {
         let scans = vec![Scanned { request: 1, owned, revoked, ..Scanned::default() }];
         service.push((
             9000,
-            Entry::Scheduled(wire::encode(Kind::Scan(Scan { request: 1, region: 0 }))),
+            Entry::Scheduled(wire::encode(Kind::Scan(Scan { request: 1, region: 0, cut: None }))),
         ));
         service.push((9010, received(Notice { scans, ..Notice::default() }, &[])));
         let viewer = Log { token_layers: self.token_layers, ..log(AVATAR, 0, 0..0, viewer) };

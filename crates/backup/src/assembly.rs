@@ -1,0 +1,169 @@
+//! Puts the regions' pages of one cut together, so that each object is there once, in its group.
+//!
+//! At any instant an object is owned by one region, or is in one handoff that its target has yet to admit.
+//! A handoff is a whole group, unless it has a child that has left its parent to look for another. Until it
+//! finds that one it still hangs from the first, which may be in any region.
+
+use meridian_world::{
+    CutPage, HashMap, HashSet, Holdings, Land, Object, ObjectId, RegionId, UnconfirmedHandoff,
+};
+
+use crate::{Export, Item, Revoked, TempFileError, sorter::Sorter};
+
+pub(crate) struct Assembly {
+    /// Both are by [`channel`]. In a large land, there may be a channel for each object.
+    handoffs: Sorter<(RegionId, UnconfirmedHandoff)>,
+    admitted: Sorter<u64>,
+    groups: Groups,
+}
+
+/// The objects that are known to belong to the cut.
+struct Groups {
+    land: Land,
+    items: Sorter<Item>,
+    revoked: Revoked,
+    /// The children that have left their parents, each followed by all that hangs from it.
+    travellers: Vec<Vec<Object>>,
+    /// Each parent that awaits such a child, with the child.
+    awaited: HashSet<(ObjectId, ObjectId)>,
+    /// Those parents and their ancestors.
+    ancestors: HashMap<ObjectId, Object>,
+}
+
+impl Assembly {
+    pub fn new(land: Land) -> Self {
+        let (revoked, travellers, awaited, ancestors) = Default::default();
+        let groups = Groups { land, items: Sorter::new(), revoked, travellers, awaited, ancestors };
+        Self { handoffs: Sorter::new(), admitted: Sorter::new(), groups }
+    }
+
+    pub fn add_page(&mut self, region: RegionId, page: CutPage) -> Result<(), TempFileError> {
+        for (source, next) in page.admitted {
+            self.admitted.push(channel(source, region), &next)?;
+        }
+        for handoff in page.handoffs {
+            self.handoffs.push(channel(region, handoff.target), &(region, handoff))?;
+        }
+        self.groups.add(page.owned)
+    }
+
+    /// `None` if a stopped region has kept a child from its parent for so long that the two disagree.
+    /// They meet again a moment after all regions run.
+    pub fn finish(mut self) -> Result<Option<Export>, TempFileError> {
+        let (handoffs, admitted) = (self.handoffs.finish(), self.admitted.finish());
+        let (mut handoffs, mut admitted) = (handoffs.reader()?, admitted.reader()?);
+        let (mut last_channel, mut next_to_admit) = (None, None);
+        while let Some((source, handoff)) = handoffs.next()? {
+            let channel = channel(source, handoff.target);
+            if last_channel.replace(channel) != Some(channel) {
+                next_to_admit = admitted.seek(channel)?;
+            }
+            if next_to_admit.is_none_or(|next| handoff.number >= next) {
+                self.groups.add(handoff.holdings)?;
+            }
+        }
+        self.groups.finish()
+    }
+}
+
+fn channel(source: RegionId, target: RegionId) -> u64 {
+    u64::from(target.0) << 32 | u64::from(source.0)
+}
+
+impl Groups {
+    fn add(&mut self, holdings: Holdings) -> Result<(), TempFileError> {
+        let Holdings { objects, revoked, absent_children } = holdings;
+        let mut wanted = HashSet::from_iter(absent_children.iter().map(|&(parent, _)| parent));
+        for object in objects.iter().rev() {
+            if wanted.remove(&object.id) {
+                wanted.extend(object.data.parent());
+                self.ancestors.insert(object.id, object.clone());
+            }
+        }
+        self.awaited.extend(absent_children);
+        self.revoked.extend(revoked);
+        if objects.first().is_some_and(|top| top.data.parent().is_some()) {
+            self.travellers.push(objects);
+            return Ok(());
+        }
+        Item::of_groups(&objects, &self.land)
+            .try_for_each(|item| self.items.push(item.object.id.0, &item))
+    }
+
+    fn finish(mut self) -> Result<Option<Export>, TempFileError> {
+        for objects in &self.travellers {
+            let top = &objects[0];
+            if !top.data.parent().is_some_and(|parent| self.awaited.contains(&(parent, top.id))) {
+                return Ok(None);
+            }
+            let find = |id| objects.iter().find(|it| it.id == id).or(self.ancestors.get(&id));
+            for object in objects {
+                let Some(item) = Item::of(object, &self.land, find) else { return Ok(None) };
+                self.items.push(object.id.0, &item)?;
+            }
+        }
+        Ok(Some(Export { items: self.items.finish(), revoked: self.revoked }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meridian_world::{Data, Extras, Layer, Place, Pose, Version};
+
+    use super::*;
+
+    const LAND: Land = Land { columns: 3, rows: 1, region_side_mm: 100_000 };
+
+    fn object(id: u64, parent: Option<u64>, x: u32, layer: u32) -> Object {
+        let extras = Extras { parent: parent.map(ObjectId), layer: Layer(layer), ..Extras::NONE };
+        let pose = Pose { place: Place::new(x, 0, 0), ..Pose::default() };
+        let data = Data::default().with_extras(extras);
+        Object { id: ObjectId(id), version: Version(1), pose, data }
+    }
+
+    fn holdings(objects: &[Object], absent: &[(u64, u64)]) -> Holdings {
+        let absent_children = absent.iter().map(|it| (ObjectId(it.0), ObjectId(it.1))).collect();
+        Holdings { objects: objects.into(), revoked: Vec::new(), absent_children }
+    }
+
+    fn sent(target: u32, number: u64, holdings: Holdings) -> CutPage {
+        let handoffs = vec![UnconfirmedHandoff { target: RegionId(target), number, holdings }];
+        CutPage { handoffs, ..CutPage::default() }
+    }
+
+    /// Each object's id, its x in the world, and its layer.
+    fn assemble(pages: &[CutPage]) -> Option<Vec<(u64, u32, u32)>> {
+        let mut assembly = Assembly::new(LAND);
+        for (region, page) in LAND.regions().zip(pages) {
+            assembly.add_page(region, page.clone()).unwrap();
+        }
+        let export = assembly.finish().unwrap()?;
+        let mut items = export.items.reader().unwrap();
+        let items = std::iter::from_fn(|| items.next().unwrap());
+        Some(items.map(|it| (it.object.id.0, it.world.place.x, it.layer.0)).collect())
+    }
+
+    #[test]
+    fn a_handoff_counts_until_it_is_admitted_even_if_its_object_is_deleted_since() {
+        let source = sent(1, 5, holdings(&[object(7, None, 150_000, 0)], &[]));
+        let target = |next| CutPage { admitted: vec![(RegionId(0), next)], ..CutPage::default() };
+        assert_eq!(assemble(&[source.clone(), CutPage::default()]).unwrap(), [(7, 150_000, 0)]);
+        assert_eq!(assemble(&[source.clone(), target(5)]).unwrap(), [(7, 150_000, 0)]);
+        assert_eq!(assemble(&[source, target(6)]).unwrap(), []);
+    }
+
+    #[test]
+    fn a_child_between_two_parents_is_placed_by_the_first_even_if_that_is_between_two_itself() {
+        let pages = |awaited: &[_]| {
+            let ship = holdings(&[object(1, None, 1000, 9), object(2, Some(1), 200, 0)], awaited);
+            [
+                sent(1, 0, holdings(&[object(4, Some(3), 4, 0), object(5, Some(4), 1, 0)], &[])),
+                sent(0, 0, holdings(&[object(3, Some(2), 30, 0)], &[(3, 4)])),
+                CutPage { owned: ship, ..CutPage::default() },
+            ]
+        };
+        let placed = [(1, 1000, 9), (2, 1200, 9), (3, 1230, 9), (4, 1234, 9), (5, 1235, 9)];
+        assert_eq!(assemble(&pages(&[(2, 3)])).unwrap(), placed);
+        assert_eq!(assemble(&pages(&[])), None);
+    }
+}

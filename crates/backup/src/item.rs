@@ -1,0 +1,71 @@
+//! One object as a backup has it: with what it owes to its group, so that it can do without.
+
+use std::iter::successors;
+
+use meridian_world::{
+    Control, Data, Extras, HashMap, HashSet, Land, Layer, Object, ObjectId, Pose, Version,
+    ViewSettings, world_pose,
+};
+use serde::{Deserialize, Serialize};
+
+/// One object in a backup.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Item {
+    /// Its state.
+    pub object: Object,
+    /// Avatars belong to their clients, so an import leaves them out.
+    pub is_avatar: bool,
+    /// Where it was in the world, which is its own pose unless it has a parent.
+    pub world: Pose,
+    /// The layer that it would be on if it were detached: its group's, unless it is an avatar.
+    pub layer: Layer,
+}
+
+impl Item {
+    /// Each of `objects`, which are whole groups from one moment.
+    pub(crate) fn of_groups<'a>(
+        objects: &'a [Object],
+        land: &'a Land,
+    ) -> impl Iterator<Item = Self> {
+        let parents = HashSet::from_iter(objects.iter().filter_map(|it| it.data.parent()));
+        let parents = objects.iter().filter(|it| parents.contains(&it.id)).map(|it| (it.id, it));
+        let parents = HashMap::from_iter(parents);
+        objects.iter().filter_map(move |it| Self::of(it, land, |id| parents.get(&id).copied()))
+    }
+
+    /// One object, if `find` has all its ancestors. What ends with a player's session is left out: its
+    /// control, and its settings.
+    pub(crate) fn of<'a>(
+        object: &'a Object,
+        land: &Land,
+        find: impl Fn(ObjectId) -> Option<&'a Object>,
+    ) -> Option<Self> {
+        let mut world = world_pose(object, land, &find)?;
+        let upward = || successors(Some(object), |below| find(below.data.parent()?));
+        let shared = upward().map(|it| it.data.extras().layer).filter(|&it| it != Layer::CAMERA);
+        let &Extras { is_avatar, layer, .. } = object.data.extras();
+        let layer = shared.last().filter(|_| !is_avatar).unwrap_or(layer);
+        // An import puts down what an avatar holds. That rounds its angles and brings it onto the land, which
+        // moves whatever hangs from it.
+        let top = upward().take_while(|it| !it.data.extras().is_avatar).skip(1).last();
+        if let Some(held) = top.filter(|top| top.data.parent().is_some()) {
+            let pose = world_pose(held, land, &find)?;
+            let put_down = Object { pose, data: Data::default(), ..*held };
+            let find = |id| if id == held.id { Some(&put_down) } else { find(id) };
+            world = world_pose(object, land, find)?;
+        }
+        let mut object = object.clone();
+        object.data.edit_extras(|extras| {
+            extras.control = Control::new(None, extras.control.is_claimable, Version(0));
+            extras.settings = ViewSettings::NONE;
+        });
+        Some(Self { object, is_avatar, world, layer })
+    }
+
+    /// The same object with no parent, where it was in the world.
+    pub(crate) fn detached(&self) -> Object {
+        let mut data = self.object.data.clone();
+        data.edit_extras(|extras| (extras.parent, extras.layer) = (None, self.layer));
+        Object { pose: self.world, data, ..self.object.clone() }
+    }
+}

@@ -1,0 +1,276 @@
+//! One line of a backup file.
+
+use std::{collections::BTreeMap, fmt, marker::PhantomData};
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use meridian_world::{
+    Change, Control, Data, Edit, Land, Layer, Layers, MAX_REVOCATIONS, Object, ObjectId, Offset,
+    Place, Pose, Rotation, Version, World,
+};
+use serde::{
+    Deserialize, Deserializer, Serialize,
+    de::{Error, IgnoredAny, Unexpected, Visitor},
+};
+
+use crate::Item;
+
+/// The format that this release writes, and the newest that it reads.
+pub const FORMAT: u32 = 1;
+
+/// What a line says, once it has been checked.
+pub(crate) enum Line {
+    /// How many lines there are of the other kinds, so that a file that was cut short is noticed.
+    Header {
+        objects: Option<usize>,
+        revocations: Option<usize>,
+    },
+    Revocations(ObjectId, Layers),
+    Object(Item),
+}
+
+impl Line {
+    pub fn parse(text: &str, land: &Land) -> Result<Self, String> {
+        let as_object = match parse::<ObjectLine>(text) {
+            Ok(line) => return line.into_item(land).map(Self::Object),
+            Err(problem) => problem,
+        };
+        match parse::<Kind>(text) {
+            Ok(Kind { format: Some(Whole(FORMAT)), .. }) => {
+                let HeaderLine { objects, revocations, .. } = parse(text)?;
+                let [objects, revocations] = [objects, revocations].map(|it| Some(it?.0));
+                Ok(Self::Header { objects, revocations })
+            }
+            Ok(Kind { format: Some(Whole(other)), .. }) => {
+                Err(format!("format {other} is unknown; this release reads {FORMAT}"))
+            }
+            Ok(Kind { revoked: Some(_), .. }) => parse::<RevocationsLine>(text)?.check(),
+            Ok(_) => Err(as_object),
+            Err(problem) => Err(problem),
+        }
+    }
+}
+
+fn parse<'a, T: Deserialize<'a>>(text: &'a str) -> Result<T, String> {
+    serde_json::from_str(text).map_err(|bad| bad.to_string().replace(" at line 1", " at"))
+}
+
+/// The fields that tell the other lines from an object's.
+#[derive(Deserialize)]
+struct Kind {
+    format: Option<Whole<u32>>,
+    revoked: Option<IgnoredAny>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct HeaderLine {
+    format: Whole<u32>,
+    objects: Option<Whole<usize>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    revocations: Option<Whole<usize>>,
+    /// The config of the world that it came from, for whoever must create that again.
+    config: Option<String>,
+}
+
+impl HeaderLine {
+    pub fn new(world: &World, objects: usize, revocations: usize) -> Self {
+        Self {
+            format: Whole(FORMAT),
+            objects: Some(Whole(objects)),
+            revocations: (revocations > 0).then_some(Whole(revocations)),
+            config: Some(world.to_toml()),
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct RevocationsLine {
+    avatar: Whole<u64>,
+    revoked: Vec<Whole<u32>>,
+}
+
+impl RevocationsLine {
+    pub fn new(avatar: ObjectId, layers: &Layers) -> Self {
+        Self { avatar: Whole(avatar.0), revoked: layers.iter().map(|it| Whole(it.0)).collect() }
+    }
+
+    fn check(self) -> Result<Line, String> {
+        let avatar = ObjectId(self.avatar.0);
+        let layers: Layers = self.revoked.into_iter().map(|it| Layer(it.0)).collect();
+        layers.validate(MAX_REVOCATIONS).map_err(|refusal| refusal.to_string())?;
+        if !avatar.is_legal() {
+            return Err(format!("the avatar {avatar} is no legal id"));
+        }
+        Ok(Line::Revocations(avatar, layers))
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct ObjectLine {
+    id: Whole<u64>,
+    #[serde(default, deserialize_with = "or_default")]
+    version: Whole<u64>,
+    place: [Whole<u32>; 3],
+    size_mm: Whole<u32>,
+    #[serde(default, deserialize_with = "or_default")]
+    rotation: Angles,
+    #[serde(default, deserialize_with = "or_default")]
+    data: String,
+    #[serde(default, deserialize_with = "or_default", skip_serializing_if = "is_default")]
+    avatar: bool,
+    #[serde(default, deserialize_with = "or_default", skip_serializing_if = "is_default")]
+    properties: BTreeMap<u8, String>,
+    /// Like the place and rotation, it is what an attached object would have if it were detached.
+    #[serde(default, deserialize_with = "or_default", skip_serializing_if = "is_default")]
+    layer: Whole<u32>,
+    #[serde(default, deserialize_with = "or_default", skip_serializing_if = "is_default")]
+    claimable: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    attached: Option<Attached>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Attached {
+    parent: Whole<u64>,
+    offset: [Whole<i32>; 3],
+    #[serde(default, deserialize_with = "or_default")]
+    rotation: Angles,
+    /// Its own, which doesn't count while it is attached.
+    #[serde(default, deserialize_with = "or_default", skip_serializing_if = "is_default")]
+    layer: Whole<u32>,
+}
+
+type Angles = [Whole<u16>; 3];
+
+fn angles(Rotation { yaw, pitch, roll }: Rotation) -> Angles {
+    [yaw, pitch, roll].map(Whole)
+}
+
+fn rotation([Whole(yaw), Whole(pitch), Whole(roll)]: Angles) -> Rotation {
+    Rotation { yaw, pitch, roll }
+}
+
+impl From<&Item> for ObjectLine {
+    fn from(Item { object, is_avatar, world, layer }: &Item) -> Self {
+        let extras = object.data.extras();
+        let attached = extras.parent.map(|parent| {
+            let Offset { x, y, z } = object.pose.place.into();
+            Attached {
+                parent: Whole(parent.0),
+                offset: [x, y, z].map(Whole),
+                rotation: angles(object.pose.rotation),
+                layer: Whole(extras.layer.0),
+            }
+        });
+        Self {
+            id: Whole(object.id.0),
+            version: Whole(object.version.0),
+            place: [world.place.x, world.place.y, world.place.z].map(Whole),
+            size_mm: Whole(world.size_mm),
+            rotation: angles(world.rotation),
+            data: BASE64_STANDARD.encode(&*object.data),
+            avatar: *is_avatar,
+            properties: (extras.properties.iter())
+                .map(|(number, value)| (number, BASE64_STANDARD.encode(value)))
+                .collect(),
+            layer: Whole(layer.0),
+            claimable: extras.control.is_claimable,
+            attached,
+        }
+    }
+}
+
+impl ObjectLine {
+    fn into_item(self, land: &Land) -> Result<Item, String> {
+        let (id, layer, [x, y, z]) = (ObjectId(self.id.0), Layer(self.layer.0), self.place);
+        let place = Place::new(x.0, y.0, z.0);
+        let pose = Pose { place, size_mm: self.size_mm.0, rotation: rotation(self.rotation) };
+        let data = BASE64_STANDARD.decode(self.data).map_err(|_| "the data isn't base64")?;
+        let decode = |(number, value)| BASE64_STANDARD.decode(value).map(|value| (number, value));
+        let properties: Result<_, _> = self.properties.into_iter().map(decode).collect();
+        let properties = properties.map_err(|_| "a property isn't base64")?;
+        let mut data = Data::from(&data[..]);
+        data.edit_extras(|extras| {
+            extras.properties.apply(&properties);
+            (extras.layer, extras.control) =
+                (layer, Control::new(None, self.claimable, Version(0)));
+        });
+        let mut object = Object { id, version: Version(self.version.0), pose, data };
+        let validate = |Object { pose, data, .. }: &Object| {
+            let make = if self.avatar { Edit::Login } else { Edit::Create };
+            let create = Change { id, edit: make(*pose, data.clone()), expected: None };
+            create.validate(land).map_err(|refusal| refusal.to_string())
+        };
+        validate(&object)?;
+        if let Some(attached) = self.attached {
+            let [Whole(x), Whole(y), Whole(z)] = attached.offset;
+            object.pose.place = Offset { x, y, z }.into();
+            object.pose.rotation = rotation(attached.rotation);
+            object.data.edit_extras(|extras| {
+                extras.parent = Some(ObjectId(attached.parent.0));
+                extras.layer = Layer(attached.layer.0);
+            });
+            validate(&object)?;
+        }
+        object.data.edit_extras(|extras| extras.is_avatar = self.avatar);
+        Ok(Item { object, is_avatar: self.avatar, world: pose, layer })
+    }
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
+
+/// Many programs write `null` for a field that they have no value for.
+fn or_default<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    field: D,
+) -> Result<T, D::Error> {
+    Option::deserialize(field).map(Option::unwrap_or_default)
+}
+
+/// An integer, which a program that has only floating point may have written as `128000.0` or `1.28e5`.
+#[derive(Clone, Copy, Default, PartialEq, Serialize)]
+struct Whole<T>(T);
+
+/// From here on, neighbouring integers have the same floating-point value.
+const LEAST_INEXACT: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
+
+impl<'de, T: TryFrom<i128>> Deserialize<'de> for Whole<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_any(WholeVisitor(PhantomData))
+    }
+}
+
+struct WholeVisitor<T>(PhantomData<T>);
+
+impl<T: TryFrom<i128>> Visitor<'_> for WholeVisitor<T> {
+    type Value = Whole<T>;
+
+    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("a whole number")
+    }
+
+    fn visit_i128<E: Error>(self, number: i128) -> Result<Whole<T>, E> {
+        T::try_from(number).map(Whole).map_err(|_| E::custom(format!("{number} is out of range")))
+    }
+
+    fn visit_u64<E: Error>(self, number: u64) -> Result<Whole<T>, E> {
+        self.visit_i128(number.into())
+    }
+
+    fn visit_i64<E: Error>(self, number: i64) -> Result<Whole<T>, E> {
+        self.visit_i128(number.into())
+    }
+
+    fn visit_f64<E: Error>(self, number: f64) -> Result<Whole<T>, E> {
+        if number.fract() != 0.0 {
+            Err(E::invalid_value(Unexpected::Float(number), &self))
+        } else if number.abs() >= LEAST_INEXACT {
+            Err(E::custom(format!("{number:e} may have been rounded, so write it in digits alone")))
+        } else {
+            self.visit_i128(number as i128)
+        }
+    }
+}

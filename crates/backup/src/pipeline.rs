@@ -1,0 +1,102 @@
+//! Keeps many changes on their way at once.
+//!
+//! Answers are awaited in the order of their changes. With a task or a waker for each change, waking them
+//! took more time than all else that an import does.
+
+use std::{collections::VecDeque, time::Duration};
+
+use futures_util::{FutureExt, future::BoxFuture};
+use meridian_client::{Client, Error};
+use meridian_world::{Change, Refusal, Version};
+use tokio::time::Instant;
+
+use crate::ImportError;
+
+/// Enough to keep the regions busy, and too little to crowd out other writers.
+const MAX_CHANGES: usize = 16_384;
+const MAX_CARRIED_BYTES: usize = 8 << 20;
+/// A change is repeated for so long while its region is stopped. One that was refused did nothing.
+const PATIENCE: Duration = Duration::from_secs(30);
+const REPEAT_EVERY: Duration = Duration::from_secs(1);
+
+pub(crate) struct Pipeline<'a> {
+    client: &'a Client,
+    unanswered: VecDeque<Sent>,
+    carried_bytes: usize,
+    fallbacks: usize,
+    window: usize,
+}
+
+struct Sent {
+    change: Change,
+    fallback: Option<Box<Change>>,
+    answer: BoxFuture<'static, Result<Version, Error>>,
+    refusals: Option<Refusals>,
+}
+
+/// When a change was refused because its region was stopped.
+struct Refusals {
+    first: Instant,
+    last: Instant,
+}
+
+impl<'a> Pipeline<'a> {
+    pub fn new(client: &'a Client) -> Self {
+        let window = crate::import::knob("W", MAX_CHANGES as u64) as usize;
+        Self { client, unanswered: VecDeque::new(), carried_bytes: 0, fallbacks: 0, window }
+    }
+
+    /// Sends a change, once there is room. If it would make a group too large, `fallback` is made instead.
+    pub async fn push(
+        &mut self,
+        change: Change,
+        fallback: Option<Change>,
+    ) -> Result<(), ImportError> {
+        while self.unanswered.len() >= self.window || self.carried_bytes >= MAX_CARRIED_BYTES {
+            self.await_oldest().await?;
+        }
+        self.send(change, fallback.map(Box::new), None);
+        Ok(())
+    }
+
+    /// Waits until all have been made, and returns how many were made by their fallbacks.
+    pub async fn finish(mut self) -> Result<usize, ImportError> {
+        while !self.unanswered.is_empty() {
+            self.await_oldest().await?;
+        }
+        Ok(self.fallbacks)
+    }
+
+    fn send(&mut self, change: Change, fallback: Option<Box<Change>>, refusals: Option<Refusals>) {
+        self.carried_bytes += change.edit.carried_bytes();
+        let answer = self.client.write(change.clone()).boxed();
+        self.unanswered.push_back(Sent { change, fallback, answer, refusals });
+    }
+
+    async fn await_oldest(&mut self) -> Result<(), ImportError> {
+        let Some(Sent { change, fallback, answer, refusals }) = self.unanswered.pop_front() else {
+            return Ok(());
+        };
+        self.carried_bytes -= change.edit.carried_bytes();
+        let is_patient = || refusals.as_ref().is_none_or(|it| it.first.elapsed() < PATIENCE);
+        match (answer.await, fallback) {
+            (Ok(_), _) => {}
+            (Err(Error::Refused(Refusal::GroupTooLarge)), Some(fallback)) => {
+                self.fallbacks += 1;
+                self.send(*fallback, None, None);
+            }
+            (Err(Error::Refused(Refusal::Unavailable)), fallback) if is_patient() => {
+                if let Some(Refusals { last, .. }) = refusals
+                    && last.elapsed() < REPEAT_EVERY
+                {
+                    tokio::time::sleep_until(last + REPEAT_EVERY).await;
+                }
+                let last = Instant::now();
+                let first = refusals.map_or(last, |it| it.first);
+                self.send(change, fallback, Some(Refusals { first, last }));
+            }
+            (Err(error), _) => return Err(ImportError::Interrupted(change.id, error)),
+        }
+        Ok(())
+    }
+}

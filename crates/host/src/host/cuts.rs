@@ -1,0 +1,73 @@
+//! Connects [cuts](crate::cuts) to the host's regions and links.
+
+use std::collections::BTreeSet;
+
+use meridian_region::Answer;
+use meridian_world::{CutAnswer, CutId, CutRequest, RegionId, ServerId, limits};
+
+use super::Host;
+use crate::{
+    ForHost, Message,
+    cuts::{Done, Order, Reply},
+};
+
+impl Host {
+    /// Answers the requests about cuts in one batch, which `region` has just committed.
+    pub(super) fn answer_cut_requests(&mut self, region: RegionId, answers: &mut [Answer]) {
+        let requests = answers.iter().filter(|it| matches!(it, Answer::CutAsked(_))).count();
+        for answer in answers.iter_mut().take_while(|_| requests > 0) {
+            if let Answer::CutAsked(request) = answer {
+                let served = self.serve_cut(region, **request, limits::CUT_PAGE_BYTES / requests);
+                *answer = served.map_or(Answer::Unavailable, |it| Answer::Cut(Box::new(it)));
+            }
+        }
+    }
+
+    fn serve_cut(
+        &mut self,
+        region: RegionId,
+        request: CutRequest,
+        max_bytes: usize,
+    ) -> Option<CutAnswer> {
+        let (cut, order) = match request {
+            CutRequest::Read(cut, from) => {
+                let page = self.regions[&region].read_cut(cut, from, max_bytes)?;
+                return Some(CutAnswer::Page(Box::new(page)));
+            }
+            CutRequest::Take => return Some(CutAnswer::Pending(self.cut_coordinator.take())),
+            CutRequest::Poll(cut) => return self.cut_coordinator.progress(cut),
+            CutRequest::Renew(cut) => (cut, Order::Renew),
+            CutRequest::Release(cut) => (cut, Order::Release),
+        };
+        for owner in distinct(&self.owners) {
+            self.send(owner, Message::Host(ForHost::CutOrder(cut, order)));
+        }
+        Some(CutAnswer::Done)
+    }
+
+    pub(super) fn obey_cut_order(&mut self, from: ServerId, cut: CutId, order: Order) {
+        let Some(done) = self.cut_participant.handle_order(self.now, cut, order) else { return };
+        let regions = self.owned_regions().filter(|region| region.can_be_marked());
+        let regions = Vec::from_iter(regions.map(|region| (region.id(), region.epoch())));
+        if done == Done::Marked {
+            for (id, _) in &regions {
+                self.regions.get_mut(id).expect("it is owned here").mark(cut);
+            }
+        }
+        self.send(from, Message::Host(ForHost::CutReply(Reply { cut, done, regions })));
+    }
+
+    pub(super) fn tend_cuts(&mut self) {
+        self.cut_coordinator.handle_timeout(self.now, || distinct(&self.owners));
+        while let Some((to, cut, order)) = self.cut_coordinator.poll_order() {
+            self.send(to, Message::Host(ForHost::CutOrder(cut, order)));
+        }
+        while let Some(cut) = self.cut_participant.poll_forgotten(self.now) {
+            self.regions.values_mut().for_each(|region| region.forget_cuts(|it| it == cut));
+        }
+    }
+}
+
+fn distinct(owners: &[Option<ServerId>]) -> BTreeSet<ServerId> {
+    owners.iter().flatten().copied().collect()
+}

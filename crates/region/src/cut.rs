@@ -1,0 +1,159 @@
+//! One region's part of a [cut](meridian_world::CutId), which is read while entries go on being applied.
+//!
+//! Marking a region copies no record. What a reader needs of a record is saved just before the record first
+//! changes or moves. So each position of the table still stands for the record that it held at the mark,
+//! and a page is a range of positions: it can be read twice, and costs the same in a region of any size.
+//!
+//! Marks are no part of the replicated state. Only an owner has them.
+
+use std::{num::NonZeroU32, ops::Range};
+
+use meridian_world::{
+    CutId, CutPage, HashMap, Holdings, Layers, Object, ObjectId, RegionId, UnconfirmedHandoff,
+};
+
+use crate::{
+    exchange::Exchange,
+    pages::{ID_BYTES, object_bytes, revocation_bytes},
+    record::Record,
+    record_table::{RecordTable, Records},
+};
+
+/// A region as it was at one cut.
+#[derive(Clone, Debug)]
+pub(crate) struct Mark {
+    cut: CutId,
+    /// For each position that held a record: its index in `saved` plus one, once it has been saved.
+    slots: Vec<Option<NonZeroU32>>,
+    saved: Vec<Saved>,
+    /// The same for those saved records that had a parent, by id.
+    saved_children: HashMap<ObjectId, NonZeroU32>,
+    handoffs: Vec<UnconfirmedHandoff>,
+    admitted: Vec<(RegionId, u64)>,
+}
+
+/// What a cut has of one record.
+#[derive(Clone, Debug)]
+struct Saved {
+    id: ObjectId,
+    object: Option<Object>,
+    revoked: Option<Layers>,
+    children: Box<[ObjectId]>,
+    absent_children: Box<[ObjectId]>,
+}
+
+impl Mark {
+    pub fn new(cut: CutId, records: usize, exchange: &Exchange) -> Self {
+        let mut handoffs = Vec::new();
+        for (target, number, handoff) in exchange.outbox().numbered() {
+            let mut holdings = Holdings::default();
+            handoff.records().for_each(|(id, record)| Saved::of(id, record).add_to(&mut holdings));
+            if holdings != Holdings::default() {
+                handoffs.push(UnconfirmedHandoff { target, number, holdings });
+            }
+        }
+        Self {
+            cut,
+            slots: vec![None; records],
+            saved: Vec::new(),
+            saved_children: HashMap::default(),
+            handoffs,
+            admitted: exchange.inbox().all_admitted().collect(),
+        }
+    }
+
+    pub fn cut(&self) -> CutId {
+        self.cut
+    }
+
+    /// The records at these positions are about to be changed, moved or removed.
+    #[inline(never)]
+    pub fn keep(&mut self, records: &Records, positions: Range<usize>) {
+        let slots = self.slots.get_mut(positions.start..).unwrap_or_default();
+        for (slot, (id, record)) in slots.iter_mut().zip(records.within(positions)) {
+            if slot.is_none() {
+                self.saved.push(Saved::of(*id, record));
+                *slot = NonZeroU32::new(self.saved.len() as u32);
+                self.saved_children.extend(record.parent().and(*slot).map(|slot| (*id, slot)));
+            }
+        }
+    }
+
+    /// The page that begins at `from`, and ends with the group or handoff that reaches `max_bytes`.
+    pub fn page(&self, table: &RecordTable, from: u64, max_bytes: usize) -> CutPage {
+        let mut page = CutPage::default();
+        if from == 0 {
+            page.admitted.clone_from(&self.admitted);
+        }
+        let mut bytes = 0;
+        for position in from as usize..self.slots.len() + self.handoffs.len() {
+            if bytes > max_bytes {
+                page.next = Some(position as u64);
+                break;
+            }
+            bytes += match position.checked_sub(self.slots.len()) {
+                None => self.add_group_at(position, table, &mut page.owned),
+                Some(nth) => {
+                    page.handoffs.push(self.handoffs[nth].clone());
+                    let Holdings { objects, revoked, .. } = &self.handoffs[nth].holdings;
+                    size_bytes(objects, revoked)
+                }
+            };
+        }
+        page
+    }
+
+    /// Adds the group whose root was at `position`, if one was, and returns its size.
+    fn add_group_at(&self, position: usize, table: &RecordTable, to: &mut Holdings) -> usize {
+        let saved = |slot: NonZeroU32| self.saved[slot.get() as usize - 1].clone();
+        let top = match self.slots[position] {
+            Some(slot) => saved(slot),
+            None => {
+                let (id, record) = &table.records()[position];
+                Saved::of(*id, record)
+            }
+        };
+        let child = |&id: &ObjectId| match self.saved_children.get(&id) {
+            Some(&slot) => saved(slot),
+            None => Saved::of(id, table.get(id).expect("a record is saved before it goes")),
+        };
+        let is_root = |top: &Saved| top.object.as_ref().is_none_or(|it| it.data.parent().is_none());
+        let (objects_before, revoked_before) = (to.objects.len(), to.revoked.len());
+        let (mut next, mut stack) = (Some(top).filter(is_root), Vec::new());
+        while let Some(member) = next {
+            stack.extend(member.children.iter().map(child));
+            member.add_to(to);
+            next = stack.pop();
+        }
+        size_bytes(&to.objects[objects_before..], &to.revoked[revoked_before..])
+    }
+}
+
+impl Saved {
+    fn of(id: ObjectId, record: &Record) -> Self {
+        // A parent may still have the absence of a child's earlier excursion too.
+        let is_intact = |child: &ObjectId| {
+            record.absences().all(|(ticket, absence)| ticket.child != *child || absence.is_intact())
+        };
+        let absent_children = record.absences().map(|(ticket, _)| ticket.child).filter(is_intact);
+        Self {
+            id,
+            object: record.object(id),
+            revoked: record.revocations.layers().cloned(),
+            children: record.children().into(),
+            absent_children: absent_children.collect(),
+        }
+    }
+
+    fn add_to(self, holdings: &mut Holdings) {
+        holdings.objects.extend(self.object);
+        holdings.revoked.extend(self.revoked.map(|layers| (self.id, layers)));
+        holdings.absent_children.extend(self.absent_children.iter().map(|&child| (self.id, child)));
+    }
+}
+
+/// Never 0, since even a record that says nothing takes time to look at.
+fn size_bytes(objects: &[Object], revoked: &[(ObjectId, Layers)]) -> usize {
+    let sizes = objects.iter().map(object_bytes).chain(revoked.iter().map(revocation_bytes));
+    ID_BYTES + sizes.sum::<usize>()
+}
