@@ -73,7 +73,7 @@ pub async fn import(
     Ok(imported)
 }
 
-fn knob(name: &str, or: u64) -> u64 {
+pub(crate) fn knob(name: &str, or: u64) -> u64 {
     std::env::var(name).map_or(or, |it| it.parse().unwrap())
 }
 
