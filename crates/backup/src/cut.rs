@@ -1,6 +1,6 @@
 //! A client's side of a cut: having the servers take one, and reading it.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use meridian_client::{Client, Error};
@@ -9,7 +9,10 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::ExportError;
 
-const PAGES_AT_ONCE: usize = 16;
+/// A region's first page is small. With a renewal, these stay within the SDK's window of queries.
+const REGIONS_AT_ONCE: usize = 60;
+/// One server encodes all of these for its client, perhaps in one step.
+const LATER_PAGES_AT_ONCE: usize = 12;
 const RENEW_EVERY: Duration = Duration::from_secs(timing::CUT_KEPT_FOR.as_secs() / 6);
 
 /// The world as it was at one instant, which its servers keep for a while.
@@ -52,10 +55,11 @@ impl<'a> Cut<'a> {
         mut on_page: impl FnMut(RegionId, CutPage) -> Result<(), ExportError>,
     ) -> Result<(), CutError> {
         let read = async |region, from| {
-            (region, ask(self.client, region, CutRequest::Read(self.id, from)).await)
+            (region, from, ask(self.client, region, CutRequest::Read(self.id, from)).await)
         };
-        let first = regions.by_ref().take(PAGES_AT_ONCE);
+        let first = regions.by_ref().take(REGIONS_AT_ONCE);
         let mut reads = FuturesUnordered::from_iter(first.map(|region| read(region, 0)));
+        let (mut waiting, mut later_pages) = (VecDeque::new(), 0);
         let mut renew_at = Instant::now() + RENEW_EVERY;
         while !reads.is_empty() {
             if Instant::now() >= renew_at {
@@ -63,14 +67,23 @@ impl<'a> Cut<'a> {
                 // It is sent all the same. On a slow link its answer would come behind the pages.
                 drop(self.client.cut(CutRequest::COORDINATOR, CutRequest::Renew(self.id)));
             }
-            let Ok(Some((region, answer))) = timeout_at(renew_at, reads.next()).await else {
+            let Ok(Some((region, from, answer))) = timeout_at(renew_at, reads.next()).await else {
                 continue;
             };
             let CutAnswer::Page(page) = answer? else {
                 return Err(CutError::Failed(ExportError::OldServers));
             };
-            let next = page.next.map(|from| (region, from)).or_else(|| Some((regions.next()?, 0)));
-            reads.extend(next.map(|(region, from)| read(region, from)));
+            match page.next {
+                Some(next) => waiting.push_back((region, next)),
+                None => reads.extend(regions.next().map(|region| read(region, 0))),
+            }
+            later_pages -= usize::from(from > 0);
+            if let Some((region, from)) =
+                waiting.pop_front_if(|_| later_pages < LATER_PAGES_AT_ONCE)
+            {
+                reads.push(read(region, from));
+                later_pages += 1;
+            }
             on_page(region, *page).map_err(CutError::Failed)?;
         }
         Ok(())

@@ -12,8 +12,8 @@ use tokio::time::Instant;
 
 use crate::ImportError;
 
-/// Enough to keep the regions busy, and too little to crowd out other writers.
-const MAX_CHANGES: usize = 16_384;
+/// As many as a server lets a service have unanswered.
+const MAX_CHANGES: usize = 32_768;
 const MAX_CARRIED_BYTES: usize = 8 << 20;
 /// A change is repeated for so long while its region is stopped. One that was refused did nothing.
 const PATIENCE: Duration = Duration::from_secs(30);

@@ -43,6 +43,8 @@ pub const MAX_PEER_BACKLOG_BYTES: usize = 32 << 20;
 pub const SCAN_PAGE_BYTES: usize = 1 << 20;
 /// A page of a cut has about this much, which is a millisecond or two of its owner's time.
 pub const CUT_PAGE_BYTES: usize = 512 << 10;
+/// A region's first page is small, so that a client can ask many regions at once before it knows their sizes.
+pub const FIRST_CUT_PAGE_BYTES: usize = 16 << 10;
 
 // From a view to its client.
 

@@ -17,7 +17,7 @@ impl Host {
         let requests = answers.iter().filter(|it| matches!(it, Answer::CutAsked(_))).count();
         for answer in answers.iter_mut().take_while(|_| requests > 0) {
             if let Answer::CutAsked(request) = answer {
-                let served = self.serve_cut(region, **request, limits::CUT_PAGE_BYTES / requests);
+                let served = self.serve_cut(region, **request, requests);
                 *answer = served.map_or(Answer::Unavailable, |it| Answer::Cut(Box::new(it)));
             }
         }
@@ -27,11 +27,13 @@ impl Host {
         &mut self,
         region: RegionId,
         request: CutRequest,
-        max_bytes: usize,
+        shared_by: usize,
     ) -> Option<CutAnswer> {
         let (cut, order) = match request {
             CutRequest::Read(cut, from) => {
-                let page = self.regions[&region].read_cut(cut, from, max_bytes)?;
+                let bytes =
+                    if from == 0 { limits::FIRST_CUT_PAGE_BYTES } else { limits::CUT_PAGE_BYTES };
+                let page = self.regions[&region].read_cut(cut, from, bytes / shared_by)?;
                 return Some(CutAnswer::Page(Box::new(page)));
             }
             CutRequest::Take => return Some(CutAnswer::Pending(self.cut_coordinator.take())),
