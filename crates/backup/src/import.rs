@@ -10,6 +10,8 @@ use crate::{
     sorter::{Sorted, Sorter},
 };
 
+const REGIONS_AT_ONCE: u32 = 32;
+
 /// What an import did with a backup's items.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Imported {
@@ -73,10 +75,6 @@ pub async fn import(
     Ok(imported)
 }
 
-pub(crate) fn knob(name: &str, or: u64) -> u64 {
-    std::env::var(name).map_or(or, |it| it.parse().unwrap())
-}
-
 /// What an import will do, worked out before it changes anything.
 struct Plan {
     /// The objects that the world lacks: first the roots, then their children, and so on.
@@ -92,7 +90,6 @@ impl Plan {
         let (mut creations, mut per_depth) = (Sorter::new(), Vec::new());
         let (mut items, mut held) = (export.items.reader()?, world.items.reader()?);
         let mut imported = Imported::default();
-        let k = (knob("T", 32), knob("H", 32), knob("M", 0));
         while let Some(item) = items.next()? {
             // Or the client would fall silent meanwhile.
             tokio::task::coop::consume_budget().await;
@@ -102,7 +99,7 @@ impl Plan {
                     let depth = depths.of_object(&item.object);
                     per_depth.resize(per_depth.len().max(depth + 1), 0);
                     per_depth[depth] += 1;
-                    creations.push((depth as u64) << 56 | turn(&item, land, k), &item)?;
+                    creations.push((depth as u64) << 56 | turn(&item, land), &item)?;
                 }
                 Some(there)
                     if is_same(&there, &item.object) || is_same(&there, &item.detached()) =>
@@ -116,17 +113,13 @@ impl Plan {
     }
 }
 
-fn turn(item: &Item, land: &Land, (t, h, m): (u64, u64, u64)) -> u64 {
-    let n = land.region_count() as u64;
-    let (target, home) =
-        (land.region_at(item.world.place).0 as u64, land.home_of(item.object.id).0 as u64);
-    let (tb, hb) = if m & 1 == 0 {
-        (target / t, home / h)
-    } else {
-        (target % n.div_ceil(t), home % n.div_ceil(h))
-    };
-    let inner = if m & 2 == 0 { 0 } else { home };
-    if m & 4 == 0 { tb << 32 | hb << 16 | inner } else { hb << 32 | tb << 16 | inner }
+/// A creation is a handoff from the id's home to the object's region, so a few homes and a few regions take their
+/// turn together. In any other order, every region of a large land would commit an entry in every slot, for one
+/// object or two.
+fn turn(item: &Item, land: &Land) -> u64 {
+    let regions = [land.region_at(item.world.place), land.home_of(item.object.id)];
+    let [target, home] = regions.map(|region| u64::from(region.0 / REGIONS_AT_ONCE));
+    target << 28 | home
 }
 
 fn is_same(one: &Object, other: &Object) -> bool {

@@ -69,3 +69,26 @@ impl Item {
         Object { pose: self.world, data, ..self.object.clone() }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use meridian_world::{Extras, Offset, Place};
+
+    use super::*;
+
+    #[test]
+    fn what_hangs_from_a_thing_that_an_avatar_holds_is_placed_as_an_import_will_place_it() {
+        let land = Land { columns: 1, rows: 1, region_side_mm: 100_000 };
+        let object = |id: u64, z| {
+            let parent = (id > 1).then(|| ObjectId(id - 1));
+            let data =
+                Data::default().with_extras(Extras { parent, is_avatar: id == 1, ..Extras::NONE });
+            let pose = Pose { place: Offset::new(10, 0, z).into(), ..Pose::default() };
+            Object { id: ObjectId(id), version: Version(1), pose, data }
+        };
+        // A spade that is pushed into the ground, with a ribbon on its handle.
+        let group = [object(1, 0), object(2, -300), object(3, 1000)];
+        let places = Vec::from_iter(Item::of_groups(&group, &land).map(|item| item.world.place));
+        assert_eq!(places[1..], [Place::new(20, 0, 0), Place::new(30, 0, 1000)]);
+    }
+}

@@ -24,7 +24,6 @@ pub(crate) struct Pipeline<'a> {
     unanswered: VecDeque<Sent>,
     carried_bytes: usize,
     fallbacks: usize,
-    window: usize,
 }
 
 struct Sent {
@@ -42,8 +41,7 @@ struct Refusals {
 
 impl<'a> Pipeline<'a> {
     pub fn new(client: &'a Client) -> Self {
-        let window = crate::import::knob("W", MAX_CHANGES as u64) as usize;
-        Self { client, unanswered: VecDeque::new(), carried_bytes: 0, fallbacks: 0, window }
+        Self { client, unanswered: VecDeque::new(), carried_bytes: 0, fallbacks: 0 }
     }
 
     /// Sends a change, once there is room. If it would make a group too large, `fallback` is made instead.
@@ -52,7 +50,7 @@ impl<'a> Pipeline<'a> {
         change: Change,
         fallback: Option<Change>,
     ) -> Result<(), ImportError> {
-        while self.unanswered.len() >= self.window || self.carried_bytes >= MAX_CARRIED_BYTES {
+        while self.unanswered.len() >= MAX_CHANGES || self.carried_bytes >= MAX_CARRIED_BYTES {
             self.await_oldest().await?;
         }
         self.send(change, fallback.map(Box::new), None);

@@ -1,12 +1,12 @@
 //! Export and import.
 
-use std::{fs, process::Command};
+use std::{fs, path::Path, process::Command};
 
 use meridian_backup::Backup;
 use meridian_client::Client;
 use meridian_world::{Access, Layer, ObjectId, Version};
 
-use crate::stage::{MERIDIAN, Stage, Traffic, assert_says};
+use crate::stage::{MERIDIAN, Stage, Traffic, assert_says, output_of};
 
 #[test]
 fn an_export_has_each_object_once_and_fresh_though_all_are_crossing_borders() {
@@ -132,4 +132,41 @@ fn an_export_to_a_pipe_is_nothing_but_the_backup() {
     let piped = export.args(["export", "/dev/stdout"]).output().unwrap().stdout;
     let backup = Backup::read(&piped[..], &stage.connect().world().land).unwrap();
     assert!(backup.items.keys().map(|id| id.0).eq(Traffic::IDS));
+}
+
+/// Runs a line of shell in which `$0` is the program.
+fn shell(stage: &mut Stage, line: &str) -> Result<String, String> {
+    let mut shell = Command::new("sh");
+    shell.env("MERIDIAN_DIRECTORY", stage.cluster.directory().address());
+    output_of(shell.args(["-c", line, MERIDIAN]).current_dir(stage.folder.path()))
+}
+
+#[test]
+fn an_export_of_format_1_imports_whole_and_a_failed_export_replaces_no_file() {
+    let mut stage = Stage::new(1);
+    let old = Path::new(env!("CARGO_MANIFEST_DIR"))
+        .join("tests/operating/format7/recovered/objects.jsonl");
+    let (old, file) = (fs::read(old).unwrap(), stage.folder.path().join("world.jsonl"));
+    fs::write(&file, &old).unwrap();
+    shell(&mut stage, "sort -r world.jsonl | $0 import -").unwrap();
+
+    let full_disk = shell(&mut stage, "trap '' XFSZ; ulimit -f 1; $0 export world.jsonl");
+    assert_says(&full_disk.unwrap_err(), "can't write world.jsonl");
+    assert_eq!(fs::read(&file).unwrap(), old);
+
+    shell(&mut stage, "$0 export - > world.jsonl").unwrap();
+    let land = stage.connect().world().land;
+    let [old, new] =
+        [old, fs::read(&file).unwrap()].map(|it| Backup::read(&it[..], &land).unwrap());
+    assert_eq!(new.revoked, old.revoked);
+    let wanted = Vec::from_iter(old.items.values().filter(|item| !item.is_avatar));
+    assert_eq!(new.items.len(), wanted.len());
+    for (found, wanted) in new.items.values().zip(wanted) {
+        let mut data = wanted.object.data.clone();
+        if data.parent().is_some_and(|parent| old.items[&parent].is_avatar) {
+            data.edit_extras(|extras| (extras.parent, extras.layer) = (None, wanted.layer));
+        }
+        assert_eq!((found.object.id, &found.object.data), (wanted.object.id, &data));
+        assert_eq!((found.world, found.layer), (wanted.world, wanted.layer));
+    }
 }
