@@ -6,7 +6,6 @@ use std::{
 };
 
 use bytes::Bytes;
-use meridian_placement::Run;
 use meridian_world::{Moment, RegionId, ServerId};
 
 use crate::{
@@ -316,10 +315,15 @@ impl Replicas {
         self.context.kept.discard(&mut self.context.writes, copy);
     }
 
-    /// A copy elsewhere that has forked from one here, if any has been met. Neither has harmed the
-    /// other, but the shell should stop: only an operator can say which is the world's.
+    /// A copy elsewhere that has forked from one here, if any has been met. Neither harms the
+    /// other, but the shell should have one of the two servers stop.
     pub fn fork(&self) -> Option<Fork> {
         self.context.fork
+    }
+
+    /// Takes that fork, so that the next can be seen.
+    pub fn poll_fork(&mut self) -> Option<Fork> {
+        self.context.fork.take()
     }
 
     /// Takes a message from the server `from`.
@@ -405,9 +409,11 @@ impl Replicas {
         self.context.events.pop_front()
     }
 
-    /// Whether this server leads the region, and is sure that no other does.
-    pub fn holds_lease(&self, region: RegionId) -> bool {
-        self.replicas.get(&region).is_some_and(|it| it.holds_lease(&self.context))
+    /// Whether this server leads the region, and is sure that no other does `now`.
+    pub fn holds_lease(&self, now: Moment, region: RegionId) -> bool {
+        self.replicas
+            .get(&region)
+            .is_some_and(|it| it.holds_lease(&self.context, now - self.last_call))
     }
 
     /// The region's leader, if this server has a replica that heard from one lately.
@@ -420,9 +426,9 @@ impl Replicas {
         self.replicas.values().filter_map(|replica| replica.status(&self.context))
     }
 
-    /// The run of `region` in which this server's log ends. A leader's ends in the present one.
-    pub fn run(&self, region: RegionId) -> Run {
-        self.replicas.get(&region).map(Replica::run).unwrap_or_default()
+    /// The number of the last forced recovery that this server's log of `region` has been through, or 0.
+    pub fn lineage_number(&self, region: RegionId) -> u32 {
+        self.replicas.get(&region).map_or(0, Replica::lineage_number)
     }
 
     /// How often the rare paths were taken.
@@ -439,6 +445,7 @@ impl Replicas {
     fn advance_clock(&mut self, now: Moment) {
         let elapsed = (now - self.last_call).min(self.context.config.heartbeat);
         self.context.now = self.context.now + elapsed;
+        self.context.stalled += (now - self.last_call) - elapsed;
         self.last_call = self.last_call.max(now);
     }
 

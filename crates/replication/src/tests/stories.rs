@@ -116,7 +116,7 @@ fn signs_of_life_keep_up_a_leaders_lease() {
         }
         for _ in 0..240 {
             cluster.run(10);
-            assert!(cluster.replicas(0).holds_lease(RegionId(0)));
+            assert!(cluster.holds_lease(0));
         }
     }
 }
@@ -134,7 +134,7 @@ fn but_answers_that_come_late_do_not() {
             |it: &Cluster| (1..3).any(|server| it.status(server, 0).unwrap().role == Role::Leader);
         assert!(cluster.run_until(2_000, has_successor));
         for _ in 0..100 {
-            assert!(!cluster.replicas(0).holds_lease(RegionId(0)), "{late_ms} ms late");
+            assert!(!cluster.holds_lease(0), "{late_ms} ms late");
             cluster.run(10);
         }
     }
@@ -455,12 +455,10 @@ fn copies_that_hear_that_they_were_passed_over_stop_and_stay_stopped_until_force
 }
 
 #[test]
-fn the_best_of_them_says_whether_it_could_otherwise_restart_and_a_restart_begins_a_new_run() {
+fn the_best_of_them_says_whether_it_could_otherwise_restart() {
     let mut cluster = running(&[0, 1, 2]);
-    let first_run = cluster.replicas(0).run(REGION);
     (0..3).for_each(|server| cluster.restart(server));
     cluster.converge(5_000);
-    assert!(cluster.replicas(0).run(REGION).restarts > first_run.restarts);
 
     (0..3).for_each(|server| cluster.replicas(server).set_last_recovery(REGION, 5));
     let offers = |cluster: &mut Cluster| {
