@@ -65,8 +65,7 @@ pub fn run(Args { data, file, all, console }: Args) -> anyhow::Result<()> {
     ensure!(copies > 0, "{folder} holds no copy that was set aside; --all reads those in use");
     backup.detach_secrets();
 
-    meridian_files::replace(&file, |file| backup.write(&world, file))
-        .with_context(|| format!("can't write {}", file.display()))?;
+    crate::export::save(&file, |file| backup.write(&world, file))?;
     let objects = backup.items.len();
     crate::export::announce(&file, &format!("Salvaged {objects} objects from {copies} copies"));
     Ok(())
