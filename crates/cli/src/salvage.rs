@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{bail, ensure};
 use meridian_backup::Backup;
 use meridian_directory::{lock_folder, world_of_folder};
 use meridian_region::{Contents, Region, Unheard};
