@@ -156,9 +156,9 @@ impl Views {
                 (self.members, self.stamp_clock) = (members, stamp_clock);
                 self.handle_peers(now, servers);
             }
-            Request::Reading(query, answer, clock) => {
+            Request::Reading(id, answer, clock) => {
                 self.clock = self.clock.max(clock);
-                self.server.handle_lookup((now, clock), query, answer);
+                self.server.handle_lookup((now, clock), id, answer);
             }
         }
     }
