@@ -15,7 +15,6 @@ use super::{
     backlog::BacklogTimer,
     bot::{Books, Bot},
     eyes::Eyes,
-    lines::{LineId, News},
     network::{BotAction, Network},
 };
 use crate::{
@@ -31,7 +30,6 @@ const SUBMIT_EVERY: Duration = Duration::from_millis(2);
 /// changes leave a millisecond later on average, which counts against the servers.
 const VIEWERS_SUBMIT_EVERY: Duration = Duration::from_millis(4);
 const COUNT_VIEWERS_EVERY: Duration = Duration::from_millis(500);
-const LINES_AT_A_TIME: usize = 16;
 const TIMEOUTS_EVERY: Duration = Duration::from_millis(20);
 /// Set-up is the only part that waits for answers: a worker keeps this many spawns under way.
 const OPEN_CREATES: u64 = 8192;
@@ -279,26 +277,21 @@ impl<E: Eyes> BotGroup<E> {
             Glance { next_timeout: bot.session.next_timeout(), unanswered: unanswered as u64 };
     }
 
-    /// Reads the lines that have news, a few at a time, and looks at the schedule in between.
-    ///
-    /// The kernel's code and the sessions' would otherwise push each other out of the cache. Each bot
-    /// is also fetched from memory while the next lines are read.
+    /// Reads the lines that have news, and looks at the schedule between any two.
     fn read(&mut self) -> io::Result<bool> {
-        let (has_more, mut heard) = (self.network.poll()?, Vec::new());
-        let mut lines = LINES_AT_A_TIME;
-        while lines == LINES_AT_A_TIME {
-            let mut hear = |line: LineId, news: News<'_>| {
-                // Taken after the read, so that nothing seems to have arrived before it did.
-                heard.push((self.clock.now(), line, news.into_owned()));
-                prefetch(&self.bots[line.bot]);
-            };
-            lines = iter::from_fn(|| self.network.advance(&mut hear)).take(LINES_AT_A_TIME).count();
-            for (at, line, news) in heard.drain(..) {
-                self.bots[line.bot].handle_news(at, line.connection, news, &mut self.books);
-                self.listen_to(line.bot, at);
+        let has_more = self.network.poll()?;
+        self.network.coming_bots().take(2).for_each(|bot| prefetch(&self.bots[bot]));
+        while let Some(line) = self.network.advance(|line, news| {
+            // Taken after the read, so that nothing seems to have arrived before it did.
+            let now = self.clock.now();
+            self.bots[line.bot].handle_news(now, line.connection, news, &mut self.books);
+        }) {
+            let now = self.clock.now();
+            self.attend(line.bot, now);
+            self.submit_due(now);
+            if let Some(bot) = self.network.coming_bots().nth(1) {
+                prefetch(&self.bots[bot]);
             }
-            self.network.act_on_all(&mut self.actions);
-            self.submit_due(self.clock.now());
         }
         Ok(has_more)
     }

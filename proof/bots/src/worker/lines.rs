@@ -191,6 +191,11 @@ impl Lines {
         Ok(self.events.iter().count() == EVENTS_A_POLL)
     }
 
+    /// The lines that have news, in the order in which they will be read.
+    pub fn ready(&self) -> impl Iterator<Item = LineId> {
+        self.ready.iter().rev().copied()
+    }
+
     pub fn prefetch(&self, id: LineId) {
         if let Some(line) = self.lines.get(&id) {
             prefetch(line);

@@ -96,6 +96,11 @@ impl Network {
         }
     }
 
+    /// The bots that [`Self::advance`] will soon come to, the next first.
+    pub fn coming_bots(&self) -> impl Iterator<Item = usize> {
+        self.lines.ready().map(|line| line.bot)
+    }
+
     /// Does what a bot's session asks, once that has crossed the bot's `latency`.
     fn act(&mut self, now: Moment, bot: usize, latency: Latency, action: Action) {
         let (connection, command) = match action {
