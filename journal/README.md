@@ -35,6 +35,8 @@ Not every rival was built, so the last column says what each choice rests on.
 | [One birth](one-birth.md) | Every record begins in one place, above its id's earlier lives. Two that meet are both kept. | argued; the choice is simulated |
 | [Groups in a census](census-of-groups.md) | Doubtful records stay in their groups, and only verdicts travel. | the old design fails a random test that the new one passes; one rival argued |
 | [Stored formats](stored-formats.md) | Old log entries are replayed by a frozen copy of the old rules. | argued |
+| [An export of one instant](one-instant.md) | Owners pause for one round trip, and mark their regions. | three rivals argued; the choice is tested |
+| [The speed of an import](import-speed.md) | Answers are awaited in order, and objects are sorted through files. | measured |
 | [Retries](retries.md) | Each change carries a timestamp, and regions forget by counting, not by the clock. | argued; the choice is measured |
 | [Pursuit](pursuit.md) | Regions pass a change on after its object, from the first miss. | simulated |
 | [Replication](replication.md) | The Raft library votes and matches logs. Time, the disk and learners are ours. | argued; the choice is measured |
