@@ -129,3 +129,11 @@ The twelve rows were runs, and most goals had none. Several goals share a run, o
 - **The page is no longer its own record.** A share needs the old figure as a number, so results are kept as JSON, and the page is made from them.
 - **A goal that no run can show still has a row**, which says why. One that is shown in part can be missed, and is never met.
 - **Repeats stop at the first run that isn't clean**, since "three times in three" is lost by then.
+
+The first release's column was filled on an otherwise idle EPYC of 32 cores, where the quick runs took 6.6 minutes. Nine small runs were made three at a time, on ten cores each. What the page doesn't show:
+
+- **`hiccups` and `concert` were run twice**, the second time with cheaper bots, and the page has the second. Both first runs were invalid, with 1.6 and 8.2 million misses.
+- **The edge index seemed to win its race**, in 0.39 and 0.33 of the point grid's time. But that processor has no AVX-512, and the grid's only vector code needs it. On a busy Xeon that has it, in a development build, the city's figure was 1.5.
+  We dropped both results, and those runs now need AVX-512.
+- **`concert-outfits` never finished its set-up**, and `arena` was still setting up after 55 s of its own clock, when we stopped it. Neither was traced. With 4,000 and 5,000 fans, both get through.
+- **`peer_packets_per_s` is 5,078 on 64 servers**, where the count behind the goal of 1,200 was 2,400. The bench counts packets both in and out, from the kernel. The goal has not been adjusted.
