@@ -1,6 +1,7 @@
 //! The half of a server that keeps regions.
 
 mod copies;
+mod cuts;
 mod leaders;
 mod log;
 mod membership;
@@ -28,6 +29,7 @@ use crate::{
     ForFront, ForHost, Instruction, Message, News, Peers, StampClock, ToFront, ToHost,
     ceding::Ceding,
     courier::Window,
+    cuts::{Coordinator, Participant},
     disk_watch::DiskWatch,
     expiry::Reach,
     follower::Unapplied,
@@ -113,6 +115,8 @@ pub struct Host {
     stand_ins: StandIns,
     paces: Paces,
     scans: Scans,
+    cut_coordinator: Coordinator,
+    cut_participant: Participant,
     to_front: VecDeque<ToFront>,
     /// When the front was last shown that this host is not stuck.
     told_front_at: Moment,
@@ -204,6 +208,8 @@ impl Host {
             stand_ins: StandIns::default(),
             paces: Paces::default(),
             scans: Scans::new(settings.incarnation),
+            cut_coordinator: Coordinator::new(settings.incarnation, map.world.land.region_count()),
+            cut_participant: Participant::new(settings.incarnation),
             to_front: VecDeque::new(),
             told_front_at: now,
             commits: VecDeque::new(),
@@ -344,7 +350,13 @@ impl Host {
             return self.timeouts.real_now();
         }
         let next_slot = self.has_waiting.then_some(self.next_slot);
-        next_slot.into_iter().chain(self.next_write).fold(self.next_tick, Moment::min)
+        let is_cutting = self.cut_participant.is_paused() || self.cut_coordinator.has_schedule();
+        let next_look = is_cutting.then(|| self.timeouts.real_now() + timing::HOP / 2);
+        next_slot
+            .into_iter()
+            .chain(self.next_write)
+            .chain(next_look)
+            .fold(self.next_tick, Moment::min)
     }
 
     /// Does what is due. The wall clock may be wrong, and may jump.
@@ -655,7 +667,9 @@ impl Host {
 
     /// Acts on all that replication and the publisher have ready.
     fn catch_up(&mut self) {
-        while self.applied_bytes < limits::APPLIED_BYTES_PER_TURN
+        self.tend_cuts();
+        while self.cut_participant.may_apply(self.now)
+            && self.applied_bytes < limits::APPLIED_BYTES_PER_TURN
             && let Some(event) = self.replicas.poll_event()
         {
             self.handle_replication(event);
@@ -713,6 +727,10 @@ impl Host {
             }
             Message::Host(ForHost::Search(region, search)) => self.search(region, search),
             Message::Host(ForHost::Survey(survey)) => self.answer_survey(from, &survey),
+            Message::Host(ForHost::CutOrder(cut, order)) => self.obey_cut_order(from, cut, order),
+            Message::Host(ForHost::CutReply(reply)) => {
+                self.cut_coordinator.handle_reply(self.now, from, reply)
+            }
             Message::Host(ForHost::Tallies(tallies)) => self.check_tallies(tallies),
             Message::Host(ForHost::OutOfStep { last_recovery }) => {
                 self.stop_until_recovered(last_recovery)

@@ -1,7 +1,8 @@
 //! What a region answers.
 
 use meridian_world::{
-    Bounds, Land, Layer, Layers, Object, ObjectId, Outcome, Place, Pose, Refusal, RegionId,
+    Bounds, CutAnswer, CutRequest, Land, Layer, Layers, Object, ObjectId, Outcome, Place, Pose,
+    Refusal, RegionId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -43,6 +44,10 @@ pub enum Answer {
     /// Nothing was done, since the change's outcome depends on these children, which have been absent for seconds. Look
     /// for them, and ask again: after [the word](Absentee::word) if one is found, and with a veto if all are in stopped regions.
     ChildrenOverdue(Box<[Absentee]>),
+    /// A request about a cut has been committed. The host puts its own answer in place of this.
+    CutAsked(Box<CutRequest>),
+    /// That answer.
+    Cut(Box<CutAnswer>),
 }
 
 /// What a read has found.
@@ -87,6 +92,7 @@ impl Answer {
                 land.has(*region)
             }
             Self::Located(region) => land.has(*region),
+            Self::CutAsked(_) | Self::Cut(_) => true,
             Self::Merged(merged) => land.has(merged.region),
             Self::ScanPage(page) => land.has(page.next.region),
             Self::ScanNotKept(cursor) => land.has(cursor.region),
