@@ -146,11 +146,12 @@ pub const AVATAR_SEARCH: Duration = TICK;
 // Taking a cut.
 
 /// An owner that has paused for a cut goes on by itself, once its round trip to the coordinator is so much overdue.
+/// Each attempt that fails for that reason doubles it for the next.
 pub const CUT_PAUSE_MARGIN: Duration = times(2, STEP);
 /// The least time between two attempts at a cut.
 pub const REST_AFTER_CUT: Duration = DEADLINE;
-/// An attempt is given up after this long. It takes five round trips to the farthest owner.
-pub const LONGEST_CUT: Duration = RECOVERY;
+/// An attempt is given up once no owner has replied for this long. No pause lasts longer.
+pub const CUT_REPLY_TIMEOUT: Duration = RECOVERY;
 /// Owners forget a cut that nobody has renewed for this long.
 pub const CUT_KEPT_FOR: Duration = ms(60_000);
 

@@ -13,6 +13,7 @@ use super::{Done, Order, PauseId, Reply};
 const PROBES: u8 = 3;
 /// How many cuts are remembered for clients that have yet to poll.
 const REMEMBERED: usize = 16;
+const MAX_MARGIN: Duration = Duration::from_secs(2);
 
 pub(crate) struct Coordinator {
     region_count: usize,
@@ -21,6 +22,9 @@ pub(crate) struct Coordinator {
     is_next_wanted: bool,
     /// However often clients ask, no change meets two pauses.
     rests_until: Moment,
+    /// How much longer than its quickest round trip an owner may stay paused. It doubles whenever a pause runs
+    /// out, so that a busy or uneven cluster gets its cut too, and starts afresh for the next export.
+    margin: Duration,
     taken: VecDeque<CutId>,
     orders: VecDeque<(ServerId, CutId, Order)>,
 }
@@ -60,6 +64,7 @@ impl Coordinator {
             next_cut: CutId(seed),
             is_next_wanted: false,
             rests_until: Moment(0),
+            margin: timing::CUT_PAUSE_MARGIN,
             taken: VecDeque::new(),
             orders: VecDeque::new(),
         }
@@ -94,7 +99,7 @@ impl Coordinator {
             Some(round) if now >= round.deadline => self.give_up(now),
             Some(Round { cut, phase: Phase::Pausing(due), owners, .. }) => {
                 while let Some((_, to)) = due.pop_if(|(at, _)| now >= *at) {
-                    let at_most = owners[&to].round_trip + timing::CUT_PAUSE_MARGIN;
+                    let at_most = owners[&to].round_trip + self.margin;
                     self.orders.push_back((to, *cut, Order::Pause(at_most)));
                 }
             }
@@ -106,8 +111,12 @@ impl Coordinator {
         let is_awaited = |it: &&mut Round| it.cut == reply.cut && it.awaited.contains(&from);
         let Some(round) = self.round.as_mut().filter(is_awaited) else { return };
         let owner = round.owners.get_mut(&from).expect("only owners are awaited");
+        round.deadline = now + timing::CUT_REPLY_TIMEOUT;
         match (&round.phase, reply.done) {
-            (_, Done::Refused) => return self.give_up(now),
+            (_, Done::Refused) => {
+                self.margin = MAX_MARGIN.min(2 * self.margin);
+                return self.give_up(now);
+            }
             (Phase::Probing, Done::Probed) => {
                 owner.round_trip = owner.round_trip.min(now - owner.probed_at);
                 (owner.probed_at, owner.probes) = (now, owner.probes + 1);
@@ -131,6 +140,9 @@ impl Coordinator {
     }
 
     fn begin(&mut self, now: Moment, awaited: BTreeSet<ServerId>) {
+        if now >= self.rests_until + timing::CUT_REPLY_TIMEOUT {
+            self.margin = timing::CUT_PAUSE_MARGIN;
+        }
         let cut = self.next_cut;
         (self.next_cut.0, self.is_next_wanted) = (cut.0.wrapping_add(1 << 32 | 1), false);
         self.orders.extend(awaited.iter().map(|&to| (to, cut, Order::Probe)));
@@ -141,7 +153,7 @@ impl Coordinator {
             owners: awaited.iter().map(|&server| (server, owner())).collect(),
             awaited,
             regions: BTreeMap::new(),
-            deadline: now + timing::LONGEST_CUT,
+            deadline: now + timing::CUT_REPLY_TIMEOUT,
         });
     }
 
@@ -165,6 +177,7 @@ impl Coordinator {
             Phase::Marking => {
                 self.taken.truncate(REMEMBERED - 1);
                 self.taken.push_front(round.cut);
+                self.margin = timing::CUT_PAUSE_MARGIN;
                 (self.round, self.rests_until) = (None, now + timing::REST_AFTER_CUT);
             }
         }

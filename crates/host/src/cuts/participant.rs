@@ -42,7 +42,8 @@ impl Participant {
             Order::Probe => Some(Done::Probed),
             Order::Pause(_) if self.is_paused() => Some(Done::Refused),
             Order::Pause(at_most) => {
-                self.pause = Some(Pause { cut, until: now + at_most.min(timing::LONGEST_CUT) });
+                self.pause =
+                    Some(Pause { cut, until: now + at_most.min(timing::CUT_REPLY_TIMEOUT) });
                 self.last_pause.0 = self.last_pause.0.wrapping_add(1);
                 Some(Done::Paused(self.last_pause))
             }

@@ -20,22 +20,32 @@ struct Outcome {
 }
 
 /// `delay` is given the owner and the number of a message on its link, and returns `None` to lose it.
-fn play(
+fn play(epochs: [Option<u64>; OWNERS], delay: impl FnMut(usize, u64) -> Option<u64>) -> Outcome {
+    play_attempts(1, epochs, delay)
+}
+
+/// The same for a client that asks again after each failure.
+fn play_attempts(
+    attempts: u64,
     epochs: [Option<u64>; OWNERS],
     mut delay: impl FnMut(usize, u64) -> Option<u64>,
 ) -> Outcome {
     let mut coordinator = Coordinator::new(1, OWNERS);
     let mut owners = [(); OWNERS].map(|()| Participant::new(0));
     let (mut counts, mut pauses) = ([0; OWNERS], [const { 0..0 }; OWNERS]);
-    let (cut, mut letters) = (coordinator.take(), BTreeMap::<(u64, usize, u64), _>::new());
+    let (mut cut, mut letters) = (coordinator.take(), BTreeMap::<(u64, usize, u64), _>::new());
     let mut send = |letters: &mut BTreeMap<_, _>, ms: u64, owner: usize, letter| {
         counts[owner] += 1;
         letters.extend(
             delay(owner, counts[owner]).map(|it| ((ms + it, owner, counts[owner]), letter)),
         );
     };
-    for ms in 1..6000 {
+    let mut retries = 1..attempts;
+    for ms in 1..6000 * attempts {
         let now = Moment(ms * 1000);
+        if coordinator.progress(cut).is_none() && retries.next().is_some() {
+            cut = coordinator.take();
+        }
         while let Some(due) = letters.first_entry().filter(|it| it.key().0 <= ms) {
             match due.remove_entry() {
                 ((_, at, _), Letter::Order(cut, order)) => {
@@ -114,6 +124,19 @@ fn a_cut_is_taken_only_if_all_owners_were_paused_together() {
         taken += u32::from(is_taken);
     }
     assert!((50..450).contains(&taken), "{taken}");
+}
+
+#[test]
+fn a_cut_is_taken_though_an_owner_is_much_slower_than_its_quickest_reply() {
+    // An attempt that fails has eleven messages, and the eighth says that the owner has paused.
+    let delay = |owner, nth| Some(if owner == 3 && nth % 11 == 8 { 400 } else { 1 });
+    assert!(play_attempts(7, [Some(0); OWNERS], delay).is_taken);
+}
+
+#[test]
+fn a_cut_is_taken_though_a_round_trip_takes_seconds() {
+    let delay = |owner, _| Some([1, 1, 1, 800][owner]);
+    assert!(play_attempts(2, [Some(0); OWNERS], delay).is_taken);
 }
 
 #[test]
