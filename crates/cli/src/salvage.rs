@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{bail, ensure};
 use meridian_backup::Backup;
-use meridian_directory::{lock_folder, world_of_folder};
+use meridian_directory::{ledger_format_of_folder, lock_folder, world_of_folder};
 use meridian_region::{Contents, Region, Unheard};
 use meridian_replication::{Damage, Disk, Remnant};
 use meridian_world::Land;
@@ -38,24 +38,27 @@ pub fn run(Args { data, file, all, console }: Args) -> anyhow::Result<()> {
         damage.remnants.retain(|remnant| all || remnant.is_kept);
         warn(&log, damage);
     }
-    let world = match world_of_folder(&data).or_else(|| world_of_folder(&log.join(".."))) {
+    let around = log.join("..");
+    let marks = meridian_server::find_marks(&around, ledger_format_of_folder(&around))?;
+    let world = match world_of_folder(&data).or_else(|| world_of_folder(&around)) {
         Some(world) => world,
         None => console.open()?.status()?.world,
     };
     let (mut backup, mut copies) = (Backup::default(), 0);
     let in_use = if all { 0 } else { stored.copies().count() - stored.kept_copies().count() };
     for (snapshot, entries) in stored.copies().skip(in_use) {
-        let mut region = Region::restore(snapshot);
-        entries.for_each(|entry| region.apply(entry, &mut Unheard));
+        let mut region = Region::restore(&marks.correct_snapshot(snapshot));
+        entries.for_each(|entry| region.apply(&marks.correct_entry(entry), &mut Unheard));
         add_newest(&mut backup, region.into_contents(), &world.land);
         copies += 1;
     }
     for Remnant { region, snapshot, entries, .. } in damage.into_iter().flat_map(|it| it.remnants) {
         let empty = || Region::new(region, world.land);
-        let mut region = snapshot.map_or_else(empty, |snapshot| Region::restore(&snapshot));
+        let mut region = snapshot
+            .map_or_else(empty, |snapshot| Region::restore(&marks.correct_snapshot(&snapshot)));
         for entry in &entries {
             if region.can_apply(entry) {
-                region.apply(entry, &mut Unheard);
+                region.apply(&marks.correct_entry(entry), &mut Unheard);
             }
         }
         add_newest(&mut backup, region.into_contents(), &world.land);

@@ -12,8 +12,8 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use meridian_admin::{Admin, Door, Monitor, cluster_routes};
 use meridian_directory::{
-    Error, Health, KeptCopy, Membership, ORDERS_LAPSE_AFTER, Permit, Profile, lock_folder,
-    world_of_folder,
+    Error, Health, KeptCopy, Membership, ORDERS_LAPSE_AFTER, Permit, Profile,
+    ledger_format_of_folder, lock_folder, world_of_folder,
 };
 use meridian_inspector::Inspector;
 use meridian_placement::{Halt, Map, Standing};
@@ -106,6 +106,7 @@ pub fn run(args: Args) -> Result<()> {
         args.directory.secret()?.context("a server needs --secret-file; see `meridian keys`")?;
     let _lock = lock_folder(&args.data)?;
     check_log_without_ledger(&args.data)?;
+    let marks = meridian_server::find_marks(&args.data, ledger_format_of_folder(&args.data))?;
     let peers = args.listen("--peers", &args.peers)?;
     let clients = args.listen("--clients", &args.clients)?;
     let admin = args.listen("--admin", &args.admin)?;
@@ -119,6 +120,7 @@ pub fn run(args: Args) -> Result<()> {
     let admin = Admin::start(admin, profile.clone(), for_operators)?;
 
     meridian_directory::await_upgrade(&directory, &args.data, &profile.name, args.force_upgrade)?;
+    meridian_server::save_marks(&args.data, marks)?;
     let (incarnation, peer_address) = (rand::random(), profile.peer_address.clone());
     let membership = Membership::join(directory, &args.data, profile, incarnation)?;
     let (id, map) = match wait_for_map(&membership) {

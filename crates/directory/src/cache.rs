@@ -17,6 +17,12 @@ pub fn world_of_folder(data: &Path) -> Option<World> {
     Some(cache.ledger.world)
 }
 
+/// The format of the ledger in the server's folder `data`, if it has one that can be read.
+pub fn ledger_format_of_folder(data: &Path) -> Option<u32> {
+    let (_, format) = folder::load::<Cache>(&data.join(FILE)).ok()??;
+    Some(format.0)
+}
+
 /// The last ledger that listed this very folder, and under which id.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Cache {
@@ -49,8 +55,7 @@ impl Cache {
 
     /// Whether an older release wrote the one in the folder `data`.
     pub fn is_older(data: &Path) -> bool {
-        let loaded = folder::load::<Self>(&data.join(FILE));
-        matches!(loaded, Ok(Some((_, format))) if format < document::FORMAT)
+        ledger_format_of_folder(data).is_some_and(|format| format < document::FORMAT.0)
     }
 
     pub fn save(&self, data: &Path) -> Result<(), Error> {

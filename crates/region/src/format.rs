@@ -22,7 +22,9 @@ use crate::{append, format1, format2};
 /// The format that is written.
 const CURRENT: u8 = 8;
 /// Format 1 has no mark, and starts with a varint. This is a zero in two bytes, which it never wrote.
-const ESCAPE: [u8; 2] = [0x80, 0x00];
+pub(crate) const ESCAPE: [u8; 2] = [0x80, 0x00];
+/// No program wrote this mark. [`Marks`](crate::Marks) puts it in the place of an early 4.
+pub(crate) const EARLY_4: u8 = u8::MAX;
 /// Goes before a snapshot, and before an entry's commands.
 pub(crate) const MARK: [u8; 3] = [ESCAPE[0], ESCAPE[1], CURRENT];
 
@@ -41,10 +43,9 @@ impl<'a> Stored<'a> {
             None => Some(Self::Format1(bytes)),
             Some([2, rest @ ..]) => Some(Self::Format2(rest)),
             Some([3, rest @ ..]) => Some(Self::Live(Rules::Format3, rest)),
-            Some([4, rest @ ..]) => Some(Self::Live(Rules::EarlyFormat4, rest)),
-            Some([5, rest @ ..]) => Some(Self::Live(Rules::Format4, rest)),
-            #[cfg(test)]
-            Some([u8::MAX, rest @ ..]) => Some(Self::Live(Rules::Format5, rest)),
+            Some([EARLY_4, rest @ ..]) => Some(Self::Live(Rules::EarlyFormat4, rest)),
+            Some([4, rest @ ..]) => Some(Self::Live(Rules::Format4, rest)),
+            Some([5, rest @ ..]) => Some(Self::Live(Rules::Format5, rest)),
             Some([6, rest @ ..]) => Some(Self::Live(Rules::Format6, rest)),
             Some([7, rest @ ..]) => Some(Self::Live(Rules::Format7, rest)),
             Some([CURRENT, rest @ ..]) => Some(Self::Live(Rules::Current, rest)),
@@ -57,9 +58,8 @@ impl<'a> Stored<'a> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Rules {
     Format3,
-    /// What is stored under the mark 4. Each mark was raised before all of its rules were written.
+    /// Format 4, without two fields and three rules that came later.
     EarlyFormat4,
-    /// What is stored under the mark 5. The rules of format 5 were first stored under the mark 6.
     Format4,
     Format5,
     Format6,

@@ -34,6 +34,15 @@ impl Log {
         self.snapshot.as_ref()
     }
 
+    /// What the caller gave: the snapshot's state, and each entry's data.
+    pub fn contents_mut(&mut self) -> (Option<&mut Bytes>, impl Iterator<Item = &mut Bytes>) {
+        let data = self.entries.iter_mut().filter_map(|entry| match &mut entry.payload {
+            Payload::Data(data) => Some(data),
+            Payload::Opening | Payload::Voters(_) => None,
+        });
+        (self.snapshot.as_mut().map(|snapshot| &mut snapshot.state), data)
+    }
+
     pub fn snapshot_index(&self) -> u64 {
         self.snapshot.as_ref().map_or(0, |snapshot| snapshot.position.index)
     }

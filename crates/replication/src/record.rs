@@ -1,6 +1,6 @@
 //! What goes to a disk, and what comes back from one.
 
-use std::collections::BTreeMap;
+use std::{borrow::Cow, collections::BTreeMap};
 
 use bytes::Bytes;
 use meridian_world::RegionId;
@@ -183,6 +183,26 @@ impl Stored {
     pub fn last_recoveries(&self) -> impl Iterator<Item = (RegionId, u32)> {
         let in_use = self.regions.range(..RegionId(meridian_world::Land::MAX_REGIONS));
         in_use.map(|(&region, (header, _))| (region, (header.lineage >> 32) as u32))
+    }
+
+    /// Replaces each snapshot's state and each entry by a corrected one. The disk keeps what it has.
+    pub fn correct(
+        &mut self,
+        correct_state: impl Fn(&[u8]) -> Cow<[u8]>,
+        correct_entry: impl Fn(&[u8]) -> Cow<[u8]>,
+    ) {
+        fn replace(bytes: &mut Bytes, correct: impl Fn(&[u8]) -> Cow<[u8]>) {
+            if let Cow::Owned(corrected) = correct(bytes) {
+                *bytes = corrected.into();
+            }
+        }
+        for (_, log) in self.regions.values_mut() {
+            let (state, entries) = log.contents_mut();
+            if let Some(state) = state {
+                replace(state, &correct_state);
+            }
+            entries.for_each(|entry| replace(entry, &correct_entry));
+        }
     }
 
     /// After a gap the region is forgotten, until a record that needs no earlier one.

@@ -36,6 +36,11 @@ struct Label {
     server: ServerId,
 }
 
+/// The format that the label of the folder at `path` names.
+pub fn format_of(path: &Path) -> Option<u32> {
+    Some(toml::from_slice::<Label>(&fs::read(path.join(LABEL)).ok()?).ok()?.format)
+}
+
 impl Folder {
     /// Takes the folder for `server` of `cluster`, and makes it if it is new. The release that wrote
     /// an older one refuses it from now on, so the cluster must have accepted this release.

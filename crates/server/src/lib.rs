@@ -14,6 +14,7 @@
 mod clients;
 mod clock;
 mod disk_delay;
+mod early_marks;
 mod folder;
 mod forks;
 mod front_thread;
@@ -30,6 +31,7 @@ mod tracer;
 mod views_thread;
 
 pub use clients::Client;
+pub use early_marks::{find_marks, save_marks};
 pub use folder::{FORMAT as FOLDER_FORMAT, OLDEST_FORMAT as OLDEST_FOLDER_FORMAT};
 pub use meridian_socket::ServerTls;
 pub use peers::LINK_FORMAT;

@@ -86,6 +86,34 @@ fn worlds_in_formats_4_to_6_that_were_recovered_by_force_open_with_nothing_lost_
 }
 
 #[test]
+fn worlds_from_late_in_formats_4_and_5_open_with_nothing_lost_and_go_on() {
+    for format in 4..=5 {
+        let old = Fixture::new(format, "late").open(4);
+        old.check_control();
+        old.check();
+    }
+}
+
+#[test]
+fn a_world_in_format_7_whose_logs_still_hold_format_5_opens_with_nothing_lost_and_goes_on() {
+    let old = Fixture::new(7, "upgraded").open(4);
+    old.check_control();
+    old.check();
+}
+
+#[test]
+fn salvage_reads_folders_in_formats_4_and_5_unless_their_ledger_is_gone() {
+    for (format, name) in [(4, "recovered"), (4, "late"), (5, "recovered"), (5, "late")] {
+        let folder = Fixture::new(format, name).unpack();
+        let mut salvage = Command::new(MERIDIAN);
+        salvage.args(["salvage", "--all", "server-0", "-"]).current_dir(&folder);
+        assert!(output_of(&mut salvage).unwrap().contains(r#""attached""#));
+        fs::remove_file(folder.path().join("server-0/membership.json")).unwrap();
+        assert!(output_of(&mut salvage).unwrap_err().contains("can't be read without it"));
+    }
+}
+
+#[test]
 fn a_world_in_format_7_opens_with_nothing_lost_and_goes_on() {
     let old = Fixture::new(7, "plain").open(4);
     old.check_control();

@@ -11,30 +11,26 @@ fn each_recorded_entry_does_what_it_did_in_its_day() {
 
 /// These are from f0c12614, which left no rider behind.
 #[test]
-fn and_so_does_each_that_is_stored_under_the_mark_4() {
-    replay(include_bytes!("recorded_early_in_format_4.bin"));
-}
-
-/// For entries that were recorded between two releases, under a mark that means other rules.
-fn with_mark(mark: u8, recorded: &[u8]) -> Vec<u8> {
-    let mut recorded: Vec<[Vec<u8>; 3]> = postcard::from_bytes(recorded).unwrap();
-    for bytes in recorded.as_flattened_mut() {
-        let at = bytes.windows(2).position(|window| *window == crate::format::MARK[..2]).unwrap();
-        bytes[at + 2] = mark;
-    }
-    postcard::to_stdvec(&recorded).unwrap()
+fn and_so_does_each_of_early_format_4() {
+    let recorded = include_bytes!("recorded_early_in_format_4.bin");
+    let recorded: Vec<[&[u8]; 3]> = postcard::from_bytes(recorded).unwrap();
+    let marks = crate::Marks::Early4;
+    let corrected = Vec::from_iter(recorded.into_iter().map(|[before, entry, after]| {
+        [marks.correct_snapshot(before), marks.correct_entry(entry), marks.correct_snapshot(after)]
+    }));
+    replay(&postcard::to_stdvec(&corrected).unwrap());
 }
 
 /// These are from b494d73, in which an attached object took its whole group to its new parent.
 #[test]
 fn and_so_does_each_of_format_4() {
-    replay(&with_mark(5, include_bytes!("recorded_in_format_4.bin")));
+    replay(include_bytes!("recorded_in_format_4.bin"));
 }
 
 /// These are from 78aefb7, in which regions kept no checksums of their handoffs.
 #[test]
 fn and_each_of_format_5() {
-    replay(&with_mark(u8::MAX, include_bytes!("recorded_in_format_5.bin")));
+    replay(include_bytes!("recorded_in_format_5.bin"));
 }
 
 /// In these, a region kept a deletion waiting for an absent child, and refused a visitor for one by itself.
