@@ -11,7 +11,7 @@ ones are in [docs/testing/benchmarks.md](../docs/testing/benchmarks.md). Start w
 3. [Handoff](handoff.md) moves one record with its receipts, so an object has one owner and a change is made once.
 4. [Ordering](ordering.md) has a client carry one stamp, so its versions never go back.
 5. [Rejoining](rejoining.md) trusts no restarted disk, so an old one can't undo a change.
-6. [Forced recovery](forced-recovery.md) begins a new epoch, and takes a census of every id.
+6. [One identity](identity.md) lets an operator say which cluster is the true one, so no server guesses.
 7. [Attachments](attachments.md) own a group as one thing, so a border can't split a bus.
 8. [Threads and teams](threads-and-teams.md) share a crowd among servers without moving ownership.
 9. [Frame encoding](frame-encoding.md) encodes each change once for every viewer.
@@ -119,6 +119,8 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Aiming faults](aimed-faults.md) | Scripted scenarios, rehearsed once without the fault. | argued; the choice is measured |
 | [Bots](bots.md) | One conductor, workers of one kind each, and a proxy for partitions. | argued |
 | [The scoreboard](scoreboard.md) | One fixed list of runs writes the page of results. Faults get more workers, and slowed time slows threads too. | argued; the choices are measured |
+| [A load like real people's](lifelike-load.md) | A model of a person follows each script's route, and makes its moves as they are played. | argued; the choice is measured |
+| [Hindered links](hindered-links.md) | One loopback address for each pair of servers, and real TCP pushes back on a narrow link. | argued; the choice is measured |
 | [Causes of misses](causes-of-misses.md) | Servers record their steps and commits, and the bench infers a late change's way from those. | argued; the choice is measured |
 | [Fuzzing](fuzzing.md) | A peer's commands are checked as they arrive. | argued; the choice is measured |
 | [Mutants](mutants.md) | Types that carry the proof of a write, and tests where mutants survived. | measured, on a sample |
