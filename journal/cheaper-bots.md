@@ -1,0 +1,53 @@
+# Cheaper bots
+
+## The problem
+
+The bots took half as many cores as the servers, so the concert didn't fit on 32 cores. The goal was 65% of that, with every frame still read and every check as strict. **It was missed: the city takes 80%, and the concert 89%.**
+
+    meridian bench city --servers 16 --seconds 15 --seed 8817 --server-binary OLD
+    meridian bench concert --servers 8 --seconds 15 --seed 8817 --server-binary OLD
+
+Three runs of each in turn, on a quiet machine of 32 cores (AMD EPYC), with e585bbaf's servers throughout:
+
+| `bot_cores` | e585bbaf | 3f4e6e9b | medians |
+| --- | --- | --- | --- |
+| city | 5.24, 5.14, 5.22 | 4.14, 4.19, 4.65 | 80% |
+| concert | 8.57, 8.44, 8.41 | 7.55, 7.49, 7.78 | 89% |
+
+Every run of the city was clean. Every run of the concert was invalid and overloaded, and its servers sent from 112 to 184 million updates a second, so its figure is rough.
+Its slowest worker was behind with reading for 5 to 7% of the time before, and 5 to 15% after. Larger workers may have made that worse.
+
+The cost elsewhere: state age in the city rose by 1 ms at the median and 2 at p99.9, since ordinary viewers' moves leave later. That counts against the servers, never for them.
+
+## Where the time went
+
+`perf record -e cpu-clock` on `city --side 4`: 77% was ordinary viewers, 18% writers and 5% witnesses. The kernel had 48%, nearly all in one `send` for each move (about 7 µs) and one `recv` for each frame (about 3).
+On loopback a `send` also runs the server's side of TCP, which was 14% of the whole. No function had over 5%. The profile looks like waiting for memory: a bot and its socket have left the cache since their last turn.
+
+**The floor** with a connection for each avatar is therefore near 45%. Reaching 65% means cutting the rest from 52 to 20.
+
+## What was tried
+
+Each pair ran at the same time on the same four busy cores (Xeon), with 2,000 viewers, once unless it says otherwise. The same program against itself differed by 2%, so these are rough.
+
+| change | CPU, against the same without it | |
+| --- | --- | --- |
+| Less work for each change and frame: a list for unanswered changes, timestamps inline, a schedule that moves no tracks, faster digits and masks, timeouts and counts kept apart from the sessions, prefetching, and one thread | 89%: writers 74%, viewers 92% | kept |
+| 2,000 viewers a worker, not 1,000 | 89% | 1,500 kept. On full cores, workers of 2,000 were 120 to 166 ms late at p99, against 15 to 38 |
+| Waking every 5 ms, not 2 | 93% | 4 ms kept, for ordinary viewers only |
+| With 2,000 a worker, waking every 10 ms and not 4 | no gain | |
+| `send` for `sendmsg`, and numbers recorded in groups | about 98%, within the noise | kept |
+| Reno for BBR on the bots' sockets | no gain | |
+| Reading sixteen sockets before handling their news (514f63ba) | city 102% and 112%, concert 104%; with `--tls --links 40`, 94% | removed |
+
+The parts of the first row were not timed one by one. In the profile, the client's tree and timestamps had about 5%, the scans of all sessions up to 3%, masking 1%, and the schedule with its copies up to 3%.
+
+Wrong guesses: that prefetching would remove most of the viewers' own time, when it moved much of it into the prefetches; and that a quiet machine would show a larger gain than a busy one, since waking costs more there.
+
+## Not tried
+
+- **Decoding witnesses' frames, and formatting the history, after the run.** By the profile they are about 5% and 7% of what is left. Witnesses would no longer run the real client's set against the servers.
+- **Encoding plain moves without Protobuf's general code**, perhaps 6%. It would write that logic twice.
+- **Reading a socket only when its bot also sends**, so that both find it in the cache. Answers would wait up to 100 ms, and their times are checked.
+
+The first two together would give about 66% in the city, and less of a gain in the concert.
