@@ -316,12 +316,7 @@ impl<K: Copy> Merge<K> {
             is_orphan: false,
         };
         let object = |data| Object { id, version, pose: *pose, data };
-        let newcomer = |it: &Details| Newcomer {
-            object: object(Data::clone(&it.data)),
-            created: it.created,
-            children: it.children.to_vec(),
-            hanging,
-        };
+        let newcomer = |it: &Details| Newcomer::new(object(Data::clone(&it.data)), it, hanging);
         let arrival = (id, Some((departure.map_or(page.region, |it| it.target), version)));
         if let Some(known) = self.objects.get_mut(id) {
             // An event without details builds on an earlier one of its feed, which must have counted.
@@ -373,11 +368,14 @@ impl<K: Copy> Merge<K> {
         if let Some(&departure) = departure {
             self.handoffs.insert(id, Handoff { departure, since: now });
         }
-        match details.map(|it| it.session) {
-            Some(Some(session)) => _ = self.sessions.insert(id, session),
-            Some(None) => _ = self.sessions.remove(&id),
-            None => {}
-        }
+        details.inspect(|it| self.note_session(id, it));
+    }
+
+    fn note_session(&mut self, id: ObjectId, details: &Details) {
+        match details.session {
+            Some(session) => self.sessions.insert(id, session),
+            None => self.sessions.remove(&id),
+        };
     }
 
     fn take_gone(

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use meridian_world::{HashMap, Object, ObjectId, RegionId, Stamp, Version};
 
-use crate::Hanging;
+use crate::{Hanging, message::Details};
 
 /// What an object waits for. They sort by teller, and then those that are due first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -27,6 +27,12 @@ pub(crate) struct Newcomer {
     pub created: Version,
     pub children: Vec<ObjectId>,
     pub hanging: Option<Hanging>,
+}
+
+impl Newcomer {
+    pub fn new(object: Object, details: &Details, hanging: Option<Hanging>) -> Self {
+        Self { object, created: details.created, children: details.children.to_vec(), hanging }
+    }
 }
 
 #[derive(Debug, Default)]
