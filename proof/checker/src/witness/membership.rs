@@ -98,16 +98,11 @@ impl Witness<'_> {
             .filter(|[from, until]| from < until && is_gone(*from))
             .map(|&[from, until]| from..until)
             .collect();
-        // Changes to different objects may be made in another order than they were asked for. So a child may enter
-        // at a time when its parent seems hidden.
-        let in_time = |span: Span| {
-            let due = |it: &Span| pair.start(it.start).owed.max(span.start) + pair.deadline;
-            let overdue: Spans = gone.iter().map(|it| due(&it)..it.end).collect();
-            Vec::from_iter(overdue.outside(span))
-        };
+        let overdue: Spans =
+            gone.iter().map(|it| pair.start(it.start).owed + pair.deadline..it.end).collect();
         // A rider is always sent its vehicle.
         let ridden = self.sights.groups.ridden(pair.object.id);
-        supported.iter().flat_map(in_time).chain(ridden).collect()
+        supported.iter().flat_map(|span| overdue.outside(span)).chain(ridden).collect()
     }
 
     /// `miss` is a time in which the set disagreed with a verdict of over 250 ms' standing.
