@@ -181,6 +181,14 @@ impl Gate<'_> {
         passes
     }
 
+    /// Whether a child's own state is current as of the `floor`, and yet its place may not be. That is so if it
+    /// is away, and another region has told of it since its ancestors' region last spoke.
+    fn hangs_from_old_news(&mut self, child: Key, floor: Stamp) -> bool {
+        let Self { objects, index, .. } = *self;
+        let mut passes = |key| self.passes(objects.entry(key).source, floor);
+        !index.upward(child).skip(1).all(&mut passes) && passes(child)
+    }
+
     fn sees(&self, observation: Observation) -> bool {
         observation.is_visible(&self.from)
     }
@@ -483,6 +491,8 @@ impl Brought {
                 return Some(floor);
             }
         }
+        let is_outdated = placed.is_some_and(|key| gate.hangs_from_old_news(key, floor));
+        let (placed, mirrored) = if is_outdated { (None, None) } else { (placed, mirrored) };
         // Its region may have stopped since, and then no read would be answered.
         let has_gone_since_floor = gate.objects.has_news_after(self.id, floor)
             && mirrored.is_some_and(|it| !gate.sees(it));

@@ -112,6 +112,11 @@ fn a_cluster_is_soon_itself_again_after_three_disks_have_been_slow_for_a_moment(
 }
 
 #[test]
+fn no_crate_is_dropped_for_where_a_lagging_mirror_has_its_parent() {
+    check_recipes(vec!["6200003954 --hostile".parse().unwrap()]);
+}
+
+#[test]
 fn no_crate_leaves_a_set_as_a_stopped_region_comes_back() {
     check_recipes(vec!["771000011 --hostile --links internet".parse().unwrap()]);
 }

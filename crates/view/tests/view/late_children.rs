@@ -218,3 +218,22 @@ fn what_is_deleted_during_a_reconnection_is_dropped_at_once() {
 fn so_is_what_was_on_a_private_layer() {
     assert!(!outlasts_a_reconnection(ROOM, true));
 }
+
+#[test]
+fn a_child_on_a_trip_is_not_dropped_for_where_a_lagging_feed_has_its_parent() {
+    let (mut stage, _) = ride(Layer::PUBLIC);
+    stage.remove(AVATAR);
+    stage.put(BYSTANDER, east(1));
+    let mut client = watch(&mut stage, BYSTANDER);
+    stage.put(VAN, east(400));
+    // The client has been shown later news than the van's feed has brought, so the van may be back.
+    let floor = Stamp(stage.source.stamp.0 + 100);
+    stage.source = Source { region: None, stamp: Stamp(floor.0 + 1) };
+    stage.put(BYSTANDER, east(2));
+    stage.tell_of_trip(stage.live[&FRIEND].1.clone());
+    reconnect(&mut stage, &mut client, floor);
+    let held = HeldSet { is_replayable: false, ..stage.export(&client) };
+    stage.open(&mut client, &held);
+    (0..5).for_each(|_| assert_eq!(size_after_a_step(&mut stage, &mut client), 3));
+    assert_current(&stage, &client, BYSTANDER);
+}
