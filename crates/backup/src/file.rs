@@ -107,6 +107,9 @@ fn parse(bytes: &[u8], land: &Land) -> Result<Option<Line>, String> {
         Some(text) if text == "{" || !text.starts_with('{') => {
             "each object must be whole on one line, as {…} with no list around it"
         }
+        Some(text) if text.contains("}\r{") => {
+            "the lines end in CR alone; save the file with LF or CRLF"
+        }
         Some(_) if bytes.len() == MAX_LINE_BYTES => "the line is too long",
         Some(text) => return Line::parse(text, land).map(Some),
     };
@@ -235,6 +238,7 @@ mod tests {
             (r#"{"id":7,"#, "{\n\"id\":7,", 2, "on one line"),
             (r#"{"format""#, r#"[{"format""#, 1, "on one line"),
             (r#"{"format""#, "{\0\"\0f\0", 1, "UTF-16"),
+            ("\n", "\r", 1, "CR alone"),
         ] {
             let error = Backup::read(FILE.replace(good, bad).as_bytes(), &plot().land).unwrap_err();
             let error = error.to_string();

@@ -20,6 +20,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    crate::signals::survive_file_size_limit()?;
     let (world, export) = args.connection.run(async |client| {
         let bar = progress(client.world().land.region_count(), "regions");
         let export = Export::take(&client, |done| bar.set_position(done)).await;

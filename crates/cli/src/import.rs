@@ -23,6 +23,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    crate::signals::survive_file_size_limit()?;
     let (name, file): (String, Box<dyn Read>) = if args.file == *STANDARD_STREAM {
         ("the standard input".to_owned(), Box::new(io::stdin()))
     } else {

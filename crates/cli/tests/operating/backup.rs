@@ -150,7 +150,7 @@ fn an_export_of_format_1_imports_whole_and_a_failed_export_replaces_no_file() {
     fs::write(&file, &old).unwrap();
     shell(&mut stage, "sort -r world.jsonl | $0 import -").unwrap();
 
-    let full_disk = shell(&mut stage, "trap '' XFSZ; ulimit -f 1; $0 export world.jsonl");
+    let full_disk = shell(&mut stage, "ulimit -f 1; $0 export world.jsonl");
     assert_says(&full_disk.unwrap_err(), "can't write world.jsonl");
     assert_eq!(fs::read(&file).unwrap(), old);
 

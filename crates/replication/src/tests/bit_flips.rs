@@ -4,11 +4,11 @@ use std::{collections::BTreeSet, fs, ops::Range, path::Path};
 
 use meridian_world::RegionId;
 use rand::{RngExt, rngs::SmallRng, seq::IndexedRandom};
-use tempfile::TempDir;
 
 use super::{
     cluster::{Cluster, Tune},
     damage::{describe, edit, files, rewrite, rewrite_appended},
+    disk::scratch_folder,
 };
 use crate::{Config, Disk, MemoryDisk, OnDamage, Stored, Write};
 
@@ -74,7 +74,7 @@ fn play(seed: u64) -> Vec<usize> {
 
 /// Puts `writes` on a real disk, harms it, and opens it.
 fn after_damage(seed: u64, writes: &[Write], saved: &Stored, rng: &mut SmallRng) -> Stored {
-    let folder = TempDir::new().unwrap();
+    let folder = scratch_folder();
     let open = || Disk::open(folder.path(), OnDamage::SetAside).unwrap();
     let (old, new) = writes.split_at(rng.random_range(0..writes.len()));
     let save = |writes: &[Write]| {

@@ -91,8 +91,13 @@ fn edit_log(folder: &Path, edit: impl FnOnce(&mut Vec<u8>)) {
     fs::write(file, bytes).unwrap();
 }
 
+/// In memory if it can be, since the thousands of fsyncs in a sweep take long on a busy disk.
+pub fn scratch_folder() -> TempDir {
+    TempDir::new_in("/dev/shm").or_else(|_| TempDir::new()).unwrap()
+}
+
 pub fn copy_of(folder: &Path) -> TempDir {
-    let copy = TempDir::new().unwrap();
+    let copy = scratch_folder();
     fs::create_dir(copy.path().join("log")).unwrap();
     for file in fs::read_dir(folder.join("log")).unwrap().map(Result::unwrap) {
         fs::copy(file.path(), copy.path().join("log").join(file.file_name())).unwrap();
