@@ -42,6 +42,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Replication](replication.md) | The Raft library votes and matches logs. Time, the disk and learners are ours. | argued; the choice is measured |
 | [Rejoining](rejoining.md) | No replica outlives its process, since a disk may lie. | model-checked |
 | [Damaged logs](damaged-logs.md) | Each copy is judged by itself, and kept only if it has provably lost nothing. | argued; the choice is tested with random damage |
+| [Trying to break logs, upgrades and exports](breaking-logs-upgrades-and-exports.md) | The margin of a cut grows on an uneven cluster, and both kinds of formats 4 and 5 open. | tested on real processes |
 | [Upgrades](upgrades.md) | A server converts nothing until no older one runs, and most run its release. | argued |
 | [Fitting into etcd](etcd-capacity.md) | Long lists leave the reports, and history lasts a minute. | measured |
 | [Forced recovery](forced-recovery.md) | The world begins a new epoch, and each home takes a census of its ids. | simulated for versions, argued for the rest; the choice is model-checked |

@@ -46,5 +46,5 @@ With 13 or 14 exports and about 40 killed ones in each run, it missed 0, 27 and 
 ## Left
 
 - The simulator takes no cuts.
-- A cut needs every owner to answer within 40 ms of its best round trip, stretched in an overload. On a starved machine, at a load of 400, regions stopped and an export gave up after its half minute. An import takes a cut too, to find the ids that are taken.
+- On a starved machine, at a load of 400, regions stopped and an export gave up after its half minute. The margin of 40 ms [now grows](breaking-logs-upgrades-and-exports.md#a-cut-on-an-uneven-cluster), but a stopped region still fails it. An import takes a cut too, to find the ids that are taken.
 - In a cluster where some region changes owner every few seconds, no large export would end. Followers could mark at the same entry.

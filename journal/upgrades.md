@@ -36,15 +36,16 @@ The code, and its recorded entries, had the last state of each mark. The formats
 | option | verdict |
 | --- | --- |
 | Try both layouts | Most entries parse either way, but their rules differ, so replicas could part. |
-| Go by the folder's other format numbers | They are the same before and after the change under mark 5. |
-| **Each mark means what its format's commit wrote** | Chosen. Folders of the commits in between, such as b494d73 and 78aefb7, are no longer read correctly, and nothing tells them apart. |
+| Each mark means what its format's commit wrote | Built first, in the wrong belief that no other number tells the folders apart. Worlds of b494d73 and 78aefb7 then panicked, though 0.1.0 opens them, and so did one that 0.1.0 had already run. |
+| Rewrite the marks on the disk | It needs a second way to replace a log safely, before the server has joined. |
+| **Go by the format of the folder's ledger, and correct the marks as the log is read** | Chosen. That format is 1 for f0c12614 and 2 for b494d73, then 2 for c7996b70 and 3 for 78aefb7. Joining converts it, so an empty file keeps the answer. |
 
-So mark 5 is replayed by the rules that were called format 4, and mark 4 by an earlier form of those, without two fields and three rules. f0c12614 recorded 469,699 entries, in its simulator and the tests of `region`.
+So each mark means what 0.1.0 took it to mean, but in two kinds of folder. c7996b70's mark 5 is replayed by the rules of format 4, and f0c12614's mark 4 by an earlier form of those, without two fields and three rules. f0c12614 recorded 469,699 entries, in its simulator and the tests of `region`.
 446 differed until we also held back the sharing of receipts between refusals. Now today's code gives the same state for every one, and the test keeps about 110.
-The entries that were recorded between releases are still replayed by their own rules, under another mark.
 
 ## Limits
 
 - The wait goes by the directory's format, so that must rise whenever the folder's or the links' does.
 - An older server that is paused, or cut off from the directory, counts as stopped.
 - A folder whose log has an unlisted recovery is converted before it is refused.
+- A folder of f0c12614 or c7996b70 on which 0.1.0 was tried has lost both numbers, even if 0.1.0 then panicked. It is read as 0.1.0 read it. Other commits under those marks were not tried.
