@@ -55,6 +55,15 @@ The stories in which parts came off a cart used to require that they stay. They 
 
 `Gateway`, `Merge`, `View` and `Forest` each have `check_invariants`. The simulator calls the first three every 50 ms, and the last after every entry.
 
+## Seeds whose course changed
+
+Feeds now carry other bytes, and leases came at the same time, so every seed runs differently. That fixed none of the bugs behind the listed seeds.
+
+- Six seeds of `known-failures.txt` now pass, and 400000895 and 400030935 each miss one more kind of deadline.
+- 5400039726 and 5400052324 pass, so they have moved from D3's expected failure to `late-seeds.txt`.
+- 5400030819 got worse, and has moved the other way, since the list may hold no change that is left unanswered. As before, nothing in its busy region commits until 15.2 s, after four disks have been slow. The backlog then takes
+  until 16.5 s, at about 300 changes a second, so 12 changes are answered too late.
+
 ## Wrong guesses
 
 - The first sweep had a flicker in 16 of 200 seeds, and we suspected the new placement. They were respawns. After a forced recovery the checker reads the truth from the regions' commits, and an entry that deletes an object and

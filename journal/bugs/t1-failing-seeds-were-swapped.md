@@ -55,5 +55,5 @@ The rest are tied only by their look.
   had been found slow, so this looks like [the relief of two slow servers](d3-overload-freezes-near-objects.md) outlasting its cause. We didn't find the rule at fault, and no fix was tried.
 - `400050763 --hostile` is some 70 ms late just after the second of two slow disks has been found out. In `5400052324 --hostile`, three servers are found slow within 2 s, and changes wait until 6 s after the disks are well.
   In `5400039726 --hostile`, three such servers rest for 30 s, and one region's copies are back in their places under a second after the simulator's limit, which no client notices. We count all three under D3.
-  The last two are in `a_cluster_is_soon_itself_again_after_three_disks_have_been_slow_for_a_moment`, in `seeds.rs`, which is expected to fail.
+  The last two were in an expected failure in `seeds.rs`, [until their courses changed](../parents-and-children.md#seeds-whose-course-changed).
 - In `400030470 --tumble` and `400030935 --tumble`, one attachment took about 150 ms while several objects were being hung on each other, as in [D2](d2-mutual-attachments.md). They were 10 ms late at most.

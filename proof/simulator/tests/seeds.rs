@@ -99,8 +99,8 @@ fn and_so_do_those_that_failed_once() {
 /// The list of known failures can't hold a seed that leaves a change unanswered for long, or that never rests.
 #[test]
 #[should_panic(expected = "known issue D3")]
-fn a_cluster_is_soon_itself_again_after_three_disks_have_been_slow_for_a_moment() {
-    let recipes = ["5400039726 --hostile", "5400052324 --hostile"];
+fn a_cluster_is_soon_itself_again_after_several_disks_have_been_slow_for_a_moment() {
+    let recipes = ["5400030819 --hostile"];
     let failures = Vec::from_iter(recipes.iter().filter_map(|it| Failure::of(it.parse().unwrap())));
     let is_slow = |it: &Failure| {
         it.harm == Harm::MissedDeadline
