@@ -69,6 +69,8 @@ Feeds now carry other bytes, and leases came at the same time, so every seed run
 - The first sweep had a flicker in 16 of 200 seeds, and we suspected the new placement. They were respawns. After a forced recovery the checker reads the truth from the regions' commits, and an entry that deletes an object and
   creates it again reports only the creation. Viewers never used to be told of that deletion. The checker now allows for it, if a client's deletion fits between the two versions.
 - The stricter `leaked` first failed seed 6100000460, whose viewer rode a vehicle on a layer that it couldn't see. A rider is always sent its vehicle, so that is exempt.
+- It also failed seeds 9360791, 9400107 and 2000022000461. In each a hidden parent was open to the viewer for 20 to 40 ms, entered with its child, and left within 100 ms. The checker dates states by when they were asked for,
+  and saw no gap in the hiding. So the 250 ms now run from the child's enter, if that is later.
 - "The parent is out of sight" is not enough to lose a child. A tiny parent is in a set only for its child's sake, and may be just as silent as the child. Hence the need to know that it has gone on without the child.
 - "A child that keeps its place on a trip is as current as its own news." Seed 6200003954, one of about 10,000, dropped such a child after a reconnect. Another region had just told of it, while the feed of its parent's region lagged behind
   the client's floor, and still had the parent hidden. That place had once been true, but before what the client had seen. It is now evidence only if every ancestor has passed the floor too (`hangs_from_old_news`).

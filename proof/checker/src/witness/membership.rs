@@ -98,11 +98,16 @@ impl Witness<'_> {
             .filter(|[from, until]| from < until && is_gone(*from))
             .map(|&[from, until]| from..until)
             .collect();
-        let overdue: Spans =
-            gone.iter().map(|it| pair.start(it.start).owed + pair.deadline..it.end).collect();
+        // States are dated by when they were asked for, so one that was shown may seem to have lasted no time at all.
+        // The deadline thus runs from when the child entered, if that is later.
+        let in_time = |span: Span| {
+            let due = |it: &Span| pair.start(it.start).owed.max(span.start) + pair.deadline;
+            let overdue: Spans = gone.iter().map(|it| due(&it)..it.end).collect();
+            Vec::from_iter(overdue.outside(span))
+        };
         // A rider is always sent its vehicle.
         let ridden = self.sights.groups.ridden(pair.object.id);
-        supported.iter().flat_map(|span| overdue.outside(span)).chain(ridden).collect()
+        supported.iter().flat_map(in_time).chain(ridden).collect()
     }
 
     /// `miss` is a time in which the set disagreed with a verdict of over 250 ms' standing.
