@@ -60,6 +60,7 @@ The stories in which parts came off a cart used to require that they stay. They 
 Feeds now carry other bytes, and leases came at the same time, so every seed runs differently. That fixed none of the bugs behind the listed seeds.
 
 - Six seeds of `known-failures.txt` now pass, and 400000895 and 400030935 each miss one more kind of deadline.
+- `22 --overload` is new on that list. One of its three servers crashes while all have half their CPU, and a near object pauses for 7.2 s, which is D3.
 - 5400039726 and 5400052324 pass, so they have moved from D3's expected failure to `late-seeds.txt`.
 - 5400030819 got worse, and has moved the other way, since the list may hold no change that is left unanswered. As before, nothing in its busy region commits until 15.2 s, after four disks have been slow. The backlog then takes
   until 16.5 s, at about 300 changes a second, so 12 changes are answered too late.
@@ -74,3 +75,7 @@ Feeds now carry other bytes, and leases came at the same time, so every seed run
 - "The parent is out of sight" is not enough to lose a child. A tiny parent is in a set only for its child's sake, and may be just as silent as the child. Hence the need to know that it has gone on without the child.
 - "A child that keeps its place on a trip is as current as its own news." Seed 6200003954, one of about 10,000, dropped such a child after a reconnect. Another region had just told of it, while the feed of its parent's region lagged behind
   the client's floor, and still had the parent hidden. That place had once been true, but before what the client had seen. It is now evidence only if every ancestor has passed the floor too (`hangs_from_old_news`).
+
+## The sweep
+
+We wanted 50,000 new hostile seeds, and a busy machine gave far fewer. Before the last fix, about 15,000 ran, half of them with `--links internet`. Only 6200003954 gave a wrong answer. About one in a thousand missed a deadline, and most of those are untraced.
