@@ -55,11 +55,27 @@ The stories in which parts came off a cart used to require that they stay. They 
 
 `Gateway`, `Merge`, `View` and `Forest` each have `check_invariants`. The simulator calls the first three every 50 ms, and the last after every entry.
 
+## Seeds whose course changed
+
+Feeds now carry other bytes, and leases came at the same time, so every seed runs differently. That fixed none of the bugs behind the listed seeds.
+
+- Six seeds of `known-failures.txt` now pass, and 400000895 and 400030935 each miss one more kind of deadline.
+- `22 --overload` is new on that list. One of its three servers crashes while all have half their CPU, and a near object pauses for 7.2 s, which is D3.
+- 5400039726 and 5400052324 pass, so they have moved from D3's expected failure to `late-seeds.txt`.
+- 5400030819 got worse, and has moved the other way, since the list may hold no change that is left unanswered. As before, nothing in its busy region commits until 15.2 s, after four disks have been slow. The backlog then takes
+  until 16.5 s, at about 300 changes a second, so 12 changes are answered too late.
+
 ## Wrong guesses
 
 - The first sweep had a flicker in 16 of 200 seeds, and we suspected the new placement. They were respawns. After a forced recovery the checker reads the truth from the regions' commits, and an entry that deletes an object and
   creates it again reports only the creation. Viewers never used to be told of that deletion. The checker now allows for it, if a client's deletion fits between the two versions.
 - The stricter `leaked` first failed seed 6100000460, whose viewer rode a vehicle on a layer that it couldn't see. A rider is always sent its vehicle, so that is exempt.
+- It also failed seeds 9360791, 9400107 and 2000022000461. In each a hidden parent was open to the viewer for 20 to 40 ms, entered with its child, and left within 100 ms. The checker dates states by when they were asked for,
+  and saw no gap in the hiding. So the 250 ms now run from the child's enter, if that is later.
 - "The parent is out of sight" is not enough to lose a child. A tiny parent is in a set only for its child's sake, and may be just as silent as the child. Hence the need to know that it has gone on without the child.
 - "A child that keeps its place on a trip is as current as its own news." Seed 6200003954, one of about 10,000, dropped such a child after a reconnect. Another region had just told of it, while the feed of its parent's region lagged behind
   the client's floor, and still had the parent hidden. That place had once been true, but before what the client had seen. It is now evidence only if every ancestor has passed the floor too (`hangs_from_old_news`).
+
+## The sweep
+
+We wanted 50,000 new hostile seeds, and a busy machine gave far fewer. Before the last fix, about 15,000 ran, half of them with `--links internet`. Only 6200003954 gave a wrong answer. About one in a thousand missed a deadline, and most of those are untraced.
