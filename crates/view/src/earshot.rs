@@ -89,11 +89,12 @@ impl Earshot<'_> {
                     && !self.moves.leaves.contains(&key)
             }
         };
-        let was_near = || {
-            self.has_ridden_in_range(&logged.event)
-                || self.may_have_been_near(logged)
-                || self.has_boarded_from_in_range(key, &logged.event)
+        // Nobody has come with an object that was created after the event, under its emitter's id.
+        let is_emitter = self.objects.created(key) <= logged.event.origin.version;
+        let has_followed = || {
+            self.may_have_been_near(logged) || self.has_boarded_from_in_range(key, &logged.event)
         };
+        let was_near = || self.has_ridden_in_range(&logged.event) || is_emitter && has_followed();
         (is_in_sight && !self.enters(key) && was_near()).then_some(distance)
     }
 

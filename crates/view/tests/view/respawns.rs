@@ -1,6 +1,7 @@
 //! An id that is deleted and created again between two frames leaves and enters.
 
 use meridian_feed::Scene;
+use meridian_region::Emitted;
 use meridian_world::{ObjectId, Stamp, Version};
 
 use crate::{
@@ -71,4 +72,17 @@ fn a_subscriber_is_told_once_even_if_an_event_needs_the_new_life_shown_first() {
     let expected = [(MONSTER, None), (CLUB, Some(2)), (CLUB, None), (CLUB, Some(0))];
     assert_eq!(story_of_a_step(&mut stage, &mut client), expected);
     assert_current(&stage, &client, MONSTER);
+}
+
+#[test]
+fn last_words_carry_from_where_they_were_said_and_not_from_the_new_life() {
+    for (radius_mm, heard) in [(38_999, 0), (39_000, 1)] {
+        let (mut stage, mut client) = scene();
+        let cry = Emitted { radius_mm: Some(radius_mm), ..stage.emission(MONSTER, 10, None) };
+        stage.view.hear(ObjectId(MONSTER), cry, false);
+        respawn(&mut stage);
+        stage.put(AVATAR, east(39));
+        stage.step([&mut client]);
+        assert_eq!(client.heard.len(), heard);
+    }
 }
