@@ -42,6 +42,13 @@ pub enum IfMissing {
 impl Directory {
     /// Fills this directory from the servers that report to it, and gives them a new identity.
     pub fn restore(&self, if_missing: IfMissing) -> Result<Ledger, Error> {
+        // An empty directory has usually been started only a moment ago.
+        let started_by = Instant::now() + WAIT;
+        while matches!(self.read_step(), Err(Error::Unreachable { .. }))
+            && Instant::now() < started_by
+        {
+            thread::sleep(POLL);
+        }
         let live = Vec::from_iter(self.live_reports(WAIT, |_| false)?.into_values());
         let read_at = self.ask_for_ledger(&live)?;
         let deadline = Instant::now() + OFFER_PATIENCE;
@@ -125,5 +132,26 @@ impl Directory {
         let (key, value) = (KEY.to_owned(), step.map(document::encode));
         let guards = Vec::from_iter(guard.map(|revision| (key.clone(), revision)));
         self.store.commit(Commit { guards, key, value, is_durable: false }).map(drop)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::EmbeddedService;
+
+    #[test]
+    fn a_restore_waits_for_a_directory_that_is_still_starting() {
+        let folder = tempfile::tempdir().unwrap();
+        let start = |address| EmbeddedService::start(folder.path(), address, None).unwrap();
+        // No other test takes ports at this address.
+        let address = std::net::TcpListener::bind("127.0.0.99:0").unwrap().local_addr().unwrap();
+        let restore = thread::spawn(move || {
+            Directory::at(&address.to_string(), None, None)?.restore(IfMissing::Refuse).map(drop)
+        });
+        thread::sleep(3 * POLL);
+        let _service = start(address);
+        let outcome = restore.join().unwrap();
+        assert!(matches!(outcome, Err(Error::NothingToRestore)), "{outcome:?}");
     }
 }
