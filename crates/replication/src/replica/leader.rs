@@ -37,6 +37,8 @@ pub(super) struct LeaderState {
     next_beat: Moment,
     last_index_at_beat: u64,
     pub transfer: Transfer,
+    /// Where the log ended when a successor was last told to stand, if one has been.
+    pub summons_index: Option<u64>,
     /// When the placement last had this server in it.
     pub wanted_at: Moment,
 }
@@ -168,6 +170,7 @@ impl Replica {
             next_beat: cx.now,
             last_index_at_beat: self.log().last().index,
             transfer: Transfer::Resting { until: cx.now },
+            summons_index: None,
             wanted_at: cx.now,
         });
         self.seat_voters(cx, voters);

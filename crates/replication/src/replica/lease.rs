@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use meridian_world::Moment;
 
-use super::{Replica, leader::Peer, transfer::Transfer};
+use super::{Replica, leader::Peer};
 use crate::{context::Context, voters::is_majority};
 
 /// The time that leases go by. Followers don't wait for a leader that has stalled.
@@ -35,8 +35,8 @@ impl Replica {
     /// even so much `later` than the context's time.
     pub fn holds_lease(&self, cx: &Context, later: Duration) -> bool {
         let Some(leader_state) = &self.leader_state else { return false };
-        if let Transfer::Begun { .. } = leader_state.transfer {
-            // A successor that has been told to stand waits for nothing.
+        if leader_state.summons_index.is_some_and(|it| self.committed() <= it) {
+            // A successor that has been told to stand waits for nothing, and can win until a majority has a longer log.
             return false;
         }
         let now = clock(cx) + later;

@@ -265,7 +265,8 @@ impl Replica {
             }
         }
         if kind == MessageType::MsgTimeoutNow {
-            if self.is_leaving_lone_voter() {
+            // A leader that has gone on writing may have its lease back.
+            if self.is_leaving_lone_voter() || message.index < self.raft.raft_log.last_index() {
                 return;
             }
             self.summoned_for = term.saturating_add(1);

@@ -216,6 +216,9 @@ impl Replica {
                 message.context = lease::probe(cx);
             } else if kind == MessageType::MsgHeartbeatResponse {
                 message.commit = self.voters_saved_to();
+            } else if kind == MessageType::MsgTimeoutNow {
+                message.index = self.raft.raft_log.last_index();
+                self.leader_state.iter_mut().for_each(|it| it.summons_index = Some(message.index));
             }
             let is_urgent = is_successors_request(&message);
             let is_in_parts = message.get_snapshot().data.len() > cx.config.part_bytes;

@@ -53,3 +53,49 @@ fn a_leader_that_has_told_its_successor_to_stand_has_no_lease() {
     assert!(cluster.run_until(300, has_successor));
     assert_succeeded_with_no_lease(&mut cluster);
 }
+
+/// The word to stand is still on its way to server 1.
+fn with_a_transfer_given_up() -> Cluster {
+    let mut cluster = running();
+    cluster.load = 0.0;
+    cluster.run(1_000);
+    cluster.network.lags_ms.insert((0, 1), 900);
+    cluster.placement[0] = ids(&[1, 0, 2]);
+    (0..3).for_each(|server| cluster.tell_placement(server));
+    assert!(cluster.run_until(5_000, |it| it.totals()["transfers_abandoned"] > 0));
+    cluster
+}
+
+#[test]
+fn nor_has_one_that_has_given_the_transfer_up_while_that_successor_could_still_win() {
+    let mut cluster = with_a_transfer_given_up();
+    cluster.network.cuts.extend([(0, 2), (1, 0), (2, 0)]);
+    assert!(cluster.run_until(3_000, |it| it.status(1, 0).unwrap().role == Role::Leader));
+    assert_succeeded_with_no_lease(&mut cluster);
+}
+
+#[test]
+fn but_its_lease_is_soon_back_if_the_successor_has_died() {
+    let mut cluster = running();
+    cluster.load = 0.0;
+    cluster.placement[0] = ids(&[1, 0, 2]);
+    (0..3).for_each(|server| cluster.tell_placement(server));
+    assert!(cluster.run_until(5_000, |it| it.totals()["transfers"] > 0));
+    cluster.kill(1);
+    assert!(cluster.run_until(5_000, |it| it.totals()["transfers_abandoned"] > 0));
+    cluster.run(100);
+    assert!(cluster.holds_lease(0));
+}
+
+#[test]
+fn a_word_to_stand_that_later_entries_have_overtaken_is_void() {
+    let mut cluster = with_a_transfer_given_up();
+    cluster.network.lags_ms.clear();
+    cluster.run(200);
+    assert!(cluster.holds_lease(0));
+    cluster.network.cuts.extend([(1, 0), (2, 0)]);
+    while cluster.holds_lease(0) {
+        assert_ne!(cluster.status(1, 0).unwrap().role, Role::Leader);
+        cluster.run(5);
+    }
+}
