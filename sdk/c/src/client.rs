@@ -174,7 +174,9 @@ impl Client {
                 self.events.add(EventKind::Frame).value = avatar_version.0;
             }
             Message::Skipping => self.must_catch_up = true,
-            Message::WholeSet(objects, settings) => self.catch_up(objects, &settings),
+            Message::WholeSet { objects, entered, settings } => {
+                self.catch_up(objects, &entered, &settings)
+            }
             Message::Answer(request, answer) => {
                 self.unanswered -= 1;
                 let is_login = self.avatar.is_some() && request == LOGIN_REQUEST;
@@ -223,12 +225,17 @@ impl Client {
     }
 
     /// Tells the game how the set differs from what it last heard, as one frame.
-    fn catch_up(&mut self, objects: Vec<Object>, settings: &ViewSettings) {
+    fn catch_up(
+        &mut self,
+        objects: Vec<Object>,
+        entered: &HashSet<ObjectId>,
+        settings: &ViewSettings,
+    ) {
         let now_s = self.epoch.elapsed().as_secs_f64();
         self.events.add(EventKind::Skipped);
         let ids: HashSet<_> = objects.iter().map(|object| object.id).collect();
         let held = self.scene.objects().map(|object| object.id);
-        for id in Vec::from_iter(held.filter(|id| !ids.contains(id))) {
+        for id in Vec::from_iter(held.filter(|id| !ids.contains(id) || entered.contains(id))) {
             self.apply(News::Leave(id), now_s);
         }
         for object in objects {

@@ -3,8 +3,8 @@
 use std::{
     mem,
     sync::{
-        Arc,
-        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+        Arc, Mutex, MutexGuard, PoisonError,
+        atomic::{AtomicUsize, Ordering::Relaxed},
         mpsc::{self, Receiver, Sender, TryRecvError},
     },
     time::Instant,
@@ -13,6 +13,7 @@ use std::{
 use meridian_client::{
     Error, News, Object, ObjectId, Observer, Pose, Scan, Set, Status, Version, ViewSettings, World,
 };
+use meridian_world::HashSet;
 use tokio::sync::oneshot;
 
 /// Changes of status are queued even while frames are skipped, until the queue is this far over
@@ -30,7 +31,12 @@ pub enum Message {
     },
     /// Frames are being skipped, until the game asks for the whole set.
     Skipping,
-    WholeSet(Vec<Object>, ViewSettings),
+    WholeSet {
+        objects: Vec<Object>,
+        /// Those that entered in a skipped frame. If the game has such an id, that may be another object.
+        entered: HashSet<ObjectId>,
+        settings: ViewSettings,
+    },
     Answer(u64, Result<Answer, Error>),
     Ended(Error),
 }
@@ -58,8 +64,14 @@ impl Message {
 #[derive(Default)]
 struct Gauge {
     waiting: AtomicUsize,
-    /// Only the network's thread uses it.
-    is_skipping: AtomicBool,
+    /// While frames are skipped: which of the set have entered in those. Only the network's thread uses it.
+    skipped_enters: Mutex<Option<HashSet<ObjectId>>>,
+}
+
+impl Gauge {
+    fn skipped_enters(&self) -> MutexGuard<'_, Option<HashSet<ObjectId>>> {
+        self.skipped_enters.lock().unwrap_or_else(PoisonError::into_inner)
+    }
 }
 
 /// The game's end.
@@ -109,8 +121,9 @@ impl Outlet {
 
     /// Makes up for the frames that were skipped. Those that follow carry on from this set.
     pub fn catch_up(&self, set: &Set) {
-        self.send(Message::WholeSet(set.iter().cloned().collect(), set.settings().clone()));
-        self.gauge.is_skipping.store(false, Relaxed);
+        let (objects, settings) = (set.iter().cloned().collect(), set.settings().clone());
+        let entered = self.gauge.skipped_enters().take().unwrap_or_default();
+        self.send(Message::WholeSet { objects, entered, settings });
     }
 
     fn has_room(&self, extra: usize) -> bool {
@@ -154,16 +167,22 @@ impl Observer for Gatherer {
     }
 
     fn on_frame(&mut self, avatar_version: Version) {
-        if self.outlet.gauge.is_skipping.load(Relaxed) {
-            self.frame.clear();
-        } else if self.outlet.has_room(0) {
+        let mut skipped_enters = self.outlet.gauge.skipped_enters();
+        if skipped_enters.is_none() && self.outlet.has_room(0) {
             let next = Vec::with_capacity(self.frame.len().next_power_of_two());
             let news = mem::replace(&mut self.frame, next);
-            self.outlet.send(Message::Frame { news, avatar_version, at: Instant::now() });
-        } else {
-            self.frame.clear();
-            self.outlet.gauge.is_skipping.store(true, Relaxed);
+            return self.outlet.send(Message::Frame { news, avatar_version, at: Instant::now() });
+        }
+        if skipped_enters.is_none() {
             self.outlet.send(Message::Skipping);
+        }
+        let entered = skipped_enters.get_or_insert_default();
+        for item in self.frame.drain(..) {
+            match item {
+                Item::Other(News::Enter(object)) => _ = entered.insert(object.id),
+                Item::Other(News::Leave(id)) => _ = entered.remove(&id),
+                _ => {}
+            }
         }
     }
 

@@ -209,6 +209,24 @@ static void skipped_frames(Game *service) {
   close_game(slow);
 }
 
+// What is deleted and created again meanwhile is another object, and isn't drawn sliding to its place.
+static void skipped_respawn(Game *service) {
+  enum { BALL = CAMERA + 3 };
+  const MeridianPlace there = {HERE.x + 40000, HERE.y, 0};
+  UPDATE(service, .verb = MERIDIAN_VERB_CREATE, .id = BALL, .fields = PLACED, .place = HERE, .size_mm = 5000);
+  MeridianChange login = {.id = CAMERA + 2, .fields = PLACED, .place = HERE, .size_mm = 1800};
+  Game *slow = open_with((MeridianOptions){.login = &login, .max_waiting_events = 1}, "SERVICE");
+  UNTIL(slow, slow->versions[BALL]);
+  for (int frame = 0; frame < 4; frame++, nap(100)) UPDATE(service, .id = BALL);
+  UPDATE(service, .verb = MERIDIAN_VERB_DELETE, .id = BALL);
+  uint64_t version =
+      UPDATE(service, .verb = MERIDIAN_VERB_CREATE, .id = BALL, .fields = PLACED, .place = there, .size_mm = 5000).version;
+  nap(300);
+  UNTIL(slow, slow->versions[BALL] == version);
+  CHECK(slow->enters[BALL] == 2);
+  close_game(slow);
+}
+
 static void endings(Game *ada, Game *bob) {
   Game *stranger = open_with((MeridianOptions){0}, "NO_TOKEN");
   UNTIL(stranger, stranger->end);
@@ -255,6 +273,7 @@ int main(void) {
   attachments(service, ada);
   cameras_and_subscriptions(service);
   skipped_frames(service);
+  skipped_respawn(service);
   endings(ada, bob);
   token_while_dialling(service);
   close_game(service);

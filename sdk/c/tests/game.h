@@ -27,6 +27,7 @@ typedef struct Game {
   MeridianClient *client;
   // The set as the events tell it: each id's version, or 0.
   uint64_t versions[MAX_IDS];
+  size_t enters[MAX_IDS];
   Answer answers[MAX_REQUESTS];
   size_t counts[MERIDIAN_EVENT_KIND_ENDED + 1];
   MeridianStatus end;
@@ -70,6 +71,7 @@ static inline void take_event(Game *game, const MeridianEvent *event) {
     CHECK((*held == 0) == (event->kind == MERIDIAN_EVENT_KIND_ENTER));
     CHECK(event->object.version > *held);
     *held = event->object.version;
+    game->enters[event->object.id] += event->kind == MERIDIAN_EVENT_KIND_ENTER;
     break;
   case MERIDIAN_EVENT_KIND_LEAVE:
     CHECK(*held == event->object.version);
