@@ -16,6 +16,8 @@ pub(crate) const RECOVERY: Time = 5 * SECOND;
 const STOPPED_AFTER: Time = 5 * SECOND;
 /// Until then news is only late, as it is in any failover.
 const NEWS_LOST_AFTER: Time = 2500 * MS;
+/// A shorter split is over before any follower stands for election.
+const SHORTEST_SPLIT: Time = 500 * MS;
 
 /// How long after a fault a time of trouble ended, and whose it was.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -127,20 +129,18 @@ impl<'a> Normal<'a> {
             (from..time(until) + RECOVERY).contains(&at)
         };
         let is_its_own = || {
-            self.own_excuses(track).chain(track.inherited_excuses.iter()).any(|it| it.contains(&at))
+            let outages = self.run.excuses.iter().filter(|it| !it.is_of_one_client());
+            let own = outages.filter_map(|it| self.span_for(it, track));
+            own.chain(track.inherited_excuses.iter()).any(|it| it.contains(&at))
         };
         let stops_it = |excuse: &Excuse| match excuse.scope {
             Scope::Everything => true,
             Scope::Regions(_) => is_its_own(),
             Scope::Overload | Scope::Objects(_) => false,
         };
+        let splits = self.run.splits.iter().filter(|it| time(it.1) - time(it.0) >= SHORTEST_SPLIT);
         self.run.excuses.iter().any(|it| has_lasted(it.from, it.until) && stops_it(it))
-            || self
-                .run
-                .splits
-                .iter()
-                .chain(&self.run.stops)
-                .any(|&(from, until)| has_lasted(from, until))
+            || splits.chain(&self.run.stops).any(|&(from, until)| has_lasted(from, until))
     }
 
     /// When whatever involves these objects is excused.

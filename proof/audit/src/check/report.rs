@@ -159,7 +159,8 @@ impl Report {
 
     /// Whether a region may have been stopped for a while. The failure of a single machine stops none.
     pub(super) fn may_have_a_stop(&self, at_us: u64) -> bool {
-        let mut wide = self.faults.iter().filter(|it| it.start_us < it.end_us);
+        let mut wide =
+            self.faults.iter().filter(|it| it.start_us < it.end_us && it.victims.is_empty());
         wide.any(|it| (it.start_us + NEWS_LOST_US..it.end_us + EXCUSED_US).contains(&at_us))
     }
 

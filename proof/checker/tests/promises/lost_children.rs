@@ -49,6 +49,9 @@ fn but_for_no_other_fault_and_not_while_the_stop_may_be_a_failover() {
     excuse(story(), 700, Scope::Regions(vec![RegionId(0)])).check(&[Flicker]);
     excuse(story(), 500, Scope::Overload).check(&[Flicker]);
     excuse(story(), 500, Scope::Objects(vec![ObjectId(LAMP)])).check(&[Flicker]);
+    let mut blip = story();
+    blip.run.splits.push((ms(500), ms(700)));
+    excuse(blip, 500, Scope::Overload).check(&[Flicker]);
     let mut failover = story();
     failover.run.faults.push(Fault { at: ms(500), what: "kill server 1".into() });
     failover.check(&[Flicker]);
@@ -58,7 +61,9 @@ fn but_for_no_other_fault_and_not_while_the_stop_may_be_a_failover() {
         [CART, LAMP, POST].iter().all(|&id| land.home_of(ObjectId(id)) != *region)
     };
     let elsewhere = Scope::Regions(land.regions().skip(1).filter(is_needless).collect());
-    excuse(failover, 500, elsewhere).check(&[Flicker]);
+    let far_from_a_stop = excuse(failover, 500, elsewhere);
+    far_from_a_stop.check(&[Flicker]);
+    excuse(far_from_a_stop, 500, Scope::Objects(vec![ObjectId(LAMP)])).check(&[Flicker]);
 }
 
 #[test]

@@ -107,6 +107,19 @@ fn a_deletion_that_was_never_published_is_a_cause_but_no_other_such_version_is()
 }
 
 #[test]
+fn nor_does_that_deletion_excuse_anything_before_it() {
+    let mut story = street();
+    [Edit::Delete, create(112_000)].into_iter().for_each(|edit| _ = story.write(7000, LAMP, edit));
+    let mut story = story.serve();
+    let [old, new] = [1, 3].map(|version| story.version(LAMP, version));
+    story.frame(7100).events = vec![Event::Leave(new.id), Event::Enter(new)];
+    check(&story, &[]);
+    story.frame(2000).events.push(Event::Leave(old.id));
+    story.frame(2100).events.push(Event::Enter(old));
+    check(&story, &[Flicker, Late]);
+}
+
+#[test]
 fn an_object_may_vanish_only_if_its_last_change_came_before_the_recovery() {
     for (id, broken) in [(LAMP, &[][..]), (CART, &[Lost, Flicker])] {
         let mut story = street();

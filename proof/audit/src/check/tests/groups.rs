@@ -81,6 +81,7 @@ fn a_child_leaves_with_a_parent_that_it_has_come_off_only_while_a_region_may_hav
         (outage(-500), true, true, &[][..]),
         (outage(-300), true, true, &[Flicker]),
         (fault_at(-500), true, true, &[Flicker]),
+        (Fault { victims: vec!["one that flaps".into()], ..outage(-500) }, true, true, &[Flicker]),
         (outage(-500), true, false, &[Flicker]),
         (outage(-500), false, true, &[Flicker]),
     ] {

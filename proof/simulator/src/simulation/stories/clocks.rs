@@ -78,19 +78,14 @@ fn stamps_that_most_clocks_have_put_ahead_keep_their_pace_even_after_a_restart_o
     assert!(leap_us(&scenario) > YEAR_US / 2);
 }
 
-/// The jumps may overlap, so most clocks may be wrong at once. `SEEDS=1000` tries more.
-#[test]
-fn random_plays_with_wrong_clocks_give_no_wrong_answer() {
+/// Plays some seeds, each with these `jumps` added: when each begins, and whose clock goes how far. `SEEDS=1000` tries more.
+fn assert_no_wrong_answer(jumps: impl Fn(&Scenario, &mut Dice) -> Vec<(Moment, Fault)> + Sync) {
     let count = std::env::var("SEEDS").map_or(4, |it| it.parse().unwrap());
     let failure = |seed: u64| {
         let (mut scenario, mut dice) = (Scenario::new(seed), Dice::new(seed));
-        let length_ms = (scenario.quiet - OPENING).as_millis() as u32;
-        for _ in 0..6 {
-            let server = dice.roll(0..=scenario.machines.len() as u32 - 1) as usize;
-            let by_us = dice.pick(&[-YEAR_US, -3_000_000, 1_500_000, 3_000_000, YEAR_US]);
-            let from = OPENING + dice.millis(0..length_ms);
+        for (from, jump) in jumps(&scenario, &mut dice) {
             let until = scenario.quiet.min(from + dice.millis(100..5000));
-            scenario.faults.push((from..until, Fault::ClockJump { server, by_us }));
+            scenario.faults.push((from..until, jump));
             scenario.healed = scenario.healed.max(until);
         }
         scenario.faults.sort_by_key(|(span, _)| span.start);
@@ -101,4 +96,32 @@ fn random_plays_with_wrong_clocks_give_no_wrong_answer() {
     let seeds = FIRST_SEED_WITH_GROUPS..FIRST_SEED_WITH_GROUPS + count;
     let failures: Vec<_> = seeds.into_par_iter().filter_map(failure).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+fn any_moment(scenario: &Scenario, dice: &mut Dice) -> Moment {
+    OPENING + dice.millis(0..(scenario.quiet - OPENING).as_millis() as u32)
+}
+
+#[test]
+fn random_plays_with_wrong_clocks_give_no_wrong_answer() {
+    assert_no_wrong_answer(|scenario, dice| {
+        Vec::from_iter((0..6).map(|_| {
+            let server = dice.roll(0..=scenario.machines.len() as u32 - 1) as usize;
+            let by_us = dice.pick(&[-YEAR_US, -3_000_000, 1_500_000, 3_000_000, YEAR_US]);
+            (any_moment(scenario, dice), Fault::ClockJump { server, by_us })
+        }))
+    });
+}
+
+#[test]
+fn nor_do_those_in_which_all_clocks_jump_so_that_stamps_leap() {
+    assert_no_wrong_answer(|scenario, dice| {
+        let mut moments = [(); 4].map(|()| any_moment(scenario, dice));
+        moments.sort_unstable();
+        let of_all = |(from, years): (Moment, i64)| {
+            let jump = move |server| (from, Fault::ClockJump { server, by_us: years * YEAR_US });
+            (0..scenario.machines.len()).map(jump)
+        };
+        moments.into_iter().zip(1..).flat_map(of_all).collect()
+    });
 }
