@@ -145,6 +145,8 @@ struct Brought {
     is_rebound: bool,
     /// It is gone if it is not in view, since the mirror's state is fit to send, or it is lost. Only for children.
     is_settled: bool,
+    /// Its id has a new life, which is held back until this one can leave. Only for parents.
+    is_outlived: bool,
     /// The client has been sent something that it hangs from, so it may not be where it was last seen.
     is_carried: bool,
     /// For a probe: the step at which a read of it was first needed, and the last reading.
@@ -250,11 +252,15 @@ impl Admission {
         if self.brought.is_empty() && !self.held.is_empty() {
             self.list_brought();
         }
+        let respawned = self.respawned_parents(gate);
         for at in self.unnamed_children() {
             let key = self.brought[at]
                 .find(gate)
                 .filter(|&key| gate.objects.placed(key, gate.index).is_some());
             self.brought[at].is_settled = key.is_some_and(|key| self.allows(key, eye, gate));
+        }
+        if !respawned.is_empty() {
+            self.hold_back_new_lives(&respawned, gate);
         }
     }
 
@@ -273,6 +279,7 @@ impl Admission {
             is_in_view: false,
             is_rebound: false,
             is_settled: false,
+            is_outlived: false,
             is_carried: false,
             read: None,
         }));
@@ -284,7 +291,9 @@ impl Admission {
             let entry = gate.objects.entry(key);
             let brought = self.position_of(entry.object.id).map(|at| &self.brought[at]);
             let known = brought.map(|it| it.known(&self.held));
-            is_current((key, entry), known, self.floor, gate) || known.is_none() && eye.has(key)
+            !brought.is_some_and(|it| it.is_outlived)
+                && (is_current((key, entry), known, self.floor, gate)
+                    || known.is_none() && eye.has(key))
         })
     }
 
@@ -312,7 +321,7 @@ impl Admission {
             if let Some(brought) = claims.find(key).map(|at| &mut self.brought[at]) {
                 let known = brought.known(&self.held);
                 brought.is_in_view = true;
-                if is_current((key, entry), Some(known), self.floor, gate) {
+                if !brought.is_outlived && is_current((key, entry), Some(known), self.floor, gate) {
                     let lacks = lack(known, entry);
                     moves.rebinds.push((brought.position, key, lacks));
                     if lacks == Carry::StateAndData && known.is_before(gate.objects.created(key)) {
@@ -463,7 +472,7 @@ impl Brought {
         began: Step,
         gate: &mut Gate,
     ) -> Option<Stamp> {
-        match self.is_settled || self.is_out_of_sight(held, gate) {
+        match self.is_settled || self.is_outlived || self.is_out_of_sight(held, gate) {
             true => Some(floor),
             false => self.seek_evidence(held, floor, began, gate),
         }

@@ -126,7 +126,10 @@ impl View {
             return Written::default();
         }
         // Only an object that has no handle can wait for its new parent, so the view must start again.
-        if viewer.must_reopen || self.holds_a_waiting_child(viewer, &mut gate) {
+        if viewer.must_reopen
+            || self.holds_a_waiting_child(viewer, &mut gate)
+            || self.has_respawned_a_pinned_parent(viewer)
+        {
             viewer.reopen();
             return Written::default();
         }

@@ -7,7 +7,7 @@ use meridian_feed::Observation;
 use meridian_protocol::frame::Carry;
 use meridian_world::{HashSet, Version};
 
-use crate::{Known, View, admission::Moves};
+use crate::{Known, View, Viewer, admission::Moves};
 
 impl Known {
     /// For a client that holds a life before the one that was `created` at this version.
@@ -28,6 +28,16 @@ impl Known {
 }
 
 impl View {
+    /// Whether a parent that has a handle has a new life, while a child that no frame has named hangs from it.
+    #[inline]
+    pub(crate) fn has_respawned_a_pinned_parent(&self, viewer: &Viewer) -> bool {
+        let Viewer { admission, eye, looked, .. } = viewer;
+        admission.unnamed_parents().any(|(_, parent)| {
+            let key = self.objects.find(parent, None);
+            key.is_some_and(|key| self.objects.respawned(key) > *looked && eye.has(key))
+        })
+    }
+
     /// Has the respawned objects leave, instead of being restated or rebound. Returns their share of the digest,
     /// which their enters will add again.
     #[cold]

@@ -23,6 +23,41 @@ impl Admission {
         earlier.saturating_add(now - self.began)
     }
 
+    /// Where each brought parent is that has had a new life since. None of those is held back any more.
+    pub(super) fn respawned_parents(&mut self, gate: &Gate) -> Vec<usize> {
+        let mut parents =
+            Vec::from_iter(self.unnamed_parents().filter_map(|(_, it)| self.position_of(it)));
+        parents.retain(|&at| {
+            let parent = &mut self.brought[at];
+            parent.is_outlived = false;
+            let known = parent.known(&self.held);
+            parent.find(gate).is_some_and(|key| known.is_before(gate.objects.created(key)))
+        });
+        parents
+    }
+
+    /// A `respawned` parent waits for its children as a deleted one does, or they would hang from its new life.
+    #[cold]
+    pub(super) fn hold_back_new_lives(&mut self, respawned: &[usize], gate: &mut Gate) {
+        // The avatar can't wait, and a child that has its news must not be taken for lost.
+        let mut needed = HashSet::from_iter(gate.index.upward(gate.avatar));
+        let mut waiting = Vec::new();
+        for at in self.unnamed_children() {
+            let child = &mut self.brought[at];
+            if let Some(key) = child.find(gate).filter(|_| child.is_settled) {
+                needed.extend(gate.index.upward(key).skip(1));
+            } else if child.gone_by(&self.held, self.floor, self.began, gate).is_none() {
+                waiting.push(child.id);
+            }
+        }
+        let pinned = self.pinned_by(waiting);
+        for &at in respawned {
+            let parent = &mut self.brought[at];
+            parent.is_outlived = pinned.contains(&parent.id)
+                && parent.find(gate).is_some_and(|key| !needed.contains(&key));
+        }
+    }
+
     /// Gives up those of the `waiting` children that are lost, and takes them off that list.
     #[cold]
     pub(super) fn give_up_lost_children(

@@ -287,7 +287,7 @@ pub fn story_of_a_step(stage: &mut Stage, client: &mut Client) -> Vec<(u64, Opti
             _ => {}
         };
         let seen_from = client.set.apply(&frames[range], note).unwrap();
-        assert_eq!(client.set.get(ObjectId(AVATAR)).unwrap().version, seen_from);
+        assert_eq!(client.set.get(client.viewer.avatar()).unwrap().version, seen_from);
         assert_eq!(digest, digest_of(&client.set));
     }
     story

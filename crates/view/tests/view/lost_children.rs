@@ -4,7 +4,7 @@ use meridian_feed::{Observation, Scene};
 use meridian_world::{Layer, ObjectId, Offset};
 
 use crate::{
-    events::hang,
+    events::{hang, story_of_a_step},
     late_children::{BYSTANDER, assert_current, lose_the_friend, reconnect, watch},
     riders::{FRIEND, ROOM, VAN, ride, size_after_a_step},
     stage::{AVATAR, Client, Stage, east},
@@ -214,4 +214,50 @@ fn a_viewer_that_has_reconnected_keeps_no_old_state_of_the_van() {
     stage.put(VAN, east(300));
     pass(&mut stage, &mut client, 1);
     assert_eq!(client.ids(), [BYSTANDER]);
+}
+
+#[test]
+fn a_lost_child_is_not_left_hanging_from_its_parents_next_life() {
+    for (has_driven_on, is_cut_off) in [(false, true), (true, true), (false, false), (true, false)]
+    {
+        let (mut stage, mut client) = in_doubt(Layer::PUBLIC);
+        if has_driven_on {
+            stage.put(VAN, east(2));
+            pass(&mut stage, &mut client, 3);
+        }
+        let last_seen = stage.live[&VAN].1.clone();
+        stage.view.set_cut_off(is_cut_off);
+        stage.parted.insert(FRIEND);
+        stage.remove(VAN);
+        stage.put(VAN, east(20));
+        pass(&mut stage, &mut client, 3);
+        if !is_cut_off {
+            assert_eq!(client.set.get(last_seen.id), Some(&last_seen));
+            stage.view.set_cut_off(true);
+            pass(&mut stage, &mut client, 10);
+        }
+        assert_eq!(client.ids(), [VAN, BYSTANDER], "{has_driven_on}, {is_cut_off}");
+        assert_current(&stage, &client, VAN);
+    }
+}
+
+#[test]
+fn that_life_enters_with_the_news_of_a_child_that_was_only_late() {
+    for parent in [None, Some(VAN)] {
+        let (mut stage, mut client) = in_doubt(Layer::PUBLIC);
+        stage.view.set_cut_off(false);
+        stage.parted.insert(FRIEND);
+        stage.remove(VAN);
+        stage.put(VAN, east(20));
+        pass(&mut stage, &mut client, 3);
+        stage.tick_clock();
+        stage.parted.clear();
+        stage.edit(FRIEND, |it| {
+            (it.pose.place, it.data) = (east(2), it.data.clone().with_parent(None))
+        });
+        parent.into_iter().for_each(|parent| hang(&mut stage, FRIEND, parent, 0));
+        let story = story_of_a_step(&mut stage, &mut client);
+        assert_eq!(story, [(VAN, None), (FRIEND, Some(stage.versions[&FRIEND].0))]);
+        assert_current(&stage, &client, VAN);
+    }
 }
