@@ -136,3 +136,4 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Changes to fault tests](test-changes.md) | Each change, and whether a second reading found it as strict. |
 | [The check of every promise](check-of-promises.md) | What was run from outside, with [a verdict for each promise](verdicts.md). |
 | [Breaking the fixes](breaking-the-fixes.md) | New cases that were aimed at each fix. |
+| [Breaking views and leases](breaking-views-and-leases.md) | New cases for leases, stamps, lost children and respawns, and verdicts on the changed checkers. |

@@ -39,9 +39,9 @@ In the 15 where near objects paused, the longest pause was from 1.4 s shorter to
 The answer is only as good as the Raft lease behind it, and reading that showed two holes. Each has a test in `replication/src/tests/leases.rs`.
 
 - It went by a clock that leaves out the process's own stalls. So a leader that was paused for 3 s woke with most of its lease, beside a successor.
-- A successor that is told to stand waits for no timeout, and the old leader kept its lease meanwhile. It has none now once a transfer has begun.
+- A successor that is told to stand waits for no timeout, and the old leader kept its lease meanwhile. It has none now from then until its next commit.
 
-One hole is left. A transfer that is given up after 500 ms restores the lease, though the word to stand may still arrive. The old leader would also have to be cut off just then.
+A transfer that was given up still restored the lease, though the word to stand could yet arrive. That was [closed later](breaking-views-and-leases.md#what-broke).
 
 ## Whatever else was counted in heartbeats
 
