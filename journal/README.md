@@ -122,6 +122,8 @@ Not every rival was built, so the last column says what each choice rests on.
 | [The scoreboard](scoreboard.md) | One fixed list of runs writes the page of results. Faults get more workers, and slowed time slows threads too. | argued; the choices are measured |
 | [A load like real people's](lifelike-load.md) | A model of a person follows each script's route, and makes its moves as they are played. | argued; the choice is measured |
 | [Hindered links](hindered-links.md) | One loopback address for each pair of servers, and real TCP pushes back on a narrow link. | argued; the choice is measured |
+| [A quarter of the world on separate machines](packets-on-separate-machines.md) | Pings tell when a network is full, and bots can run beside their servers. One run in seven was valid. | measured |
+| [Cheaper bots](cheaper-bots.md) | They take 80% of the CPU that they did, against a goal of 65%. Most of the rest is the kernel's. | measured |
 | [Causes of misses](causes-of-misses.md) | Servers record their steps and commits, and the bench infers a late change's way from those. | argued; the choice is measured |
 | [Fuzzing](fuzzing.md) | A peer's commands are checked as they arrive. | argued; the choice is measured |
 | [Mutants](mutants.md) | Types that carry the proof of a write, and tests where mutants survived. | measured, on a sample |
