@@ -56,6 +56,7 @@ Overload still stretches a lease, as [the guide](../docs/building/layers.md#whos
 
 | change | verdict |
 | --- | --- |
+| The new cause for a leave | **Narrowed**, in the views too. It was allowed with a parent that was only out of sight. [D21](bugs/d21-parent-stands-still-for-a-lost-child.md) is the price |
 | `may_be_beyond_a_stop` | **Narrowed.** A split of 200 ms counted, and so did a slow client's excuse beside a stop elsewhere. A storm still counts throughout |
 | `Run::stops` | It names no regions, so it is wider than the truth. It excuses no deadline |
 | `may_have_a_stop` | **Narrowed.** One flapping machine counted |

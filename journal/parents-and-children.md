@@ -25,7 +25,7 @@ A child that has set out for another parent is told of alone. It keeps its place
 Three promises conflicted when a stopped region had a child's news: a deleted parent leaves, no child is held without its parent, and nothing leaves without a cause. The third has given way.
 The child leaves in its parent's frame (`view/src/admission/lost_children.rs`), but only if all of these hold:
 
-- The parent is deleted, on a hidden layer or out of sight, and is known to have gone on without the child.
+- The parent is deleted, or on a hidden layer. At first it was enough to be out of sight, which was [wrong](bugs/d21-parent-stands-still-for-a-lost-child.md).
 - Some region has had no owner for 3 s, and the mirror has heard from every other. A server that is itself behind gives up nobody.
 - The child has been awaited for 25 steps, which its own read would not take otherwise. That count goes along when the viewer changes servers.
 

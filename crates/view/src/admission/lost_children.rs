@@ -1,9 +1,10 @@
 //! A child of which nothing can be learned leaves with its former parent.
 //!
-//! A parent that is deleted or out of sight must leave, and no client may hold a child without its parent. Usually
+//! A parent that is deleted or hidden must leave, and no client may hold a child without its parent. Usually
 //! the child's own news comes in a moment, and the parent waits for that. But if a stopped region has the news,
 //! the child is *lost*: it leaves in the same frame as the parent, and enters again when the mirror can place it.
 
+use meridian_feed::Observation;
 use meridian_world::{HashSet, ObjectId};
 
 use super::{Admission, Gate, Moves};
@@ -74,7 +75,7 @@ impl Admission {
             (waiting.contains(&child) || pinned.contains(&child) && !self.is_rebound(child))
                 && self.wait_of(child, gate.now) >= PATIENCE_STEPS
                 && (leaving.contains(&parent) || self.is_gone(parent, gate))
-                && self.has_gone_on_without(parent, child, gate)
+                && self.is_deleted_or_hidden(parent, gate)
         });
         // No child is given up for the sake of a parent that must stay for another.
         while let Some(groups) = self.groups.as_ref().filter(|_| !breaks.is_empty()) {
@@ -94,28 +95,27 @@ impl Admission {
         }
     }
 
-    /// Whether `parent` is known to show the viewer no such `child` any more. A tiny parent that is merely as silent
-    /// as its child may well still carry it.
-    fn has_gone_on_without(&self, parent: ObjectId, child: ObjectId, gate: &mut Gate) -> bool {
-        let known = self.position_of(parent).map(|at| self.brought[at].known(&self.held));
-        if let Some(Known::Observed { last, .. }) = known
-            && (last.pose.is_none() || !gate.from.allows(last.layer))
+    /// Whether a parent is known to be deleted or hidden. One that is merely out of sight is no cause for a child's leave.
+    fn is_deleted_or_hidden(&self, parent: ObjectId, gate: &mut Gate) -> bool {
+        let shows_so = |it: Observation| it.pose.is_none() || !gate.from.allows(it.layer);
+        if let Some(brought) = self.position_of(parent).map(|at| &self.brought[at])
+            && (brought.is_outlived
+                || matches!(brought.known(&self.held), Known::Observed { last, .. } if shows_so(last)))
         {
             return true;
         }
         let Some(key) = gate.objects.find(parent, None) else {
             // A group goes out of the mirror's reach whole, and one region answers for all of it.
-            let has_news = gate.objects.has_news_after(parent, self.floor)
-                || gate.readings.after(parent, self.began).is_some();
-            if !has_news {
+            let last = gate.objects.observe(parent, gate.index);
+            let last = last.filter(|_| gate.objects.has_news_after(parent, self.floor));
+            let read = gate.readings.after(parent, self.began).map(|it| it.found);
+            let is_known = last.into_iter().chain(read).any(shows_so);
+            if !is_known && read.is_none() {
                 gate.awaited.missing.push(parent);
             }
-            return has_news;
+            return is_known;
         };
-        let is_carried = gate.objects.find(child, None).is_some_and(|child| {
-            gate.index.place_of(child).is_some() && gate.index.upward(child).nth(1) == Some(key)
-        });
-        gate.passes(gate.objects.entry(key).source, self.floor)
-            && !(is_carried && gate.from.allows(gate.index.layer(key)))
+        !gate.from.allows(gate.index.layer(key))
+            && gate.passes(gate.objects.entry(key).source, self.floor)
     }
 }

@@ -73,13 +73,14 @@ fn drive_beyond_reach(stage: &mut Stage, metres: i32) {
     }
 }
 
-/// Each takes a van on [`ROOM`] out of the bystander's sight.
-const ENDS: [fn(&mut Stage); 6] = [
+/// Each takes the van out of the bystander's sight.
+const DEPARTURES: [fn(&mut Stage); 3] =
+    [|it| it.put(VAN, east(300)), |it| drive_beyond_reach(it, 400), board_the_ferry];
+
+/// Each deletes a van on [`ROOM`], or hides it from the bystander.
+const ENDS: [fn(&mut Stage); 3] = [
     |it| it.remove(VAN),
     |it| put_on_layer(it, VAN, Layer(8)),
-    |it| it.put(VAN, east(300)),
-    |it| drive_beyond_reach(it, 400),
-    board_the_ferry,
     |it| {
         it.put(VAN, east(2));
         set_layers(it, vec![]);
@@ -99,6 +100,23 @@ fn a_parent_leaves_at_once_though_nothing_is_known_of_its_child_which_enters_aga
         });
         pass(&mut stage, &mut client, 1);
         assert_current(&stage, &client, FRIEND);
+    }
+}
+
+#[test]
+fn a_parent_that_is_only_out_of_sight_takes_no_child_along_until_it_is_deleted() {
+    for depart in DEPARTURES {
+        let (mut stage, mut client) = in_doubt(ROOM);
+        depart(&mut stage);
+        pass(&mut stage, &mut client, 100);
+        assert_eq!(client.ids(), [VAN, FRIEND, BYSTANDER]);
+        stage.tick_clock();
+        match stage.view.get(ObjectId(VAN)) {
+            Some(_) => stage.remove(VAN),
+            None => _ = stage.live.remove(&VAN),
+        }
+        pass(&mut stage, &mut client, 100);
+        assert_eq!(client.ids(), [BYSTANDER]);
     }
 }
 
@@ -211,9 +229,19 @@ fn a_viewer_that_has_reconnected_keeps_no_old_state_of_the_van() {
     stage.put(VAN, east(2));
     pass(&mut stage, &mut client, 30);
     assert_current(&stage, &client, VAN);
-    stage.put(VAN, east(300));
+    stage.remove(VAN);
     pass(&mut stage, &mut client, 1);
     assert_eq!(client.ids(), [BYSTANDER]);
+}
+
+#[test]
+#[should_panic(expected = "known issue D21")]
+fn nor_does_one_keep_a_van_where_it_was_before_it_drove_out_of_sight() {
+    let (mut stage, mut client) = in_doubt(Layer::PUBLIC);
+    let last_seen = stage.live[&VAN].1.clone();
+    stage.put(VAN, east(300));
+    pass(&mut stage, &mut client, 12);
+    assert_ne!(client.set.get(last_seen.id), Some(&last_seen), "known issue D21");
 }
 
 #[test]

@@ -153,7 +153,7 @@ impl<'a> Viewing<'a> {
             self.broken(Promise::WrongState, at_us, evidence);
         }
         let leaves = told.iter().filter(|it| it.0.is_leave() && !set.contains_key(&it.1));
-        let lost = self.lost_children(&leaves.map(|it| it.1).collect(), at_us);
+        let lost = self.lost_children(&leaves.map(|it| it.1).collect(), eye.as_ref(), at_us);
         for &(event, id, version, parent) in &told {
             // A lost child needs no cause in sight.
             let eye = eye.as_ref().filter(|_| !lost.contains(&id));
@@ -275,19 +275,30 @@ impl<'a> Viewing<'a> {
     }
 
     /// Those of one frame's `leaves` that go with a parent which they have come off, while a stopped region may have their
-    /// news. So does all that hangs from them. The parent needs a cause of its own.
-    fn lost_children(&self, leaves: &HashSet<u64>, at_us: u64) -> HashSet<u64> {
+    /// news. So does all that hangs from them. The parent must be deleted or hidden.
+    fn lost_children(&self, leaves: &HashSet<u64>, eye: Option<&Eye>, at_us: u64) -> HashSet<u64> {
         let parent_of =
             |id: &u64| Some(self.traces.get(id)?.parent).filter(|it| leaves.contains(it));
         let is_lost = |id: &u64| {
             let mut line = std::iter::successors(Some(*id), parent_of).take(MAX_ANCESTORS);
-            line.any(|id| parent_of(&id).is_some() && self.has_parted(id, at_us))
+            let is_gone =
+                |parent| eye.is_none_or(|it| self.was_deleted_or_hidden(parent, it, at_us));
+            line.any(|id| parent_of(&id).is_some_and(is_gone) && self.has_parted(id, at_us))
         };
         leaves
             .iter()
             .copied()
             .filter(|id| self.report.may_have_a_stop(at_us) && is_lost(id))
             .collect()
+    }
+
+    /// Whether that may have been so at any time since the version that is held.
+    fn was_deleted_or_hidden(&self, id: u64, eye: &Eye, at_us: u64) -> bool {
+        let Some(history) = self.truth.histories.get(&id) else { return false };
+        let scene = self.truth.scene(|it: &History| 0..=it.true_at(at_us));
+        let is_hidden = |look: Look| look.body().is_some_and(|it| !eye.settings.allows(it.layer));
+        let since = history.span(self.traces[&id].version..=history.true_at(at_us));
+        since.iter().any(|it| it.state().is_none() || scene.looks_of(it).any(is_hidden))
     }
 
     /// Whether a held child has come off its parent since, or has been sent to another.

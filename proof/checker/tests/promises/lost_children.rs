@@ -37,10 +37,12 @@ fn stop(story: Story) -> Story {
 }
 
 #[test]
-fn a_child_in_a_stopped_region_may_leave_with_a_parent_that_is_deleted_hidden_or_far_away() {
-    for fate in [Edit::Delete, put_on(7), move_to(250_000)] {
+fn a_child_in_a_stopped_region_may_leave_with_a_parent_that_is_deleted_or_hidden_but_not_far_away()
+{
+    for fate in [Edit::Delete, put_on(7)] {
         stop(lose_the_lamp(fate, 3100)).check(&[]);
     }
+    stop(lose_the_lamp(move_to(250_000), 3100)).check(&[Flicker]);
 }
 
 #[test]

@@ -105,6 +105,27 @@ fn a_child_leaves_with_a_parent_that_it_has_come_off_only_while_a_region_may_hav
 }
 
 #[test]
+fn and_not_with_one_that_has_only_gone_out_of_sight() {
+    cart(20_000).expect(&[Flicker], |it| {
+        let (parent, rotation) = (Some(0), Some(facing_back()));
+        it.faults.push(Fault { end_us: fault_at(2300).start_us, ..fault_at(-500) });
+        it.changes.push((
+            1950,
+            1,
+            Change { parent, rotation, ..put(Verb::Update, LAMP, 40_000) },
+            2,
+        ));
+        it.changes.push((
+            2000,
+            1,
+            Change { size_mm: Some(1), ..Change::new(Verb::Update, CART) },
+            2,
+        ));
+        it.frames.extend([sent(2100, 1, &[], &[CART, LAMP]), sent(2400, 1, &[(LAMP, 2)], &[])]);
+    });
+}
+
+#[test]
 fn no_child_keeps_a_deleted_parent_beyond_its_deadline() {
     cart(20_000).expect(&[Leaked, Stale], |it| {
         let (parent, rotation) = (Some(0), Some(facing_back()));
