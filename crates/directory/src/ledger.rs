@@ -267,7 +267,7 @@ impl Ledger {
     /// Makes this a cluster of its own, in case the one that it was copied from still runs. Clients
     /// are sent to no server until that has reported here.
     pub(crate) fn part_from_original(&mut self, random: u64) {
-        self.history.renew(random);
+        self.history.branch(random);
         self.forget_client_urls();
     }
 

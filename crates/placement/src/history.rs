@@ -23,6 +23,16 @@ pub struct Identity {
     /// How many came before it.
     pub renewals: u32,
     random: u64,
+    /// The random part of the identity that the last restore or move gave it, or 0.
+    #[serde(default)]
+    origin: u64,
+}
+
+impl Identity {
+    /// Whether only forced recoveries lie between the two, so that neither has left for another directory.
+    pub fn has_origin_of(self, other: Self) -> bool {
+        self.origin == other.origin
+    }
 }
 
 /// The identities that a cluster has had, and each region's last forced recovery.
@@ -31,6 +41,9 @@ pub struct History {
     renewals: u32,
     /// The random parts of the latest identities, the oldest first. A new world's has none.
     identities: VecDeque<u64>,
+    /// That of the present identity.
+    #[serde(default)]
+    origin: u64,
     /// The number of each region's last forced recovery, with which its lineage begins.
     last_recoveries: BTreeMap<RegionId, u32>,
     /// Whether that is complete. The first release listed none, so its regions must each report theirs.
@@ -40,7 +53,8 @@ pub struct History {
 impl History {
     /// The present identity.
     pub fn identity(&self) -> Identity {
-        Identity { renewals: self.renewals, random: self.identities.back().copied().unwrap_or(0) }
+        let random = self.identities.back().copied().unwrap_or(0);
+        Identity { renewals: self.renewals, random, origin: self.origin }
     }
 
     /// Whether `identity` is the present one, or one that led to it.
@@ -57,6 +71,12 @@ impl History {
         if self.identities.len() > MAX_IDENTITIES {
             self.identities.pop_front();
         }
+    }
+
+    /// Takes a new identity in a restore or a move, after which the original may run on elsewhere.
+    pub fn branch(&mut self, random: u64) {
+        self.renew(random);
+        self.origin = random;
     }
 
     /// Lists a recovery of `regions` under a new identity. Returns its number, which is at least

@@ -35,8 +35,10 @@ pub struct Gate {
     own: Greeting,
     /// Never forgotten: a server that has left the map may still hold a replica.
     listed: HashMap<ServerId, Listed>,
-    /// Why this server must halt, and when, unless its directory speaks first.
-    doubt: Option<(Moment, Halt)>,
+    /// When this server must halt on a peer's word, unless its directory speaks first.
+    folder_doubt: Option<Moment>,
+    /// The same for a server whose directory is empty, with the peer whose directory is not.
+    directory_doubt: Option<(Moment, ServerId)>,
 }
 
 #[derive(Default)]
@@ -49,7 +51,7 @@ struct Listed {
 
 impl Gate {
     pub fn new(own: Greeting) -> Self {
-        Self { own, listed: HashMap::default(), doubt: None }
+        Self { own, listed: HashMap::default(), folder_doubt: None, directory_doubt: None }
     }
 
     pub fn own(&self) -> &Greeting {
@@ -66,7 +68,9 @@ impl Gate {
         let is_news =
             (self.own.identity, self.own.contact) != (map.history.identity(), map.contact);
         self.own.follow(map);
-        self.doubt.take_if(|_| is_news);
+        if is_news {
+            (self.folder_doubt, self.directory_doubt) = (None, None);
+        }
         is_news
     }
 
@@ -101,7 +105,10 @@ impl Gate {
     fn heeds(&self, theirs: &Greeting) -> bool {
         match self.own.contact {
             Contact::Confirmed => false,
-            Contact::Lost => theirs.contact.was_confirmed(),
+            // A drill may run at a listed address, and its own directory has confirmed it.
+            Contact::Lost => {
+                theirs.contact.was_confirmed() && theirs.identity.has_origin_of(self.own.identity)
+            }
             Contact::Unanswered | Contact::Empty => true,
         }
     }
@@ -117,12 +124,15 @@ impl Gate {
         }
     }
 
-    /// Weighs the greeting of a peer that has let this server in.
+    /// Weighs the greeting of a peer that has let this server in. When one directory is emptied or
+    /// filled, its servers find that out at different times, so only a lasting difference counts.
     pub fn compare_directories(&mut self, now: Moment, theirs: &Greeting) {
         if (self.own.contact, theirs.contact) == (Contact::Empty, Contact::Confirmed)
             && theirs.identity == self.own.identity
         {
-            self.doubt = Some((now, Halt::OtherDirectory));
+            self.directory_doubt.get_or_insert((now + CATCH_UP_TIME, theirs.from));
+        } else {
+            self.directory_doubt.take_if(|(_, peer)| *peer == theirs.from);
         }
     }
 
@@ -132,11 +142,14 @@ impl Gate {
             let is_restore_near = matches!(self.own.contact, Contact::Lost | Contact::Empty)
                 && theirs.contact == Contact::Confirmed;
             let wait = if is_restore_near { CATCH_UP_TIME } else { Duration::ZERO };
-            self.doubt.get_or_insert((now + wait, Halt::Unconfirmed));
+            self.folder_doubt.get_or_insert(now + wait);
         }
     }
 
     pub fn poll_halt(&mut self, now: Moment) -> Option<Halt> {
-        self.doubt.take_if(|(due, _)| *due <= now).map(|(_, halt)| halt)
+        if self.directory_doubt.take_if(|(due, _)| *due <= now).is_some() {
+            return Some(Halt::OtherDirectory);
+        }
+        self.folder_doubt.take_if(|due| *due <= now).map(|_| Halt::Unconfirmed)
     }
 }

@@ -331,6 +331,20 @@ fn a_later_identity_gets_no_link_and_halts_only_a_server_that_is_no_surer_of_its
 }
 
 #[test]
+fn a_drill_at_a_listed_address_halts_no_server_whose_directory_goes_down() {
+    let (listeners, map) = cluster("127.0.0.1");
+    let mut drill = map.clone();
+    drill.history.branch(8);
+    let maps = [Map { contact: Contact::Lost, ..map }, with_recovery(&drill, Contact::Confirmed)];
+    let [mut a, mut b] = [0, 1].map(|me| End::new(me, SECRET, &listeners, &maps[me]));
+    run(&mut a, &mut b, |a, _| {
+        a.send(b"follow me");
+        a.is_refused()
+    });
+    assert!(a.halt().is_none() && b.received.is_empty());
+}
+
+#[test]
 fn a_link_outlasts_a_new_identity_only_if_both_ends_take_it() {
     for do_both in [true, false] {
         let (listeners, map) = cluster("127.0.0.1");
@@ -358,6 +372,22 @@ fn a_server_that_finds_its_directory_empty_halts_if_its_peers_have_theirs() {
     exchange(&mut a, &mut b, b"hello");
     run(&mut a, &mut b, |a, _| a.halt() == Some(Halt::OtherDirectory));
     assert_eq!(b.halt(), None);
+}
+
+#[test]
+fn but_not_if_one_of_the_two_was_only_slower_to_read_the_same_directory() {
+    for both in [Contact::Confirmed, Contact::Empty] {
+        let map = cluster("127.0.0.1").1;
+        let greeting =
+            |me, contact| Greeting::new(ServerId(me), 1, None, &Map { contact, ..map.clone() });
+        let mut gate = Gate::new(greeting(0, Contact::Empty));
+        gate.compare_directories(Moment(0), &greeting(1, Contact::Confirmed));
+        let soon = Moment(0) + Duration::from_secs(1);
+        assert_eq!(gate.poll_halt(soon), None);
+        gate.handle_map(&Map { contact: both, ..map.clone() });
+        gate.compare_directories(soon, &greeting(1, both));
+        assert_eq!(gate.poll_halt(soon + gate::CATCH_UP_TIME), None);
+    }
 }
 
 #[test]
