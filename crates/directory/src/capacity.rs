@@ -11,7 +11,7 @@ use crate::{
     Risk, Stopped,
     election::Candidate,
     max_listed_ids,
-    reporter::Reporter,
+    reporter::{Claim, Reporter},
     store::{Commit, Embedded, Entry, MAX_ANSWER_BYTES, Revision, Store},
 };
 
@@ -152,7 +152,7 @@ fn a_thousand_servers_and_a_recovery_of_a_thousand_regions_fit_into_etcd_and_lev
         }
         for (reporter, report) in reporters.iter_mut().zip(&reports) {
             if !reporter.renew(now, report).unwrap() {
-                reporter.take_name(now, report, true).unwrap();
+                reporter.take_name(now, report, Claim::Listed).unwrap();
             }
         }
         if second % 10 == 0 {

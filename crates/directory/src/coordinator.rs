@@ -40,7 +40,8 @@ struct Pulse {
     since: Moment,
     /// How long earlier coordinators saw it stand still.
     before: Duration,
-    /// False for a report that was there at the first review, and may be of any age.
+    /// False for a report that may be of any age: it was there at the first review, or has come
+    /// with a backup of the directory.
     has_beaten: bool,
 }
 
@@ -132,12 +133,14 @@ impl Coordinator {
         for (name, revision) in revisions {
             let inherited = self.inherited.remove(name).filter(|(old, _)| *old == revision);
             let before = inherited.map_or(Duration::ZERO, |(_, silence)| silence);
-            let unchanged = old.remove(name).filter(|old| is_unbroken && old.revision == revision);
+            let last = old.remove(name);
+            let is_put_back = last.as_ref().is_some_and(|last| revision.0 < last.revision.0);
+            let unchanged = last.filter(|last| is_unbroken && last.revision == revision);
             let pulse = unchanged.unwrap_or(Pulse {
                 revision,
                 since: now,
                 before,
-                has_beaten: is_unbroken,
+                has_beaten: is_unbroken && !is_put_back,
             });
             self.pulses.insert(name.clone(), pulse);
         }

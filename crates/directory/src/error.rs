@@ -70,6 +70,12 @@ pub enum Error {
          wait until `{other}` is ready. To accept the risk, delete membership.json from this folder"
     )]
     SecondOutdatedFolder { other: String },
+    #[error(
+        "this data folder is an older copy of the one that `{name}` has run on at {address}. For a \
+         drill, or to put a whole world back, give it an empty --directory and run `meridian \
+         restore-directory`. To replace one lost server of several, start with an empty folder"
+    )]
+    OlderCopy { name: String, address: String },
     #[error("this server has halted: {0}")]
     Halted(Halt),
     #[error(

@@ -17,6 +17,7 @@ mod error;
 mod folder;
 #[cfg(test)]
 mod fuzz;
+mod generation;
 mod ledger;
 mod member;
 mod membership;

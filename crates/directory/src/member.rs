@@ -21,8 +21,11 @@ use parking_lot::{Condvar, Mutex};
 
 use self::state::{Life, Standing, State};
 use crate::{
-    Directory, Error, Health, KeptCopy, Ledger, Listing, Permit, Profile, Report, cache::Cache,
-    reporter::Reporter, store::Revision,
+    Directory, Error, Health, KeptCopy, Ledger, Listing, Permit, Profile, Report,
+    cache::Cache,
+    generation::Generation,
+    reporter::{Claim, Reporter},
+    store::Revision,
 };
 
 pub(crate) struct Member {
@@ -49,7 +52,8 @@ impl Member {
         let name = profile.name.clone();
         let cache = Cache::load(data, &name)?;
         let folder = cache.as_ref().map_or(new_folder, |cache| cache.tenure().folder.id);
-        let report = Report { folder, ..Report::new(profile, incarnation) };
+        let generation = Generation::load(data);
+        let report = Report { folder, generation, ..Report::new(profile, incarnation) };
         let mut state = State::new(report);
         if let Some(cache) = cache {
             state.set_cache(cache);
@@ -104,6 +108,20 @@ impl Member {
         let Some(Cache { id, ledger }) = cache else { return Vec::new() };
         let kept = report.health.kept.iter().copied();
         kept.filter(|&copy| ledger.dropped_copies.contains(&(*id, copy))).collect()
+    }
+
+    /// Makes the data folder newer than any copy of it so far, if the directory has let it in.
+    pub fn raise_generation(&self) {
+        let state = self.state.lock();
+        if !state.contact.was_confirmed() || state.is_halted() {
+            return;
+        }
+        let last = state.report.generation;
+        drop(state);
+        match last.save_next(&self.data) {
+            Ok(next) => self.state.lock().report.generation = next,
+            Err(error) => tracing::debug!(%error, "the data folder's generation can't be saved"),
+        }
     }
 
     pub fn leave(&self) {
@@ -196,6 +214,11 @@ impl Member {
         let state = self.state.lock();
         let Some(own) = &state.current_report(now) else { return Ok(()) };
         let (standing, is_old_address_silent) = (state.standing, state.is_old_address_silent);
+        let claim = match standing {
+            Standing::Listed => Claim::Listed,
+            Standing::NoLedger if state.is_at_saved_address() => Claim::Remembered,
+            _ => Claim::Unproven,
+        };
         drop(state);
         if standing == Standing::NoLedger || own.halted.is_some() {
             self.directory.offer_if_wanted(own.incarnation, || self.own_ledger())?;
@@ -208,12 +231,13 @@ impl Member {
             }
             (Standing::Moved, _) if !is_old_address_silent => {
                 if reporter.await_silence(now, own)?.is_some() {
+                    reporter.check_generation(own)?;
                     let mut state = self.state.lock();
                     (state.is_old_address_silent, state.is_urgent) = (true, true);
                 }
                 Ok(())
             }
-            _ => reporter.take_name(now, own, standing == Standing::Listed),
+            _ => reporter.take_name(now, own, claim),
         }
     }
 
@@ -257,6 +281,7 @@ impl Member {
             Error::Unreachable { .. } => return Some(error),
             Error::NameTaken { .. }
             | Error::Replaced { .. }
+            | Error::OlderCopy { .. }
             | Error::SecondOutdatedFolder { .. } => {}
             // Whatever has become of the directory, the world can go on without it.
             _ if state.life != Life::Starting => return Some(error),

@@ -1,5 +1,5 @@
-//! The threads and clocks around a [`Member`]: one thread reports, one watches the ledger, and one
-//! stands for coordinator.
+//! The threads and clocks around a [`Member`]: one thread reports, one watches the ledger, one
+//! stands for coordinator, and one raises the folder's generation, which may wait for the disk.
 
 use std::{
     collections::BTreeMap,
@@ -48,7 +48,7 @@ impl Membership {
         let member = Member::join(directory.clone(), data, profile, incarnation, rand::random())?;
         let (is_stopping, stopped) = Default::default();
         let shared = Arc::new(Shared { member, directory, name, started, is_stopping, stopped });
-        for work in [Shared::report, Shared::watch, Shared::coordinate] {
+        for work in [Shared::report, Shared::watch, Shared::coordinate, Shared::raise_generation] {
             let shared = shared.clone();
             thread::spawn(move || work(&shared));
         }
@@ -153,6 +153,12 @@ impl Shared {
                     self.rest(25 * ROUND);
                 }
             }
+        }
+    }
+
+    fn raise_generation(&self) {
+        while self.rest(REPORT_EVERY) {
+            self.member.raise_generation();
         }
     }
 

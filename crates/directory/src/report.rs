@@ -4,7 +4,7 @@ use meridian_placement::Servers;
 use meridian_world::{RegionId, ServerId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Affected, KeptCopy, Stopped, ledger::Progress};
+use crate::{Affected, KeptCopy, Stopped, generation::Generation, ledger::Progress};
 
 /// What an operator gives a server, and the others need to know.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,6 +31,9 @@ pub struct Report {
     /// Drawn at random when its data folder was empty.
     #[serde(default)]
     pub folder: u64,
+    /// The last that it has saved in that folder.
+    #[serde(default)]
+    pub(crate) generation: Generation,
     /// Drawn at random when the process started.
     pub incarnation: u64,
     /// For operators.
@@ -70,6 +73,7 @@ impl Report {
             profile,
             belongs_to: None,
             folder: 0,
+            generation: Generation::default(),
             incarnation,
             pid: std::process::id(),
             uptime_ms: 0,

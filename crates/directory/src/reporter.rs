@@ -32,6 +32,16 @@ pub(crate) struct Reporter {
     aftermath: Option<(Aftermath, Revision)>,
 }
 
+/// What says that a process's folder and address have its name.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Claim {
+    /// The directory's ledger does.
+    Listed,
+    /// The folder's own ledger does, and the directory has none.
+    Remembered,
+    Unproven,
+}
+
 /// What has been seen of another process's reports.
 struct Rival {
     revision: Revision,
@@ -51,25 +61,27 @@ impl Reporter {
     }
 
     /// Writes `report` unless another process has a better right to the name, and fails if that one
-    /// proves to be alive. `is_listed` says whether the ledger gives the name to this one's folder.
-    pub fn take_name(
-        &mut self,
-        now: Moment,
-        report: &Report,
-        is_listed: bool,
-    ) -> Result<(), Error> {
+    /// proves to be alive.
+    ///
+    /// Peers link only with the true server, so a process that is ready has the better right. One
+    /// that may yet become ready waits for that, unless its rival does so first.
+    pub fn take_name(&mut self, now: Moment, report: &Report, claim: Claim) -> Result<(), Error> {
         let (found, revision) = self.read(report)?;
         let steady = self.steady_for(now);
         let has_the_right = |other: &Report| match other.folder == report.folder {
-            false if is_listed => true,
+            false if claim == Claim::Listed => true,
             // Unless someone has copied the folder, that is this process's dead predecessor.
             true if self.run.is_none() => true,
+            _ if report.health.is_ready != other.health.is_ready => report.health.is_ready,
             _ => steady > Duration::from_millis(other.steady_ms),
         };
-        if found.as_ref().is_none_or(has_the_right) || self.is_silent(now, found, revision)? {
-            self.write(now, report, revision)?;
+        if let Some(other) = found.filter(|other| !has_the_right(other)) {
+            let must_give_way = other.health.is_ready || claim == Claim::Unproven;
+            if !self.is_silent(now, must_give_way.then_some(other), revision)? {
+                return Ok(());
+            }
         }
-        Ok(())
+        self.write(now, report, revision).map(drop)
     }
 
     /// Watches the folder that has the name. Returns the revision of its report once that has
@@ -77,6 +89,19 @@ impl Reporter {
     pub fn await_silence(&mut self, now: Moment, own: &Report) -> Result<Option<Revision>, Error> {
         let (found, revision) = self.read(own)?;
         Ok(self.is_silent(now, found, revision)?.then_some(revision))
+    }
+
+    /// Fails if the last report under this name came from a later state of this process's folder.
+    pub fn check_generation(&mut self, own: &Report) -> Result<(), Error> {
+        match self.read(own)?.0 {
+            Some(last) if last.folder == own.folder && last.generation > own.generation => {
+                Err(Error::OlderCopy {
+                    name: last.profile.name,
+                    address: last.profile.peer_address,
+                })
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Any other process's report under this one's name.

@@ -51,7 +51,9 @@ impl Directory {
                 return Ok(ledger);
             }
         }
-        Err(Error::NothingToRestore)
+        // Another run of the command may have taken the offer.
+        let is_unchanged = self.read_ledger()?.is_none_or(|(_, revision)| revision == read_at);
+        Err(if is_unchanged { Error::NothingToRestore } else { Error::RestoreOvertaken })
     }
 
     /// Asks the best of the `live` servers for its ledger. Returns the revision of the key to replace.

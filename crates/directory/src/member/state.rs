@@ -101,9 +101,16 @@ impl State {
         !matches!(self.life, Life::Starting | Life::Running)
     }
 
+    /// Whether the ledger in its data folder lists it at the address that it has now.
+    pub fn is_at_saved_address(&self) -> bool {
+        self.cache.as_ref().is_some_and(|Cache { id, ledger }| {
+            ledger.listings[id].profile.peer_address == self.report.profile.peer_address
+        })
+    }
+
     pub fn map(&self) -> Option<(ServerId, Arc<Map>)> {
         let Cache { id, mut ledger } = self.cache.clone()?;
-        if ledger.listings[&id].profile.peer_address != self.report.profile.peer_address {
+        if !self.is_at_saved_address() {
             // This may be a copy, whose clients must not be sent to the live servers.
             ledger.forget_client_urls();
         }

@@ -279,6 +279,7 @@ impl Process {
         let uptime = Moment(0) + (now - self.started);
         let mut threads = [Thread::Report, Thread::Watch, Thread::Coordinate, Thread::Serve];
         threads.shuffle(rng);
+        self.member.raise_generation();
         let mut permit = None;
         for thread in threads {
             match thread {

@@ -1,6 +1,6 @@
 //! Restores of the directory, and copies of folders that meet the live world.
 
-use std::{collections::BTreeMap, fs};
+use std::{collections::BTreeMap, fs, path::Path};
 
 use meridian_placement::{Contact, Halt};
 use rand::{RngExt, seq::IndexedRandom};
@@ -23,6 +23,13 @@ fn put_folder(cluster: &Cluster, machine: usize, folder: &[u8]) {
     fs::write(cluster.cache_file(machine), folder).unwrap();
 }
 
+fn copy_files(from: &Path, to: &Path) {
+    fs::create_dir(to).unwrap();
+    for file in fs::read_dir(from).unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), to.join(file.file_name())).unwrap();
+    }
+}
+
 /// Starts copies of these servers at other addresses, with an empty directory or a copy of the live one.
 fn drill_of(live: &mut Cluster, servers: &[usize], has_directory: bool) -> Cluster {
     let mut drill = Cluster::new(live.rng.random());
@@ -31,7 +38,7 @@ fn drill_of(live: &mut Cluster, servers: &[usize], has_directory: bool) -> Clust
         drill.restore_directory(live.back_directory_up());
     }
     for &server in servers {
-        put_folder(&drill, server, &folder(live, server));
+        copy_files(&live.data(server), &drill.data(server));
         drill.start(server);
     }
     drill.run(10);
@@ -100,6 +107,21 @@ fn a_directory_from_before_a_recovery_counts_as_lost() {
 }
 
 #[test]
+fn the_reports_in_a_directory_from_before_a_move_move_nobody_back() {
+    in_any_order(|cluster| {
+        let backup = cluster.back_directory_up();
+        cluster.site = "new";
+        cluster.start(1);
+        cluster.run(10);
+        let moved = cluster.ledger().listings;
+        cluster.restore_directory(backup);
+        cluster.run(10);
+        assert_eq!(contacts(cluster), [Some(Contact::Confirmed); 3]);
+        assert_eq!(cluster.ledger().listings, moved);
+    });
+}
+
+#[test]
 fn a_copy_that_is_pointed_at_the_live_directory_takes_no_running_servers_name() {
     in_any_order(|cluster| {
         let before = cluster.ledger();
@@ -111,6 +133,57 @@ fn a_copy_that_is_pointed_at_the_live_directory_takes_no_running_servers_name() 
         assert!(matches!(cluster.exits[&11], Error::NameTaken { .. }));
         assert_eq!(cluster.ledger(), before);
     });
+}
+
+/// Copies all of a machine's folder to another machine, and lets the original run on.
+fn take_snapshot(cluster: &mut Cluster, from: usize, to: usize) {
+    copy_files(&cluster.data(from), &cluster.data(to));
+    cluster.run(2);
+}
+
+#[test]
+fn nor_that_of_a_silent_one_whose_own_folder_may_still_move() {
+    in_any_order(|cluster| {
+        let before = cluster.ledger();
+        take_snapshot(cluster, 1, 11);
+        cluster.start(1);
+        cluster.run(1);
+        cluster.kill(&[1]);
+        cluster.site = "elsewhere";
+        cluster.start_as(11, 1);
+        cluster.run(10);
+        assert_eq!(cluster.ledger(), before);
+        assert!(cluster.exits[&11].to_string().contains("an older copy"));
+
+        take_snapshot(cluster, 1, 12);
+        cluster.start_as(12, 1);
+        cluster.run(10);
+        assert_eq!(cluster.id_on(12), Some(1));
+    });
+}
+
+#[test]
+fn a_clone_that_claims_its_originals_address_gives_way_when_that_wakes_or_restarts() {
+    for does_restart in [false, true] {
+        in_any_order(|cluster| {
+            take_snapshot(cluster, 1, 11);
+            cluster.process(1).is_paused = true;
+            cluster.start_as(11, 1);
+            // It gets no link, and the original needs a while to catch up.
+            cluster.process(11).health.is_ready = false;
+            cluster.run(8);
+            if does_restart {
+                cluster.start(1);
+            }
+            cluster.process(1).is_paused = false;
+            for is_ready in [false, true] {
+                cluster.process(1).health.is_ready = is_ready;
+                cluster.run(5);
+            }
+            assert_eq!(cluster.id_on(1), Some(1));
+            assert!(matches!(cluster.exits[&11], Error::NameTaken { .. }));
+        });
+    }
 }
 
 #[test]

@@ -48,6 +48,23 @@ fn so_it_does_if_the_directory_has_forgotten_the_replacement() {
 }
 
 #[test]
+fn or_if_it_is_the_first_to_report_to_an_empty_directory() {
+    in_any_order(|cluster| {
+        replace_hung(cluster, 1, 11);
+        cluster.set_directory_down(true);
+        cluster.process(1).is_paused = false;
+        // Its peers give it no link.
+        cluster.process(1).health.is_ready = false;
+        cluster.run(5);
+        cluster.restore_directory(Default::default());
+        cluster.set_directory_down(false);
+        cluster.run(10);
+        assert_eq!(cluster.id_on(11), Some(1));
+        assert!(matches!(cluster.exits[&1], Error::NameTaken { .. }));
+    });
+}
+
+#[test]
 fn or_if_the_replacement_runs_on_a_copy_of_its_folder() {
     in_any_order(|cluster| {
         fs::create_dir(cluster.data(11)).unwrap();
