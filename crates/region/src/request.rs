@@ -1,6 +1,6 @@
 //! What a writer asks of a region.
 
-use meridian_world::{Change, Edit, Land, Layers, ObjectId, Refusal, RegionId, Stamp};
+use meridian_world::{Change, CutRequest, Edit, Land, Layers, ObjectId, Refusal, RegionId, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{Cursor, Pace, Replaced, format::Rules, receipts::Author};
@@ -64,7 +64,7 @@ pub enum Operation {
     ReadWithRevocations(ObjectId),
     /// Read the next page of a scan.
     ContinueScan(Cursor),
-    /// Read what has become of the objects that once hung from this one, which may be deleted.
+    /// Only entries of formats 5 to 7 have it. It alters nothing.
     ReadFormerChildren(ObjectId),
     /// Say which region has a parent, or is about to. That is only a lead, so a host may answer without a
     /// commit. If there seems to be no such object, this is served as a read.
@@ -76,6 +76,8 @@ pub enum Operation {
         /// How long it waits at most.
         for_ms: u32,
     },
+    /// Take, read or give up a cut of the whole world.
+    Cut(CutRequest),
 }
 
 impl Operation {
@@ -85,7 +87,7 @@ impl Operation {
             Self::Change(it) => Some(it.change.id),
             Self::Touch(id) | Self::Read(id) | Self::ReadWithRevocations(id) => Some(*id),
             Self::ReadFormerChildren(id) | Self::Locate(id) | Self::Summon { id, .. } => Some(*id),
-            Self::Scan | Self::ContinueScan(_) => None,
+            Self::Scan | Self::ContinueScan(_) | Self::Cut(_) => None,
         }
     }
 }

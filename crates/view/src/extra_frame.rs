@@ -1,11 +1,11 @@
-//! A frame with states that the mirror doesn't have, since they came with an event or from a read.
+//! A frame with states that the mirror doesn't have, since they came with an event.
 
 use std::ops::Range;
 
-use meridian_protocol::frame::{Carry, Drift, Handle, Rebind, Writer};
+use meridian_protocol::frame::{Carry, Handle, Rebind, Writer};
 use meridian_world::{Object, ObjectId};
 
-use crate::{DigestKey, Features};
+use crate::DigestKey;
 
 /// What a client calls an object of its set.
 #[derive(Clone, Copy, Debug)]
@@ -28,8 +28,6 @@ pub(crate) struct ExtraFrame<'a> {
     restated: Vec<(Handle, &'a Object)>,
     rebinds: Vec<Rebind<'a>>,
     enters: Vec<(Handle, &'a Object)>,
-    /// Each with how far it has moved, and whether its data has changed.
-    updates: Vec<(Handle, &'a Object, Drift, bool)>,
     /// What it adds to the client's digest.
     digest: u64,
 }
@@ -60,12 +58,6 @@ impl<'a> ExtraFrame<'a> {
         Member { name: Name::Handle(handle), parent: object.data.parent() }
     }
 
-    /// Takes an object from the `old` state that the client has to a `new` one, with the same parent.
-    pub fn update(&mut self, handle: Handle, old: &Object, new: &'a Object) {
-        let drift = Drift::between(old, new.version, &new.pose);
-        self.updates.push((handle, new, drift, old.data != new.data));
-    }
-
     /// Has a `member` leave.
     pub fn remove(&mut self, id: ObjectId, member: Member, key: DigestKey) {
         match member.name {
@@ -81,24 +73,15 @@ impl<'a> ExtraFrame<'a> {
     }
 
     /// Appends it, as seen from `avatar`, and brings the client's `digest` up to date. Returns where it is.
-    pub fn write(
-        &self,
-        avatar: &Object,
-        features: Features,
-        digest: &mut u64,
-        out: &mut Vec<u8>,
-    ) -> Range<usize> {
+    pub fn write(&self, avatar: &Object, digest: &mut u64, out: &mut Vec<u8>) -> Range<usize> {
         let start = out.len();
-        let mut writer = Writer::new(out, avatar.version, features)
+        let mut writer = Writer::new(out, avatar.version)
             .for_viewer(avatar.id)
             .drops(&self.drops)
             .leaves(&self.leaves)
             .rebinds_and_restatements(self.rebinds.iter().copied(), self.restated.iter().copied())
             .enters(self.enters.iter().copied())
-            .updates(self.updates.len());
-        for &(handle, object, drift, with_data) in &self.updates {
-            writer.update(handle, object, drift, with_data);
-        }
+            .updates(0);
         // It may be the first frame of a view, or the first from this version of the avatar.
         writer.settings(&avatar.data.extras().settings);
         *digest = digest.wrapping_add(self.digest);

@@ -4,8 +4,8 @@ use meridian_index::{Eye, Mask, Slot};
 use meridian_world::{ObjectId, Place, Stamp};
 
 use crate::{
-    Features, Key, Standpoint, Step, admission::Admission, corrections::Corrected,
-    hearing::Hearing, ration::Ration, sent_versions::SentVersions, stagger::Turn,
+    Key, Standpoint, Step, admission::Admission, hearing::Hearing, ration::Ration,
+    sent_versions::SentVersions, stagger::Turn,
 };
 
 /// One client's set. Made by [`View::add_viewer`](crate::View::add_viewer).
@@ -15,13 +15,10 @@ pub struct Viewer {
     /// Where the avatar was last found, in the mirror and in the eye's list.
     pub(crate) avatar_key: Option<Key>,
     pub(crate) avatar_slot: Slot,
-    pub(crate) features: Features,
     pub(crate) admission: Admission,
     pub(crate) ration: Ration,
     pub(crate) hearing: Hearing,
     pub(crate) sent_versions: SentVersions,
-    /// What its last frame has sent beside the mirror. It has no more frames after that.
-    pub(crate) corrected: Box<[Corrected]>,
     /// Whether the settings in its last frame had any private layer.
     pub(crate) has_layers: bool,
     /// Of the set that the client holds.
@@ -71,11 +68,6 @@ impl Viewer {
     pub fn prefetch(&self) {
         [self.eye.seen(), &self.owed].into_iter().for_each(Mask::prefetch);
         self.ration.prefetch();
-    }
-
-    /// Says which optional parts of frames its client understands. At first that is all of them.
-    pub fn set_features(&mut self, features: Features) {
-        self.features = features;
     }
 
     /// Lowers the budget. 0, or anything above the default, means the default.

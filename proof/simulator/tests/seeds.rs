@@ -112,6 +112,11 @@ fn a_cluster_is_soon_itself_again_after_three_disks_have_been_slow_for_a_moment(
 }
 
 #[test]
+fn no_crate_leaves_a_set_as_a_stopped_region_comes_back() {
+    check_recipes(vec!["771000011 --hostile --links internet".parse().unwrap()]);
+}
+
+#[test]
 fn no_change_is_refused_for_a_region_that_its_object_has_left() {
     check_recipes(vec!["262006927 --hostile".parse().unwrap()]);
 }
@@ -131,7 +136,7 @@ fn the_hostile_seeds_that_failed_once_keep_every_promise() {
         120396, 205695, 209888, 217352, 228501, 6065837, 6089555, 6089662, 7024858, 9011320,
         9141594, 9252202, 9351463, 9420208, 9451099, 13000299, 13000695, 13002483, 46000044,
         46000337, 33002446, 53000983, 54001608, 260000277, 260000709, 260000725, 260001841,
-        262003818,
+        262003818, 61231865,
     ];
     let distant = [
         7500603, 21000038, 21000189, 31000620, 46000041, 50001492, 50070319, 50080230, 52000610,

@@ -3,7 +3,7 @@
 use meridian_feed::{Observation, Scene};
 use meridian_protocol::frame::{Event, Set};
 use meridian_region::Emitted;
-use meridian_view::{Features, HeldSet};
+use meridian_view::HeldSet;
 use meridian_world::{Bounds, Layer, ObjectId, Offset, Place, RegionId, Stamp};
 
 use crate::{
@@ -106,14 +106,13 @@ fn an_event_goes_by_where_its_object_was_and_last_words_arrive() {
 }
 
 #[test]
-fn a_latecomer_and_a_client_without_the_feature_get_nothing() {
-    let (mut stage, mut deaf) = scene();
-    deaf.viewer.set_features(Features::EXTRAS);
+fn a_latecomer_gets_nothing() {
+    let (mut stage, mut early) = scene();
     ring(&mut stage, 10);
-    (0..6).for_each(|_| stage.step([&mut deaf]));
+    (0..6).for_each(|_| stage.step([&mut early]));
     let mut latecomer = stage.connect(AVATAR, 0, Set::default());
     (0..2).for_each(|_| stage.step([&mut latecomer]));
-    assert_eq!((heard(&deaf), heard(&latecomer)), (vec![], vec![]));
+    assert_eq!((heard(&early), heard(&latecomer)), (vec![10], vec![]));
 }
 
 #[test]
@@ -276,7 +275,7 @@ fn a_subscriber_hears_its_own_camera() {
 }
 
 /// Takes a step, and returns each update and leave, and with version 0 each event.
-fn story_of_a_step(stage: &mut Stage, client: &mut Client) -> Vec<(u64, Option<u64>)> {
+pub fn story_of_a_step(stage: &mut Stage, client: &mut Client) -> Vec<(u64, Option<u64>)> {
     let (mut frames, mut story) = (Vec::new(), Vec::new());
     stage.view.step(&mut [&mut client.viewer]);
     stage.view.write_frame(&mut client.viewer, &mut stage.scratch, &mut frames);
@@ -618,9 +617,8 @@ fn nor_are_its_ancestors_if_the_highest_has_just_been_shown_for_its_own_event() 
     assert!([rope, BELL, tower].iter().all(|&id| at((id, None)) < at((clapper, Some(2)))));
 }
 
-/// The bell's event needs its state, and that needs something that hangs from it. The journal has the argument.
+/// Nothing in the area hung from the bell as it rang. So no set may have that state, and the event is not for this one.
 #[test]
-#[should_panic(expected = "known issue D17")]
 fn nor_is_a_child_of_one_that_emits_just_after_it_has_been_hung_on_its_own_grandchild() {
     let [clapper, rope] = [3, 4];
     let (mut stage, mut client) = scene();
@@ -635,10 +633,10 @@ fn nor_is_a_child_of_one_that_emits_just_after_it_has_been_hung_on_its_own_grand
     let ringing = event(&stage, BELL, 9, 1);
     let group = Bounds { radius_mm: 9000, ..ringing.pose.into() };
     stage.view.hear(ObjectId(BELL), Emitted { group: Some(group), ..ringing }, false);
-    let story = story_of_a_step(&mut stage, &mut client);
-    let at = |what| story.iter().position(|it| *it == what).unwrap();
-    assert!(at((BELL, Some(2))) < at((BELL, Some(0))));
-    assert!(at((rope, None)) < at((clapper, Some(2))), "known issue D17");
+    let mut story = story_of_a_step(&mut stage, &mut client);
+    story.sort_unstable();
+    assert_eq!(story, [BELL, clapper, rope].map(|id| (id, None)));
+    assert_eq!(stage.scratch.frames().len(), 1);
 }
 
 #[test]
@@ -658,7 +656,7 @@ fn but_a_parent_stays_if_it_has_yet_to_be_shown_inside_the_area() {
     assert_eq!(of_bell, [Some(2), None, Some(0)]);
 }
 
-fn hang(stage: &mut Stage, id: u64, parent: u64, x_mm: i32) {
+pub fn hang(stage: &mut Stage, id: u64, parent: u64, x_mm: i32) {
     stage.edit(id, |it| {
         it.pose.place = Offset::new(x_mm, 0, 0).into();
         it.data = it.data.clone().with_parent(Some(ObjectId(parent)));
