@@ -22,6 +22,8 @@ use crate::{
 };
 
 const PATIENCE: Duration = Duration::from_secs(120);
+/// A halted server that the directory lets in after all has started again by then.
+const HALT_PATIENCE: Duration = Duration::from_secs(8);
 const POLL: Duration = Duration::from_millis(100);
 
 /// A directory and its servers, all killed when this is dropped. Servers are numbered from 0.
@@ -123,8 +125,15 @@ impl LocalCluster {
     /// Waits until every server that should be running is ready, and has been given its work.
     pub fn wait_until_ready(&mut self) -> anyhow::Result<()> {
         let deadline = Instant::now() + PATIENCE;
+        let mut none_halted_at = Instant::now();
         loop {
             self.check()?;
+            match self.halted() {
+                None => none_halted_at = Instant::now(),
+                Some((name, why)) => {
+                    ensure!(none_halted_at.elapsed() < HALT_PATIENCE, "{name} has halted: {why}");
+                }
+            }
             match self.laggard() {
                 None => return Ok(()),
                 Some(late) if Instant::now() > deadline => {
@@ -138,6 +147,12 @@ impl LocalCluster {
     /// Whether [`Self::wait_until_ready`] would return at once.
     pub fn is_ready(&self) -> bool {
         self.laggard().is_none()
+    }
+
+    /// The name of a server that has halted, and why it has.
+    fn halted(&self) -> Option<(String, String)> {
+        let mut servers = self.status().ok()?.servers.into_iter();
+        servers.find_map(|server| Some((server.profile.name, server.halted?)))
     }
 
     fn laggard(&self) -> Option<&Server> {

@@ -100,6 +100,20 @@ fn a_world_whose_first_server_was_drained_and_forgotten_starts_on_the_others() {
 }
 
 #[test]
+fn a_lost_directory_is_restored_and_a_folder_from_such_a_copy_is_named() {
+    let [live, copy] = [(); 2].map(|()| TempDir::new().unwrap());
+    let [data, copied] = [&live, &copy].map(|it| it.path().join("meridian-data"));
+    Up::start(live.path(), "").end("INT");
+    output_of(Command::new("cp").arg("-a").args([&data, &copied])).unwrap();
+    fs::remove_dir_all(copied.join("directory")).unwrap();
+    Up::start(copy.path(), "").end("INT");
+
+    fs::remove_dir_all(data.join("server-1")).unwrap();
+    fs::rename(copied.join("server-1"), data.join("server-1")).unwrap();
+    assert_says(&output_of(&mut command(live.path(), "")).unwrap_err(), "server-1 has halted");
+}
+
+#[test]
 fn mistakes_are_explained() {
     let folder = TempDir::new().unwrap();
     let refusal = |config: &str, words: &str| {
