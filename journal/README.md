@@ -95,6 +95,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | **Running a cluster** | | |
 | [The directory](directory.md) | Three operations, no leases, and nothing waits for it. | argued; the choice is measured |
 | [One identity for a cluster](identity.md) | The directory alone judges a folder, and a caller is dialled back. | argued; the choice is measured, and played at random |
+| [Mistakes against that identity](identity-check.md) | A folder counts its seconds of work, so that an old copy can't take its name. | argued; the choice is played on real processes |
 | [Placement](placement.md) | Mend the blocks, and cut afresh only when they get ragged. | measured |
 | [Planned moves](planned-moves.md) | Regions, copies and viewers move a few at a time, and commands are passed on. | measured step by step, one run each |
 | [Carrying on](carrying-on.md) | A planned change of owner sends no snapshots. | argued; the choice is simulated |
