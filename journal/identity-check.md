@@ -49,6 +49,7 @@ And a server with a misspelt directory now takes part for 5 s before it halts.
 - **A test in place, and then a cold start with one of its folders.** The world is off, copies run at its addresses under its identity, and one of them is left among the true folders. The test's 30 deletions reached the world, and nothing halted. e1bf98cf does the same.
   The logs haven't forked: this is just what two old disks and one current one look like. A new identity at each start of all servers would catch it, but a directory's backup would then need the command after any power cut.
 - An embedded directory keeps no reports over a restart. If a server has been off since then, an old copy of it can still take its name.
+- A healthy server that can't reach the directory during a forced recovery halts until it can. It then went on by itself, and nothing was lost.
 - After a power cut with the directory down, one stray folder makes all wait. Counting heads is no cure: three servers that a recovery on a fourth gave up are a majority too.
 
 ## The tests that the new design changed
