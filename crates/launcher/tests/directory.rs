@@ -141,9 +141,11 @@ fn a_folder_from_another_server_world_or_format_is_refused() {
         drop(servers);
         assert!(matches!(stage.join("b", "a"), Err(Error::OtherServer { .. })));
 
-        let cache = stage.folder.path().join("b/membership.json");
-        let text = fs::read_to_string(&cache).unwrap();
-        fs::write(&cache, text.replacen(r#""format":5"#, r#""format":9"#, 1)).unwrap();
+        for copy in ["b/membership.json", "b/membership.json.spare"] {
+            let cache = stage.folder.path().join(copy);
+            let text = fs::read_to_string(&cache).unwrap();
+            fs::write(&cache, text.replacen(r#""format":5"#, r#""format":9"#, 1)).unwrap();
+        }
         assert!(matches!(stage.join("b", "b"), Err(Error::UnknownFormat { found: 9, .. })));
 
         stage.start_empty_directory();
