@@ -139,5 +139,6 @@ Not every rival was built, so the last column says what each choice rests on.
 | [The bugs found](bugs-found.md) | Early bugs, with what found each. |
 | [Changes to fault tests](test-changes.md) | Each change, and whether a second reading found it as strict. |
 | [The check of every promise](check-of-promises.md) | What was run from outside, with [a verdict for each promise](verdicts.md). |
+| [The independent check of 0.2.0](check-of-0.2.md) | Every run from outside, and a verdict for each new or changed promise. |
 | [Breaking the fixes](breaking-the-fixes.md) | New cases that were aimed at each fix. |
 | [Breaking views and leases](breaking-views-and-leases.md) | New cases for leases, stamps, lost children and respawns, and verdicts on the changed checkers. |

@@ -1,0 +1,146 @@
+# The independent check of 0.2.0
+
+## Method
+
+The goals, the README, the changelog and the manual were compared with [the 128 promises of 0.1.0](verdicts.md). Most pages under `concepts`, `operating` and `start` were read whole, and those under `building` and `reference`
+by their changes. Of `testing`, only the audit, the faults and the scoreboard were read. The servers' source was opened only to trace a finding or a doubtful sentence.
+
+Then outside clients recorded what they sent and got, while real servers failed under load. *The outside checker* is the one of [the last check](check-of-promises.md). It has 240 players and 3,000 objects in most runs, and judges every pair.
+
+**No deadline was judged.** The machine had 32 cores and a load of 75 to 195, and two or three runs shared four cores. The misses are listed all the same. *Void* means that the checker was itself too late to count them.
+As a control, 0.1.0 missed 112 in `two-down` with those cores to itself, and raised no other alarm. That is too unlike the other runs to say whether 0.2.0 is any later. `lingered` is a deadline too, of 2 s.
+
+## Findings
+
+| finding | cause | outcome |
+| --- | --- | --- |
+| A viewer hears an event from beyond its radius, even with no fault: 20.1 m for 20, or a kilometre after a teleport. | The servers. The emitter was deleted and created again before the frame, and the event was judged by the new life's place, as if the viewer had come with it. That was within the rules while [a respawn](respawns.md) was a move. | Fixed in `view/src/earshot.rs`. A rider that was really in range still hears it. Only samples of these alarms were traced, but none came after the fix. |
+| `restore-directory` fails in 7 ms if the directory has only just been started, as in the guide's recipe. | The command didn't wait. Its tests repeated it until it worked. | Fixed: it waits for up to 2.5 s. |
+| In `storm`, a visible crate leaves six sets for 2.6 s, and comes back at the same version on the same parent. | The servers. Its attachment elsewhere waited in a stopped region, and was then refused. Its parent was alive, not hidden, and too small to be seen by itself. The goals let a child go only with a parent that is *deleted or hidden*. The servers, the guide and both of the project's checkers had added *out of sight*. | `processes-80ms` showed it again, in 13 sets. Fixed in dab6dd14, at [a price](bugs/d21-parent-stands-still-for-a-lost-child.md). |
+| In `two-down-long`, a crate leaves six sets with no cause of its own. | The new cause, as promised: it was on its way to a stopped region, and left in the frame of its deleted parent. It entered again when the region ran. | The outside checker doesn't know that cause. |
+| In `storm-dense`, 14 alarms about one rider. | The checker. The vehicle was deleted twice in 2 s, and it blamed the rider's detachment on the second deletion, which was sent 0.5 s after an answer had named that version. | With that deletion ruled out, the same record raises none of the 14. |
+| In the last `processes-80ms`, a scan seems stale. | The checker, in the same way. It dated a crate's v28 by a deletion of its vehicle that ended by second 31. But viewers first saw v25 at 33.7, and v28 at 35.6, just after a later deletion. | Judged from the trace alone. The checker still raises it. |
+| In `power-cut`, regions wait for the fifth server. | [A known limit](bugs/power-cut-waits-for-all.md). | Unchanged. |
+
+Both fixes have a test that was seen to fail. Sentences that were mended: an operator's token was shown for `import`, two pages spoke of an emptied directory where a restore is meant, every open bug was said to have a test,
+the table of faults lacked a year's jump of a clock and the bench's delays, and the limits didn't say that a player with a private layer keeps its set through a split.
+
+## Runs
+
+### The outside checker on d8724bd5
+
+`directory` now runs `restore-directory` after it has emptied the directory. No other step, limit or load was changed.
+
+| run | seed | changes | missed deadlines | other alarms |
+| --- | --- | --- | --- | --- |
+| disks | 2144440803 | 1.8M | 15,802 | 3 `wrong_event` |
+| directory | 2286837250 | 3.3M | 255,799 | 5 `wrong_event`, 2 `unrecovered` |
+| split | 3534588958 | 1.7M | 266,749 (void) | none |
+| two-down | 2786285305 | 2.8M | 1,920,487 (void) | 1 `lingered`, 8 `wrong_event` |
+| odd-faults | 932281464 | 1.8M | 160,655 | 2 `wrong_event` |
+| storm-dense | 3393137567 | 1.5M | 28,459 (void) | 12 `wrong_state`, 1 `flicker`, 1 `wrong_answer`, 7 `wrong_event` |
+| blackouts | 3087551325 | 1.8M | 2,216,632 (void) | 5 `lingered`, 18 `wrong_event` |
+| planned | 3448493379 | 2.9M | 2,419,151 (void) | 1 `lingered`, 3 `wrong_event` |
+| two-down-long | 4071290352 | 1.7M | 84,406 | 6 `flicker`, 1 `wrong_event` |
+| partitions | 837442792 | 3.6M | 4,829,460 (void) | 9 `wrong_event` |
+| storm | 3119791968 | 2.1M | 0 | 6 `flicker`, 5 `wrong_event` |
+| processes | 1189894213 | 2.6M | 373,349 | 4 `wrong_event` |
+| lost-old | 229596880 | 2.0M | 4,510 | 2 `wrong_event` |
+| power-cut | 3269584282 | 2.5M | 137,658 | 1 `wrong_event`, 1 `stopped` |
+| storm-lose | 3057219856 | 1.9M | 399 | 4 `wrong_event` |
+| join-faults | 3552647822 | 1.3M | 7,111 | none |
+| drain-faults | 2552641001 | 1.5M | 40,936 | 1 `wrong_event` |
+| lost-empty | 3977658896 | 1.9M | 287,025 | 9 `wrong_event` |
+| roll | 2363479740 | 2.0M | 71,479 | none |
+| reconnects | 776996727 | 1.0M | 181 | none |
+| racks | 130859733 | 1.6M | 117,447 | none |
+| catchup | 541504939 | 1.7M | 1,307 | none |
+| corrupt | 3827143995 | 0.5M | 3,763 | 4 `wrong_event`; 38 of 38 corruptions caught |
+
+### On d8d02c16, with the two fixes
+
+A run that was repeated kept its seed.
+
+| run | seed | changes | missed deadlines | other alarms |
+| --- | --- | --- | --- | --- |
+| blackouts | 3087551325 | 1.4M | 263,195 (void) | none |
+| disks | 2144440803 | 1.8M | 57,201 (void) | none |
+| directory | 2286837250 | 1.6M | 954,904 (void) | none |
+| two-down | 2786285305 | 2.8M | 391,777 (void) | none |
+| calm | 2652606744 | 1.2M | 179 | none |
+| corrupt | 3827143995 | 0.5M | 4,321 | none; 38 of 38 corruptions caught |
+| storm-dense | 3393137567 | 1.2M | 17 | none |
+| split | 3534588958 | 1.6M | 1,950 | none |
+| planned | 3448493379 | 1.6M | 977 | none |
+| reconnects | 776996727 | 1.0M | 26,536 | none |
+| processes-80ms | 121161380 | 2.5M | 69,010 | 13 `flicker` |
+| disks-120ms | 1994622974 | 2.8M | 275,764 | none |
+| slow-disk-kill | 2542746115 | 2.0M | 34,453 | none |
+| bad-disks | 598358130 | 2.9M | 4,819 | none |
+
+### On a merge of 98ddb56b and 6f6cef55
+
+That has the narrower cause for a leave, and the fixes from the checks of [views](breaking-views-and-leases.md) and of [the identity](identity-check.md). A seed repeats the moves, but not the timing.
+
+| run | seed | changes | missed deadlines | other alarms |
+| --- | --- | --- | --- | --- |
+| two-down-long | 4071290352 | 1.6M | 13,866 | none |
+| disks | 2144440803 | 1.7M | 67,179 (void) | none |
+| blackouts | 3087551325 | 1.9M | 1,846,193 (void) | 2 `lingered` |
+| directory | 2286837250 | 1.6M | 236,828 | none |
+| processes-80ms | 121161380 | 2.5M | 1,908,362 (void) | 1 `stale_read` |
+| storm | 3119791968 | 2.8M | 514,028 | none |
+| lost-old | 229596880 | 2.0M | 117,689 | none |
+
+There was no time for `starved`, `squeezed`, `two-slow`, `partitions-120ms`, `planned-80ms`, `planned-loose-120ms`, `calm-120ms`, `calm-loose` or `calm-loose-120ms` on any commit.
+
+### Others
+
+| run | on | result |
+| --- | --- | --- |
+| The audit with `--safety-only`: one fault of each of 25 kinds, seed 1593353079 | d8724bd5 | All 17 results kept, in 5.4M changes. |
+| The same with TLS, one founder, six servers in three domains, and the five faults that bring old things back; seed 3900272306 | d8d02c16 | All kept, in 1.3M changes. |
+| That again; seed 3840393966 | the merge | All kept, in 1.3M changes. |
+| New: 101 exports among 67,488 recorded replacements, attachments and handoffs, with 24 kills, 12 pauses and 16 jumps of a clock | d8724bd5 | Each had an instant after all that it holds was sent, and before all that it lacks was acknowledged. None failed, and the slowest took 11 s. An import gave back every field. The check caught 100 of 100 blends of two exports. |
+| New: eight power cuts under writes, each with a flipped bit in all five logs, and 512 random bytes in one | d8724bd5 | Nothing acknowledged was lost, and all regions ran by themselves. `salvage` read the damaged logs, and named the regions that had lost changes. |
+| New: five revocations within 80 ms after a split of seven servers | d8724bd5 | The last new secret came 20 to 202 ms after the acknowledgement. The old one stayed in the set until the split ended. |
+| 26 scripts of earlier bugs: drills, stray folders, late mounts, an early upgrade, parents, respawns, remounts, clocks, exports and damaged logs | d8724bd5 | All pass. |
+| 11 more: events, old directories and forced recoveries. Three of them now run `restore-directory --without-missing` after they empty the directory | d8d02c16 | All pass. |
+| The manual: `cargo install --locked --git`, the packed TypeScript SDK with the README's client, and the C example | d8d02c16, but the two SDKs a little earlier | Each works as written. |
+| The drill's recipe, twice, beside `meridian up` and one writer | both | The drill's export had the objects from before the copy. The live world kept all its 445 and 452, and its slowest write took 51 ms. |
+
+The audit was built for release and started directly, and not through `scripts/audit`.
+
+## Verdicts
+
+*Held* means that no run above broke it, which is no proof. A promise that is not listed has not changed.
+
+| | changed promise | verdict |
+| --- | --- | --- |
+| P19 | A damaged log keeps each copy that has lost nothing. A region with two sound copies loses nothing, and runs by itself. | Held. |
+| P30, P67 | A leave has one new cause: a lost child goes with its deleted or hidden parent. | **Broken** by a wider cause, fixed, and then held. It had shown in only two runs, so that is weak evidence. |
+| P58 | A superseded session's requests are no longer taken once its server knows. | No superseded change was made. The 2 s were missed nine times, all in void runs. |
+| P82 | An event goes only to viewers in range, and a respawn is another object. | **Broken**, fixed, and then held. |
+| P88 | A subscriber may miss the event of an ancestor from outside its area. | No event came early. What is owed is a deadline. |
+| P100 | With the directory lost the world runs on, and one command restores it. Servers no longer do so unasked. | **Broken** by the race, fixed, and then held under load. |
+| P101 | An export is the world at one instant, whatever the clocks say. | Held. |
+| P111 | Every viewer is sent extras and events, whatever features it names. | Not checked: these clients name them. |
+| P117 | A folder is converted only once its cluster has accepted the release. Every earlier format opens. | Held for a folder of 0.1.0. Older ones were not checked. |
+| P118 | An import gives back every place and layer. | Held. |
+| P119 | `salvage` reads all that is sound in a damaged log. | It ran on each. That it left nothing out was not checked. |
+
+| | new promise | verdict |
+| --- | --- | --- |
+| P129 | Copies of folders, with the same secret and names, never link to the live world. | Held with an empty directory. A copied directory was not checked. |
+| P130 | A stray, tested, forked or old folder halts alone, keeps its data, and shows in the metrics. | Held in the scripts. The alerts were only read. |
+| P131 | A server with the wrong directory halts. Servers whose volumes were mounted late can return. | Held in the scripts. |
+| P132 | A deleted or hidden parent always leaves, and can be deleted beside a stopped region. | Held under load, and in the scripts. |
+| P133 | An id that is deleted and created again leaves and enters. | Held in its script, and seen under load. |
+| P134 | A view of a private layer gets frames for at most 300 ms without its region's word. | Held on seven servers. 256 and 1,000 were not checked. |
+| P135 | A wrong clock ends no session, lifts no cap, and doesn't freeze the stamps. | Held for sessions, caps, expiry and exports. The metric of feed lag was not read. |
+| P136 | `logOut()` before the connection sends no login. The SDKs outlast a sleep. | Held in the scripts. |
+| P137 | WebSocket close codes tell the cause, and a token's times may have fractions. `--version` names the formats. | Held. |
+| P138 | An export or a drill costs the live world no deadline. | Not judged. |
+| P139 | A failed export replaces no file. An import takes files as people save them. Four million objects take under 200 MB. | Not checked. |
+| P140 | On 64 servers a new disk delays no other write, and a restart of all pauses for under 5 s. 1,000 servers fit into etcd's defaults. | Not checked. |
+| P141 | Damaged small files are mended from spares. `OVER_LIMIT` names its cap. A plain release build of the C library starts. An untrusted certificate fails at once. | Not checked. |
