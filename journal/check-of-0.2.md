@@ -91,6 +91,8 @@ That has the narrower cause for a leave, and the fixes from the checks of [views
 | processes-80ms | 121161380 | 2.5M | 1,908,362 (void) | 1 `stale_read` |
 | storm | 3119791968 | 2.8M | 514,028 | none |
 | lost-old | 229596880 | 2.0M | 117,689 | none |
+| storm-dense | 3393137567 | 1.2M | 0 | none |
+| split | 3534588958 | 1.7M | 30 | none |
 
 There was no time for `starved`, `squeezed`, `two-slow`, `partitions-120ms`, `planned-80ms`, `planned-loose-120ms`, `calm-120ms`, `calm-loose` or `calm-loose-120ms` on any commit.
 
