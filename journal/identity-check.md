@@ -50,6 +50,7 @@ And a server with a misspelt directory now takes part for 5 s before it halts.
   The logs haven't forked: this is just what two old disks and one current one look like. A new identity at each start of all servers would catch it, but a directory's backup would then need the command after any power cut.
 - An embedded directory keeps no reports over a restart. If a server has been off since then, an old copy of it can still take its name.
 - A healthy server that can't reach the directory during a forced recovery halts until it can. It then went on by itself, and nothing was lost.
+- **Not traced.** A script pauses three of four servers for 10 s while a drain is undone. Once, one of them refused connections 20 s after waking, so it had ended or halted. Its log was overwritten. 115 more runs of the same program did not repeat it.
 - After a power cut with the directory down, one stray folder makes all wait. Counting heads is no cure: three servers that a recovery on a fourth gave up are a majority too.
 
 ## The tests that the new design changed
