@@ -813,3 +813,16 @@ In `400040975 --hostile --links internet`, the simulator complained of a right r
 | `9244227 --hostile`, `2000022004760 --links internet` and `217 --overload` passed at b03d9c58, and now have lines | **Weaker for those three.** Each only misses deadlines, had been late before, and is tied to an open bug. The reading didn't trace them again, so can't rule out that a fix made them likelier. |
 | Eleven seeds that are new to the lists have lines, and ten more must pass | Stricter, since none was run before. Three of the eleven are tied to their bugs [only by their look](bugs/t1-failing-seeds-were-swapped.md#later-seeds). Two of those follow slow disks, and it isn't known whether the fix of H22 has a share in them. |
 | `30 --overload` has lost its line | Stricter, since it must now pass. |
+
+## Since 0.1.0
+
+Most changes were read with the attempts to break [the identity](identity-check.md), [logs and exports](breaking-logs-upgrades-and-exports.md), and [views and leases](breaking-views-and-leases.md). These are the rest, and the ones that ask less. Each verdict is from reading the change.
+
+| change | verdict |
+| --- | --- |
+| Three stories of former children that passed in 0.1.0 are expected failures of [D21](bugs/d21-parent-stands-still-for-a-lost-child.md) | **Weaker, and the servers are worse in these cases.** The stories keep their faults and limits, and still fail on anything but those deadlines. The other choice at hand was a flicker. The cure is to keep such a parent up to date again. |
+| One view test deletes its van, where it drove it away | As strict. A new test has the van that drives away, and demands that no child leaves. |
+| The concert of luck 3 is an expected failure of D6 | **Weaker.** It leaves 17 views on a slow server, where 16 are allowed, since its lots changed. The system was not fixed. |
+| `5400030819 --hostile` has moved from the list to D3's expected failure, `22 --overload` is new on the list, and two listed seeds miss one more kind of deadline | **Weaker for those.** None gives a wrong answer. Eight others must now pass, though only their courses changed. |
+| A hidden parent's `leaked` counts from its child's enter, if that is later | Stricter than 0.1.0, in which any child excused its parent. |
+| The test of an unknown format changes `membership.json` and its spare copy | As strict, since a later release writes both. This change had no second reading. |

@@ -119,7 +119,7 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [D14](d14-search-for-an-object-is-slow.md) | The first change to an object whose home had stopped was late. | fixed |
 | [D15](d15-claim-waits-for-a-moving-connection.md) | A claim can be late if the avatar jumps just as the connection moves. | fixed |
 | [D16](d16-stopping-server-keeps-its-regions.md) | A server that was told to stop kept regions that it had just been handed. | fixed |
-| [D17](d17-ancestors-outlast-their-child-by-a-frame.md) | Ancestors from outside a subscriber's area stayed for one frame too long. | fixed |
+| [D17](d17-ancestors-outlast-their-child-by-a-frame.md) | Ancestors from outside a subscriber's area stayed for one frame too long. | closed by a narrower promise |
 | [D18](d18-kept-parent-stands-still-after-a-reconnect.md) | After a reconnect in a split, a parent that was shown only later stood still. | fixed |
 | [D19](d19-low-budget-after-a-stalled-writer.md) | A low budget adds its wait to that of a stalled writer. | open |
 | [D20](d20-moves-wait-behind-a-refused-deletion.md) | A vehicle's moves wait behind a deletion that is refused for its cargo. | fixed |
