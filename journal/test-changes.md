@@ -826,3 +826,4 @@ Most changes were read with the attempts to break [the identity](identity-check.
 | `5400030819 --hostile` has moved from the list to D3's expected failure, `22 --overload` is new on the list, and two listed seeds miss one more kind of deadline | **Weaker for those.** None gives a wrong answer. Eight others must now pass, though only their courses changed. |
 | A hidden parent's `leaked` counts from its child's enter, if that is later | Stricter than 0.1.0, in which any child excused its parent. |
 | The test of an unknown format changes `membership.json` and its spare copy | As strict, since a later release writes both. This change had no second reading. |
+| The audit finds a hidden parent by its roots' layers, one level at a time | The same rule. Its first form paired every version of every ancestor, and had not finished one short run after 13 minutes. This change had no second reading. |

@@ -295,10 +295,21 @@ impl<'a> Viewing<'a> {
     /// Whether that may have been so at any time since the version that is held.
     fn was_deleted_or_hidden(&self, id: u64, eye: &Eye, at_us: u64) -> bool {
         let Some(history) = self.truth.histories.get(&id) else { return false };
-        let scene = self.truth.scene(|it: &History| 0..=it.true_at(at_us));
-        let is_hidden = |look: Look| look.body().is_some_and(|it| !eye.settings.allows(it.layer));
         let since = history.span(self.traces[&id].version..=history.true_at(at_us));
-        since.iter().any(|it| it.state().is_none() || scene.looks_of(it).any(is_hidden))
+        let Some(mut states) = since.iter().map(|it| it.state()).collect::<Option<Vec<_>>>() else {
+            return true;
+        };
+        // Only the roots' layers count. Pairing all the ancestors' versions would take exponential time.
+        for _ in 0..=MAX_ANCESTORS {
+            if states.iter().any(|it| it.parent == 0 && !eye.settings.allows(it.layer)) {
+                return true;
+            }
+            let parents: HashSet<u64> = states.iter().map(|it| it.parent).collect();
+            let parents = parents.iter().filter_map(|it| self.truth.histories.get(it));
+            let versions = parents.flat_map(|it| it.span(0..=it.true_at(at_us)));
+            states = versions.filter_map(|it| it.state()).collect();
+        }
+        false
     }
 
     /// Whether a held child has come off its parent since, or has been sent to another.
