@@ -146,3 +146,35 @@ The audit was built for release and started directly, and not through `scripts/a
 | P139 | A failed export replaces no file. An import takes files as people save them. Four million objects take under 200 MB. | Not checked. |
 | P140 | On 64 servers a new disk delays no other write, and a restart of all pauses for under 5 s. 1,000 servers fit into etcd's defaults. | Not checked. |
 | P141 | Damaged small files are mended from spares. `OVER_LIMIT` names its cap. A plain release build of the C library starts. An untrusted certificate fails at once. | Not checked. |
+
+## Repeated on the servers of 738783b4
+
+These ran beside the project's tests, so the cores were often full, and there was no control.
+
+| outside run | seed | result |
+| --- | --- | --- |
+| `storm` | 1015537082 | wrong_event=1 |
+| `odd-faults` | 4186787022 | late=5484 leaked=4182 stale=27216 refused=23070 missed_event=787 late_event=932 |
+| `bad-disks` | 4000664883 | late=1 |
+| `partitions` | 1030811330 | late=118 leaked=149 stale=1263 late_event=20 |
+| `processes` | 2898655806 | leaked=3 stale=3 |
+| `blackouts` | 2497816150 | held |
+| `two-down` | 2904596067 | held |
+| `disks` | 309541994 | held |
+| `split` | 3510653647 | held |
+| `directory` | 1886941927 | held |
+| `planned` | 2681189822 | late=24 leaked=19 stale=1265 late_event=28 |
+| `calm` | 3996755716 | held |
+| `reconnects` | 2527334302 | held |
+
+- The `wrong_event` is of a rider who stood 1.6 m from an event with a radius of 10 m, so it looks like the checker's known false alarm for riders. An earlier one (`directory`, seed 3216124372) is not settled.
+- Nearly all misses of `odd-faults` came with its two slow links, which is an open bug. Those of `planned` and `partitions` came in seconds with no core to spare. The few of the other runs were not traced.
+
+**Of 124 scripted cases, 114 pass unchanged.** Three that empty the directory pass once they run `restore-directory`. Seven show open bugs: two crashes in rolling restarts, a slow network, a narrow link, a slow reader, a rush of handshakes, and the wait after a power cut.
+
+**14,000 new hostile seeds gave no wrong answer**, where the goal is 50,000. Half were busy docks, and half of each kind had `--links internet`. 4 missed a deadline, and were not traced:
+6400008567, and with those links 791007676, 791007856 and 6500009015. In the last, a session was ended as `AVATAR_GONE` in a storm. 791007676 fails in 0.1.0 too, and 791007856 does not.
+
+**The fleet's cost didn't show at a smaller size.** In three pairs of `fleet --scale 0.3 --servers 3 --seconds 10`, 0.1.0 took 2.36, 2.36 and 2.38 cores, and these servers 2.39, 2.31 and 2.39. Their first run missed deadlines beside a build.
+
+**A guess about the third more packets between servers:** with the dial back, two servers may each send on a different connection, so that acknowledgements no longer ride with data. It has not been tested.
