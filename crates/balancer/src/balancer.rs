@@ -146,10 +146,11 @@ impl Balancer {
         self.teams.helped_by(self.me).filter(|_| self.health() == Health::Healthy)
     }
 
-    /// Whether it has now `mirrored` a region that it is to help with, and has yet to say so.
+    /// Whether it has now `mirrored` a region that it is to serve or help with, and has yet to say so.
     pub fn has_help_to_offer(&self, mirrored: &[RegionId]) -> bool {
         let is_new = |region| self.presence().help_with(region).is_none();
         self.helped_regions().any(|region| mirrored.contains(&region) && is_new(region))
+            || self.presence().loading.iter().any(|region| mirrored.contains(region))
     }
 
     /// Where views belong.

@@ -16,7 +16,7 @@ use std::{
 
 use bytes::Bytes;
 use meridian_feed::{Bundle, Publisher, ToPublisher, Tree};
-use meridian_mesh::{Health, Load, Mesh, Outlier, Presence};
+use meridian_mesh::{Health, Load, Mesh, Outlier, Presence, beat_interval};
 use meridian_placement::Map;
 use meridian_region::{Entry, Region};
 use meridian_replication::{Event, ForceError, KeptCopy, Replicas, Saved, Stored, Write};
@@ -36,6 +36,7 @@ use crate::{
     lateness::{Lateness, time_for_size},
     ownership::Ownership,
     pace::Paces,
+    renewals::Renewals,
     scans::Scans,
     stand_ins::StandIns,
     succession::Successions,
@@ -114,12 +115,12 @@ pub struct Host {
     ceding: Ceding,
     stand_ins: StandIns,
     paces: Paces,
+    renewals: Renewals,
     scans: Scans,
     cut_coordinator: Coordinator,
     cut_participant: Participant,
     to_front: VecDeque<ToFront>,
-    /// When the front was last shown that this host is not stuck.
-    told_front_at: Moment,
+    next_keep_alive: Moment,
     commits: VecDeque<Event>,
     /// A shell that takes none loses the oldest.
     commit_times: Recent<Commit, 256>,
@@ -207,11 +208,12 @@ impl Host {
             ceding: Ceding::new(settings.me),
             stand_ins: StandIns::default(),
             paces: Paces::default(),
+            renewals: Renewals::default(),
             scans: Scans::new(settings.incarnation),
             cut_coordinator: Coordinator::new(settings.incarnation, map.world.land.region_count()),
             cut_participant: Participant::new(settings.incarnation),
             to_front: VecDeque::new(),
-            told_front_at: now,
+            next_keep_alive: now,
             commits: VecDeque::new(),
             commit_times: Recent::default(),
             has_waiting: false,
@@ -295,6 +297,23 @@ impl Host {
         }
     }
 
+    /// The link to `server` has ended, and a new one was refused. Its process is dead.
+    pub fn handle_refusal(&mut self, now: Moment, server: ServerId) {
+        self.advance(now);
+        self.mesh.handle_refusal(server);
+        self.next_tick = now;
+    }
+
+    /// More has come of a long packet from `server`.
+    pub fn handle_bytes(&mut self, server: ServerId) {
+        self.mesh.handle_bytes(server);
+    }
+
+    /// The servers that must hear from this process even while the host is busy.
+    pub fn partners(&self) -> &[ServerId] {
+        self.mesh.partners()
+    }
+
     /// This write and all earlier ones are safely on disk.
     pub fn handle_saved(&mut self, now: Moment, saved: Saved) {
         self.advance(now);
@@ -320,7 +339,7 @@ impl Host {
             }
             Instruction::Announce(presence, load) => {
                 self.lateness.note_front(now, load);
-                self.mesh.announce_teams(&presence);
+                self.mesh.offer(&presence);
                 (self.presence, self.announced_at) = (presence, self.now)
             }
             Instruction::Ownerless(regions) => self.ownerless = regions,
@@ -479,6 +498,7 @@ impl Host {
             self.clock = self.stamp_clock.at(now);
         }
         self.now = self.timeouts.advance(now);
+        self.mesh.set_time(self.timeouts.real_now());
     }
 
     fn is_handing_over(&self) -> bool {
@@ -500,6 +520,11 @@ impl Host {
         self.lateness.note_tick(real_now);
         self.disk_watch.note_tick();
         self.timeouts.set_stretch(self.mesh.median_load(self.lateness.load(real_now)).stretch());
+        self.mesh.set_partners(self.replicas.partners());
+        self.mesh.tick(&self.timeouts);
+        while let Some(server) = self.mesh.poll_silent() {
+            self.replicas.handle_silence(server);
+        }
         self.replicas.handle_timeout(self.now);
         self.catch_up();
         self.review_unconsulted();
@@ -523,16 +548,15 @@ impl Host {
             let ask = |to| self.send(to, Message::Front(ForFront::RollCall(call.clone())));
             servers.into_iter().for_each(ask);
         }
-        let has_heard_of_teams = self.mesh.take_has_heard_of_teams();
-        if self.now >= self.next_beat {
-            self.next_beat = self.now + (self.mesh.beat_interval() - timing::STEP / 2);
+        let is_beat_due = self.now >= self.next_beat;
+        if is_beat_due {
+            self.next_beat = self.now + (timing::HEARTBEAT - timing::STEP / 2);
             self.beat();
-        } else if has_heard_of_teams {
-            self.tell_front_of(self.peers());
-        } else if self.now - self.told_front_at >= timing::SIGN_OF_LIFE {
-            self.told_front_at = self.now;
-            self.to_front.push_back(ToFront { clock: self.clock, news: News::Running });
         }
+        if self.mesh.take_has_news() || is_beat_due {
+            self.follow_peers();
+        }
+        self.mesh.speak();
     }
 
     fn beat(&mut self) {
@@ -575,8 +599,21 @@ impl Host {
             wall_clock: self.wall_clocks.reading(self.timeouts.real_now()),
             ..self.presence.clone()
         });
+        self.compare_clocks();
+        self.choose_leaders(host_busy);
+        if self.now >= self.next_keep_alive {
+            self.next_keep_alive =
+                self.now + (beat_interval(self.map.members.len()) - timing::STEP / 2);
+            self.publisher.keep_alive();
+        }
+        self.mesh.lossy().collect::<Vec<_>>().into_iter().for_each(|server| self.mend_loss(server));
+    }
+
+    /// Acts on what the other servers have said, and on which of them are there.
+    fn follow_peers(&mut self) {
+        let is_slow = self.outlier.is_slow();
+        let health = if is_slow { Health::Slow } else { self.presence.health };
         let peers = self.peers();
-        self.compare_clocks(&peers);
         let reachable: Vec<_> = peers.iter().map(|(server, ..)| *server).collect();
         for &lost in self.reachable.iter().filter(|old| reachable.binary_search(old).is_err()) {
             tracing::warn!(server = %lost, "lost touch with a server");
@@ -594,7 +631,6 @@ impl Host {
         let is_unready = |it: &Presence| it.health < Health::OnProbation || !it.loading.is_empty();
         let unready = peers.iter().filter(|(.., said)| is_unready(said));
         self.replicas.set_unready(unready.map(|(id, ..)| *id));
-        self.choose_leaders(host_busy, &peers);
         self.review_stand_ins(health, &peers);
         let slow = || peers.iter().filter(|(.., it)| it.health == Health::Slow).map(|(id, ..)| *id);
         self.replicas.set_slow(slow().chain(is_slow.then_some(self.settings.me)));
@@ -604,9 +640,7 @@ impl Host {
         // A server that has just returned is catching up on its logs.
         let is_behind = |it: &Presence| it.load >= Load::BEHIND || it.health < Health::Healthy;
         self.tree.set_forwarders(linked.map(|(id, _, said)| (*id, is_behind(said))));
-        self.publisher.keep_alive();
         self.tell_front_of(peers);
-        self.mesh.lossy().collect::<Vec<_>>().into_iter().for_each(|server| self.mend_loss(server));
     }
 
     fn review_disk(&mut self) {
@@ -624,9 +658,9 @@ impl Host {
         }
     }
 
-    fn compare_clocks(&mut self, peers: &[(ServerId, ServerId, Presence)]) {
+    fn compare_clocks(&mut self) {
         let was_wrong = self.wall_clocks.error_s() != 0;
-        let readings = peers.iter().map(|(server, _, said)| (*server, said.wall_clock));
+        let readings = self.mesh.reachable().map(|(server, _, said)| (server, said.wall_clock));
         self.wall_clocks.compare(self.timeouts.real_now(), readings, self.map.members.len() == 1);
         if let ahead_s = self.wall_clocks.error_s()
             && ahead_s != 0
@@ -644,7 +678,6 @@ impl Host {
     }
 
     fn tell_front_of(&mut self, reachable: Vec<(ServerId, ServerId, Presence)>) {
-        self.told_front_at = self.now;
         let news = News::Peers(Peers {
             reachable,
             host_load: self.lateness.own_load(),
@@ -678,10 +711,19 @@ impl Host {
         while let Some((to, message)) = self.replicas.poll_message() {
             self.send(to, Message::Host(ForHost::Replication(message)));
         }
+        self.renew_leases();
         let changes = self.publisher.take_changes();
         self.distribute((self.settings.me, self.clock), changes);
         while let Some((to, delivery)) = self.publisher.poll_delivery() {
             self.send(to, Message::Front(ForFront::Feed(delivery)));
+        }
+    }
+
+    fn renew_leases(&mut self) {
+        for (region, mirror, asked_at) in self.renewals.take_confirmed(&self.replicas) {
+            if self.owned.get(&region).is_some_and(|owned| owned.is_open) {
+                self.publisher.renew_lease(mirror, &self.regions[&region], asked_at);
+            }
         }
     }
 
@@ -762,10 +804,8 @@ impl Host {
             }
             ToPublisher::Renew { regions, asked_at } => {
                 for region in regions {
-                    let is_open = self.owned.get(&region).is_some_and(|owned| owned.is_open);
-                    // An owner steps down well after its successor can first commit.
-                    if is_open && self.replicas.holds_lease(self.now, region) {
-                        self.publisher.renew_lease(server, &self.regions[&region], asked_at);
+                    if self.owned.get(&region).is_some_and(|owned| owned.is_open) {
+                        self.renewals.add(self.now, region, (server, asked_at), &mut self.replicas);
                     }
                 }
             }

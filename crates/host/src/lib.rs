@@ -17,6 +17,7 @@ mod lateness;
 mod message;
 mod ownership;
 mod pace;
+mod renewals;
 mod scans;
 mod stamp_clock;
 mod stand_ins;

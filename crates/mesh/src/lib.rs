@@ -2,14 +2,22 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod announcements;
+mod detector;
 mod duplicates;
 mod load;
 mod mesh;
 mod outlier;
+mod pacemaker;
+mod packet;
+mod peer;
 mod presence;
+mod round_trip;
 
 pub use duplicates::{Arrival, DuplicateFilter};
 pub use load::{BusyMeter, Load, LoadMeter, OverrunMeter, Room};
-pub use mesh::{Envelope, Mail, Mesh, Packet, Payload, beat_interval};
+pub use mesh::{Mail, Mesh, beat_interval};
 pub use outlier::{Outlier, Waiting};
+pub use pacemaker::Pacemaker;
+pub use packet::{Envelope, Packet, Payload};
 pub use presence::{Health, Presence, WallClock};

@@ -1,136 +1,45 @@
 //! Which servers can be reached, and how.
 //!
-//! Heartbeats tell everyone whom each server has lost. Two servers that have lost each other, in
-//! either direction, talk through a third that has lost neither. So everything above sees a
-//! partial partition as no partition at all, and a peer is either there or gone.
+//! A server watches closely only the few that it works with, so its packets don't follow the cluster's
+//! size. The rest get a heartbeat now and then, and at once when there is news. A server whose partner
+//! falls silent tells everyone, and each then asks that partner for itself.
+//! journal/liveness.md has the rivals.
+//!
+//! Two servers that have lost each other, in either direction, talk through a third that has lost neither.
+//! So everything above sees a partial partition as no partition at all, and a peer is either there or gone.
+
+#[cfg(test)]
+mod tests;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
+    mem,
     time::Duration,
 };
 
 use bytes::Bytes;
-use meridian_world::{ServerId, Stamp, timing};
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use meridian_world::{Moment, ServerId, Stamp, TimeoutClock, timing};
 
-use crate::{Arrival, DuplicateFilter, Health, Load, Presence};
+use crate::{
+    Envelope, Health, Load, Packet, Payload, Presence,
+    announcements::{Announcements, News},
+    detector::Liveness,
+    pacemaker::longest_stall,
+    packet::Beat,
+    peer::{Clocks, Peer},
+};
 
-/// A lost envelope is reported for this many heartbeats, since the report may be lost too.
-const LOSS_BEATS: u32 = 3;
-/// However far apart heartbeats are, a link must miss so many to count as silent, and a server so many.
-const LEAST_LINK_BEATS: u32 = 2;
-const LEAST_PEER_BEATS: u32 = 3;
+/// With each heartbeat, a server speaks to about so many peers that it has nothing else for.
+const IDLE_PEERS_A_BEAT: usize = 8;
+/// But it speaks to each within so many heartbeats, since they compare their clocks.
+const MOST_IDLE_BEATS: usize = 40;
+/// It also tries so many peers that are gone, and each within so many heartbeats.
+const GONE_PEERS_A_BEAT: usize = 64;
+const MOST_GONE_BEATS: usize = 10;
 
-/// Room for an envelope, or for what a message has besides its bulk.
-const USUAL_BYTES: usize = 256;
-
-/// The time between heartbeats. It grows with the cluster, so that their cost to a server doesn't.
+/// How often a server may speak to all the others, so that the cost of that doesn't follow their number.
 pub fn beat_interval(servers: usize) -> Duration {
     Duration::from_micros(1500 * servers as u64).max(timing::HEARTBEAT)
-}
-
-/// A message that the mesh can carry.
-pub trait Payload: Serialize + DeserializeOwned {
-    /// Whether it is better lost than delivered after one that was sent later.
-    fn needs_order(&self) -> bool;
-
-    /// Whether it is small, may be delivered twice, and mustn't wait behind large packets.
-    fn is_urgent(&self) -> bool {
-        false
-    }
-
-    /// About how many bytes it takes, if that is many. A packet is then not copied as it grows.
-    fn bulk_bytes(&self) -> usize {
-        0
-    }
-}
-
-/// What goes over one link.
-#[derive(Serialize, Deserialize)]
-#[expect(missing_docs, reason = "the variants explain their fields")]
-pub enum Packet<M> {
-    /// For the server at the other end.
-    Direct(Envelope<M>),
-    /// To be passed on.
-    Relay { to: ServerId, envelope: Envelope<M> },
-    /// Passed on by the server at the other end.
-    Relayed { from: ServerId, envelope: Envelope<M> },
-    /// Copies of an envelope's urgent messages, and a sign of life, sent past a congested link.
-    Express(Envelope<M>),
-}
-
-/// All that one server has for another at one moment.
-#[derive(Serialize, Deserialize)]
-pub struct Envelope<M> {
-    incarnation: u64,
-    /// The process that it is for, so that a copy can't be read again after a restart.
-    addressee: Option<u64>,
-    /// Rises, so that copies and latecomers are known, whichever path they took.
-    pub number: u64,
-    /// The number of the last envelope to the same server, so that a loss shows.
-    previous: u64,
-    clock: Stamp,
-    beat: Option<Beat>,
-    /// In the order in which they were sent.
-    pub messages: Vec<M>,
-}
-
-#[derive(Clone, Default, Serialize, Deserialize)]
-struct Beat {
-    /// Servers that the sender doesn't hear directly.
-    deaf_to: Vec<ServerId>,
-    /// Servers with which it has no direct link that works both ways, in rising order.
-    cut_from: Vec<ServerId>,
-    /// Servers from which an envelope has lately gone missing.
-    missed: Vec<ServerId>,
-    /// The revision of the sender's map.
-    revision: u64,
-    presence: Presence,
-}
-
-struct Peer<M> {
-    /// Heartbeats left until the link, and the server, count as silent. Counting our own beats
-    /// rather than time means that our own pause isn't blamed on others.
-    link_credit: u32,
-    credit: u32,
-    /// Heartbeats left for which a lost envelope from it is reported.
-    loss_credit: u32,
-    /// The numbers of the last envelopes that were sent to it, and that came from it.
-    last_sent: u64,
-    last_received: u64,
-    beat: Beat,
-    /// Whether that says that it doesn't hear this server directly.
-    is_deaf_to_me: bool,
-    /// Whether it has been silent, and has been overloaded ever since.
-    was_lost: bool,
-    /// The process last heard from.
-    incarnation: Option<u64>,
-    duplicates: DuplicateFilter,
-    outbox: Vec<M>,
-}
-
-impl<M> Peer<M> {
-    fn is_linked(&self) -> bool {
-        self.link_credit > 0 && !self.is_deaf_to_me
-    }
-}
-
-impl<M> Default for Peer<M> {
-    fn default() -> Self {
-        Self {
-            link_credit: 0,
-            credit: 0,
-            loss_credit: 0,
-            last_sent: 0,
-            last_received: 0,
-            beat: Beat::default(),
-            is_deaf_to_me: false,
-            was_lost: false,
-            incarnation: None,
-            duplicates: DuplicateFilter::default(),
-            outbox: Vec::new(),
-        }
-    }
 }
 
 /// Messages that have arrived, with their sender and its clock.
@@ -140,14 +49,19 @@ pub type Mail<M> = (ServerId, Stamp, Vec<M>);
 pub struct Mesh<M> {
     me: ServerId,
     incarnation: u64,
-    next_number: u64,
+    now: Clocks,
+    /// What the clock for timeouts read at the last tick, and its stretch.
+    ticked_at: Moment,
+    stretch: f32,
     peers: BTreeMap<ServerId, Peer<M>>,
-    /// The last heartbeat, and who has yet to be sent it.
+    partners: Vec<ServerId>,
+    /// The last heartbeat, and a number that rises whenever that changes.
     beat: Beat,
-    owed_a_beat: BTreeSet<ServerId>,
+    beat_number: u64,
+    announcements: Announcements,
     owed_an_envelope: BTreeSet<ServerId>,
-    has_heard_of_teams: bool,
-    revision: u64,
+    has_news: bool,
+    fallen_silent: Vec<ServerId>,
     unlisted: Option<(ServerId, u64)>,
     packets: VecDeque<(ServerId, Bytes)>,
     congested: Vec<ServerId>,
@@ -159,17 +73,20 @@ pub struct Mesh<M> {
 impl<M: Payload> Mesh<M> {
     /// A mesh with no peers yet. `incarnation` is random for each process.
     pub fn new(me: ServerId, incarnation: u64) -> Self {
-        let next_number = 1;
         Self {
             me,
             incarnation,
-            next_number,
+            now: Clocks::default(),
+            ticked_at: Moment(0),
+            stretch: 1.0,
             peers: BTreeMap::new(),
+            partners: Vec::new(),
             beat: Beat::default(),
-            owed_a_beat: BTreeSet::new(),
+            beat_number: 0,
+            announcements: Announcements::default(),
             owed_an_envelope: BTreeSet::new(),
-            has_heard_of_teams: false,
-            revision: 0,
+            has_news: false,
+            fallen_silent: Vec::new(),
             unlisted: None,
             packets: VecDeque::new(),
             congested: Vec::new(),
@@ -182,13 +99,29 @@ impl<M: Payload> Mesh<M> {
     pub fn set_members(&mut self, members: &BTreeSet<ServerId>) {
         self.peers.retain(|server, _| members.contains(server));
         for &server in members.iter().filter(|&&server| server != self.me) {
-            self.peers.entry(server).or_default();
+            self.peers.entry(server).or_insert_with(|| Peer::new(server));
         }
+    }
+
+    /// Names the servers that lead a region which this one follows, or follow one that it leads.
+    pub fn set_partners(&mut self, partners: impl IntoIterator<Item = ServerId>) {
+        let partners = BTreeSet::from_iter(partners);
+        for server in self.partners.iter().chain(&partners) {
+            if let Some(peer) = self.peers.get_mut(server) {
+                peer.detector.set_partner(partners.contains(server));
+            }
+        }
+        self.partners = partners.into_iter().filter(|it| self.peers.contains_key(it)).collect();
+    }
+
+    /// Those servers, for the [`Pacemaker`](crate::Pacemaker).
+    pub fn partners(&self) -> &[ServerId] {
+        &self.partners
     }
 
     /// Gives the revision of the map that the members are from, which heartbeats pass on.
     pub fn set_revision(&mut self, revision: u64) {
-        self.revision = revision;
+        self.beat.revision = revision;
     }
 
     /// A server that is no member and has sent a heartbeat since the last call, and the revision of
@@ -202,84 +135,115 @@ impl<M: Payload> Mesh<M> {
         servers.clone_into(&mut self.congested);
     }
 
-    /// How often to call [`Mesh::beat`].
-    pub fn beat_interval(&self) -> Duration {
-        beat_interval(self.peers.len() + 1)
-    }
-
-    /// A server that has died is out of reach after this long, at the latest.
-    pub fn time_to_notice_a_death(&self) -> Duration {
-        self.beat_interval() * (self.credit_for(timing::PEER_SILENCE, LEAST_PEER_BEATS) + 1)
-    }
-
-    /// How many of this server's heartbeats outlast a `silence`, or else the `least` number of them.
-    fn credit_for(&self, silence: Duration, least: u32) -> u32 {
-        (silence.div_duration_f32(self.beat_interval()).ceil() as u32).max(least) + 1
+    /// Says what the steady clock reads, which times the round trips.
+    pub fn set_time(&mut self, now: Moment) {
+        self.now.steady = now;
     }
 
     /// Queues a message, which may be lost on the way.
     pub fn send(&mut self, to: ServerId, message: M) {
         if let Some(peer) = self.peers.get_mut(&to) {
-            peer.outbox.push(message);
+            peer.push(message);
             self.owed_an_envelope.insert(to);
         }
     }
 
-    /// Owes every peer a heartbeat that says `presence`, and counts their silence.
+    /// Says `presence` from now on. Call it once a heartbeat.
     pub fn beat(&mut self, presence: Presence) {
+        if presence.is_news_after(&self.beat.presence) {
+            self.announcements.add(News::Routine);
+        }
+        self.beat.presence = presence;
+        self.renew_beat();
+        let [idle_beats, gone_beats] =
+            [(IDLE_PEERS_A_BEAT, MOST_IDLE_BEATS), (GONE_PEERS_A_BEAT, MOST_GONE_BEATS)]
+                .map(|(each, most)| (self.peers.len() / each).clamp(1, most) as u64);
         for peer in self.peers.values_mut() {
-            peer.link_credit = peer.link_credit.saturating_sub(1);
-            peer.credit = peer.credit.saturating_sub(1);
-            peer.loss_credit = peer.loss_credit.saturating_sub(1);
-            if peer.credit == 0 {
-                // The first packet after its absence may have no heartbeat. Its old offer would
-                // then draw views to a mirror that is seconds behind.
-                (peer.beat.presence, peer.was_lost) = (Presence::default(), true);
+            let beats = if peer.is_gone() { gone_beats } else { idle_beats };
+            if peer.beats_behind(self.beat_number) >= beats {
+                peer.ask();
             }
         }
-        let those = |is_lost: &dyn Fn(&Peer<M>) -> bool| {
-            self.peers.iter().filter(|(_, peer)| is_lost(peer)).map(|(id, _)| *id).collect()
-        };
-        let deaf_to = those(&|peer| peer.link_credit == 0);
-        let cut_from = those(&|peer| !peer.is_linked());
-        let missed = those(&|peer| peer.loss_credit > 0);
-        self.beat = Beat { deaf_to, cut_from, missed, revision: self.revision, presence };
-        self.tell_all();
     }
 
-    /// If `presence` has other teams than the last heartbeat had, repeats that heartbeat with them.
-    pub fn announce_teams(&mut self, presence: &Presence) {
-        if presence.has_other_teams(&self.beat.presence) {
-            self.beat.presence.teams.clone_from(&presence.teams);
-            self.beat.presence.helping.clone_from(&presence.helping);
-            self.tell_all();
+    /// Takes only the regions that `presence` offers to serve. Viewers may be waiting for those, so
+    /// they can't wait for a heartbeat.
+    pub fn offer(&mut self, presence: &Presence) {
+        if presence.has_other_offer(&self.beat.presence) {
+            self.beat.presence.copy_offer(presence);
+            self.renew_beat();
+            self.announcements.add(News::Routine);
         }
     }
 
-    fn tell_all(&mut self) {
-        self.owed_a_beat.extend(self.peers.keys());
-        self.owed_an_envelope.extend(self.peers.keys());
+    /// Judges the peers' silence. Call it once a step, and after all input that is waiting.
+    pub fn tick(&mut self, timeouts: &TimeoutClock) {
+        let elapsed = timeouts.now() - mem::replace(&mut self.ticked_at, timeouts.now());
+        self.now.attentive = self.now.attentive + elapsed.min(timing::PARTNER_HEARTBEAT);
+        self.stretch = timeouts.stretch();
+        let now = self.now.attentive;
+        let watched = self.peers.iter().filter(|(_, peer)| peer.detector.is_waiting());
+        for server in Vec::from_iter(watched.map(|(id, _)| *id)) {
+            self.update(server, |peer| peer.detector.review(now, peer.round_trip.allowance()));
+        }
+        self.suspect_all_if_alone();
     }
 
-    /// Whether a peer has told of other teams since the last call.
-    pub fn take_has_heard_of_teams(&mut self) -> bool {
-        std::mem::take(&mut self.has_heard_of_teams)
+    /// Settles whom the next packets go to. Call it once a step, after any [`Mesh::beat`].
+    pub fn speak(&mut self) {
+        let now = self.now.attentive;
+        if self.announcements.take_turn(now, beat_interval(self.peers.len() + 1)) {
+            self.renew_beat();
+            self.peers.values_mut().for_each(Peer::ask);
+        }
+        let due = self.peers.iter().filter(|(_, peer)| peer.is_due(now));
+        self.owed_an_envelope.extend(due.map(|(id, _)| *id));
+    }
+
+    /// The link to `server` has ended, and a new one was refused.
+    pub fn handle_refusal(&mut self, server: ServerId) {
+        self.update(server, |peer| peer.detector.note_refusal());
+    }
+
+    /// More has come of a long packet from `server`, whose heartbeats may be waiting behind it.
+    pub fn handle_bytes(&mut self, server: ServerId) {
+        let now = self.now.attentive;
+        self.update(server, |peer| {
+            peer.detector.note_word_on_link(now);
+            peer.hear(now, true);
+        });
+    }
+
+    /// Whether a peer has come, gone, or said anything that can't wait, since the last call.
+    pub fn take_has_news(&mut self) -> bool {
+        mem::take(&mut self.has_news)
+    }
+
+    /// A server that has fallen silent or died since the last call. Its regions need other owners.
+    pub fn poll_silent(&mut self) -> Option<ServerId> {
+        self.fallen_silent.pop()
     }
 
     /// The servers that can be reached, each with the first hop toward it and what it last announced.
     pub fn reachable(&self) -> impl Iterator<Item = (ServerId, ServerId, &Presence)> {
-        let heard = self.peers.iter().filter(|(_, peer)| peer.credit > 0);
-        heard.filter_map(|(&id, peer)| Some((id, self.path(id)?, &peer.beat.presence)))
+        let heard = self.peers.iter().filter(|(_, peer)| !peer.is_gone());
+        heard.filter_map(|(&id, peer)| Some((id, self.path(id, peer)?, &peer.beat.presence)))
     }
 
     /// What each server that is heard has last said.
     pub fn heard(&self) -> impl Iterator<Item = &Presence> {
-        self.peers.values().filter(|peer| peer.credit > 0).map(|peer| &peer.beat.presence)
+        self.peers.values().filter(|peer| !peer.is_gone()).map(|peer| &peer.beat.presence)
     }
 
     /// What `server` has last said, if it is heard. There may be no path to it.
     pub fn heard_from(&self, server: ServerId) -> Option<&Presence> {
-        self.peers.get(&server).filter(|peer| peer.credit > 0).map(|peer| &peer.beat.presence)
+        self.peers.get(&server).filter(|peer| !peer.is_gone()).map(|peer| &peer.beat.presence)
+    }
+
+    /// The round trip to each peer that this server speaks with often, and what that peer has last said.
+    pub fn round_trips(&self) -> impl Iterator<Item = (Duration, &Presence)> {
+        let heard = self.peers.values().filter(|peer| !peer.is_gone());
+        heard.filter_map(|it| Some((it.round_trip.measured(self.now.steady)?, &it.beat.presence)))
     }
 
     /// The median load of those that are at work, and of this server's `own`.
@@ -289,34 +253,43 @@ impl<M: Payload> Mesh<M> {
 
     /// The servers that are heard, but that no path leads to.
     pub fn deaf(&self) -> impl Iterator<Item = ServerId> {
-        let is_deaf = |id: &ServerId| self.peers[id].credit > 0 && self.path(*id).is_none();
-        self.peers.keys().copied().filter(is_deaf)
+        let heard = self.peers.iter().filter(|(_, peer)| !peer.is_gone());
+        heard.filter(|(id, peer)| self.path(**id, peer).is_none()).map(|(id, _)| *id)
     }
 
     /// The servers that can be reached, but to or from which an envelope has lately been lost.
     pub fn lossy(&self) -> impl Iterator<Item = ServerId> {
-        let has_lost = |peer: &Peer<M>| peer.loss_credit > 0 || peer.beat.missed.contains(&self.me);
-        self.reachable().map(|(id, ..)| id).filter(move |id| has_lost(&self.peers[id]))
+        let lossy = self.peers.iter().filter(|(_, peer)| peer.is_lossy(self.now.attentive));
+        lossy.filter(|(id, it)| !it.is_gone() && self.path(**id, it).is_some()).map(|(id, _)| *id)
     }
 
     /// Takes a packet off the link from `neighbour`.
-    pub fn handle_packet(&mut self, neighbour: ServerId, packet: &[u8]) -> Option<Mail<M>> {
-        let packet: Packet<M> = postcard::from_bytes(packet)
+    pub fn handle_packet(&mut self, neighbour: ServerId, bytes: &[u8]) -> Option<Mail<M>> {
+        let packet: Packet<M> = postcard::from_bytes(bytes)
             .inspect_err(|error| tracing::warn!(%neighbour, %error, "dropped a malformed packet"))
             .ok()?;
-        let link_credit = self.credit_for(timing::LINK_SILENCE, LEAST_LINK_BEATS);
-        let credit = self.credit_for(timing::PEER_SILENCE, LEAST_PEER_BEATS);
+        let (now, me) = (self.now, self.incarnation);
         let Some(link) = self.peers.get_mut(&neighbour) else {
-            if let Packet::Direct(Envelope { beat: Some(beat), .. }) = packet {
+            if let Packet::Direct(Envelope { beat: Some((beat, _)), .. }) = packet {
                 self.unlisted = Some((neighbour, beat.revision));
             }
             return None;
         };
-        link.link_credit = link_credit;
+        if let Packet::Pulse { stalled_ms } = packet
+            && Duration::from_millis(stalled_ms.into()) > longest_stall(self.stretch)
+        {
+            return None;
+        }
+        link.round_trip.note_bytes(bytes.len());
+        self.update(neighbour, |link| link.detector.note_word_on_link(now.attentive));
         let (from, mut envelope) = match packet {
-            Packet::Express(envelope) => {
-                link.credit = credit;
-                return Some((neighbour, envelope.clock, envelope.messages));
+            Packet::Pulse { .. } => {
+                self.update(neighbour, |peer| peer.hear(now.attentive, false));
+                return None;
+            }
+            Packet::Express(Envelope { header, messages, .. }) => {
+                self.update(neighbour, |peer| peer.hear(now.attentive, header.wants_answer));
+                return Some((neighbour, header.clock, messages));
             }
             Packet::Direct(envelope) => (neighbour, envelope),
             Packet::Relayed { from, envelope } => (from, envelope),
@@ -326,31 +299,110 @@ impl<M: Payload> Mesh<M> {
                 return None;
             }
         };
-        if let Some(beat) = &mut envelope.beat {
-            self.doubt_if_lost_to_slowness(from, &mut beat.presence);
+        let was_gone = self.peers.get(&from)?.is_gone();
+        self.update(from, |peer| peer.open(now, me, &mut envelope));
+        if let Some((beat, _)) = envelope.beat {
+            // One that was cut off itself has missed many, through no fault of theirs.
+            if !was_gone && 2 * beat.silent.len() <= self.peers.len() {
+                self.suspect_newly_silent(from, &beat);
+            }
+            self.take_beat(from, beat);
         }
-        let peer = self.peers.get_mut(&from)?;
-        peer.credit = credit;
-        if envelope.previous > std::mem::replace(&mut peer.last_received, envelope.number) {
-            peer.loss_credit = LOSS_BEATS + 1;
-        }
-        if let Some(beat) = envelope.beat {
-            self.has_heard_of_teams |= beat.presence.has_other_teams(&peer.beat.presence);
-            peer.is_deaf_to_me = beat.deaf_to.contains(&self.me);
-            peer.beat = beat;
-        }
-        peer.incarnation = Some(envelope.incarnation);
-        if envelope.addressee.is_some_and(|addressee| addressee != self.incarnation) {
-            envelope.messages.clear();
-        } else if !envelope.messages.is_empty() {
-            match peer.duplicates.note(envelope.incarnation, envelope.number) {
-                Arrival::InOrder => {}
-                // That happens whenever a path changes, and dropping all would cost a timeout.
-                Arrival::Overtaken => envelope.messages.retain(|message| !message.needs_order()),
-                Arrival::Repeat => envelope.messages.clear(),
+        Some((from, envelope.header.clock, envelope.messages))
+    }
+
+    /// Everything for one server goes in one packet.
+    pub fn poll_packet(&mut self, clock: Stamp) -> Option<(ServerId, Bytes)> {
+        while self.packets.is_empty() {
+            let to = self.owed_an_envelope.pop_first()?;
+            self.try_next_relay(to);
+            let Some(peer) = self.peers.get_mut(&to) else { continue };
+            let envelope =
+                peer.seal(self.now, (self.incarnation, clock), (self.beat_number, &self.beat));
+            match self.path(to, &self.peers[&to]).filter(|&first_hop| first_hop != to) {
+                None => {
+                    self.post_express_copy(to, &envelope);
+                    self.post(to, &Packet::Direct(envelope));
+                }
+                Some(relay) => {
+                    if envelope.beat.is_some() || self.peers[&to].detector.is_partner() {
+                        // How we learn that the link is back.
+                        self.post(to, &Packet::Pulse { stalled_ms: 0 });
+                    }
+                    self.post(relay, &Packet::Relay { to, envelope });
+                }
             }
         }
-        Some((from, envelope.clock, envelope.messages))
+        self.packets.pop_front()
+    }
+
+    /// The next packet that should take a way of its own to a congested peer.
+    pub fn poll_express_packet(&mut self) -> Option<(ServerId, Bytes)> {
+        self.express_packets.pop_front()
+    }
+
+    /// Makes a `change` to what is known of a peer, and draws the consequences.
+    fn update(&mut self, server: ServerId, change: impl FnOnce(&mut Peer<M>)) {
+        let Some(peer) = self.peers.get_mut(&server) else { return };
+        let (before, was_linked) = (peer.detector.liveness(), peer.is_linked());
+        let was_told = peer.detector.is_suspect();
+        change(peer);
+        let after = peer.detector.liveness();
+        self.has_news |=
+            peer.is_linked() != was_linked || peer.is_gone() != (before == Liveness::Gone);
+        if peer.is_gone() && before != Liveness::Gone {
+            peer.note_gone();
+        }
+        if before == Liveness::Heard && after != Liveness::Heard {
+            self.fallen_silent.push(server);
+            // Everyone finds a refusal for itself, and a suspect has been announced already.
+            if !was_told && peer.detector.overdue(self.now.attentive) > timing::LEADER_SILENCE {
+                self.announcements.add(News::Silence);
+            }
+        }
+    }
+
+    fn renew_beat(&mut self) {
+        let those = |is_meant: fn(&Peer<M>) -> bool| {
+            self.peers.iter().filter(|(_, peer)| is_meant(peer)).map(|(id, _)| *id).collect()
+        };
+        let silent = those(|peer| peer.detector.liveness() != Liveness::Heard);
+        (self.beat.cut_from, self.beat.silent) = (those(|peer| !peer.is_linked()), silent);
+        self.beat_number += 1;
+    }
+
+    fn take_beat(&mut self, from: ServerId, mut beat: Beat) {
+        if self.peers[&from].was_lost {
+            self.doubt_if_lost_to_slowness(from, &mut beat.presence);
+        }
+        let peer = self.peers.get_mut(&from).expect("its envelope was opened");
+        self.has_news |= beat.presence.is_news_after(&peer.beat.presence);
+        peer.beat = beat;
+    }
+
+    fn suspect_newly_silent(&mut self, from: ServerId, beat: &Beat) {
+        let is_new = |it: &&ServerId| self.peers[&from].beat.silent.binary_search(it).is_err();
+        for server in Vec::from_iter(beat.silent.iter().filter(is_new).copied()) {
+            self.suspect(server);
+        }
+    }
+
+    /// A server that hears none of its partners is likely cut off, and its clients are waiting to be told.
+    fn suspect_all_if_alone(&mut self) {
+        let is_silent =
+            |id| self.peers.get(id).is_none_or(|it| it.detector.liveness() != Liveness::Heard);
+        if !self.fallen_silent.is_empty() && self.partners.iter().all(is_silent) {
+            Vec::from_iter(self.peers.keys().copied()).into_iter().for_each(|it| self.suspect(it));
+        }
+    }
+
+    fn suspect(&mut self, server: ServerId) {
+        if let Some(peer) = self.peers.get_mut(&server)
+            && peer.detector.suspect(self.now.attentive)
+        {
+            peer.ask();
+            self.owed_an_envelope.insert(server);
+        }
     }
 
     /// A server that is too slow to keep in touch needs several heartbeats to find that out, and they
@@ -366,47 +418,16 @@ impl<M: Payload> Mesh<M> {
         }
     }
 
-    /// Everything for one server goes in one packet.
-    pub fn poll_packet(&mut self, clock: Stamp) -> Option<(ServerId, Bytes)> {
-        while self.packets.is_empty() {
-            let to = self.owed_an_envelope.pop_first()?;
-            let Some(peer) = self.peers.get_mut(&to) else { continue };
-            let messages = std::mem::take(&mut peer.outbox);
-            let beat = self.owed_a_beat.remove(&to).then(|| self.beat.clone());
-            let (incarnation, addressee, number) =
-                (self.incarnation, peer.incarnation, self.next_number);
-            self.next_number += 1;
-            let previous = std::mem::replace(&mut peer.last_sent, number);
-            let envelope = |beat, messages| Envelope {
-                incarnation,
-                addressee,
-                number,
-                previous,
-                clock,
-                beat,
-                messages,
-            };
-            match self.path(to).filter(|&first_hop| first_hop != to) {
-                None => {
-                    let envelope = envelope(beat, messages);
-                    self.post_express_copy(to, &envelope);
-                    self.post(to, &Packet::Direct(envelope));
-                }
-                Some(relay) => {
-                    if beat.is_some() {
-                        // How we learn that the link is back.
-                        self.post(to, &Packet::Direct(envelope(beat.clone(), Vec::new())));
-                    }
-                    self.post(relay, &Packet::Relay { to, envelope: envelope(beat, messages) });
-                }
-            }
+    /// A relay's word that it reaches a peer may be seconds old. So one that brings no answer makes way.
+    fn try_next_relay(&mut self, to: ServerId) {
+        if let Some(peer) = self.peers.get(&to)
+            && peer.detector.overdue(self.now.attentive)
+                > timing::LEADER_SILENCE + peer.round_trip.allowance()
+            && let Some(relay) = self.path(to, peer).filter(|&relay| relay != to)
+        {
+            self.peers.get_mut(&to).expect("it is a peer").first_relay =
+                ServerId(relay.0.wrapping_add(1));
         }
-        self.packets.pop_front()
-    }
-
-    /// The next packet that should take a way of its own to a congested peer.
-    pub fn poll_express_packet(&mut self) -> Option<(ServerId, Bytes)> {
-        self.express_packets.pop_front()
     }
 
     fn post_express_copy(&mut self, to: ServerId, envelope: &Envelope<M>) {
@@ -414,10 +435,9 @@ impl<M: Payload> Mesh<M> {
             return;
         }
         let messages = Vec::from_iter(envelope.messages.iter().filter(|it| it.is_urgent()));
-        if envelope.beat.is_some() || !messages.is_empty() {
-            let Envelope { incarnation, addressee, number, previous, clock, .. } = *envelope;
-            let copy =
-                Envelope { incarnation, addressee, number, previous, clock, beat: None, messages };
+        let peer = self.peers.get_mut(&to).expect("it is sent an envelope");
+        if peer.take_turn_for_express(self.now.attentive) || !messages.is_empty() {
+            let copy = Envelope { header: envelope.header, number: 0, beat: None, messages };
             let bytes =
                 postcard::to_stdvec(&Packet::Express(copy)).expect("a packet is plain data");
             self.express_packets.push_back((to, bytes.into()));
@@ -425,149 +445,22 @@ impl<M: Payload> Mesh<M> {
     }
 
     fn post(&mut self, to: ServerId, packet: &Packet<M>) {
-        let (Packet::Direct(envelope)
-        | Packet::Express(envelope)
-        | Packet::Relay { envelope, .. }
-        | Packet::Relayed { envelope, .. }) = packet;
-        let room = envelope.messages.iter().map(|message| message.bulk_bytes() + USUAL_BYTES);
-        let bytes = Vec::with_capacity(USUAL_BYTES + room.sum::<usize>());
-        let bytes = postcard::to_io(packet, bytes).expect("a packet is plain data");
-        self.packets.push_back((to, bytes.into()));
+        let bytes = packet.encode();
+        if let Some(link) = self.peers.get_mut(&to) {
+            link.round_trip.note_bytes(bytes.len());
+        }
+        self.packets.push_back((to, bytes));
     }
 
-    /// The first hop toward `to`. The search starts there, which spreads relaying around.
-    fn path(&self, to: ServerId) -> Option<ServerId> {
-        let mut hops = self.peers.range(to..).chain(self.peers.range(..to));
+    /// The first hop toward the `peer` called `to`. Each peer's search starts elsewhere, which spreads relaying around.
+    fn path(&self, to: ServerId, peer: &Peer<M>) -> Option<ServerId> {
+        if peer.is_linked() {
+            return Some(to);
+        }
+        let first = peer.first_relay;
+        let mut hops = self.peers.range(first..).chain(self.peers.range(..first));
         let leads_there =
-            |peer: &Peer<M>| peer.is_linked() && peer.beat.cut_from.binary_search(&to).is_err();
-        hops.find(|(_, peer)| leads_there(peer)).map(|(hop, _)| *hop)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    impl Payload for () {
-        fn needs_order(&self) -> bool {
-            false
-        }
-    }
-
-    /// Runs three servers for a while with these links down, and says whom server 0 can reach and
-    /// how many copies of one message from it reach server 1, on a network that sends all twice.
-    fn check(down: &[(u32, u32)], reachable: &[u32], copies: usize) {
-        let members: BTreeSet<_> = (0..3).map(ServerId).collect();
-        let mut meshes: Vec<_> = members.iter().map(|&id| Mesh::new(id, 7)).collect();
-        meshes.iter_mut().for_each(|mesh| mesh.set_members(&members));
-        let mut received = 0;
-        for round in 0..30 {
-            meshes.iter_mut().for_each(|mesh| mesh.beat(Presence::default()));
-            if round == 25 {
-                meshes[0].send(ServerId(1), ());
-            }
-            for from in [0, 1, 2, 0, 1] {
-                while let Some((to, packet)) = meshes[from].poll_packet(Stamp(0)) {
-                    let is_down = round >= 10 && down.contains(&(from as u32, to.0));
-                    for _ in 0..if is_down { 0 } else { 2 } {
-                        let mail =
-                            meshes[to.0 as usize].handle_packet(ServerId(from as u32), &packet);
-                        received += mail.map_or(0, |(_, _, messages)| messages.len());
-                    }
-                }
-            }
-        }
-        let reached: Vec<_> = meshes[0].reachable().map(|(id, ..)| id.0).collect();
-        assert_eq!((&reached[..], received), (reachable, copies));
-    }
-
-    #[test]
-    fn a_link_that_fails_in_either_direction_is_bypassed() {
-        check(&[], &[1, 2], 1);
-        check(&[(0, 1)], &[1, 2], 1);
-        check(&[(1, 0)], &[1, 2], 1);
-        check(&[(0, 1), (1, 0)], &[1, 2], 1);
-    }
-
-    #[test]
-    fn both_ends_soon_know_of_a_lost_envelope_and_later_forget_it() {
-        let members: BTreeSet<_> = (0..2).map(ServerId).collect();
-        let mut meshes = [0, 1].map(|id| Mesh::<()>::new(ServerId(id), 7));
-        meshes.iter_mut().for_each(|mesh| mesh.set_members(&members));
-        let mut worried_by_round = Vec::new();
-        for round in 0..10 {
-            for from in [0, 1] {
-                meshes[from].beat(Presence::default());
-                let (_, packet) = meshes[from].poll_packet(Stamp(0)).unwrap();
-                if (round, from) != (2, 0) {
-                    meshes[1 - from].handle_packet(ServerId(from as u32), &packet);
-                }
-            }
-            worried_by_round.push(meshes.iter().flat_map(Mesh::lossy).count());
-        }
-        assert_eq!(worried_by_round, [0, 0, 0, 2, 2, 2, 0, 0, 0, 0]);
-    }
-
-    #[test]
-    fn a_server_that_comes_back_offers_nothing_until_its_next_heartbeat() {
-        let members: BTreeSet<_> = (0..2).map(ServerId).collect();
-        let [mut here, mut there] = [0, 1].map(|id| Mesh::<()>::new(ServerId(id), 7));
-        [&mut here, &mut there].into_iter().for_each(|mesh| mesh.set_members(&members));
-        here.beat(Presence::default());
-        there.handle_packet(ServerId(0), &here.poll_packet(Stamp(0)).unwrap().1);
-        there.beat(Presence { health: Health::Healthy, ..Presence::default() });
-        here.handle_packet(ServerId(1), &there.poll_packet(Stamp(0)).unwrap().1);
-        (0..20).for_each(|_| here.beat(Presence::default()));
-        there.send(ServerId(0), ());
-        here.handle_packet(ServerId(1), &there.poll_packet(Stamp(0)).unwrap().1);
-        assert_eq!(Vec::from_iter(here.reachable().map(|(.., said)| said)), [&Presence::default()]);
-    }
-
-    /// The health with which a server is heard at each of these loads, after a silence.
-    fn healths_after_silence(own: Load, loads: [u16; 3]) -> [Health; 3] {
-        let members: BTreeSet<_> = (0..2).map(ServerId).collect();
-        let [mut here, mut there] = [0, 1].map(|id| Mesh::<()>::new(ServerId(id), 7));
-        [&mut here, &mut there].into_iter().for_each(|mesh| mesh.set_members(&members));
-        (0..20).for_each(|_| here.beat(Presence { load: own, ..Presence::default() }));
-        loads.map(|load| {
-            there.beat(Presence {
-                health: Health::Healthy,
-                load: Load(load),
-                ..Presence::default()
-            });
-            here.handle_packet(ServerId(1), &there.poll_packet(Stamp(0)).unwrap().1);
-            here.heard_from(ServerId(1)).unwrap().health
-        })
-    }
-
-    #[test]
-    fn a_server_that_comes_back_overloaded_is_unavailable_unless_this_one_is_behind_too() {
-        use Health::{Healthy, Unavailable};
-        assert_eq!(
-            healths_after_silence(Load(20), [900, 20, 900]),
-            [Unavailable, Healthy, Healthy]
-        );
-        assert_eq!(healths_after_silence(Load(900), [900; 3]), [Healthy; 3]);
-    }
-
-    #[test]
-    fn a_server_behind_a_congested_link_is_still_heard() {
-        let members: BTreeSet<_> = (0..2).map(ServerId).collect();
-        let [mut here, mut there] = [0, 1].map(|id| Mesh::<()>::new(ServerId(id), 7));
-        [&mut here, &mut there].into_iter().for_each(|mesh| mesh.set_members(&members));
-        there.set_congested(&[ServerId(0)]);
-        for _ in 0..20 {
-            [&mut here, &mut there].into_iter().for_each(|mesh| mesh.beat(Presence::default()));
-            there.handle_packet(ServerId(0), &here.poll_packet(Stamp(0)).unwrap().1);
-            let _still_on_its_way = there.poll_packet(Stamp(0)).unwrap();
-            here.handle_packet(ServerId(1), &there.poll_express_packet().unwrap().1);
-        }
-        assert_eq!((here.reachable().count(), here.poll_express_packet()), (1, None));
-    }
-
-    #[test]
-    fn a_server_that_nobody_hears_knows_that_it_is_alone() {
-        check(&[(0, 1), (0, 2)], &[], 0);
-        check(&[(0, 1), (2, 1)], &[2], 0);
+            |hop: &Peer<M>| hop.is_linked() && hop.beat.cut_from.binary_search(&to).is_err();
+        hops.find(|(_, hop)| leads_there(hop)).map(|(hop, _)| *hop)
     }
 }

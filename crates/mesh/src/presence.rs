@@ -91,10 +91,28 @@ impl Presence {
         self.helping.iter().find(|(it, _)| *it == region).map(|(_, share)| *share)
     }
 
-    /// Whether it names other helpers for its own regions than it did `before`, or is ready to help with
-    /// other regions. A rush of viewers is waiting for such news, so that can't wait for a heartbeat.
-    pub fn has_other_teams(&self, before: &Self) -> bool {
-        !(self.helped().eq(before.helped()) && self.own_teams().eq(before.own_teams()))
+    /// Whether it serves other regions than it did `before`, names other helpers for them, or is ready to
+    /// help with other regions.
+    pub(crate) fn has_other_offer(&self, before: &Self) -> bool {
+        (&self.ready, &self.loading) != (&before.ready, &before.loading)
+            || !(self.helped().eq(before.helped()) && self.own_teams().eq(before.own_teams()))
+    }
+
+    pub(crate) fn copy_offer(&mut self, from: &Self) {
+        self.ready.clone_from(&from.ready);
+        self.loading.clone_from(&from.loading);
+        self.helping.clone_from(&from.helping);
+        self.teams.clone_from(&from.teams);
+    }
+
+    /// Whether it differs from what it was `before` in a way that every server must hear of at once.
+    pub(crate) fn is_news_after(&self, before: &Self) -> bool {
+        let condition = |it: &Self| {
+            let is_overloaded = it.load >= Load::OVERLOADED;
+            let flags = [it.is_starved, it.is_disk_crawling, it.is_held_up, it.refuses_logins];
+            (it.health, is_overloaded, flags)
+        };
+        condition(self) != condition(before) || self.has_other_offer(before)
     }
 
     fn helped(&self) -> impl Iterator<Item = RegionId> {

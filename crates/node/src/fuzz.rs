@@ -201,12 +201,8 @@ fn packet_checks() {
     });
     let land = meridian_world::World::from_toml(crate::town::WORLD).unwrap().land;
     fuzz_decoder("packet checks", Grammar::Varints, &valid, |input| {
-        let Ok(packet) = postcard::from_bytes(input) else { return false };
-        let (Packet::Direct(envelope)
-        | Packet::Express(envelope)
-        | Packet::Relay { envelope, .. }
-        | Packet::Relayed { envelope, .. }) = packet;
-        envelope.messages.iter().all(|message| message.is_sound(&land))
+        let Ok(packet) = postcard::from_bytes::<Packet>(input) else { return false };
+        packet.envelope().iter().flat_map(|it| &it.messages).all(|message| message.is_sound(&land))
     });
 }
 

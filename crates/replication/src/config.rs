@@ -13,7 +13,8 @@ pub struct Config {
     pub seed: u64,
     /// How often a leader speaks to its followers, even with nothing to say.
     pub heartbeat: Duration,
-    /// How long a leader may be silent before the first follower stands for election.
+    /// How long a leader may be silent before the first follower stands for election, unless
+    /// its whole server [falls silent](crate::Replicas::handle_silence).
     pub election_timeout: Duration,
     /// A process restarts no region until it has run this long. A shell whose links take time to
     /// open sets it, so that servers with a newer map can first tell it that its own is old.
@@ -44,7 +45,7 @@ pub enum Bug {
 }
 
 impl Config {
-    /// The defaults, which fail over in 0.6 to 1 s.
+    /// The defaults.
     pub fn new(me: ServerId, seed: u64) -> Self {
         Self {
             me,

@@ -9,7 +9,7 @@ use meridian_world::{Moment, RegionId, ServerId};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 
 use crate::{
-    Config, Counters, Event, Fork, Message, kept::KeptCopies, parts::Uploads,
+    Config, Counters, Event, Fork, Message, Probe, kept::KeptCopies, parts::Uploads,
     replica::SlowTogether, roster::Roster, writes::Writes,
 };
 
@@ -17,8 +17,8 @@ pub(crate) struct Context {
     pub config: Config,
     /// The time for which this process has been attentive, which leaves out its stalls.
     pub now: Moment,
-    /// The length of those stalls. A lease runs out during them too.
-    pub stalled: Duration,
+    /// The newest that any leader has drawn.
+    pub probe: Probe,
     /// Every server in the cluster.
     pub servers: Vec<ServerId>,
     pub roster: Roster,
@@ -58,7 +58,7 @@ impl Context {
     pub fn new(config: Config) -> Self {
         Self {
             now: Moment(0),
-            stalled: Duration::ZERO,
+            probe: Probe::default(),
             servers: Vec::new(),
             roster: Roster::default(),
             unready: Vec::new(),

@@ -46,6 +46,6 @@ pub use disk::{Damage, Disk, DiskError, OnDamage, Remnant};
 pub use kept::KeptCopy;
 pub use message::Message;
 pub use record::{MemoryDisk, Saved, Stored, Write};
-pub use replica::Fork;
+pub use replica::{Fork, Probe};
 pub use replicas::{Event, ProposeError, Replicas};
 pub use status::{ForceError, Obstacle, Risk, Role, Status};

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use meridian_world::{Moment, RegionId, ServerId};
 
 use crate::{
-    Config, Counters, ForceError, Fork, KeptCopy, Message, Saved, Status, Stored, Write,
+    Config, Counters, ForceError, Fork, KeptCopy, Message, Probe, Saved, Status, Stored, Write,
     context::{Context, Quota},
     domains::Domains,
     kept::KeptCopies,
@@ -265,6 +265,16 @@ impl Replicas {
         self.context.congested = servers.into_iter().collect();
     }
 
+    /// The process on `server` has died or fallen silent. The regions that it led elect other leaders at once.
+    pub fn handle_silence(&mut self, server: ServerId) {
+        self.replicas.values_mut().for_each(|it| it.handle_silence(&self.context, server));
+    }
+
+    /// The servers that lead a region which this one follows, or follow one that it leads. Some come twice.
+    pub fn partners(&self) -> impl Iterator<Item = ServerId> {
+        self.replicas.values().flat_map(|replica| replica.watched_servers(&self.context))
+    }
+
     /// Appends `entry` to the region's log. [`Event::Committed`] follows, unless deposed first.
     pub fn propose(&mut self, region: RegionId, entry: Bytes) -> Result<(), ProposeError> {
         let replica = self.replicas.get_mut(&region).ok_or(ProposeError::NotLeader)?;
@@ -409,11 +419,21 @@ impl Replicas {
         self.context.events.pop_front()
     }
 
-    /// Whether this server leads the region, and is sure that no other does `now`.
-    pub fn holds_lease(&self, now: Moment, region: RegionId) -> bool {
-        self.replicas
-            .get(&region)
-            .is_some_and(|it| it.holds_lease(&self.context, now - self.last_call))
+    /// Begins to make sure that this server leads the region, and that no other does just now.
+    pub fn probe(&mut self, region: RegionId) -> Option<Probe> {
+        Some(self.replicas.get_mut(&region)?.probe(&mut self.context))
+    }
+
+    /// Whether this server leads the region, and no later leader had been elected when it drew `probe`.
+    pub fn is_confirmed(&self, region: RegionId, probe: Probe) -> bool {
+        // A caller that has yet to hear of an interruption lacks what was committed during it.
+        self.replicas.get(&region).is_some_and(|replica| replica.is_confirmed(probe))
+            && !self.context.events.contains(&Event::Deposed { region })
+    }
+
+    /// Whether this server leads the region, and has lately heard from a majority. That proves nothing.
+    pub fn is_in_touch(&self, region: RegionId) -> bool {
+        self.replicas.get(&region).is_some_and(|replica| replica.is_in_touch(&self.context))
     }
 
     /// The region's leader, if this server has a replica that heard from one lately.
@@ -445,7 +465,6 @@ impl Replicas {
     fn advance_clock(&mut self, now: Moment) {
         let elapsed = (now - self.last_call).min(self.context.config.heartbeat);
         self.context.now = self.context.now + elapsed;
-        self.context.stalled += (now - self.last_call) - elapsed;
         self.last_call = self.last_call.max(now);
     }
 

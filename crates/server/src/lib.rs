@@ -21,6 +21,7 @@ mod front_thread;
 mod listener;
 mod memory;
 mod open_files;
+mod pacemaker_thread;
 mod peers;
 mod pool;
 mod probe;

@@ -1,8 +1,9 @@
 //! Packets to and from other servers. Any of them may be lost.
 //!
 //! A server dials a peer when it has something to say and no link. It reads from every link, and
-//! sends on the newest. So two servers that dial each other at once need no tie-break, and a link
-//! that the other end has given up is simply overtaken. `gate.rs` says who gets a link.
+//! sends on the newest, so a link that the other end has given up is simply overtaken. Two servers that
+//! dial each other at once may disagree on which is newest. The one with the higher id then follows the
+//! other, since TCP's acknowledgements can ride only on data of the same connection. `gate.rs` says who gets a link.
 
 mod address;
 #[cfg(test)]
@@ -16,7 +17,12 @@ mod link;
 mod tests;
 
 use std::{
-    collections::BTreeMap, io, mem, net::TcpListener, sync::mpsc::sync_channel, time::Duration,
+    collections::BTreeMap,
+    io::{self, ErrorKind::ConnectionRefused},
+    mem,
+    net::TcpListener,
+    sync::mpsc::sync_channel,
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -74,12 +80,23 @@ pub struct Peers {
     /// A server that has dialled this one and isn't in its map, with the revision of its own.
     unlisted: Option<(ServerId, u64)>,
     forks: Vec<(ServerId, ForkNotice)>,
+    /// Only the hosts' lane has any.
+    events: Vec<LinkEvent>,
+}
+
+/// What the links show of a peer, besides its packets.
+#[derive(Debug, PartialEq, Eq)]
+pub enum LinkEvent {
+    /// Bytes have come, but not yet a whole packet.
+    Receiving(ServerId),
+    /// It has no link left, and nothing took a dial to its address.
+    Refused(ServerId),
 }
 
 #[derive(Default)]
 struct Peer {
     address: Address,
-    /// Its open links, oldest first.
+    /// Its open links. The last is the one to send on.
     links: Vec<usize>,
     batch: Batch,
     batch_began: Moment,
@@ -151,6 +168,7 @@ impl Peers {
             next_sweep: Moment(0),
             unlisted: None,
             forks: Vec::new(),
+            events: Vec::new(),
         };
         peers.handle_map(map);
         Ok(peers)
@@ -198,6 +216,10 @@ impl Peers {
         self.forks.pop()
     }
 
+    pub fn take_events(&mut self) -> Vec<LinkEvent> {
+        mem::take(&mut self.events)
+    }
+
     /// Takes an event, which need not be of a link.
     pub fn handle_event(&mut self, event: &Event) {
         if let (LISTENER, Inlet::Listener(listener, _)) = (event.token(), &mut self.inlet) {
@@ -233,8 +255,38 @@ impl Peers {
         for key in unread {
             if let Err(failure) = self.read(now, key, &mut deliver) {
                 self.report(now, key, &failure);
+                let (stage, has_spoken) = (self.links[key].stage, self.links[key].has_spoken);
                 self.remove(key);
+                if self.gate.own().lane == Lane::Hosts {
+                    self.look_for_death(now, stage, has_spoken);
+                }
             }
+        }
+    }
+
+    /// A process that dies closes its links, and refuses the next. Behind a proxy, that refusal is a
+    /// connection which ends before its first byte.
+    fn look_for_death(&mut self, now: Moment, ended: Stage, has_spoken: bool) {
+        let is_unlinked = |id| self.peers.get(&id).is_some_and(|peer| peer.links.is_empty());
+        let refuser = match ended {
+            Stage::Open(id) if is_unlinked(id) => {
+                self.dial(now, id).is_err_and(|it| it.kind() == ConnectionRefused).then_some(id)
+            }
+            Stage::Opening { dialled: Some(id), .. } if is_unlinked(id) && !has_spoken => Some(id),
+            _ => None,
+        };
+        self.events.extend(refuser.map(LinkEvent::Refused));
+    }
+
+    /// Writes a small packet without a flush, if the peer has a link with room for it.
+    pub fn send_at_once(&mut self, to: ServerId, packet: Bytes) {
+        let key = self.peers.get(&to).and_then(|peer| peer.links.last());
+        if let Some(link) = key.map(|&key| &mut self.links[key])
+            && link.stream.backlog_bytes() == 0
+        {
+            let mut batch = Batch::default();
+            batch.push(packet);
+            link.stream.send(&batch.parts());
         }
     }
 
@@ -379,6 +431,15 @@ impl Peers {
         let packets = link.receive(&mut self.buffer)?;
         if link.stream.is_readable() {
             self.unread.push(key);
+        }
+        if let Stage::Open(id) = link.stage {
+            let Greeting { from: me, lane, .. } = *self.gate.own();
+            if packets.is_empty() && link.has_more_of_a_packet && lane == Lane::Hosts {
+                self.events.push(LinkEvent::Receiving(id));
+            }
+            if id < me && !packets.is_empty() {
+                self.peers.entry(id).or_default().links.sort_by_key(|&it| it == key);
+            }
         }
         for packet in packets {
             let Some(link) = self.links.get_mut(key) else { break };

@@ -34,21 +34,31 @@ pub const TIME_INSIDE: Duration = ms(75);
 
 // Noticing a failure, from the quickest sign to the slowest.
 
-/// Servers, and the leaders of regions, speak this often. In a large cluster servers speak less often.
+/// A region's leader and its followers are *partners*, and speak this often. Any peer answers a question this soon.
+pub const PARTNER_HEARTBEAT: Duration = times(2, STEP);
+/// A server says how it is this often, to those that it works with. Raft's leaders speak as often.
 pub const HEARTBEAT: Duration = ms(100);
-/// A link this quiet is bypassed, well before Raft would call an election over it.
+/// If a partner is this quiet, its link is bypassed, its regions elect other owners, and all servers are told.
+pub const LEADER_SILENCE: Duration = times(5, PARTNER_HEARTBEAT);
+/// Each of those then asks for itself. A server that gives them no answer in this time is gone.
+pub const SUSPECT_SILENCE: Duration = times(7, PARTNER_HEARTBEAT);
+/// The link to any other server is bypassed once an answer is this late.
 pub const LINK_SILENCE: Duration = times(3, HEARTBEAT);
+/// A partner that is this quiet on every path is gone: its views and its clients are given up.
+pub const PARTNER_SILENCE: Duration = times(2, LEADER_SILENCE);
+/// A process can show that it lives for this long while its host takes no turn.
+pub const HOST_STALL: Duration = ELECTION_TIMEOUT;
 /// A mirror that needs a lease on a region's feed asks for a new one this often, in a cluster of any size.
 pub const LEASE_RENEWAL: Duration = TICK;
 /// The lease ends this long after it was asked for. No fault keeps a revoked layer open for longer.
 pub const FEED_LEASE: Duration = ms(300);
-/// How long a leader may be silent before the first follower stands for election.
+/// How long a region's leader may be silent before a follower stands for election, though its server is heard.
 pub const ELECTION_TIMEOUT: Duration = times(6, HEARTBEAT);
 /// Views wait this long for a late front, and then take one step without it.
 pub const WAIT_FOR_FRONT: Duration = times(2, TICK);
 /// After a gap between steps of this length, publishers may have given the mirror up.
 pub const MIRROR_STALL: Duration = PEER_SILENCE.saturating_sub(HEARTBEAT);
-/// A server this quiet on every path is gone.
+/// Any other server is gone once its answer is this late.
 pub const PEER_SILENCE: Duration = times(7, HEARTBEAT);
 /// How long bytes may go unacknowledged before the kernel gives the link up.
 ///
@@ -178,18 +188,22 @@ const _: () = {
     rising(&[SLOT_PHASE, SLOT, SLOT_PHASE.saturating_add(times(4, HOP)), STEP]);
     // The farthest viewer still has a turn that is longer than a step.
     rising(&[TIME_INSIDE.saturating_add(FARTHEST_ROUND_TRIP).saturating_add(STEP), DEADLINE]);
-    // A broken link is bypassed before it causes an election. A region has its new owner by the time
+    // A broken link is bypassed before its server is given up. A region has its new owner by the time
     // that views are opened elsewhere, and those are running before any client gives up.
     rising(&[
+        PARTNER_HEARTBEAT,
         HEARTBEAT,
+        LEADER_SILENCE,
+        SUSPECT_SILENCE,
         LINK_SILENCE,
+        PARTNER_SILENCE,
         ELECTION_TIMEOUT,
         PEER_SILENCE,
         CLIENT_SILENCE,
         FEED_STOPPED_AFTER,
         RECOVERY,
     ]);
-    // A lease outlasts one lost renewal, and the steps that the next takes to be answered.
+    // A lease outlasts one lost renewal, and the steps that the next takes to be confirmed and answered.
     rising(&[times(2, LEASE_RENEWAL).saturating_add(times(4, STEP)), FEED_LEASE]);
     // Views that wait for their front keep their mirror.
     rising(&[STEP, WAIT_FOR_FRONT, MIRROR_STALL]);

@@ -9,9 +9,10 @@ use crate::pace::slow_followers;
 impl Host {
     /// Keeps the regions that it leads with hosts that have time for them. For those that it follows,
     /// settles who is to stand first if the leader fails.
-    pub(super) fn choose_leaders(&mut self, busy: Load, peers: &[(ServerId, ServerId, Presence)]) {
+    pub(super) fn choose_leaders(&mut self, busy: Load) {
         let me = self.settings.me;
-        let healthy = || peers.iter().filter(|(.., said)| said.health >= Health::OnProbation);
+        let healthy =
+            || self.mesh.reachable().filter(|(.., said)| said.health >= Health::OnProbation);
         let own = self.paces.recent(self.now);
         let slow_in = |region| {
             let pace = |&server: &ServerId| {
@@ -25,7 +26,7 @@ impl Host {
         };
         // A starved host only seems busy, so it moves no region.
         let busy = if self.lateness.is_starved() { Load(0) } else { busy };
-        let hosts = healthy().map(|(id, _, said)| (*id, said.host_busy)).chain([(me, busy)]);
+        let hosts = healthy().map(|(id, _, said)| (id, said.host_busy)).chain([(me, busy)]);
         let work = self.owned.iter().map(|(&region, ownership)| (region, ownership.work));
         let mut choices = self.ceding.review(self.now, &self.map, hosts.collect(), work, slow_in);
         for &(region, _) in own.iter().filter(|(region, _)| !self.owned.contains_key(region)) {

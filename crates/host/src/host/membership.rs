@@ -3,7 +3,7 @@
 use meridian_mesh::{Health, Load, Presence};
 use meridian_placement::Standing;
 use meridian_replication::{Role, Status};
-use meridian_world::ServerId;
+use meridian_world::{ServerId, timing};
 
 use super::Host;
 use crate::{ForHost, Message};
@@ -31,7 +31,7 @@ impl Host {
             _ => it.voters.iter().filter(is_silent).count() == 1,
         };
         // A server that died just before this one was asked to stop still seems to be in reach.
-        let has_listened = |since| self.now - since > self.mesh.time_to_notice_a_death();
+        let has_listened = |since| self.now - since > timing::PEER_SILENCE;
         self.stopping_since.is_some_and(has_listened) && !self.replicas.status().any(would_wait)
     }
 

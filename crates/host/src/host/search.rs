@@ -46,10 +46,9 @@ impl Search {
 }
 
 impl Host {
-    /// Leaves out any region that may have a newer owner. The gateway then asks again.
+    /// Leaves out any region that likely has a newer owner. The gateway then asks again.
     pub(super) fn answer_survey(&mut self, gateway: ServerId, survey: &Survey) {
-        let regions =
-            self.owned_regions().filter(|it| self.replicas.holds_lease(self.now, it.id()));
+        let regions = self.owned_regions().filter(|it| self.replicas.is_in_touch(it.id()));
         let findings = survey.answer(&Vec::from_iter(regions));
         self.send(gateway, Message::Front(ForFront::Findings(findings)));
     }

@@ -2,8 +2,11 @@
 
 use std::time::Duration;
 
-use meridian_world::{Moment, ServerId};
-use raft::{StateRole, eraftpb::MessageType};
+use meridian_world::{Moment, ServerId, timing};
+use raft::{
+    StateRole,
+    eraftpb::{self, MessageType},
+};
 
 use super::Replica;
 use crate::{context::Context, voters::ReplicaId};
@@ -20,12 +23,30 @@ pub(super) struct ElectionTimer {
     waiting_since: Option<Moment>,
     jitter: Duration,
     failed_elections: u32,
+    /// Set once the leader's server has fallen silent, and until a leader is heard or a vote is cast.
+    vacancy: Option<Vacancy>,
+}
+
+/// A follower that knows its leader to be lost doesn't wait out the timeout. It asks at every tick whether
+/// it would be elected, since the other follower may find that out a little later.
+#[derive(Clone, Copy)]
+struct Vacancy {
+    next_bid: Moment,
+    /// From then on the usual timer has it.
+    ends: Moment,
 }
 
 impl ElectionTimer {
     pub fn new(cx: &mut Context) -> Self {
         let jitter = cx.up_to(cx.config.heartbeat);
-        Self { heard: None, chosen: None, waiting_since: Some(cx.now), jitter, failed_elections: 0 }
+        Self {
+            heard: None,
+            chosen: None,
+            waiting_since: Some(cx.now),
+            jitter,
+            failed_elections: 0,
+            vacancy: None,
+        }
     }
 
     /// A new region has no leader to wait for, so the server that should lead stands at once.
@@ -36,11 +57,40 @@ impl ElectionTimer {
 
 impl Replica {
     pub fn leader(&self, cx: &Context) -> Option<ReplicaId> {
+        let ElectionTimer { heard, vacancy, .. } = self.election_timer;
         let is_fresh =
-            self.election_timer.heard.is_some_and(|(_, at)| cx.now - at < cx.config.lease());
+            vacancy.is_none() && heard.is_some_and(|(_, at)| cx.now - at < cx.config.lease());
         let leader = self.raft.leader_id;
         (leader != raft::INVALID_ID && (is_fresh || self.leader_state.is_some()))
             .then_some(ReplicaId(leader))
+    }
+
+    /// The other servers whose silence would stop this region, or its commits.
+    pub fn watched_servers(&self, cx: &Context) -> impl Iterator<Item = ServerId> {
+        let followers =
+            self.leader_state.iter().flat_map(|it| &it.peers).map(|peer| peer.id.server());
+        let is_followed = |&(_, at): &(ServerId, Moment)| {
+            self.leader_state.is_none() && cx.now - at < cx.config.patience()
+        };
+        followers.chain(self.election_timer.heard.filter(is_followed).map(|(server, _)| server))
+    }
+
+    pub fn handle_silence(&mut self, cx: &Context, server: ServerId) {
+        let has_led = self.leader(cx).is_some_and(|leader| leader.server() == server);
+        // Two slow servers, which hear their leader late, would elect one of themselves.
+        if has_led && !cx.slow_together.has(cx.config.me) {
+            let deference = if self.is_standby(cx) { Duration::ZERO } else { cx.config.heartbeat };
+            self.election_timer.vacancy =
+                Some(Vacancy { next_bid: cx.now + deference, ends: cx.now + cx.config.lease() });
+        }
+    }
+
+    /// Another follower asks whether it would be elected. If both stood, the votes would split.
+    pub(super) fn make_way_or_stand(&mut self, cx: &Context, bid: &eraftpb::Message) {
+        let could_win = self.raft.raft_log.is_up_to_date(bid.index, bid.log_term);
+        if let Some(vacancy) = &mut self.election_timer.vacancy {
+            vacancy.next_bid = if could_win { cx.now + cx.config.heartbeat } else { cx.now };
+        }
     }
 
     /// Notes a message of the current term, which the library has just taken as a follower.
@@ -49,7 +99,7 @@ impl Replica {
             self.election_timer.heard = Some((from.server(), cx.now));
             self.election_timer.chosen =
                 cx.first_choices_of(self.region).find(|it| **it != from.server()).copied();
-            self.election_timer.waiting_since = Some(cx.now);
+            self.wait_for_election(cx);
             self.election_timer.failed_elections = 0;
             self.search.end();
         } else if kind == MessageType::MsgRequestVote && from.0 == self.raft.vote {
@@ -58,12 +108,22 @@ impl Replica {
     }
 
     pub(super) fn wait_for_election(&mut self, cx: &Context) {
-        self.election_timer.waiting_since = Some(cx.now);
+        (self.election_timer.waiting_since, self.election_timer.vacancy) = (Some(cx.now), None);
     }
 
     pub(super) fn stand_when_due(&mut self, cx: &mut Context) {
         if !self.may_stand(cx) {
             return;
+        }
+        if self.raft.state == StateRole::Candidate && self.election_timer.vacancy.is_some() {
+            self.wait_for_election(cx);
+        }
+        if let Some(vacancy) = &mut self.election_timer.vacancy
+            && (vacancy.next_bid..vacancy.ends).contains(&cx.now)
+            && self.unsaved.is_empty()
+        {
+            vacancy.next_bid = cx.now + timing::STEP / 2;
+            return self.command(MessageType::MsgHup, self.id());
         }
         match self.election_timer.waiting_since {
             Some(since) if cx.now - since < self.patience(cx) => return,
@@ -102,11 +162,14 @@ impl Replica {
     }
 
     /// The next choice of leader stands first and the others later, so votes rarely split.
-    fn patience(&self, cx: &Context) -> Duration {
+    fn is_standby(&self, cx: &Context) -> bool {
         let lost = self.election_timer.heard.map(|(server, _)| server);
         let next = self.placement.iter().find(|server| Some(**server) != lost);
-        let standby = self.election_timer.chosen.as_ref().or(next);
-        let deference = if standby == Some(&cx.config.me) { 0 } else { 2 };
+        self.election_timer.chosen.as_ref().or(next) == Some(&cx.config.me)
+    }
+
+    fn patience(&self, cx: &Context) -> Duration {
+        let deference = if self.is_standby(cx) { 0 } else { 2 };
         let wait = cx.config.election_timeout
             + cx.config.heartbeat * deference
             + self.election_timer.jitter;

@@ -10,7 +10,7 @@ use raft::{
 };
 use smallvec::SmallVec;
 
-use super::{Replica, lease, recovery::Reopening, transfer::Transfer};
+use super::{Probe, Replica, recovery::Reopening, transfer::Transfer};
 use crate::{
     Bug, Event, ProposeError,
     context::Context,
@@ -37,8 +37,8 @@ pub(super) struct LeaderState {
     next_beat: Moment,
     last_index_at_beat: u64,
     pub transfer: Transfer,
-    /// Where the log ended when a successor was last told to stand, if one has been.
-    pub summons_index: Option<u64>,
+    /// Whether a probe has been drawn that no heartbeat has carried yet.
+    pub has_probe: bool,
     /// When the placement last had this server in it.
     pub wanted_at: Moment,
 }
@@ -47,8 +47,8 @@ pub(super) struct LeaderState {
 pub(super) struct Peer {
     pub id: ReplicaId,
     pub heard_at: Moment,
-    /// When the leader sent the newest word that it is known to have had.
-    pub reached_at: Moment,
+    /// The newest probe that it has answered in this term.
+    pub echoed: Probe,
     pub beats_kept_up: u32,
     has_answered_beat: bool,
     /// Whether it has been sent a snapshot since the last heartbeat.
@@ -63,7 +63,7 @@ impl Peer {
         Self {
             id,
             heard_at: cx.now,
-            reached_at: lease::clock(cx),
+            echoed: Probe::default(),
             beats_kept_up: 0,
             has_answered_beat: false,
             has_had_snapshot: false,
@@ -157,6 +157,7 @@ impl Replica {
         reopening: Option<Reopening>,
     ) {
         self.search.end();
+        self.wait_for_election(cx);
         self.leader_state = Some(LeaderState {
             term: self.raft.term,
             is_established: false,
@@ -170,7 +171,7 @@ impl Replica {
             next_beat: cx.now,
             last_index_at_beat: self.log().last().index,
             transfer: Transfer::Resting { until: cx.now },
-            summons_index: None,
+            has_probe: false,
             wanted_at: cx.now,
         });
         self.seat_voters(cx, voters);
@@ -296,6 +297,10 @@ impl Replica {
         let Some(leader_state) =
             self.leader_state.as_mut().filter(|leader_state| cx.now >= leader_state.next_beat)
         else {
+            if self.leader_state.as_ref().is_some_and(|leader_state| leader_state.has_probe) {
+                self.ping(cx);
+                self.advance(cx);
+            }
             return;
         };
         // All groups beat together, so that one packet to each server carries them all.
@@ -307,10 +312,7 @@ impl Replica {
             self.group_by_domain(cx);
             self.invite_newcomers(cx);
             self.transfer_when_due(cx);
-            self.raft.ping();
-            for peer in self.leader_state.iter().flat_map(|leader_state| &leader_state.peers) {
-                self.give_sign_of_life_if_congested(cx, peer.id, &lease::probe(cx));
-            }
+            self.ping(cx);
             if let Some(since) = self.leader_state.as_ref().and_then(|it| it.awaits_second_voter) {
                 self.seek_second_voter(cx, since);
             }
@@ -319,6 +321,14 @@ impl Replica {
             self.step_down(cx);
         }
         self.advance(cx);
+    }
+
+    fn ping(&mut self, cx: &mut Context) {
+        self.raft.ping();
+        self.leader_state.iter_mut().for_each(|leader_state| leader_state.has_probe = false);
+        for peer in self.leader_state.iter().flat_map(|leader_state| &leader_state.peers) {
+            self.give_sign_of_life_if_congested(cx, peer.id, &cx.probe.encode());
+        }
     }
 
     fn has_quorum(&self, cx: &Context) -> bool {

@@ -3,11 +3,11 @@
 //! The Raft library decides votes, log matching and commitment. Time, the disk and membership are
 //! ours: we never call its `tick`, whose timeouts come from a random source that no seed replays.
 
+mod confirmation;
 mod congestion;
 mod election;
 mod fork;
 mod leader;
-mod lease;
 mod lone;
 mod membership;
 mod next_voters;
@@ -29,7 +29,7 @@ use raft::{
 };
 use smallvec::SmallVec;
 
-pub use self::fork::Fork;
+pub use self::{confirmation::Probe, fork::Fork};
 use self::{
     election::ElectionTimer,
     leader::LeaderState,
@@ -250,6 +250,9 @@ impl Replica {
         {
             self.raft_heard_at = cx.now;
         }
+        if kind == MessageType::MsgRequestPreVote {
+            self.make_way_or_stand(cx, &message);
+        }
         if is_response(kind) && self.is_being_dropped(from) {
             return;
         }
@@ -265,7 +268,7 @@ impl Replica {
             }
         }
         if kind == MessageType::MsgTimeoutNow {
-            // A leader that has gone on writing may have its lease back.
+            // If the leader has gone on writing, this replica would depose it and then lose.
             if self.is_leaving_lone_voter() || message.index < self.raft.raft_log.last_index() {
                 return;
             }

@@ -7,7 +7,7 @@ use raft::eraftpb::MessageType;
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
-use super::{Replica, lease, set_voters, transfer::is_successors_request};
+use super::{Replica, set_voters, transfer::is_successors_request};
 use crate::{
     Bug, Event, Message,
     context::Context,
@@ -213,12 +213,11 @@ impl Replica {
             if kind == MessageType::MsgSnapshot {
                 (message.commit, message.commit_term) = self.raft.raft_log.commit_info();
             } else if kind == MessageType::MsgHeartbeat {
-                message.context = lease::probe(cx);
+                message.context = cx.probe.encode();
             } else if kind == MessageType::MsgHeartbeatResponse {
                 message.commit = self.voters_saved_to();
             } else if kind == MessageType::MsgTimeoutNow {
                 message.index = self.raft.raft_log.last_index();
-                self.leader_state.iter_mut().for_each(|it| it.summons_index = Some(message.index));
             }
             let is_urgent = is_successors_request(&message);
             let is_in_parts = message.get_snapshot().data.len() > cx.config.part_bytes;

@@ -15,7 +15,7 @@ use super::{
     Replica,
     leader::{LeaderState, Peer},
 };
-use crate::{context::Context, entry::Payload, voters::ReplicaId};
+use crate::{context::Context, voters::ReplicaId};
 
 /// A voter must keep up for this many heartbeats in a row before it is given the lead.
 const BEATS_TO_TRUST: u32 = 4;
@@ -111,11 +111,6 @@ impl Replica {
             // All that has gathered meanwhile would be proposed, and take this server many seconds.
             if let Some(next) = self.successor(cx).filter(|_| cx.is_giving_way) {
                 return self.begin_transfer(cx, next);
-            }
-            let last = self.raft.raft_log.last_index();
-            if self.leader_state.as_ref().is_some_and(|it| it.summons_index == Some(last)) {
-                // Only a commit brings the lease back, and a quiet region would make none.
-                self.append(Payload::Opening);
             }
             return Transfer::Resting { until: if is_slow { cx.now } else { cx.now + BACKOFF } };
         }

@@ -1,14 +1,18 @@
-//! A leader's lease ends before any successor can commit.
+//! A leader that has a successor can confirm nothing, and so renews no mirror's lease.
 
-use meridian_world::{Moment, RegionId};
+use meridian_world::{RegionId, ServerId};
 
 use super::cluster::{Cluster, USUAL, ids};
 use crate::Role;
 
 impl Cluster {
-    pub fn holds_lease(&mut self, server: usize) -> bool {
-        let now = Moment(self.now_ms * 1000);
-        self.replicas(server).holds_lease(now, RegionId(0))
+    /// Whether a probe that is drawn now is confirmed within a heartbeat.
+    pub fn can_confirm(&mut self, server: usize) -> bool {
+        let probe = self.replicas(server).probe(RegionId(0)).unwrap();
+        (0..20).any(|_| {
+            self.run(5);
+            self.replicas(server).is_confirmed(RegionId(0), probe)
+        })
     }
 }
 
@@ -16,7 +20,7 @@ fn running() -> Cluster {
     let mut cluster = Cluster::found(1, 3, &[&[0, 1, 2]], USUAL);
     cluster.converge(200);
     cluster.run(1_000);
-    assert!(cluster.holds_lease(0));
+    assert!(cluster.can_confirm(0));
     cluster
 }
 
@@ -24,10 +28,7 @@ fn running() -> Cluster {
 fn assert_succeeded_with_no_lease(cluster: &mut Cluster) {
     let leads = |server| cluster.status(server, 0).unwrap().role == Role::Leader;
     assert!(leads(1) || leads(2));
-    for _ in 0..100 {
-        assert!(!cluster.holds_lease(0));
-        cluster.run(10);
-    }
+    (0..10).for_each(|_| assert!(!cluster.can_confirm(0)));
 }
 
 #[test]
@@ -84,18 +85,37 @@ fn but_its_lease_is_soon_back_if_the_successor_has_died() {
     cluster.kill(1);
     assert!(cluster.run_until(5_000, |it| it.totals()["transfers_abandoned"] > 0));
     cluster.run(100);
-    assert!(cluster.holds_lease(0));
+    assert!(cluster.can_confirm(0));
 }
 
 #[test]
 fn a_word_to_stand_that_later_entries_have_overtaken_is_void() {
     let mut cluster = with_a_transfer_given_up();
     cluster.network.lags_ms.clear();
+    cluster.load = 1.0;
     cluster.run(200);
-    assert!(cluster.holds_lease(0));
-    cluster.network.cuts.extend([(1, 0), (2, 0)]);
-    while cluster.holds_lease(0) {
-        assert_ne!(cluster.status(1, 0).unwrap().role, Role::Leader);
-        cluster.run(5);
-    }
+    assert!(cluster.can_confirm(0));
+    let term = cluster.status(0, 0).unwrap().term;
+    cluster.run(1_000);
+    assert_eq!(cluster.status(1, 0).unwrap().term, term);
+}
+
+/// A firewall refuses the followers' dials, while the leader runs on.
+#[test]
+fn followers_that_take_their_leader_for_dead_elect_at_once_and_it_confirms_nothing_since() {
+    let mut cluster = running();
+    cluster.isolate(0);
+    (1..3).for_each(|server| cluster.replicas(server).handle_silence(ServerId(0)));
+    assert!(cluster.run_until(100, |it| it.status(1, 0).unwrap().role == Role::Leader));
+    assert_eq!(cluster.status(0, 0).unwrap().role, Role::Leader);
+    assert_succeeded_with_no_lease(&mut cluster);
+}
+
+#[test]
+fn but_one_follower_alone_deposes_nobody() {
+    let mut cluster = running();
+    cluster.network.cuts.extend([(0, 1), (1, 0)]);
+    cluster.replicas(1).handle_silence(ServerId(0));
+    cluster.run(2_000);
+    assert_eq!((cluster.totals()["leaderships"], cluster.can_confirm(0)), (1, true));
 }

@@ -114,9 +114,9 @@ fn signs_of_life_keep_up_a_leaders_lease() {
             let congested = links.iter().filter(|link| link.0 == from);
             cluster.replicas(from).set_congested(congested.map(|link| ServerId(link.1 as u32)));
         }
-        for _ in 0..240 {
-            cluster.run(10);
-            assert!(cluster.holds_lease(0));
+        let until_ms = cluster.now_ms + 2_400;
+        while cluster.now_ms < until_ms {
+            assert!(cluster.can_confirm(0));
         }
     }
 }
@@ -133,10 +133,7 @@ fn but_answers_that_come_late_do_not() {
         let has_successor =
             |it: &Cluster| (1..3).any(|server| it.status(server, 0).unwrap().role == Role::Leader);
         assert!(cluster.run_until(2_000, has_successor));
-        for _ in 0..100 {
-            assert!(!cluster.holds_lease(0), "{late_ms} ms late");
-            cluster.run(10);
-        }
+        (0..10).for_each(|_| assert!(!cluster.can_confirm(0), "{late_ms} ms late"));
     }
 }
 

@@ -22,6 +22,10 @@ pub struct Link {
     pub stage: Stage,
     /// Whether the other machine has answered at all.
     pub is_connected: bool,
+    /// Whether a process there has sent anything.
+    pub has_spoken: bool,
+    /// Whether the last read brought bytes of a packet that is still not whole.
+    pub has_more_of_a_packet: bool,
     /// What the other end has said of itself.
     pub greeting: Option<Greeting>,
     /// Since when the two ends have had different identities.
@@ -63,6 +67,8 @@ impl Link {
             stream,
             stage,
             is_connected: false,
+            has_spoken: false,
+            has_more_of_a_packet: false,
             greeting: None,
             at_odds_since: None,
             expects_control: false,
@@ -94,8 +100,14 @@ impl Link {
 
     /// Reads once, and returns the packets that this completes.
     pub fn receive(&mut self, buffer: &mut Buffer) -> Result<Vec<Bytes>, Ended> {
-        self.partial.extend_from_slice(self.stream.read(buffer)?);
+        let bytes = self
+            .stream
+            .read(buffer)
+            .inspect_err(|it| self.has_spoken |= matches!(it, Ended::Tls(_)))?;
+        self.partial.extend_from_slice(bytes);
+        self.has_spoken |= !bytes.is_empty();
         let packets = take_packets(&mut self.partial)?;
+        self.has_more_of_a_packet = !bytes.is_empty() && !self.partial.is_empty();
         // A long packet would otherwise be copied each time that it outgrew its room.
         let length = self.partial.first_chunk().map_or(0, |it| u32::from_le_bytes(*it) as usize);
         if length >= LONG_PACKET_BYTES {

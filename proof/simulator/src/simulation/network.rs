@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use meridian_world::Moment;
+use meridian_world::{Moment, timing};
 
 use super::{Simulation, agenda::Event, servers::Input};
 use crate::scenario::faults::Fault;
@@ -34,6 +34,27 @@ impl Network {
 impl Simulation<'_> {
     pub(super) fn latency(&mut self) -> Duration {
         Duration::from_micros(self.dice.roll(20..=self.scenario.most_latency_us).into())
+    }
+
+    /// A process has ended. Unless its machine went with it, each peer that can hear of that dials it in vain.
+    pub(super) fn end_links(&mut self, dead: usize) {
+        for server in (0..self.servers.len()).filter(|&it| it != dead) {
+            let is_hidden = self.until(|fault| match fault {
+                Fault::Crash { servers, is_power_loss, .. } => {
+                    *is_power_loss && servers.contains(&dead)
+                }
+                Fault::Cut { from, to, .. } => [(dead, server), (server, dead)]
+                    .iter()
+                    .any(|(one, other)| from.contains(one) && to.contains(other)),
+                _ => false,
+            });
+            if is_hidden.is_none() {
+                let last = self.network.last_arrivals[dead][server][Lane::Hosts as usize];
+                let at = last.max(self.agenda.now) + self.latency() + self.latency();
+                let input = Input::Refusal(dead);
+                self.agenda.at(at, Event::Server { server, incarnation: None, input });
+            }
+        }
     }
 
     pub(super) fn send_packet(
@@ -74,8 +95,14 @@ impl Simulation<'_> {
         if let Some(bytes_per_s) = self.scenario.link_bytes_per_s {
             let busy_until = &mut self.network.busy_until[sender][receiver];
             let sending = Duration::from_secs(packet.len() as u64) / bytes_per_s;
-            *busy_until = leaves_at.max(*busy_until) + sending;
+            let begins = leaves_at.max(*busy_until);
+            *busy_until = begins + sending;
             leaves_at = *busy_until;
+            let steps = (1..).map(|step| begins + timing::STEP * step);
+            for at in steps.take_while(|at| *at < leaves_at && matches!(lane, Lane::Hosts)) {
+                let input = Input::Bytes(sender);
+                self.agenda.at(at, Event::Server { server: receiver, incarnation: None, input });
+            }
         }
         let arrival = (leaves_at + self.latency())
             .max(self.network.last_arrivals[sender][receiver][lane as usize]);

@@ -1,0 +1,51 @@
+//! Mirrors' requests for leases, each waiting until its owner is sure to have had no successor when it came.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use meridian_replication::{Probe, Replicas};
+use meridian_world::{Moment, RegionId, ServerId, timing};
+
+#[derive(Default)]
+pub(crate) struct Renewals {
+    /// Oldest first.
+    waiting: BTreeMap<RegionId, VecDeque<Renewal>>,
+}
+
+struct Renewal {
+    mirror: ServerId,
+    /// By the mirror's clock.
+    asked_at: Moment,
+    came_at: Moment,
+    probe: Probe,
+}
+
+impl Renewals {
+    /// Takes a request for a region that this server owns.
+    pub fn add(
+        &mut self,
+        now: Moment,
+        region: RegionId,
+        (mirror, asked_at): (ServerId, Moment),
+        replicas: &mut Replicas,
+    ) {
+        if let Some(probe) = replicas.probe(region) {
+            let waiting = self.waiting.entry(region).or_default();
+            // Those leases would have ended by now.
+            while waiting.pop_front_if(|it| now - it.came_at > timing::FEED_LEASE).is_some() {}
+            waiting.push_back(Renewal { mirror, asked_at, came_at: now, probe });
+        }
+    }
+
+    /// The requests that may be answered now, each with its mirror and the time that it named.
+    pub fn take_confirmed(&mut self, replicas: &Replicas) -> Vec<(RegionId, ServerId, Moment)> {
+        let mut confirmed = Vec::new();
+        self.waiting.retain(|&region, waiting| {
+            while let Some(it) = waiting.pop_front_if(|it| replicas.is_confirmed(region, it.probe))
+            {
+                confirmed.push((region, it.mirror, it.asked_at));
+            }
+            !waiting.is_empty()
+        });
+        confirmed
+    }
+}

@@ -1,0 +1,298 @@
+use super::*;
+use crate::Pacemaker;
+
+const STEP_MS: u64 = timing::STEP.as_millis() as u64;
+
+struct Server {
+    mesh: Mesh<()>,
+    timeouts: TimeoutClock,
+    pacemaker: Pacemaker,
+    presence: Presence,
+    /// What has come, and when it can be read.
+    inbox: Vec<(u64, ServerId, Bytes)>,
+    messages: usize,
+    packets: usize,
+    /// For each server that has fallen silent, when that was.
+    silences: Vec<(u32, u64)>,
+}
+
+/// Servers in a ring, each a partner of the next and of the one before. All tick together.
+#[derive(Default)]
+struct Cluster {
+    servers: Vec<Server>,
+    now_ms: u64,
+    cuts: Vec<(u32, u32)>,
+    frozen: Option<u32>,
+    /// Only its pacemaker runs.
+    busy: Option<u32>,
+    /// All to and from this server takes so much longer.
+    delay: Option<(u32, u64)>,
+    sends_twice: bool,
+}
+
+impl Cluster {
+    fn of(count: u32) -> Self {
+        let members = BTreeSet::from_iter((0..count).map(ServerId));
+        let server = |id: u32| {
+            let mut mesh = Mesh::new(ServerId(id), 7);
+            mesh.set_members(&members);
+            mesh.set_partners([id + 1, id + count - 1].map(|it| ServerId(it % count)));
+            Server {
+                mesh,
+                timeouts: TimeoutClock::new(Moment(0)),
+                pacemaker: Pacemaker::default(),
+                presence: Presence { health: Health::Healthy, ..Presence::default() },
+                inbox: Vec::new(),
+                messages: 0,
+                packets: 0,
+                silences: Vec::new(),
+            }
+        };
+        let mut cluster = Self { servers: (0..count).map(server).collect(), ..Self::default() };
+        cluster.run(1000);
+        cluster
+    }
+
+    fn run(&mut self, ms: u64) {
+        for _ in 0..ms / STEP_MS {
+            self.now_ms += STEP_MS;
+            // What is sent at a tick is read, and passed on, before the next.
+            for is_tick in [true, false, false] {
+                (0..self.servers.len() as u32).for_each(|id| self.turn(id, is_tick));
+            }
+        }
+    }
+
+    fn turn(&mut self, id: u32, is_tick: bool) {
+        let (now_ms, now) = (self.now_ms, Moment(1000 * self.now_ms));
+        let server = &mut self.servers[id as usize];
+        if self.frozen == Some(id) {
+            return;
+        } else if self.busy == Some(id) {
+            let pulses = server.pacemaker.poll_pulses(now);
+            return pulses.into_iter().for_each(|(to, pulse)| self.carry(id, to, pulse));
+        }
+        server.timeouts.advance(now);
+        server.mesh.set_time(now);
+        for (_, from, packet) in server.inbox.extract_if(.., |it| it.0 <= now_ms) {
+            server.messages += server.mesh.handle_packet(from, &packet).map_or(0, |it| it.2.len());
+        }
+        if is_tick {
+            server.mesh.tick(&server.timeouts);
+            server
+                .silences
+                .extend(std::iter::from_fn(|| server.mesh.poll_silent()).map(|it| (it.0, now_ms)));
+            if now_ms % 100 == 0 {
+                server.mesh.beat(server.presence.clone());
+            }
+            server.mesh.speak();
+        }
+        server.pacemaker.note_turn(now, server.mesh.partners());
+        let packets = Vec::from_iter(std::iter::from_fn(|| server.mesh.poll_packet(Stamp(0))));
+        packets.into_iter().for_each(|(to, packet)| self.carry(id, to, packet));
+    }
+
+    fn carry(&mut self, from: u32, to: ServerId, packet: Bytes) {
+        self.servers[from as usize].packets += 1;
+        let delay_ms = self.delay.filter(|it| [from, to.0].contains(&it.0)).map_or(0, |it| it.1);
+        let copies =
+            if self.cuts.contains(&(from, to.0)) { 0 } else { 1 + usize::from(self.sends_twice) };
+        let arrival = (self.now_ms + delay_ms, ServerId(from), packet);
+        self.servers[to.0 as usize].inbox.extend(vec![arrival; copies]);
+    }
+
+    fn reached_by(&self, id: u32) -> Vec<u32> {
+        self.servers[id as usize].mesh.reachable().map(|(id, ..)| id.0).collect()
+    }
+
+    fn reaching(&self, id: u32) -> usize {
+        self.servers.iter().filter(|it| it.mesh.heard_from(ServerId(id)).is_some()).count()
+    }
+
+    fn ms_until(&mut self, is_done: impl Fn(&Self) -> bool) -> u64 {
+        let began_ms = self.now_ms;
+        while !is_done(self) {
+            assert!(self.now_ms < began_ms + 10_000, "it never happened");
+            self.run(STEP_MS);
+        }
+        self.now_ms - began_ms
+    }
+
+    fn silences(&self) -> usize {
+        self.servers.iter().map(|it| it.silences.len()).sum()
+    }
+}
+
+/// Runs three servers for a while with these links down, and says whom server 0 can reach and
+/// how many copies of one message from it reach server 1, on a network that sends all twice.
+#[track_caller]
+fn check(down: &[(u32, u32)], reachable: &[u32], copies: usize) {
+    let mut cluster = Cluster { cuts: down.into(), sends_twice: true, ..Cluster::of(3) };
+    cluster.run(1500);
+    cluster.servers[0].mesh.send(ServerId(1), ());
+    cluster.run(500);
+    assert_eq!((&cluster.reached_by(0)[..], cluster.servers[1].messages), (reachable, copies));
+}
+
+#[test]
+fn a_link_that_fails_in_either_direction_is_bypassed() {
+    check(&[], &[1, 2], 1);
+    check(&[(0, 1)], &[1, 2], 1);
+    check(&[(1, 0)], &[1, 2], 1);
+    check(&[(0, 1), (1, 0)], &[1, 2], 1);
+}
+
+#[test]
+fn and_neither_end_is_given_up_meanwhile() {
+    for (cuts, other) in
+        [(vec![(0, 1)], 1), (vec![(0, 1), (1, 0)], 1), (vec![(0, 20), (20, 0)], 20)]
+    {
+        let mut cluster = Cluster { cuts, ..Cluster::of(40) };
+        for _ in 0..100 {
+            cluster.run(STEP_MS);
+            assert_eq!([0, other].map(|it| cluster.reaching(it)), [39; 2]);
+        }
+    }
+}
+
+#[test]
+fn a_server_that_nobody_hears_knows_that_it_is_alone() {
+    check(&[(0, 1), (0, 2)], &[], 0);
+    check(&[(0, 1), (2, 1)], &[2], 0);
+}
+
+#[test]
+fn every_server_knows_of_a_freeze_as_soon_in_a_cluster_of_any_size() {
+    for count in [6, 200] {
+        let mut cluster = Cluster { frozen: Some(0), ..Cluster::of(count) };
+        let began_ms = cluster.now_ms;
+        let gone_ms = cluster.ms_until(|it| it.reaching(0) == 0);
+        assert!((400..=540).contains(&gone_ms), "{gone_ms} ms on {count} servers");
+        assert!(
+            matches!(cluster.servers[1].silences[..], [(0, at)] if (180..=220).contains(&(at - began_ms)))
+        );
+        assert_eq!(cluster.silences(), count as usize - 1, "nobody else is lost");
+
+        cluster.frozen = None;
+        assert!(cluster.ms_until(|it| it.reaching(0) == count as usize - 1) <= 100);
+        assert_eq!(cluster.servers[0].silences, [], "it blames nobody for its own pause");
+    }
+}
+
+#[test]
+fn a_server_that_is_cut_off_from_a_large_cluster_knows_as_soon() {
+    let cuts = (1..200).flat_map(|other| [(0, other), (other, 0)]).collect();
+    let mut cluster = Cluster { cuts, ..Cluster::of(200) };
+    assert!(cluster.ms_until(|it| it.servers[0].mesh.heard().count() == 0) <= 540);
+}
+
+#[test]
+fn an_idle_servers_packets_do_not_follow_the_size_of_the_cluster() {
+    let [small, large] = [32, 200].map(|count| {
+        let mut cluster = Cluster::of(count);
+        let before = cluster.servers[9].packets;
+        cluster.run(5000);
+        (cluster.servers[9].packets - before) / 5
+    });
+    assert!(small.max(large) <= 220 && large <= small + small / 4, "{small} and {large} a second");
+}
+
+#[test]
+fn a_change_of_health_reaches_every_server_with_the_next_heartbeat() {
+    let mut cluster = Cluster::of(100);
+    cluster.servers[0].presence.health = Health::Slow;
+    let knows =
+        |it: &Server| it.mesh.heard_from(ServerId(0)).is_none_or(|it| it.health == Health::Slow);
+    assert!(cluster.ms_until(|it| it.servers.iter().all(knows)) <= 100);
+}
+
+#[test]
+fn a_busy_host_keeps_its_place_but_one_that_is_stuck_does_not() {
+    let mut cluster = Cluster { busy: Some(0), ..Cluster::of(40) };
+    cluster.run(600);
+    assert_eq!(cluster.silences(), 0);
+    assert!(cluster.ms_until(|it| it.reaching(0) == 0) <= 540);
+}
+
+#[test]
+fn a_refusal_means_death_but_a_server_behind_a_firewall_is_soon_back_for_good() {
+    let mut cluster = Cluster { cuts: vec![(0, 1), (1, 0)], ..Cluster::of(3) };
+    cluster.servers[0].mesh.handle_refusal(ServerId(1));
+    assert_eq!(cluster.reached_by(0), [2]);
+    assert!(cluster.ms_until(|it| it.reached_by(0) == [1, 2]) <= 200);
+    cluster.servers[0].mesh.handle_refusal(ServerId(1));
+    assert_eq!(cluster.reached_by(0), [1, 2]);
+}
+
+#[test]
+fn both_ends_soon_know_that_even_the_last_envelope_was_lost_and_later_forget_it() {
+    let mut cluster = Cluster { cuts: vec![(0, 50)], ..Cluster::of(100) };
+    cluster.servers[0].mesh.send(ServerId(50), ());
+    cluster.run(STEP_MS);
+    cluster.cuts.clear();
+    let worried = |it: &Cluster| it.servers.iter().flat_map(|it| it.mesh.lossy()).count();
+    assert!(cluster.ms_until(|it| worried(it) == 2) <= 160);
+    assert!(cluster.ms_until(|it| worried(it) == 0) >= 200);
+}
+
+#[test]
+fn a_distant_server_is_measured_and_is_then_given_time_to_answer() {
+    let mut cluster = Cluster { delay: Some((0, 400)), ..Cluster::of(40) };
+    cluster.run(3000);
+    let round_trips =
+        Vec::from_iter(cluster.servers[0].mesh.round_trips().map(|it| it.0.as_millis()));
+    assert!(round_trips.len() >= 2 && round_trips.iter().all(|it| *it == 800), "{round_trips:?}");
+    let before = cluster.silences();
+    cluster.run(5000);
+    assert_eq!((cluster.silences(), cluster.reaching(0)), (before, 39));
+}
+
+#[test]
+fn a_server_that_comes_back_offers_nothing_until_its_next_heartbeat() {
+    let mut cluster = Cluster { frozen: Some(1), ..Cluster::of(2) };
+    cluster.run(1000);
+    let [here, there] = &mut cluster.servers[..] else { unreachable!() };
+    there.mesh.send(ServerId(0), ());
+    here.mesh.handle_packet(ServerId(1), &there.mesh.poll_packet(Stamp(0)).unwrap().1);
+    assert_eq!(
+        Vec::from_iter(here.mesh.reachable().map(|(.., said)| said)),
+        [&Presence::default()]
+    );
+}
+
+/// The health with which a server is heard at each of these loads, after a silence.
+fn healths_after_silence(own: Load, loads: [u16; 3]) -> [Health; 3] {
+    let mut cluster = Cluster { frozen: Some(1), ..Cluster::of(2) };
+    cluster.servers[0].presence.load = own;
+    cluster.run(1000);
+    cluster.frozen = None;
+    loads.map(|load| {
+        let there = &mut cluster.servers[1];
+        there.presence.load = Load(load);
+        there.mesh.beat(there.presence.clone());
+        cluster.run(100);
+        cluster.servers[0].mesh.heard_from(ServerId(1)).unwrap().health
+    })
+}
+
+#[test]
+fn a_server_that_comes_back_overloaded_is_unavailable_unless_this_one_is_behind_too() {
+    use Health::{Healthy, Unavailable};
+    assert_eq!(healths_after_silence(Load(20), [900, 20, 900]), [Unavailable, Healthy, Healthy]);
+    assert_eq!(healths_after_silence(Load(900), [900; 3]), [Healthy; 3]);
+}
+
+#[test]
+fn a_server_behind_a_congested_link_is_still_heard() {
+    let mut cluster = Cluster { cuts: vec![(1, 0)], ..Cluster::of(2) };
+    cluster.servers[1].mesh.set_congested(&[ServerId(0)]);
+    for _ in 0..100 {
+        cluster.run(STEP_MS);
+        let [here, there] = &mut cluster.servers[..] else { unreachable!() };
+        while let Some((_, packet)) = there.mesh.poll_express_packet() {
+            here.mesh.handle_packet(ServerId(1), &packet);
+        }
+        assert_eq!(here.mesh.poll_express_packet(), None);
+    }
+    assert_eq!((cluster.reached_by(0), cluster.silences()), (vec![1], 0));
+}

@@ -1,0 +1,238 @@
+//! All that passes between this server and one other, and when the next envelope is due.
+//!
+//! An envelope with messages or a question is answered within a partner's heartbeat, which is about when
+//! TCP would send a bare acknowledgement anyway. The answer rides on other traffic if there is any. A
+//! question is asked again until it is answered, so even the loss of the last envelope shows at both ends.
+
+use std::{mem, time::Duration};
+
+use meridian_world::{Moment, ServerId, Stamp, timing};
+
+use crate::{
+    Arrival, DuplicateFilter, Envelope, Payload, Presence,
+    detector::{Detector, Liveness},
+    packet::{Beat, Header},
+    round_trip::RoundTrip,
+};
+
+/// A loss is reported for this long, since what is sent again may be lost too.
+const LOSS_MEMORY: Duration = timing::HEARTBEAT.saturating_mul(3);
+/// Ticks are not exactly a step apart, and what is due just after one must not wait for the next.
+const TICK_SLACK: Duration = Duration::from_millis(5);
+
+/// The mesh's own clock, which leaves out the host's stalls, and the steady clock.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Clocks {
+    pub attentive: Moment,
+    pub steady: Moment,
+}
+
+pub(crate) struct Peer<M> {
+    pub detector: Detector,
+    pub round_trip: RoundTrip,
+    /// What it last said to all.
+    pub beat: Beat,
+    /// Whether it has been gone, and has been overloaded ever since.
+    pub was_lost: bool,
+    /// The search for a server that can pass envelopes on begins with this one.
+    pub first_relay: ServerId,
+    /// The process last heard from.
+    incarnation: Option<u64>,
+    is_deaf_to_me: bool,
+    duplicates: DuplicateFilter,
+    outbox: Vec<M>,
+    /// The numbers of the last envelope that was sent to it, and of the highest that came from it.
+    last_sent: u64,
+    received: u64,
+    sent_at: Moment,
+    /// The number of the last of this server's heartbeats that it was sent.
+    beat_told: u64,
+    /// Whether the next envelope is to ask for an answer, even if it has no messages.
+    has_question: bool,
+    /// The number of the last envelope that asked, and when it left, while that is unanswered.
+    unanswered: Option<(u64, Moment)>,
+    /// When the oldest of its questions came that this server has yet to answer.
+    owed_since: Option<Moment>,
+    /// How often this server has missed something of the peer's, and what the peer last said of the reverse.
+    losses: u8,
+    its_losses: u8,
+    lossy_until: Moment,
+    expressed_at: Moment,
+}
+
+impl<M: Payload> Peer<M> {
+    pub fn new(id: ServerId) -> Self {
+        Self {
+            detector: Detector::default(),
+            round_trip: RoundTrip::default(),
+            beat: Beat::default(),
+            was_lost: false,
+            first_relay: id,
+            incarnation: None,
+            is_deaf_to_me: false,
+            duplicates: DuplicateFilter::default(),
+            outbox: Vec::new(),
+            last_sent: 0,
+            received: 0,
+            sent_at: Moment(0),
+            beat_told: 0,
+            has_question: true,
+            unanswered: None,
+            owed_since: None,
+            losses: 0,
+            its_losses: 0,
+            lossy_until: Moment(0),
+            expressed_at: Moment(0),
+        }
+    }
+
+    pub fn is_gone(&self) -> bool {
+        self.detector.liveness() == Liveness::Gone
+    }
+
+    /// Whether the direct link works both ways.
+    pub fn is_linked(&self) -> bool {
+        self.detector.is_link_heard() && !self.is_deaf_to_me && !self.is_gone()
+    }
+
+    pub fn is_lossy(&self, now: Moment) -> bool {
+        now < self.lossy_until
+    }
+
+    /// How many of this server's heartbeats it has not been sent, if the last has this `number`.
+    pub fn beats_behind(&self, number: u64) -> u64 {
+        number - self.beat_told
+    }
+
+    pub fn push(&mut self, message: M) {
+        self.outbox.push(message);
+    }
+
+    /// Has the next envelope carry the heartbeat, and ask for an answer.
+    pub fn ask(&mut self) {
+        self.has_question = true;
+    }
+
+    /// It has just been given up. All that was kept for it is dropped, which it must hear of as a loss.
+    pub fn note_gone(&mut self) {
+        // The first packet after its absence may have no heartbeat. Its old offer would then draw
+        // views to a mirror that is seconds behind.
+        (self.beat.presence, self.was_lost) = (Presence::default(), true);
+        self.losses = self.losses.wrapping_add(1);
+    }
+
+    /// Whether an envelope is due at this tick, though there may be nothing to put in it.
+    pub fn is_due(&self, now: Moment) -> bool {
+        let has_passed = |then: Moment| now - then + TICK_SLACK >= timing::PARTNER_HEARTBEAT;
+        self.has_question
+            || self.must_ask_again(now)
+            || (self.is_watched() && has_passed(self.sent_at))
+            || self.owed_since.is_some_and(has_passed)
+    }
+
+    fn is_watched(&self) -> bool {
+        (self.detector.is_partner() || self.detector.is_suspect()) && !self.is_gone()
+    }
+
+    fn must_ask_again(&self, now: Moment) -> bool {
+        let is_late = |(_, then)| now - then >= timing::HEARTBEAT + self.round_trip.allowance();
+        !self.is_gone() && self.unanswered.is_some_and(is_late)
+    }
+
+    /// Takes all that is waiting for it. The heartbeat goes along if the peer hasn't had that `number`.
+    pub fn seal(
+        &mut self,
+        now: Clocks,
+        (incarnation, clock): (u64, Stamp),
+        (number, beat): (u64, &Beat),
+    ) -> Envelope<M> {
+        let messages = mem::take(&mut self.outbox);
+        let has_question = mem::take(&mut self.has_question);
+        let wants_answer = has_question
+            || !messages.is_empty()
+            || self.is_watched()
+            || self.must_ask_again(now.attentive);
+        (self.last_sent, self.sent_at, self.owed_since) = (self.last_sent + 1, now.attentive, None);
+        if wants_answer {
+            self.unanswered = Some((self.last_sent, now.attentive));
+            self.detector.note_question(now.attentive);
+        }
+        let has_beat = mem::replace(&mut self.beat_told, number) != number || has_question;
+        Envelope {
+            header: Header {
+                incarnation,
+                addressee: self.incarnation,
+                clock,
+                received: self.received,
+                losses: self.losses,
+                is_deaf: !self.detector.is_link_heard(),
+                wants_answer,
+            },
+            number: self.last_sent,
+            beat: has_beat.then(|| (beat.clone(), self.round_trip.echo(now.steady))),
+            messages,
+        }
+    }
+
+    /// Whether an envelope with nothing urgent is to be copied past a congested link, as a sign of life.
+    pub fn take_turn_for_express(&mut self, now: Moment) -> bool {
+        let is_due = now - self.expressed_at + TICK_SLACK >= timing::PARTNER_HEARTBEAT;
+        if is_due {
+            self.expressed_at = now;
+        }
+        is_due
+    }
+
+    /// Notes that the peer lives, and whether it waits for an answer.
+    pub fn hear(&mut self, now: Moment, wants_answer: bool) {
+        if self.is_gone() {
+            // It may have given this server up too, and be without its heartbeat.
+            self.ask();
+        }
+        self.detector.note_word(now);
+        if wants_answer {
+            self.owed_since.get_or_insert(now);
+        }
+    }
+
+    /// Takes an envelope for the process `me`, and removes whatever in it must not be delivered.
+    pub fn open(&mut self, now: Clocks, me: u64, envelope: &mut Envelope<M>) {
+        let Envelope { header, number, .. } = *envelope;
+        self.hear(now.attentive, header.wants_answer);
+        if self.incarnation.replace(header.incarnation) != Some(header.incarnation) {
+            (self.received, self.its_losses) = (0, 0);
+            self.ask();
+        }
+        let is_mine = header.addressee.is_none_or(|addressee| addressee == me);
+        let has_gap = number > self.received.saturating_add(1);
+        if has_gap || !(is_mine || envelope.messages.is_empty()) {
+            (self.losses, self.lossy_until) =
+                (self.losses.wrapping_add(1), now.attentive + LOSS_MEMORY);
+            self.ask();
+        }
+        if number > self.received {
+            (self.received, self.is_deaf_to_me) = (number, header.is_deaf);
+            if header.addressee == Some(me) {
+                self.unanswered.take_if(|(asked, _)| *asked <= header.received);
+                if mem::replace(&mut self.its_losses, header.losses) != header.losses {
+                    self.lossy_until = now.attentive + LOSS_MEMORY;
+                }
+            }
+            if let Some((_, echo)) = envelope.beat {
+                self.round_trip.note_echo(now.steady, echo, header.addressee == Some(me));
+            }
+        } else {
+            envelope.beat = None;
+        }
+        if !is_mine {
+            envelope.messages.clear();
+        } else if !envelope.messages.is_empty() {
+            match self.duplicates.note(header.incarnation, number) {
+                Arrival::InOrder => {}
+                // That happens whenever a path changes, and dropping all would cost a timeout.
+                Arrival::Overtaken => envelope.messages.retain(|message| !message.needs_order()),
+                Arrival::Repeat => envelope.messages.clear(),
+            }
+        }
+    }
+}

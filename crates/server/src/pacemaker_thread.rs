@@ -1,0 +1,52 @@
+//! The thread that speaks for a host which is busy. It sleeps nearly all the time, so it is soon given a CPU.
+
+use std::{
+    sync::{Arc, Mutex, MutexGuard, atomic::Ordering::Relaxed},
+    thread,
+};
+
+use anyhow::Result;
+use meridian_node::Pacemaker;
+
+use crate::{peers::Peers, threads::Shared};
+
+/// The links between hosts. The host's thread holds them only to read and to write, and never while it works.
+pub struct HostLinks {
+    pub main: Peers,
+    pub express: Peers,
+    pub pacemaker: Pacemaker,
+}
+
+impl HostLinks {
+    pub fn lanes(&mut self) -> impl Iterator<Item = &mut Peers> {
+        [&mut self.main, &mut self.express].into_iter()
+    }
+}
+
+#[derive(Clone)]
+pub struct SharedLinks(Arc<Mutex<HostLinks>>);
+
+impl SharedLinks {
+    pub fn new(main: Peers, express: Peers) -> Self {
+        Self(Arc::new(Mutex::new(HostLinks { main, express, pacemaker: Pacemaker::default() })))
+    }
+
+    pub fn lock(&self) -> MutexGuard<'_, HostLinks> {
+        self.0.lock().expect("no holder panics")
+    }
+}
+
+pub fn run(links: &SharedLinks, shared: &Shared) -> Result<()> {
+    while !shared.is_stopping.load(Relaxed) {
+        let due = {
+            let HostLinks { main, pacemaker, .. } = &mut *links.lock();
+            let now = shared.clock.now();
+            for (to, pulse) in pacemaker.poll_pulses(now) {
+                main.send_at_once(to, pulse);
+            }
+            pacemaker.next_timeout()
+        };
+        thread::sleep(due - shared.clock.now());
+    }
+    Ok(())
+}
