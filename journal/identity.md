@@ -73,6 +73,9 @@ On real processes, 15 plays of eight steps added wrong clocks, power cuts, tests
 
 **A drill beside a world under load.** Two drills ran during `meridian bench city --side 2 --servers 3 --seconds 40`, one with a copy of the directory. No promise was broken, and the oldest state was 153 ms.
 
+**An embedded directory forgot the reports when it restarted**, and with them the generation by which an old copy at a new address is refused. It now saves them every 5 s, and offers them after a restart under other keys, which only that check reads.
+Loading them as ordinary reports, as etcd has them, was shorter. But every reader of reports would then have had to doubt them, and a drill's copy of the directory would list the live servers' addresses as its own.
+
 ## Tests that changed
 
 The tests of notes, sightings, disputes and clocks went with their code. Those that empty the directory now also run the command, as does the audit's `LostDirectory`.

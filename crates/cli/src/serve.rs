@@ -142,6 +142,7 @@ pub fn run(args: Args) -> Result<()> {
     config.settings.token_keys = token_keys;
     config.settings.caps = args.security.caps();
     config.peer_address = Some(peer_address);
+    config.seats = membership.take_note().unwrap_or_default();
     let server = Server::start(config, map.clone())?;
     inspector.attach(id, map.world.clone(), server.probe().clone());
     door.open(&map.world.name);
@@ -239,6 +240,9 @@ impl Running {
         if self.server.is_running() {
             self.hand_over()?;
             self.wait_for_silent_voters_to_be_dropped();
+            if let Some(seats) = self.server.probe().with_host(|host| host.vacate()) {
+                self.membership.leave_note(&seats);
+            }
         }
         // That may be what has stopped it.
         self.membership.next_map(Duration::ZERO).map(drop)

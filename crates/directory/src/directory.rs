@@ -13,7 +13,7 @@ use crate::{
     Error, EtcdTls, Ledger, Report, document,
     election::Notice,
     status::WAIT,
-    store::{Commit, Entry, Etcd, Remote, Revision, Store},
+    store::{Commit, Entry, Etcd, FORMER, Remote, Revision, Store},
 };
 
 pub(crate) const LEDGER: &str = "ledger";
@@ -213,6 +213,12 @@ impl Directory {
         let entry = self.read_key(&format!("{REPORTS}{name}"))?;
         let report = entry.as_ref().and_then(|entry| document::decode("", &entry.value).ok());
         Ok((report, entry.map_or(Revision::ABSENT, |entry| entry.revision)))
+    }
+
+    /// The last report of a server that has been silent since the store restarted.
+    pub(crate) fn read_former_report(&self, name: &str) -> Result<Option<Report>, Error> {
+        let entry = self.read_key(&format!("{FORMER}{REPORTS}{name}"))?;
+        Ok(entry.and_then(|entry| document::decode("", &entry.value).ok()))
     }
 
     /// Writes or deletes a server's report, if it is at the revision `guard`.

@@ -204,7 +204,11 @@ impl Ledger {
         };
         let member = |(id, listing): (&ServerId, &Listing)| {
             let Profile { peer_address, client_url, domain, .. } = listing.profile.clone();
-            let standing = if is_serving(id) { Standing::Serving } else { Standing::Draining };
+            let standing = match listing.phase {
+                _ if is_serving(id) => Standing::Serving,
+                Phase::Restarting => Standing::Restarting,
+                _ => Standing::Draining,
+            };
             (*id, Member { peer_address, client_url, domain, standing })
         };
         let mut placement = self.plan.clone();

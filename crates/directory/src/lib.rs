@@ -21,6 +21,7 @@ mod generation;
 mod ledger;
 mod member;
 mod membership;
+mod note;
 mod old_history;
 mod order;
 mod recovery;

@@ -133,6 +133,10 @@ impl Member {
         state.unreachable_since.is_none() && state.standing != Standing::NoLedger
     }
 
+    pub fn is_confirmed(&self) -> bool {
+        self.state.lock().contact == Contact::Confirmed
+    }
+
     /// Whether nobody is waiting for its next report.
     pub fn is_steady(&self) -> bool {
         let report = &self.state.lock().report;

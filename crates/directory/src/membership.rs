@@ -12,6 +12,7 @@ use std::{
 use meridian_placement::{Halt, Map};
 use meridian_world::{Moment, ServerId};
 use parking_lot::{Condvar, Mutex};
+use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
     Directory, Error, Health, KeptCopy, Listing, Permit, Profile, directory::LEDGER,
@@ -96,6 +97,22 @@ impl Membership {
     /// Asks for this server's regions and viewers to be given to others until it is back.
     pub fn leave(&self) {
         self.shared.member.leave();
+    }
+
+    /// Leaves `note` for this server's next process, if the directory can be reached.
+    pub fn leave_note(&self, note: &impl Serialize) {
+        if self.is_directory_reachable()
+            && let Err(error) = self.shared.directory.leave_note(&self.shared.name, note)
+        {
+            tracing::warn!("this server will have to catch up before it votes again: {error}");
+        }
+    }
+
+    /// The note that this server's last process left. No other process will be given it.
+    pub fn take_note<T: DeserializeOwned>(&self) -> Option<T> {
+        let take = || self.shared.directory.take_note(&self.shared.name);
+        let taken = self.shared.member.is_confirmed().then(take)?;
+        taken.inspect_err(|error| tracing::warn!("{error}")).ok()?
     }
 
     /// Whether the last report got through, to a directory that holds the ledger.

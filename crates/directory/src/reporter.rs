@@ -93,7 +93,9 @@ impl Reporter {
 
     /// Fails if the last report under this name came from a later state of this process's folder.
     pub fn check_generation(&mut self, own: &Report) -> Result<(), Error> {
-        match self.read(own)?.0 {
+        let current = self.read(own)?.0.map(Ok);
+        let former = || self.directory.read_former_report(&own.profile.name).transpose();
+        match current.or_else(former).transpose()? {
             Some(last) if last.folder == own.folder && last.generation > own.generation => {
                 Err(Error::OlderCopy {
                     name: last.profile.name,

@@ -6,6 +6,7 @@
 mod channel;
 mod embedded;
 mod etcd;
+mod last_reports;
 mod remote;
 
 use std::time::Duration;
@@ -25,6 +26,9 @@ use crate::Error;
 const PATIENCE: Duration = Duration::from_secs(2);
 /// How long [`Store::wait`] waits.
 const WAIT: Duration = Duration::from_secs(5);
+
+/// A store that loses its reports in a restart has each one under this prefix, until it is written again.
+pub(crate) const FORMER: &str = "former/";
 
 /// The most that is read in one answer, such as all the reports of a thousand servers.
 pub const MAX_ANSWER_BYTES: u64 = 64 << 20;

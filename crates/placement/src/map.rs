@@ -90,6 +90,8 @@ pub struct Member {
 pub enum Standing {
     /// It takes its share of regions and viewers.
     Serving,
+    /// Others have its regions and viewers until it is back. It keeps its copies, and their votes.
+    Restarting,
     /// It is handing its regions and viewers to others.
     Draining,
 }

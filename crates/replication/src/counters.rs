@@ -36,6 +36,8 @@ counters! {
     voters_added,
     /// Voters that a leader here removed.
     voters_removed,
+    /// Votes taken up again after an orderly stop.
+    seats_taken,
     /// Copies deleted because they now belong on other servers.
     copies_deleted,
     /// Recoveries begun here after a majority had restarted.

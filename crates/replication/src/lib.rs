@@ -11,6 +11,7 @@
 //!   (`replica/membership.rs`).
 //! - When a majority has died, the best of *all* the members' disks starts the group afresh
 //!   (`survey.rs` has the rules, `replica/recovery.rs` the steps).
+//! - A voter that stopped in order is the one exception: its successor may take its id (`replica/seat.rs`).
 //! - A lone voter has nobody to check its disk, so its restart is provisional (`replica/lone.rs`).
 //! - Several old disks can fork a log. That is noticed when the copies meet (`replica/fork.rs`).
 
@@ -46,6 +47,6 @@ pub use disk::{Damage, Disk, DiskError, OnDamage, Remnant};
 pub use kept::KeptCopy;
 pub use message::Message;
 pub use record::{MemoryDisk, Saved, Stored, Write};
-pub use replica::Fork;
+pub use replica::{Fork, Seat};
 pub use replicas::{Event, ProposeError, Replicas};
 pub use status::{ForceError, Obstacle, Risk, Role, Status};

@@ -7,6 +7,7 @@ use meridian_world::RegionId;
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    Seat,
     entry::{Entry, Leap, Position, Snapshot},
     log::Log,
 };
@@ -165,6 +166,7 @@ pub struct Stored {
     pub(crate) regions: BTreeMap<RegionId, (Header, Log)>,
     /// The parts of each snapshot whose last part has yet to come, and after a crash never will.
     pub(crate) parts: BTreeMap<RegionId, Vec<Bytes>>,
+    pub(crate) seats: Vec<Seat>,
 }
 
 /// A record doesn't follow from those before it.
@@ -176,6 +178,11 @@ impl Stored {
     /// Whether it knows of no region.
     pub fn is_empty(&self) -> bool {
         self.regions.is_empty()
+    }
+
+    /// Adds the seats that this server's last process left. No other process may ever be given them.
+    pub fn with_seats(self, seats: Vec<Seat>) -> Self {
+        Self { seats, ..self }
     }
 
     /// For each region that it takes part in, the number of the last forced recovery that it has

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use meridian_world::{Moment, RegionId, ServerId};
 
 use crate::{
-    Config, Counters, ForceError, Fork, KeptCopy, Message, Saved, Status, Stored, Write,
+    Config, Counters, ForceError, Fork, KeptCopy, Message, Saved, Seat, Status, Stored, Write,
     context::{Context, Quota},
     domains::Domains,
     kept::KeptCopies,
@@ -105,7 +105,12 @@ impl Replicas {
         context.kept = KeptCopies::take_from(&mut stored);
         let restart =
             |(region, (header, log))| (region, Replica::new(&mut context, region, header, log));
-        let replicas = stored.regions.into_iter().map(restart).collect();
+        let mut replicas = BTreeMap::from_iter(stored.regions.into_iter().map(restart));
+        for seat in stored.seats {
+            if let Some(replica) = replicas.get_mut(&seat.region()) {
+                replica.hold_seat(seat);
+            }
+        }
         Self {
             replicas,
             placements: BTreeMap::new(),
@@ -155,7 +160,7 @@ impl Replicas {
         self.context.roster.set_revision(revision);
     }
 
-    /// Names the servers that the map gives no work. Such a server loses its votes if it is silent.
+    /// Names the servers that the map wants no copies on. Such a server loses its votes if it is silent.
     pub fn set_off_duty(&mut self, servers: impl IntoIterator<Item = ServerId>) {
         self.context.roster.off_duty = servers.into_iter().collect();
     }
@@ -191,6 +196,12 @@ impl Replicas {
     /// that its region can go on as soon as this server is back.
     pub fn prepare_to_stop(&mut self) {
         self.context.roster.own.is_stopping = true;
+    }
+
+    /// Gives up every vote, just before an orderly stop. The next process can take them up again,
+    /// if it is [given the result](Stored::with_seats).
+    pub fn vacate(&mut self) -> Vec<Seat> {
+        self.replicas.values_mut().filter_map(|it| it.vacate(&mut self.context)).collect()
     }
 
     /// Names the servers that aren't ready for work. Their regions' leaders wait to hand over.

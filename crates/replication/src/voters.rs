@@ -7,8 +7,8 @@ use smallvec::SmallVec;
 
 /// One life of one region's replica: a random tag above the number of its server.
 ///
-/// An id is never written down as one's own and never taken up again, so whoever bears it
-/// remembers every vote and acknowledgement given in its name.
+/// An id is never written to its own disk, and passes on only with a [seat](crate::Seat). So whoever
+/// bears it remembers every vote and acknowledgement given in its name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct ReplicaId(pub u64);
 

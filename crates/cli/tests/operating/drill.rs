@@ -115,6 +115,35 @@ fn a_copy_of_one_server_is_restored_only_if_the_others_are_given_up() {
 }
 
 #[test]
+fn an_old_copy_cannot_replace_a_server_that_has_been_off_since_the_directory_restarted() {
+    let mut live = Stage::new(1);
+    let copy = live.folder.path().join("copy");
+    live.cluster.pause(0);
+    output_of(Command::new("cp").arg("-a").arg(live.cluster.data_dir(0)).arg(&copy)).unwrap();
+    live.cluster.resume(0);
+    let reports = live.folder.path().join("directory/reports.json");
+    for _ in 0..2 {
+        let before = fs::read(&reports).ok();
+        eventually("a saved report", || fs::read(&reports).ok() != before);
+    }
+    live.cluster.kill(0);
+    for _ in 0..2 {
+        live.cluster.directory().kill_all();
+        live.cluster.directory().restart(0).unwrap();
+    }
+
+    let mut serve = Command::new(MERIDIAN);
+    serve
+        .args("serve --exit-with-stdin --name server-0 --peers 0 --clients 0 --admin 0".split(' '));
+    serve.arg("--data").arg(copy).arg("--secret-file").arg(&live.cluster.keys().secret);
+    serve.env("MERIDIAN_DIRECTORY", live.cluster.directory().address());
+    let mut server = serve.stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    eventually("its refusal", || server.try_wait().unwrap().is_some());
+    let said = server.wait_with_output().unwrap().stderr;
+    assert_says(&String::from_utf8_lossy(&said), "an older copy");
+}
+
+#[test]
 fn the_world_runs_on_without_its_directory_and_one_command_restores_that() {
     let mut live = Stage::new(3);
     let traffic = Traffic::start(&live);

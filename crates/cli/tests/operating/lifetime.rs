@@ -103,6 +103,21 @@ fn a_server_may_be_restarted_just_after_another_has_died() {
 }
 
 #[test]
+fn and_another_may_die_while_it_is_away() {
+    let mut stage = Stage::new(3);
+    let version = Traffic::start(&stage).stop(&stage);
+    stage.settle();
+    stage.stop(1);
+    stage.cluster.kill(0);
+    stage.cluster.restart(1).unwrap();
+    let client = stage.connect();
+    for id in Traffic::IDS.map(ObjectId) {
+        let read = || stage.runtime.block_on(client.read(id));
+        eventually("its region to run", || read().is_ok_and(|it| it.version == version));
+    }
+}
+
+#[test]
 fn a_folder_from_when_the_world_had_one_server_serves_nothing_and_harms_no_copy() {
     let mut stage = Stage::new(1);
     let (folder, backup) = (stage.cluster.data_dir(0).to_owned(), stage.folder.path().join("old"));

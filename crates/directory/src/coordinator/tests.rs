@@ -134,7 +134,7 @@ fn a_server_that_is_asked_to_stop_lends_its_regions_and_keeps_its_copies() {
     cluster.reports[1].0.is_leaving = true;
     cluster.run(2);
     assert_eq!(cluster.share(1), (0, 12));
-    assert_eq!(cluster.ledger.map().members[&ServerId(1)].standing, Standing::Draining);
+    assert_eq!(cluster.ledger.map().members[&ServerId(1)].standing, Standing::Restarting);
     cluster.reports[1].0.is_leaving = false;
     cluster.run(2);
     assert_eq!(cluster.ledger.map().placement, before);

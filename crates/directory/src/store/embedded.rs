@@ -8,13 +8,14 @@ use std::{
 use parking_lot::{Condvar, Mutex};
 use serde::{Deserialize, Serialize};
 
-use super::{Commit, Entry, Revision, Store, WAIT};
-use crate::{Error, document::STORE_FORMAT, folder};
+use super::{Commit, Entry, FORMER, Revision, Store, WAIT, last_reports::LastReports};
+use crate::{Error, directory::REPORTS, document::STORE_FORMAT, folder};
 
 pub(crate) struct Embedded {
     path: PathBuf,
     table: Mutex<Table>,
     saved: Condvar,
+    last_reports: LastReports,
 }
 
 struct Table {
@@ -41,9 +42,19 @@ impl Embedded {
 
         let last = Revision(durable.starts << 40);
         let entry = |(key, value): (String, _)| (key.clone(), Entry { key, value, revision: last });
-        let entries = durable.values.clone().into_iter().map(entry).collect();
+        let (last_reports, former) = LastReports::open(folder);
+        let former = former.into_iter().map(|(key, value)| (format!("{FORMER}{key}"), value));
+        let entries = durable.values.clone().into_iter().chain(former).map(entry).collect();
         let table = Mutex::new(Table { entries, durable, last });
-        Ok(Self { path, table, saved: Condvar::new() })
+        Ok(Self { path, table, saved: Condvar::new(), last_reports })
+    }
+
+    fn reports(&self) -> BTreeMap<String, String> {
+        let report = |entry: &Entry| {
+            let key = entry.key.strip_prefix(FORMER).unwrap_or(&entry.key);
+            key.starts_with(REPORTS).then(|| (key.to_owned(), entry.value.clone()))
+        };
+        self.table.lock().entries.values().filter_map(report).collect()
     }
 }
 
@@ -76,10 +87,13 @@ impl Store for Embedded {
         }
         table.last.0 += 1;
         let revision = table.last;
+        table.entries.remove(&format!("{FORMER}{key}"));
         match value {
             Some(value) => table.entries.insert(key.clone(), Entry { key, value, revision }),
             None => table.entries.remove(&key),
         };
+        drop(table);
+        self.last_reports.save_if_due(|| self.reports());
         Ok(Some(revision))
     }
 

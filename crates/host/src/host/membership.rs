@@ -2,7 +2,7 @@
 
 use meridian_mesh::{Health, Load, Presence};
 use meridian_placement::Standing;
-use meridian_replication::{Role, Status};
+use meridian_replication::{Role, Seat, Status};
 use meridian_world::ServerId;
 
 use super::Host;
@@ -35,6 +35,11 @@ impl Host {
         self.stopping_since.is_some_and(has_listened) && !self.replicas.status().any(would_wait)
     }
 
+    /// Gives up every vote, as the last act before an orderly stop. The next process may take them up.
+    pub fn vacate(&mut self) -> Vec<Seat> {
+        self.replicas.vacate()
+    }
+
     /// Whether the cluster has moved on without this server: its map is known to be old, it reaches
     /// nobody in that map, and it serves no region. Until it has a new map, it is no use to clients.
     pub fn is_stranded(&self) -> bool {
@@ -50,7 +55,7 @@ impl Host {
         self.replicas.set_map_revision(map.revision);
         self.replicas.set_servers(members.keys().copied());
         self.replicas.set_domains(members.iter().map(|(id, it)| (*id, it.domain.as_str())));
-        let off_duty = members.iter().filter(|(_, it)| it.standing != Standing::Serving);
+        let off_duty = members.iter().filter(|(_, it)| it.standing == Standing::Draining);
         self.replicas.set_off_duty(off_duty.map(|(id, _)| *id));
         for region in map.world.land.regions() {
             self.replicas.set_placement(region, &self.stand_ins.placement(map, region));

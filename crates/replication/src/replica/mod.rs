@@ -13,6 +13,7 @@ mod membership;
 mod next_voters;
 mod progress;
 mod recovery;
+mod seat;
 mod slow_voters;
 mod transfer;
 
@@ -29,15 +30,16 @@ use raft::{
 };
 use smallvec::SmallVec;
 
-pub use self::fork::Fork;
 use self::{
     election::ElectionTimer,
     leader::LeaderState,
     lone::Witnesses,
     progress::{Compaction, Unsaved},
     recovery::Search,
+    seat::HeldSeat,
     slow_voters::Progress,
 };
+pub use self::{fork::Fork, seat::Seat};
 pub(crate) use self::{progress::AfterSave, slow_voters::SlowTogether};
 use crate::{
     Bug, Event, Message, Role, Status,
@@ -76,6 +78,7 @@ pub(crate) struct Replica {
     offered_leaps: Vec<Leap>,
     search: Search,
     witnesses: Witnesses,
+    held_seat: Option<HeldSeat>,
     /// Present while the library takes this replica for the leader.
     leader_state: Option<LeaderState>,
 }
@@ -104,6 +107,7 @@ impl Replica {
             offered_leaps: Vec::new(),
             search: Search::default(),
             witnesses: Witnesses::default(),
+            held_seat: None,
             leader_state: None,
         };
         replica.restore_state(cx);
@@ -149,6 +153,7 @@ impl Replica {
             cx.fork.get_or_insert(Fork { region: self.region, server: message.from.server() });
             return;
         }
+        self.take_seat_if_group_lives(cx, &message);
         self.note_progress(cx, &message);
         if message.payload_bytes() > 0 && (cx.is_disk_behind() || self.sheds_entries(cx)) {
             cx.counters.appends_shed += 1;

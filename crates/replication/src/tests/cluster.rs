@@ -15,7 +15,7 @@ use super::{
     tree::Tree,
 };
 use crate::{
-    Config, Counters, Event, MemoryDisk, Message, Replicas, Role, Saved, Status, Write,
+    Config, Counters, Event, MemoryDisk, Message, Replicas, Role, Saved, Seat, Status, Write,
     entry::Payload, message::Body, voters::ReplicaId,
 };
 
@@ -85,6 +85,8 @@ pub struct Server {
     pub map: Option<Map>,
     /// Whether it is forgiven for what it commits by itself, as long as no other server takes that.
     pub is_astray: bool,
+    /// What the directory has for its next process.
+    pub seats: Vec<Seat>,
     pub fsync_ms: u64,
     pub paused_until_ms: u64,
 }
@@ -207,12 +209,15 @@ impl Cluster {
 
     /// Starts `server` as if the directory were down. With no map, it can't start.
     pub fn start_on_saved_map(&mut self, server: usize) {
-        let Server { process: None, map: Some(map), disk, .. } = &self.servers[server] else {
+        let now = self.now();
+        let Server { process: None, map: Some(map), disk, seats, .. } = &mut self.servers[server]
+        else {
             return;
         };
         let defaults = Config::new(ServerId(server as u32), self.rng.random());
         let config = (self.tune)(Config { min_log_bytes: 2_000, ..defaults });
-        let mut replicas = Replicas::new(config, disk.stored(), self.now());
+        let stored = disk.stored().with_seats(std::mem::take(seats));
+        let mut replicas = Replicas::new(config, stored, now);
         map.give_to(&mut replicas);
         self.servers[server].process = Some(Process {
             replicas,

@@ -51,7 +51,7 @@ impl Cluster {
         String::from_utf8(domains).ok()
     }
 
-    fn commits_within(&mut self, limit_ms: u64) -> bool {
+    pub fn commits_within(&mut self, limit_ms: u64) -> bool {
         self.run(50);
         let head = self.ledgers[0].head();
         self.run_until(limit_ms, |cluster| cluster.ledgers[0].head() != head)

@@ -23,7 +23,7 @@ const REGRESSIONS: &[u64] = &[
 pub struct Trial {
     pub cluster: Cluster,
     copies: usize,
-    backups: Vec<Vec<MemoryDisk>>,
+    pub backups: Vec<Vec<MemoryDisk>>,
     /// Whether every region has had at least two full copies, without which no disk may lie.
     is_redundant: bool,
     /// The server whose disk lied, until it has caught up. Only one may at a time.
@@ -62,7 +62,7 @@ impl Trial {
         self.cluster.totals()
     }
 
-    fn review_disks(&mut self) {
+    pub fn review_disks(&mut self) {
         let cluster = &self.cluster;
         let is_settled = cluster.is_settled();
         self.is_redundant |= self.copies > 1 && is_settled;
@@ -103,7 +103,7 @@ impl Trial {
     }
 
     /// Brings `server` back with an old or empty disk, perhaps in a blackout.
-    fn lie(&mut self, server: usize) {
+    pub fn lie(&mut self, server: usize) {
         if !self.is_redundant || self.liar.is_some_and(|liar| liar != server) {
             return;
         }

@@ -1,0 +1,66 @@
+//! What a server's process leaves for its next one when it stops in order.
+//!
+//! A note lies in the directory and not in the data folder, because a folder can be copied. Taking it
+//! is a guarded write, so only one process is ever given it. A note may be lost.
+
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::{
+    Directory, Error, document,
+    store::{Commit, Revision},
+};
+
+const NOTES: &str = "notes/";
+
+impl Directory {
+    pub(crate) fn leave_note(&self, name: &str, note: &impl Serialize) -> Result<(), Error> {
+        let guard = self.read_key(&key(name))?.map_or(Revision::ABSENT, |entry| entry.revision);
+        self.write_note(name, document::encode(note), guard).map(drop)
+    }
+
+    pub(crate) fn take_note<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>, Error> {
+        let Some(entry) = self.read_key(&key(name))?.filter(|entry| !entry.value.is_empty()) else {
+            return Ok(None);
+        };
+        // The key stays, or a repeat of the write that left the note could find its guard true again.
+        let is_taken = self.write_note(name, String::new(), entry.revision)?;
+        is_taken.then(|| document::decode("this server's note", &entry.value)).transpose()
+    }
+
+    fn write_note(&self, name: &str, value: String, guard: Revision) -> Result<bool, Error> {
+        let (guards, value) = (vec![(key(name), guard)], Some(value));
+        let commit = Commit { guards, key: key(name), value, is_durable: false };
+        Ok(self.store.commit(commit)?.is_some())
+    }
+}
+
+fn key(name: &str) -> String {
+    format!("{NOTES}{name}")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{sync::Arc, thread};
+
+    use super::*;
+    use crate::store::Embedded;
+
+    #[test]
+    fn one_of_many_processes_is_given_a_note_and_a_restart_brings_none_back() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = || Directory { store: Arc::new(Embedded::open(folder.path()).unwrap()) };
+        let directory = open();
+        for note in 0..50 {
+            directory.leave_note("a", &note).unwrap();
+            let taken = thread::scope(|scope| {
+                let takers = [(); 4].map(|()| scope.spawn(|| directory.take_note("a").unwrap()));
+                Vec::<u32>::from_iter(takers.into_iter().filter_map(|it| it.join().unwrap()))
+            });
+            assert_eq!(taken, [note]);
+        }
+        directory.leave_note("a", &7).unwrap();
+        assert_eq!(directory.take_note::<u32>("another").unwrap(), None);
+        drop(directory);
+        assert_eq!(open().take_note::<u32>("a").unwrap(), None);
+    }
+}

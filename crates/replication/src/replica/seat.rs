@@ -1,0 +1,119 @@
+//! Taking up a vote again after an orderly stop.
+//!
+//! A restarted replica is a stranger because its disk may be old. But a process that stops in order
+//! can say exactly what each of its voters had: that is the voter's *seat*. A later process whose log
+//! has all of that may bear the voter's id, and to Raft the voter has only slept. So its group needs
+//! no change of voters, and can go on even if another member has died meanwhile.
+//!
+//! Two conditions keep that safe.
+//!
+//! - **A seat is given to one process at most**, which the shell sees to. A second would not know
+//!   what the first had acknowledged.
+//! - **It is taken only in a group that has gone on living.** After a stop of all, the folders and
+//!   their seats may have been copied, so the group must restart with a leap (see `fork.rs`).
+
+use std::mem;
+
+use meridian_world::RegionId;
+use raft::eraftpb::MessageType;
+use serde::{Deserialize, Serialize};
+
+use super::{Replica, new_raft};
+use crate::{
+    Message, context::Context, entry::Position, message::Body, record::Header, voters::ReplicaId,
+};
+
+/// What one region's voter had when its process stopped in order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seat {
+    region: RegionId,
+    id: ReplicaId,
+    lineage: u64,
+    term: u64,
+    /// It has acknowledged nothing beyond this.
+    saved: Position,
+    /// Its voters are those at this index.
+    applied: u64,
+    /// Another replica whose lease may rest on this one.
+    leader: Option<ReplicaId>,
+}
+
+impl Seat {
+    pub(crate) fn region(&self) -> RegionId {
+        self.region
+    }
+}
+
+/// A seat that waits for a sign of its group's life.
+pub(super) struct HeldSeat {
+    seat: Seat,
+    /// The id and the log that the replica started with. Once either changes, it has gone its own way.
+    started_as: (ReplicaId, Position),
+}
+
+impl Replica {
+    /// Ends this replica's life. Returns its seat, if it was one of several voters.
+    pub fn vacate(&mut self, cx: &mut Context) -> Option<Seat> {
+        let saved = self.log().position_at(self.raft.raft_log.persisted.max(self.applied()));
+        let has_seat = self.is_voter() && self.voters().len() > 1 && !self.is_provisional();
+        let seat = Seat {
+            region: self.region,
+            id: self.id(),
+            lineage: self.header.lineage,
+            term: self.raft.term,
+            saved: saved.filter(|_| has_seat)?,
+            applied: self.applied(),
+            leader: self.leader(cx).filter(|leader| *leader != self.id()),
+        };
+        self.retire(cx, self.raft.term);
+        Some(seat)
+    }
+
+    /// Gives a replica that has just started the seat that its server's last process left.
+    pub fn hold_seat(&mut self, seat: Seat) {
+        self.held_seat = Some(HeldSeat { seat, started_as: (self.id(), self.log().last()) });
+    }
+
+    /// Takes the seat that it holds, if `message` comes from a voter that still bears its id.
+    pub(super) fn take_seat_if_group_lives(&mut self, cx: &mut Context, message: &Message) {
+        let is_from_voter = |held: &HeldSeat| {
+            self.voters().contains(&message.from)
+                || (message.to == held.seat.id && matches!(message.body, Body::Raft(_)))
+        };
+        if !self.held_seat.as_ref().is_some_and(is_from_voter) {
+            return;
+        }
+        let Some(HeldSeat { seat, started_as }) = self.held_seat.take() else { return };
+        if started_as != (self.id(), self.log().last()) || !self.can_fill(cx, &seat) {
+            return;
+        }
+        let commit = self.committed().max(seat.applied);
+        let header = Header { term: seat.term, commit, ..self.header };
+        let (applied, log) = (self.applied(), mem::take(self.raft.mut_store()));
+        self.raft = new_raft(seat.id, log, header);
+        self.raft.raft_log.applied = applied;
+        // It may have voted in this term, so it gives no other vote in it.
+        self.raft.vote = seat.id.0;
+        self.search.begin_life();
+        if let Some(leader) = seat.leader {
+            self.raft.leader_id = leader.0;
+            self.note_word_from(cx, leader, MessageType::MsgHeartbeat);
+        }
+        self.save_header(cx);
+        self.advance(cx);
+        cx.counters.seats_taken += 1;
+    }
+
+    /// Whether this replica has all that the seat's voter had, and has promised nothing since.
+    fn can_fill(&self, cx: &Context, seat: &Seat) -> bool {
+        let has_its_log = self.log().position_at(seat.saved.index) == Some(seat.saved)
+            || self.log().snapshot_index() > seat.saved.index;
+        has_its_log
+            && seat.id.server() == cx.config.me
+            && seat.lineage == self.header.lineage
+            && seat.term >= self.raft.term
+            && self.leader_state.is_none()
+            && self.unsaved.is_empty()
+            && !self.is_passed_over(cx)
+    }
+}

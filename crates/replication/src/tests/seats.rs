@@ -1,0 +1,126 @@
+//! Voters that stop in order, and whose successors take up their votes.
+
+use std::{collections::BTreeMap, mem, panic};
+
+use rand::RngExt;
+
+use super::{
+    cluster::{Cluster, USUAL},
+    faults::{Trial, check_seeds, wait_at_random},
+};
+use crate::{MemoryDisk, Seat};
+
+fn stop_in_order(cluster: &mut Cluster, server: usize) {
+    let Some(process) = &mut cluster.servers[server].process else { return };
+    cluster.servers[server].seats = process.replicas.vacate();
+    let span_ms = cluster.rng.random_range(0..20);
+    cluster.run(span_ms);
+    cluster.kill(server);
+}
+
+fn three_servers() -> Cluster {
+    Cluster::on_domains("abc", 3, &[0, 1, 2], USUAL)
+}
+
+#[test]
+fn a_crash_at_any_moment_of_a_restart_stops_the_region_only_until_that_is_over() {
+    const AWAY_MS: u64 = 5_000;
+    let soon_after_its_return = (AWAY_MS..AWAY_MS + 200).step_by(5);
+    for crash_at_ms in [0, 50, 1_000, 4_000].into_iter().chain(soon_after_its_return) {
+        for (dead, restarted) in [(0, 1), (1, 0), (1, 2)] {
+            let mut cluster = three_servers();
+            stop_in_order(&mut cluster, restarted);
+            for now_ms in 0..AWAY_MS + 200 {
+                if now_ms == AWAY_MS {
+                    cluster.start(restarted);
+                }
+                if now_ms == crash_at_ms {
+                    cluster.kill(dead);
+                }
+                cluster.run(1);
+            }
+            assert!(cluster.commits_within(3_000), "{dead} died at {crash_at_ms} ms");
+            cluster.start(dead);
+            cluster.converge(3_000);
+        }
+    }
+}
+
+#[test]
+fn an_old_or_empty_disk_cannot_fill_a_seat() {
+    for is_empty in [false, true] {
+        let mut cluster = three_servers();
+        let old = if is_empty { MemoryDisk::default() } else { cluster.servers[1].disk.clone() };
+        cluster.isolate(2);
+        cluster.run(1_000);
+        stop_in_order(&mut cluster, 1);
+        cluster.kill(0);
+        cluster.network.cuts.clear();
+        cluster.restart_with(1, old);
+        assert!(!cluster.commits_within(10_000));
+        cluster.start(0);
+        cluster.converge(5_000);
+    }
+}
+
+#[test]
+fn after_a_stop_of_all_no_seat_is_taken() {
+    let mut cluster = three_servers();
+    (0..3).for_each(|server| stop_in_order(&mut cluster, server));
+    cluster.run(1_000);
+    (0..3).for_each(|server| cluster.start(server));
+    cluster.converge(5_000);
+    assert_eq!((cluster.totals()["seats_taken"], cluster.totals()["recoveries_completed"]), (0, 1));
+}
+
+/// The usual random faults, among orderly stops. A stopped server's disk is often backed up.
+fn play(seed: u64, gives_seats_twice: bool) -> BTreeMap<&'static str, u64> {
+    let mut trial = Trial::new(seed, USUAL);
+    let count = trial.cluster.servers.len();
+    let mut last_seats: Vec<Vec<Seat>> = vec![Vec::new(); count];
+    for _ in 0..80 {
+        wait_at_random(&mut trial.cluster);
+        trial.review_disks();
+        let cluster = &mut trial.cluster;
+        let server = cluster.rng.random_range(0..count);
+        match cluster.rng.random_range(0..12) {
+            0..3 => {
+                stop_in_order(cluster, server);
+                last_seats[server].clone_from(&cluster.servers[server].seats);
+                trial.backups[server] = vec![cluster.servers[server].disk.clone()];
+            }
+            3..6 => (0..count).for_each(|server| cluster.start(server)),
+            6 => {
+                // With the directory out of reach, the seats wait for some later process.
+                let seats = mem::take(&mut cluster.servers[server].seats);
+                cluster.start(server);
+                cluster.servers[server].seats = seats;
+            }
+            7 => {
+                if gives_seats_twice {
+                    cluster.servers[server].seats.clone_from(&last_seats[server]);
+                }
+                trial.lie(server);
+            }
+            _ => trial.inject(),
+        }
+    }
+    trial.heal();
+    trial.cluster.converge(30_000);
+    trial.cluster.totals()
+}
+
+#[test]
+fn random_faults_among_orderly_stops_lose_nothing() {
+    check_seeds(&[], |seed| play(seed, false));
+}
+
+#[test]
+fn but_do_if_a_seat_is_given_twice() {
+    let shows_harm = |seed| {
+        let failure = panic::catch_unwind(|| play(seed, true)).err();
+        let text = failure.as_ref().and_then(|it| it.downcast_ref::<String>());
+        text.is_some_and(|text| text.contains("lost or forked"))
+    };
+    assert!((0..3_000).any(shows_harm));
+}
