@@ -100,6 +100,12 @@ impl Dialer {
         urls.into_iter().take(RACERS).for_each(|url| self.open(now, url));
     }
 
+    /// Dials one server other than `silent`. If there is none, that address may be a load balancer's.
+    pub fn dial_spare(&mut self, now: Moment, silent: &str) {
+        let url = self.roster.choose(now, &[silent]).unwrap_or_else(|| silent.to_owned());
+        self.open(now, url);
+    }
+
     /// Drops every attempt, and stops looking.
     pub fn stop(&mut self) {
         self.actions.extend(self.attempts.drain(..).map(|attempt| Action::Close(attempt.id)));

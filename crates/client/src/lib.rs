@@ -19,6 +19,7 @@ mod roster;
 #[expect(clippy::disallowed_methods, reason = "the shell")]
 mod sdk;
 mod session;
+mod spare;
 mod timestamps;
 mod transfer;
 mod unanswered;

@@ -48,6 +48,11 @@ impl Pulse {
         now - self.heard > STALE_AFTER
     }
 
+    /// When it last spoke, unless it has yet to, or has said that it may be slow to.
+    pub fn steady_since(&self) -> Option<Moment> {
+        (self.first_wait.is_none() && self.max_silence <= CLIENT_SILENCE).then_some(self.heard)
+    }
+
     /// When it will count as silent, unless it speaks.
     pub fn deadline(&self) -> Moment {
         self.heard + self.first_wait.unwrap_or(self.max_silence)

@@ -200,6 +200,7 @@ fn notices_are_encoded_as_the_vectors_say() {
     let mut everything = Notice {
         floor: vec![4],
         welcome: Some(wire::Welcome {
+            server: None,
             ticket: vec![1, 2],
             world,
             window: 4096,

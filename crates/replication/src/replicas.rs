@@ -9,7 +9,8 @@ use bytes::Bytes;
 use meridian_world::{Moment, RegionId, ServerId};
 
 use crate::{
-    Config, Counters, ForceError, Fork, KeptCopy, Message, Probe, Saved, Seat, Status, Stored, Write,
+    Config, Counters, ForceError, Fork, KeptCopy, Message, Probe, Saved, Seat, Status, Stored,
+    Write,
     context::{Context, Quota},
     domains::Domains,
     kept::KeptCopies,

@@ -1,5 +1,7 @@
 //! One client's connection, from its upgrade to its end.
 
+use std::time::Duration;
+
 use meridian_gateway::ConnectionId;
 use meridian_protocol::{
     Features, Malformed,
@@ -23,6 +25,8 @@ pub struct Connection<O> {
     heard_at: Moment,
     /// What it has sent before its Hello, counted in messages.
     early_overhead: usize,
+    /// Each answer to an AskAfter gives it more time for its Hello, so it may send only one.
+    has_asked: bool,
     stage: Stage,
 }
 
@@ -31,8 +35,17 @@ pub struct Connection<O> {
     reason = "nearly all are sessions, and a box would cost each a cache miss"
 )]
 enum Stage {
-    Ungreeted { since: Moment },
-    Greeted { at: Moment },
+    Ungreeted {
+        since: Moment,
+    },
+    Greeted {
+        at: Moment,
+    },
+    /// A spare, whose client is to be greeted again if its own server turns out to be gone.
+    Asking {
+        at: Moment,
+        after: ServerId,
+    },
     Session(Session),
 }
 
@@ -43,6 +56,7 @@ impl<O: Outlet> Connection<O> {
             line: Line::new(now, outlet),
             heard_at: now,
             early_overhead: 0,
+            has_asked: false,
             stage: Stage::Ungreeted { since: now },
         }
     }
@@ -94,16 +108,23 @@ impl<O: Outlet> Connection<O> {
         cx: &mut Context,
         shared: &mut Shared,
     ) -> Result<(), Farewell> {
-        match self.stage {
-            Stage::Ungreeted { since } if cx.now - since >= cx.balancer.greeting_delay() => {
-                greeter::greet(&mut self.line.notice, cx, shared);
-                self.line.speak(cx.now);
-                self.stage = Stage::Greeted { at: cx.now };
-            }
-            Stage::Greeted { at } if cx.now - at > timing::HELLO_TIME => {
+        let is_due = match self.stage {
+            Stage::Greeted { at } | Stage::Asking { at, .. }
+                if cx.now - at > timing::HELLO_TIME =>
+            {
                 return Err(Farewell::new(Reason::TooSlow, "no Hello came in time; send it first"));
             }
-            _ => {}
+            Stage::Ungreeted { since } => cx.now - since >= cx.balancer.greeting_delay(),
+            // A server that is cut off has lost the others through no fault of theirs.
+            Stage::Asking { after, .. } => {
+                !(cx.balancer.is_running(after) || cx.balancer.is_unfit())
+            }
+            Stage::Greeted { .. } | Stage::Session(_) => false,
+        };
+        if is_due {
+            greeter::greet(&mut self.line.notice, cx, shared);
+            self.line.speak(cx.now);
+            self.stage = Stage::Greeted { at: cx.now };
         }
         Ok(())
     }
@@ -125,11 +146,17 @@ impl<O: Outlet> Connection<O> {
         }
         let greeted_at = match &mut self.stage {
             Stage::Session(session) => return session.serve(bytes, &mut self.line, cx, shared),
-            Stage::Ungreeted { since: at } | Stage::Greeted { at } => *at,
+            Stage::Ungreeted { since: at } | Stage::Greeted { at } | Stage::Asking { at, .. } => {
+                *at
+            }
         };
-        let Some(Kind::Hello(hello)) = wire::Request::decode(bytes).map_err(Malformed::from)?.kind
-        else {
-            return Err(Farewell::malformed("a connection starts with a Hello"));
+        let hello = match wire::Request::decode(bytes).map_err(Malformed::from)?.kind {
+            Some(Kind::Hello(hello)) => hello,
+            Some(Kind::AskAfter(it)) if !std::mem::replace(&mut self.has_asked, true) => {
+                self.stage = Stage::Asking { at: greeted_at, after: ServerId(it.server) };
+                return self.await_hello(cx, shared);
+            }
+            _ => return Err(Farewell::malformed("a connection starts with a Hello")),
         };
         self.stage = Stage::Session(greeter::welcome(
             (self.id, greeted_at),
@@ -166,7 +193,7 @@ impl<O: Outlet> Connection<O> {
     pub(crate) fn end_step(
         &mut self,
         (now, me): (Moment, ServerId),
-        patience: u32,
+        patience: Duration,
         buffer: &mut Vec<u8>,
     ) {
         if let Stage::Session(session) = &self.stage {

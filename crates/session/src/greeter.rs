@@ -74,6 +74,7 @@ pub(crate) fn welcome(
         ticket: shared.signer.sign_ticket(Ticket { bearer: Some(bearer), ..ticket }),
         world: Some((&cx.map.world).into()),
         window: who.window(),
+        server: Some(shared.me.0),
         copies: cx.map.copies() as u32,
         features: Features::known(hello.features).bits(),
     });

@@ -36,8 +36,8 @@ pub(crate) struct Line<O> {
     pub notice: Notice,
     spoke_at: Moment,
     silent_steps: u32,
-    /// How many times the usual silence the client was last told to put up with.
-    patience: u32,
+    /// The silence that the client was last told to put up with.
+    patience: Duration,
     /// While it is backed up: when the client last read anything, and how much that left.
     last_read: Option<(Moment, usize)>,
     /// Whether the client has the feature `PARTS`.
@@ -53,7 +53,7 @@ impl<O> Line<O> {
             notice: Notice::default(),
             spoke_at: now,
             silent_steps: 0,
-            patience: 1,
+            patience: timing::CLIENT_SILENCE,
             last_read: None,
             takes_parts: false,
             is_muted: false,
@@ -120,14 +120,14 @@ impl<O: Outlet> Line<O> {
         self.is_muted = true;
     }
 
-    /// Has the client put up with so many `times` the usual silence. If that is more than before,
+    /// Has the client put up with this much `silence`. If that is more than before,
     /// it must hear so before the silence begins.
-    pub fn ask_for_patience(&mut self, now: Moment, times: u32) {
-        let before = std::mem::replace(&mut self.patience, times);
-        if times != before {
-            self.notice.max_silence_ms = times * timing::CLIENT_SILENCE.as_millis() as u32;
+    pub fn ask_for_patience(&mut self, now: Moment, silence: Duration) {
+        let before = std::mem::replace(&mut self.patience, silence);
+        if silence != before {
+            self.notice.max_silence_ms = silence.as_millis() as u32;
         }
-        if times > before {
+        if silence > before {
             self.speak(now);
         }
     }

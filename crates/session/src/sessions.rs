@@ -31,6 +31,8 @@ pub struct Sessions<O> {
     closed: Vec<O>,
     /// How many times the usual silence clients are to put up with.
     patience: u32,
+    /// Until then this server's steps may be too slow for it to speak as often as usual.
+    behind_until: Moment,
 }
 
 impl<O: Outlet> Sessions<O> {
@@ -45,6 +47,7 @@ impl<O: Outlet> Sessions<O> {
             scanning: BTreeSet::new(),
             closed: Vec::new(),
             patience: 1,
+            behind_until: Moment(0),
         }
     }
 
@@ -196,11 +199,23 @@ impl<O: Outlet> Sessions<O> {
         self.patience = if needed == 1 { 1 } else { self.patience.max(needed) };
     }
 
+    /// This server is behind with its steps. Its clients must not all dial spares on that account.
+    pub fn note_behind(&mut self, now: Moment) {
+        self.behind_until = now + timing::SETTLING_AFTER_OVERLOAD;
+    }
+
     /// Sends what has waited long enough for a frame, and signs of life.
     pub fn end_step(&mut self, now: Moment) {
         let mut buffer = Vec::new();
+        // Any silence beyond the usual one tells clients to dial no spares.
+        let least = if now < self.behind_until {
+            timing::CLIENT_SILENCE + timing::TICK
+        } else {
+            Duration::ZERO
+        };
+        let silence = least.max(timing::CLIENT_SILENCE * self.patience);
         self.table.iter_mut().for_each(|connection| {
-            connection.end_step((now, self.shared.me), self.patience, &mut buffer)
+            connection.end_step((now, self.shared.me), silence, &mut buffer)
         });
     }
 

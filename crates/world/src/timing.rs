@@ -67,6 +67,8 @@ pub const PEER_SILENCE: Duration = times(7, HEARTBEAT);
 pub const LINK_PATIENCE: Duration = PEER_SILENCE.saturating_add(HEARTBEAT);
 /// A process restarts no region for this long, so that every server that knows of it can reach it first.
 pub const FIRST_RESTART: Duration = times(10, HEARTBEAT);
+/// A client asks another server about its own after this long without a word.
+pub const SPARE_AFTER: Duration = times(3, TICK);
 /// A client tries other servers after this long without a word, unless it has been told otherwise.
 pub const CLIENT_SILENCE: Duration = ms(1500);
 /// However slow its steps are, a server speaks to each client this often.
@@ -207,6 +209,8 @@ const _: () = {
     rising(&[times(2, LEASE_RENEWAL).saturating_add(times(4, STEP)), FEED_LEASE]);
     // Views that wait for their front keep their mirror.
     rising(&[STEP, WAIT_FOR_FRONT, MIRROR_STALL]);
+    // A spare is open by the time that a silent server is gone, and a server that is on time gives no cause for one.
+    rising(&[times(2, TICK), SPARE_AFTER, PARTNER_SILENCE]);
     // One lost sign of life doesn't move a client.
     rising(&[TICK, times(2, SIGN_OF_LIFE), CLIENT_SILENCE]);
     // A planned change of owner ends before anything is sent twice.

@@ -60,6 +60,7 @@ export interface Welcome {
   world: World;
   window: number;
   copies: number;
+  server?: number;
 }
 
 export interface Redirect {
@@ -128,7 +129,7 @@ function readGreeting(message: Reader): Greeting {
 
 function readWelcome(message: Reader): Welcome {
   const world = { name: "", columns: 0, rows: 0, regionSideMm: 0, threshold: "", avatarGraceMs: 0 };
-  const welcome = { ticket: NO_BYTES, world, window: 0, copies: 0 };
+  const welcome: Welcome = { ticket: NO_BYTES, world, window: 0, copies: 0 };
   message.fields({
     1: (field) => (welcome.ticket = field.bytes()),
     2: (field) =>
@@ -142,6 +143,7 @@ function readWelcome(message: Reader): Welcome {
       }),
     3: (field) => (welcome.window = field.varint()),
     4: (field) => (welcome.copies = field.varint()),
+    15: (field) => (welcome.server = field.varint()),
   });
   return welcome;
 }

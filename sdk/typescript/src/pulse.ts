@@ -30,6 +30,11 @@ export class Pulse {
     this.#timer = setTimeout(this.#onSilence, this.#firstWaitMs);
   }
 
+  /** Whether the server has promised to speak as often as usual. */
+  get isSteady(): boolean {
+    return this.#maxSilenceMs <= SILENCE_MS;
+  }
+
   /** Notes a message, which may say how long a silence to put up with from now on. */
   hear(maxSilenceMs = this.#maxSilenceMs): void {
     this.stop();

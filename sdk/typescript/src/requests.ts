@@ -138,6 +138,10 @@ export function renew(token: string): Encoded {
   return message(8, bytes(1, utf8.encode(token)));
 }
 
+export function askAfter(server: number): Encoded {
+  return message(15, number(1, server));
+}
+
 function varint(value: number): Encoded {
   if (!(Number.isSafeInteger(value) && value >= 0)) throw new RangeError(`${value} can't be sent`);
   const encoded = [];

@@ -19,6 +19,7 @@ import * as requests from "./requests.js";
 import { Roster } from "./roster.js";
 import { Sender } from "./sender.js";
 import { ObjectSet } from "./set.js";
+import { Spare } from "./spare.js";
 import { Transfer } from "./transfer.js";
 import type { Place, Scan, World, WorldObject } from "./world.js";
 
@@ -28,6 +29,7 @@ const MAX_UNANSWERED = 1 << 16;
 interface Current {
   connection: Connection;
   pulse: Pulse;
+  spare?: Spare;
   sender: Sender;
   pieces: Pieces;
   /** The one that its Hello had. */
@@ -171,6 +173,13 @@ export class Session {
   /** Takes the first message on a connection that was being dialled. */
   #takeGreeting(connection: Connection, { greeting, timestamp, close }: Notice): void {
     if (!greeting) return this.#dialer.fail(connection, close?.message ?? "it sent no Greeting");
+    const current = this.#current;
+    const isSpare = current?.spare?.isOpen && !this.#dialer.isSearching;
+    if (isSpare) {
+      const server = current.spare!.takeQuestion();
+      if (server !== undefined) return connection.send(requests.askAfter(server));
+      this.#roster.blame(current.connection.url, "another server found it gone");
+    }
     if (!this.#dialer.acceptGreeting(connection)) return;
     this.changes.timestamp = timestamp;
     const [token, ticket] = [this.#token, (this.#ticket ??= greeting.ticket)];
@@ -188,6 +197,14 @@ export class Session {
     if (this.#transfer) return this.#transfer.connect(connection, token);
     if (avatar) connection.send(requests.watch({ floor: this.#floor, held: this.set.renumber() }));
     this.#switchTo(connection, token);
+    if (isSpare) this.listeners.tell("lost");
+  }
+
+  /** Dials one server other than `silent`. If there is none, that may be a load balancer. */
+  #dialSpare(silent: Connection): boolean {
+    if (this.#dialer.isSearching || this.#dialer.isDialling || this.#transfer) return false;
+    this.#dialer.follow([this.#roster.choose([silent.url]) ?? silent.url]);
+    return true;
   }
 
   /**
@@ -211,7 +228,12 @@ export class Session {
     const wasSilent = this.#dialer.isSearching && !isStale;
     current.heardAt = this.#clock.now();
     pulse.hear(notice.maxSilenceMs);
-    if (wasSilent) this.#dialer.stop();
+    const hadSpare = current.spare?.dismiss(current.heardAt) && !this.#dialer.isSearching;
+    if (wasSilent || hadSpare) this.#dialer.stop();
+    if (notice.welcome?.server !== undefined) {
+      current.spare = new Spare(notice.welcome.server, () => this.#dialSpare(connection));
+    }
+    if (pulse.isSteady) current.spare?.start();
     if (notice.welcome) {
       ({ ticket: this.#ticket, world: this.world, window: sender.window } = notice.welcome);
     }
@@ -317,6 +339,7 @@ export class Session {
 
   #hangUp(): void {
     this.#current?.pulse.stop();
+    this.#current?.spare?.stop();
     this.#current?.connection.close();
     this.#current = undefined;
   }

@@ -189,6 +189,23 @@ test("a silent server is kept if it speaks before another does", (t) => {
   assert.deepEqual([open(), news], [["a"], ["connected a", "lost", "connected a"]]);
 });
 
+test("a silent server is left early only when a spare says that it is gone", (t) => {
+  const { end, open, wait, news } = stage(t);
+  end("a").greet();
+  end("a").welcome(7);
+  wait(300);
+  end("b").greet();
+  assert.deepEqual([end("b").heard(), open()], [["ask after 7"], ["a", "b"]]);
+  end("a").say([]);
+  wait(590);
+  assert.deepEqual([open(), news], [["a"], ["connected a"]]);
+  wait(10);
+  end("b").greet();
+  end("b").greet();
+  end("b").welcome(8);
+  assert.deepEqual([open(), news], [["b"], ["connected a", "lost", "connected b"]]);
+});
+
 test("each connection that never answers its Hello gives the next twice as long", (t) => {
   const { end, open, wait } = stage(t);
   for (const [url, waitedMs] of [

@@ -76,6 +76,7 @@ function describe(request: Uint8Array): string {
     6: kind("budget", { 1: (it) => it.varint(), 2: (it) => it.varint() && "spent" }),
     7: kind("pong", { 1: (it) => it.varint() }),
     8: kind("renew", { 1: (it) => it.string() }),
+    15: kind("ask after", { 1: (it) => it.varint() }),
   });
   return words.join(" ");
 }
@@ -114,9 +115,10 @@ class End extends EventTarget implements Socket {
   }
 
   /** Sends a Welcome, with the ticket 42 and a land of 2 × 2 regions. */
-  welcome(): void {
+  welcome(server?: number): void {
     const world = field(2, [...number(2, 2), ...number(3, 2), ...number(4, 256_000)]);
-    this.say(field(4, [...field(1, [42]), ...world, ...number(3, WINDOW)]));
+    const id = server === undefined ? [] : number(15, server);
+    this.say(field(4, [...field(1, [42]), ...world, ...number(3, WINDOW), ...id]));
   }
 
   /** Greets and welcomes the client, and ignores what it says meanwhile. */

@@ -14,7 +14,7 @@ use prost::Message;
 
 use crate::{
     Action, Config, ConnectionId, Error, Event, Holder, Status, dialer::Dialer, outbox::Outbox,
-    pieces::Pieces, pulse::Pulse, roster::Roster, transfer::Transfer,
+    pieces::Pieces, pulse::Pulse, roster::Roster, spare::Spare, transfer::Transfer,
 };
 
 /// A client's logic, with no sockets, clock or threads.
@@ -51,6 +51,7 @@ struct Current {
     id: ConnectionId,
     url: String,
     pulse: Pulse,
+    spare: Option<Spare>,
     pieces: Pieces,
     /// Whether the token has been replaced since its Hello.
     is_renewed: bool,
@@ -235,7 +236,10 @@ impl<S: Holder> Session<S> {
     /// When [`handle_timeout`](Self::handle_timeout) is next needed. `None` once it has ended.
     pub fn next_timeout(&self) -> Option<Moment> {
         let transfer = self.transfer.as_ref().map(Transfer::deadline);
-        [self.silence_deadline(), transfer, self.dialer.next_timeout()].into_iter().flatten().min()
+        [self.silence_deadline(), self.spare_due(), transfer, self.dialer.next_timeout()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Lets time pass. It is cheap, and may be called early.
@@ -243,6 +247,12 @@ impl<S: Holder> Session<S> {
         self.check_staleness(now);
         if self.transfer.as_ref().is_some_and(|transfer| transfer.deadline() <= now) {
             self.abandon_transfer();
+        }
+        if self.spare_due().is_some_and(|due| due <= now)
+            && let Some(Current { url, spare: Some(spare), .. }) = &mut self.current
+        {
+            spare.note_dialled();
+            self.dialer.dial_spare(now, url);
         }
         if self.silence_deadline().is_some_and(|deadline| deadline <= now)
             && let Some(current) = &self.current
@@ -332,6 +342,13 @@ impl<S: Holder> Session<S> {
 
     fn current_id(&self) -> Option<ConnectionId> {
         self.current.as_ref().map(|current| current.id)
+    }
+
+    fn spare_due(&self) -> Option<Moment> {
+        let is_busy =
+            self.dialer.is_searching() || self.dialer.is_dialling() || self.transfer.is_some();
+        let current = self.current.as_ref().filter(|_| !is_busy)?;
+        current.spare?.due(current.pulse.steady_since()?)
     }
 
     fn silence_deadline(&self) -> Option<Moment> {

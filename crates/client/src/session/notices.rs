@@ -11,7 +11,7 @@ use meridian_world::{Land, Moment, Refusal, RegionId};
 use super::{Current, Session, request};
 use crate::{
     Action, CloseReason, ConnectionId, Error, Event, Holder, Status, pieces::Pieces, pulse::Pulse,
-    transfer::Transfer,
+    spare::Spare, transfer::Transfer,
 };
 
 /// Close codes from this one up are about one server. Those below it are final.
@@ -31,6 +31,17 @@ impl<S: Holder> Session<S> {
             self.handle_closed(now, id, close.as_deref().unwrap_or("it sent no Greeting"));
             return Ok(());
         };
+        if !self.dialer.is_searching()
+            && let Some(Current { url, spare: Some(spare), .. }) = &mut self.current
+            && spare.is_open()
+        {
+            if let Some(server) = spare.take_question() {
+                self.actions.push_back(request(id, Kind::AskAfter(wire::AskAfter { server })));
+                return Ok(());
+            }
+            self.dialer.blame(now, url, "another server found it gone");
+            self.tell(Status::Lost);
+        }
         let Some(url) = self.dialer.accept_greeting(now, id) else {
             self.handle_closed(now, id, "its Greeting is out of date");
             return Ok(());
@@ -70,6 +81,7 @@ impl<S: Holder> Session<S> {
             id,
             url,
             pulse,
+            spare: None,
             pieces: Pieces::default(),
             is_renewed: false,
             is_stale: false,
@@ -135,6 +147,7 @@ impl<S: Holder> Session<S> {
         let land = self.world.insert(world).land;
         (self.ticket, self.copies) = (welcome.ticket, welcome.copies);
         self.outbox.set_window(welcome.window);
+        self.current.iter_mut().for_each(|it| it.spare = welcome.server.map(Spare::new));
         self.refuse_scans_off(land);
         self.tell_connected();
         Ok(())
@@ -151,9 +164,15 @@ impl<S: Holder> Session<S> {
     fn hear(&mut self, now: Moment) {
         self.check_staleness(now);
         self.current.iter_mut().for_each(|current| current.pulse.hear(now));
-        if self.dialer.is_searching() && !self.is_stale() {
-            self.dialer.stop();
-            self.tell_connected();
+        let spare = self.current.as_mut().and_then(|current| current.spare.as_mut());
+        let has_spare = spare.is_some_and(|spare| spare.dismiss(now));
+        match self.dialer.is_searching() {
+            true if !self.is_stale() => {
+                self.dialer.stop();
+                self.tell_connected();
+            }
+            false if has_spare => self.dialer.stop(),
+            _ => {}
         }
     }
 

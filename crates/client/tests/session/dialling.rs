@@ -1,7 +1,7 @@
 //! Finding a server, at the start and after a failure.
 
 use meridian_client::{CloseReason, Error, Event, Status};
-use meridian_protocol::wire::{Notice, Part};
+use meridian_protocol::wire::{self, Notice, Part, request::Kind};
 
 use crate::stage::*;
 
@@ -184,4 +184,47 @@ fn a_link_on_which_a_greeting_takes_ten_seconds_is_waited_for_in_the_end() {
             *age_ms += if end.is_open { 100 } else { 0 };
         }
     }
+}
+
+/// A session whose server `a` has the id 7, and has been silent for long enough that `b` was asked about it.
+fn asking() -> Stage {
+    let mut stage = Stage::new(&["a", "b"]);
+    stage.greet("a");
+    let mut notice = welcome();
+    notice.welcome.as_mut().unwrap().server = Some(7);
+    stage.say("a", notice);
+    stage.wait(290);
+    assert_eq!(stage.open(), ["a"]);
+    stage.wait(10);
+    stage.say("b", Notice { greeting: Some(<_>::default()), ..Notice::default() });
+    assert_eq!(stage.inbox("b"), [Kind::AskAfter(wire::AskAfter { server: 7 })]);
+    stage
+}
+
+#[test]
+fn a_client_leaves_a_silent_server_early_only_when_a_spare_says_that_it_is_gone() {
+    let mut stage = asking();
+    stage.wait(1000);
+    assert_eq!(stage.open(), ["a", "b"]);
+    assert_eq!(stage.session.url(), Some("a"));
+    stage.welcome("b");
+    assert_eq!(stage.open(), ["b"]);
+}
+
+#[test]
+fn a_needless_spare_is_closed_and_the_next_waits_longer() {
+    let mut stage = asking();
+    stage.say("a", Notice::default());
+    stage.wait(590);
+    assert_eq!(stage.open(), ["a"]);
+    stage.wait(10);
+    assert_eq!(stage.open(), ["a", "b"]);
+}
+
+#[test]
+fn no_spare_is_dialled_while_the_server_says_that_it_is_behind() {
+    let mut stage = asking();
+    stage.say("a", Notice { max_silence_ms: 1600, ..Notice::default() });
+    stage.wait(1590);
+    assert_eq!(stage.open(), ["a"]);
 }
