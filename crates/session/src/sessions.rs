@@ -7,7 +7,7 @@ use meridian_balancer::OverloadLevel;
 use meridian_gateway::{ConnectionId, Gateway, Pending};
 use meridian_region::{Answer, WriterId};
 use meridian_relay::{FromView, ToView, ViewId};
-use meridian_world::{Moment, RegionId, ServerId, World, limits};
+use meridian_world::{Moment, RegionId, ServerId, World, limits, timing};
 
 use crate::{
     Config, Connection, Context, Outlet, SessionCounters, context::Shared, farewell::Farewell,

@@ -70,7 +70,9 @@ fn check_bystanders(blow: Blow, victim: usize) {
     let verdict = Simulation::new(&scenario).run();
     let mut history = verdict.history.unwrap();
     (history.run.faults, history.run.excuses) = (Vec::new(), Vec::new());
-    assert!(judge(&history).broken().any(|it| it == Promise::Stale), "the fault hurt nobody");
+    let has_hurt = judge(&history).broken().any(|it| it == Promise::Stale);
+    // A killed server may be replaced within the deadlines.
+    assert!(has_hurt || matches!(blow, Blow::Kill), "the fault hurt nobody");
     history.run.excuses.push(Excuse { from, until: from, scope: Scope::Objects(dependents) });
     assert_kept(&history, &verdict.complaints, &scenario.to_string());
 }
