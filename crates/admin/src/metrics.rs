@@ -54,6 +54,7 @@ struct Page<'a>(DescriptorEncoder<'a>);
 #[rustfmt::skip]
 impl Page<'_> {
     fn cluster(&mut self, Snapshot { taken_at, map, vitals, is_directory_reachable, .. }: &Snapshot) -> fmt::Result {
+        self.gauge("peer_round_trip_milliseconds", "The median round trip to the servers that it works with", vitals.host.round_trip.as_millis() as usize)?;
         self.gauge("clock_error_seconds", "How far its wall clock is from most others', or 0 if that is under 2 s", vitals.host.clock_error_s.unsigned_abs() as usize)?;
         let unreachable = map.members.len().saturating_sub(1 + vitals.host.reachable_servers);
         let age_s = taken_at.elapsed().as_secs() as usize;

@@ -118,6 +118,8 @@ impl Monitor {
             is_ready,
             clients: front.sessions.connections,
             clock_error_s: host.clock_error_s,
+            slow_for: host.slow_for,
+            round_trip_ms: host.round_trip.as_millis() as u64,
             viewers: views.views.views,
             copies: held.len(),
             lacking: placed().filter(|region| !held.contains(region)).collect(),

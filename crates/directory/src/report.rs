@@ -1,7 +1,7 @@
 //! What a server says about itself.
 
 use meridian_placement::Servers;
-use meridian_world::{RegionId, ServerId};
+use meridian_world::{Cause, RegionId, ServerId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Affected, KeptCopy, Stopped, generation::Generation, ledger::Progress};
@@ -99,6 +99,12 @@ pub struct Health {
     /// How far its wall clock is ahead of most others', or 0 if it is right.
     #[serde(default)]
     pub clock_error_s: i64,
+    /// What it waits for, while it is so much slower than its peers that they have its work.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub slow_for: Option<Cause>,
+    /// The median round trip to the servers that it works with.
+    #[serde(default)]
+    pub round_trip_ms: u64,
     /// Its viewers.
     pub viewers: usize,
     /// How many regions it holds a copy of.

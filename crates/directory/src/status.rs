@@ -1,5 +1,7 @@
 //! The cluster at a glance: the ledger's wishes beside the servers' reports.
 
+mod slowness;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
@@ -265,6 +267,7 @@ impl Status {
             problems.push(OUT_OF_STEP.into());
         }
         problems.extend(self.servers.iter().filter_map(wrong_clock));
+        problems.extend(slowness::problems(&self.servers));
         problems
     }
 }

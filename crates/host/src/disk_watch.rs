@@ -2,53 +2,51 @@
 //!
 //! One slow disk among a region's three delays nothing, since the other two commit without it. But if
 //! either of those fails, the election and every later commit wait for the slow one. So a server whose
-//! disk crawls says so, and `stand_ins.rs` moves its copies while the other two are still there.
+//! disk crawls counts as slow (see `verdict.rs`), and `stand_ins.rs` moves its copies while the other two are still there.
 //!
-//! A move is much work, so a disk is judged with care. Writes are timed in the host's own ticks, of
+//! A move is much work, so a disk is judged with care. No write counts for more than the host's own ticks, of
 //! which a machine that is short of CPU has fewer. And most of the other servers' disks must be far quicker.
 
 use std::time::Duration;
 
-use meridian_world::timing;
+use meridian_world::{Moment, timing};
 
-/// A change waits for the write that is under way and then for its own, so this makes it late.
-const SLOW_WRITE: Duration = timing::TICK;
+/// A commit that needs such a write misses its step. It also waits for the write that is under way.
+const SLOW_WRITE: Duration = Duration::from_millis(25);
 /// A peer's disk is better if its writes take no more than one part in so many.
-const FAR_QUICKER: u32 = 4;
+const FAR_QUICKER: u32 = 3;
 /// For so long, less any time in between, the disk must have been slow and the others better.
-const TIME_TO_CONFIRM: Duration = Duration::from_secs(3);
+const TIME_TO_CONFIRM: Duration = Duration::from_millis(2200);
 /// While any disk is slow, one that has been idle for this long is given an empty write.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
-/// The copies come back so long before the rest of the work. All at once would overload the server.
-const HEAD_START: Duration = timing::RECOVERY;
 
 const _: () = assert!(2 * PROBE_INTERVAL.as_millis() < TIME_TO_CONFIRM.as_millis());
 
-/// All its spans are counts of the host's ticks, at a step each.
+/// Its spans are counts of the host's ticks, at a step each, and its moments are the steady clock's.
 #[derive(Default)]
 pub(crate) struct DiskWatch {
     /// The write that is under way, or else the wait for one, has lasted for so long.
     elapsed: Duration,
-    /// If a write is under way, the time that its size excuses.
-    excused: Option<Duration>,
+    /// If a write is under way: when it began, and the time that its size excuses.
+    writing: Option<(Moment, Duration)>,
     last_write: Duration,
     is_any_slow: bool,
     stands_out: bool,
     stood_out_for: Duration,
-    is_crawling: bool,
 }
 
 impl DiskWatch {
     /// A write begins, of which so much time is `excused` by its size.
-    pub fn note_write(&mut self, excused: Duration) {
-        if self.excused.is_none() {
-            (self.elapsed, self.excused) = (Duration::ZERO, Some(excused));
+    pub fn note_write(&mut self, now: Moment, excused: Duration) {
+        if self.writing.is_none() {
+            (self.elapsed, self.writing) = (Duration::ZERO, Some((now, excused)));
         }
     }
 
-    pub fn note_saved(&mut self) {
-        if let Some(excused) = self.excused.take() {
-            self.last_write = std::mem::take(&mut self.elapsed).saturating_sub(excused);
+    pub fn note_saved(&mut self, now: Moment) {
+        if let Some((began, excused)) = self.writing.take() {
+            let took = (now - began).min(std::mem::take(&mut self.elapsed) + timing::STEP);
+            self.last_write = took.saturating_sub(excused);
         }
     }
 
@@ -60,34 +58,28 @@ impl DiskWatch {
         };
     }
 
-    /// Compares the disk with those of all the `peers` that are heard, once a heartbeat.
-    ///
-    /// Only a slow server, which has some `rest_left`, gives up its copies, and they come back as that ends.
-    /// So at most half ever do, and a disk that is quick only while it is idle is tried ever more seldom.
-    pub fn review(&mut self, rest_left: Duration, peers: impl Iterator<Item = Duration>) {
+    /// Compares the disk with those of some `peers`, once a heartbeat.
+    pub fn review(&mut self, peers: impl Iterator<Item = Duration>) {
         let (own, peers) = (self.write_time(), Vec::from_iter(peers));
         let better = peers.iter().filter(|theirs| **theirs * FAR_QUICKER <= own).count();
         self.is_any_slow = peers.iter().chain([&own]).any(|it| *it >= SLOW_WRITE);
         self.stands_out = own >= SLOW_WRITE && 2 * better > peers.len();
-        let is_confirmed = !rest_left.is_zero() && self.stood_out_for >= TIME_TO_CONFIRM;
-        self.is_crawling = is_confirmed || (self.is_crawling && rest_left > HEAD_START);
     }
 
     /// How long the last write took, or the one that is under way if that is longer.
     pub fn write_time(&self) -> Duration {
-        let so_far = self.excused.map(|excused| self.elapsed.saturating_sub(excused));
+        let so_far = self.writing.map(|(_, excused)| self.elapsed.saturating_sub(excused));
         self.last_write.max(so_far.unwrap_or_default())
     }
 
-    /// Whether the server's copies are to go to others.
+    /// Whether it has been slow, and most others far quicker, for long enough to be sure.
     pub fn is_crawling(&self) -> bool {
-        self.is_crawling
+        self.stood_out_for >= TIME_TO_CONFIRM
     }
 
     /// Whether to try the disk. An idle one would otherwise pass for as quick, or as slow, as it once was.
     pub fn wants_probe(&self) -> bool {
-        let is_in_question = self.is_any_slow || self.is_crawling;
-        is_in_question && self.excused.is_none() && self.elapsed >= PROBE_INTERVAL
+        self.is_any_slow && self.writing.is_none() && self.elapsed >= PROBE_INTERVAL
     }
 }
 
@@ -95,21 +87,20 @@ impl DiskWatch {
 mod tests {
     use super::*;
 
-    /// Whether a slow server's disk crawls after these writes, beside peers whose writes take so long.
+    /// Whether a disk has crawled at any time during these writes, beside peers whose writes take so long.
     fn crawls(writes_ms: &[u64], peers_ms: &[u64]) -> bool {
-        let mut watch = DiskWatch::default();
+        let (mut watch, mut now, mut has_crawled) = (DiskWatch::default(), Moment(0), false);
         for &write_ms in writes_ms {
-            watch.note_write(Duration::ZERO);
+            watch.note_write(now, Duration::ZERO);
             for _ in 0..write_ms / 20 {
                 watch.note_tick();
-                watch.review(
-                    timing::FIRST_REST_WHEN_SLOW,
-                    peers_ms.iter().copied().map(Duration::from_millis),
-                );
+                watch.review(peers_ms.iter().copied().map(Duration::from_millis));
+                has_crawled |= watch.is_crawling();
             }
-            watch.note_saved();
+            now = now + Duration::from_millis(write_ms);
+            watch.note_saved(now);
         }
-        watch.is_crawling()
+        has_crawled
     }
 
     #[test]
@@ -118,7 +109,8 @@ mod tests {
         assert!(crawls(&[1500, 0].repeat(3), &[0; 3]), "every other write is quick");
         assert!(crawls(&[60_000], &[0; 3]), "it hangs");
         assert!(!crawls(&[2000, 20].into_iter().chain([20; 100]).collect::<Vec<_>>(), &[0; 3]));
-        assert!(!crawls(&[80; 100], &[0; 3]), "it keeps the deadlines");
+        assert!(crawls(&[30; 200], &[8; 3]), "beside a crash, it would miss deadlines");
+        assert!(!crawls(&[20; 200], &[0; 3]), "it fits in a step");
         assert!(!crawls(&[1500; 20], &[500; 3]), "all are slow");
         assert!(!crawls(&[1500; 20], &[0, 0, 1500, 1500]), "half are");
         assert!(!crawls(&[1500; 20], &[]), "it is alone");
@@ -127,9 +119,9 @@ mod tests {
     #[test]
     fn a_write_is_not_slow_for_its_size() {
         let mut watch = DiskWatch::default();
-        watch.note_write(Duration::from_secs(2));
+        watch.note_write(Moment(0), Duration::from_secs(2));
         (0..100).for_each(|_| watch.note_tick());
-        watch.note_saved();
+        watch.note_saved(Moment(2_000_000));
         assert_eq!(watch.write_time(), Duration::ZERO);
     }
 
@@ -138,7 +130,7 @@ mod tests {
         let mut watch = DiskWatch::default();
         (0..100).for_each(|_| watch.note_tick());
         for (peer_ms, wants_probe) in [(20, false), (1500, true)] {
-            watch.review(Duration::ZERO, [Duration::from_millis(peer_ms)].into_iter());
+            watch.review([Duration::from_millis(peer_ms)].into_iter());
             assert_eq!(watch.wants_probe(), wants_probe);
         }
     }

@@ -16,13 +16,13 @@ use std::{
 
 use bytes::Bytes;
 use meridian_feed::{Bundle, Publisher, ToPublisher, Tree};
-use meridian_mesh::{Health, Load, Mesh, Outlier, Presence, beat_interval};
+use meridian_mesh::{Health, Load, Mesh, Presence, beat_interval};
 use meridian_placement::Map;
 use meridian_region::{Entry, Region};
 use meridian_replication::{Event, ForceError, KeptCopy, Replicas, Saved, Stored, Write};
 use meridian_trace::{Commit, Recent};
 use meridian_world::{
-    HashMap, Moment, RegionId, ServerId, Stamp, TimeoutClock, Timings, limits, timing,
+    Cause, HashMap, Moment, RegionId, ServerId, Stamp, TimeoutClock, Timings, limits, timing,
 };
 
 use crate::{
@@ -40,6 +40,7 @@ use crate::{
     scans::Scans,
     stand_ins::StandIns,
     succession::Successions,
+    verdict::Verdict,
     wall_clocks::WallClocks,
 };
 
@@ -73,10 +74,8 @@ pub struct Host {
     now: Moment,
     timeouts: TimeoutClock,
     lateness: Lateness,
-    outlier: Outlier,
+    verdict: Verdict,
     disk_watch: DiskWatch,
-    /// Until then this server has only just been found slow, and puts off all the work that it can.
-    handing_over_until: Moment,
     /// The hybrid logical clock: at least every stamp heard of, and the time of day that most servers have.
     clock: Stamp,
     /// What keeps that running.
@@ -167,6 +166,10 @@ pub struct HostCounters {
     pub reachable_servers: usize,
     /// How far this server's wall clock is ahead of most others', or 0 if it is right.
     pub clock_error_s: i64,
+    /// What it waits for, while it is so much slower than its peers that they have its work.
+    pub slow_for: Option<Cause>,
+    /// The median round trip to the servers that it works with.
+    pub round_trip: Duration,
 }
 
 impl Host {
@@ -178,9 +181,8 @@ impl Host {
             now,
             timeouts: TimeoutClock::new(now),
             lateness: Lateness::new(now, timing::STEP),
-            outlier: Outlier::default(),
+            verdict: Verdict::default(),
             disk_watch: DiskWatch::default(),
-            handing_over_until: now,
             clock: newest_stamp(&stored),
             stamp_clock: StampClock::default(),
             wall_clocks: WallClocks::default(),
@@ -318,7 +320,7 @@ impl Host {
     pub fn handle_saved(&mut self, now: Moment, saved: Saved) {
         self.advance(now);
         self.lateness.note_saved(now);
-        self.disk_watch.note_saved();
+        self.disk_watch.note_saved(now);
         self.replicas.handle_saved(saved);
     }
 
@@ -411,7 +413,7 @@ impl Host {
 
     /// Whether its disk is so much slower than its peers' that its copies are to go to them.
     pub fn is_disk_crawling(&self) -> bool {
-        self.disk_watch.is_crawling()
+        self.verdict.sheds_copies() && self.verdict.cause() == Some(Cause::Disk)
     }
 
     /// The next packet to send.
@@ -444,7 +446,7 @@ impl Host {
         });
         let write = write.or_else(|| self.disk_watch.wants_probe().then(Write::empty))?;
         self.lateness.note_write(self.timeouts.real_now(), write.data_bytes());
-        self.disk_watch.note_write(time_for_size(write.data_bytes()));
+        self.disk_watch.note_write(self.timeouts.real_now(), time_for_size(write.data_bytes()));
         Some(write)
     }
 
@@ -487,6 +489,8 @@ impl Host {
             relayed_packets: self.mesh.relayed,
             reachable_servers: self.reachable.len(),
             clock_error_s: self.wall_clocks.error_s(),
+            slow_for: self.verdict.cause(),
+            round_trip: self.verdict.round_trip(),
             ..self.counters
         }
     }
@@ -502,12 +506,12 @@ impl Host {
     }
 
     fn is_handing_over(&self) -> bool {
-        self.now < self.handing_over_until
+        self.verdict.is_handing_over(self.now)
     }
 
     /// A slow server that its peers call back takes its regions again, however lately it was found slow.
     fn is_giving_regions_away(&self) -> bool {
-        self.is_handing_over() && self.outlier.is_slow() && !self.owned.is_empty()
+        self.is_handing_over() && self.verdict.is_slow() && !self.owned.is_empty()
     }
 
     fn hurry(&mut self) {
@@ -564,26 +568,9 @@ impl Host {
             self.presence = Presence::default();
         }
         let load = self.lateness.load(self.timeouts.real_now());
-        let was_slow = self.outlier.is_slow();
-        self.outlier.review(self.now, (load, self.lateness.waiting()), self.mesh.heard());
-        let is_slow = self.outlier.is_slow();
-        match (was_slow, is_slow) {
-            (false, true) => tracing::warn!(
-                load_percent = load.0,
-                "this server is waiting for its CPU or its disk far longer than its peers, so they are taking its work"
-            ),
-            (true, false) => {
-                tracing::info!("this server is no longer slow, and takes its work back")
-            }
-            _ => {}
-        }
-        self.review_disk();
-        if is_slow && !was_slow {
-            self.handing_over_until = self.now + timing::HANDING_OVER_WHEN_SLOW;
-        }
-        self.replicas.defer_snapshots(self.is_handing_over());
-        self.replicas.give_way(is_slow && self.lateness.is_starved() && self.may_be_waited_for());
-        let health = if is_slow { Health::Slow } else { self.presence.health };
+        self.verdict.review((self.now, load), (&self.lateness, &mut self.disk_watch), &self.mesh);
+        let health = self.health();
+        let millis = |span: Duration| span.as_millis().try_into().unwrap_or(u16::MAX);
         let host_busy = self.lateness.busy();
         self.mesh.beat(Presence {
             health,
@@ -593,8 +580,9 @@ impl Host {
             millicores: self.lateness.millicores(),
             is_starved: self.lateness.is_starved(),
             wakes_late: self.lateness.wakes_late(),
-            write_ms: self.disk_watch.write_time().as_millis().try_into().unwrap_or(u16::MAX),
-            is_disk_crawling: self.disk_watch.is_crawling(),
+            write_ms: millis(self.disk_watch.write_time()),
+            round_trip_ms: millis(self.verdict.round_trip()),
+            sheds_copies: self.verdict.sheds_copies(),
             is_held_up: self.is_held_up(),
             wall_clock: self.wall_clocks.reading(self.timeouts.real_now()),
             ..self.presence.clone()
@@ -611,8 +599,6 @@ impl Host {
 
     /// Acts on what the other servers have said, and on which of them are there.
     fn follow_peers(&mut self) {
-        let is_slow = self.outlier.is_slow();
-        let health = if is_slow { Health::Slow } else { self.presence.health };
         let peers = self.peers();
         let reachable: Vec<_> = peers.iter().map(|(server, ..)| *server).collect();
         for &lost in self.reachable.iter().filter(|old| reachable.binary_search(old).is_err()) {
@@ -628,14 +614,7 @@ impl Host {
         self.replicas.handle_reachable(reachable.iter().copied());
         self.reachable = reachable;
         self.tell_if_out_of_step();
-        let is_unready = |it: &Presence| it.health < Health::OnProbation || !it.loading.is_empty();
-        let unready = peers.iter().filter(|(.., said)| is_unready(said));
-        self.replicas.set_unready(unready.map(|(id, ..)| *id));
-        self.review_stand_ins(health, &peers);
-        let slow = || peers.iter().filter(|(.., it)| it.health == Health::Slow).map(|(id, ..)| *id);
-        self.replicas.set_slow(slow().chain(is_slow.then_some(self.settings.me)));
-        // A slow leader hands its regions over, but may be too slow even for that.
-        self.replicas.set_deaf(self.mesh.deaf().chain(slow().filter(|_| !is_slow)));
+        self.tell_replicas_of_health(&peers);
         let linked = peers.iter().filter(|(id, hop, said)| id == hop && said.health > Health::Slow);
         // A server that has just returned is catching up on its logs.
         let is_behind = |it: &Presence| it.load >= Load::BEHIND || it.health < Health::Healthy;
@@ -643,19 +622,8 @@ impl Host {
         self.tell_front_of(peers);
     }
 
-    fn review_disk(&mut self) {
-        let was_crawling = self.disk_watch.is_crawling();
-        let peers = self.mesh.heard().map(|said| Duration::from_millis(said.write_ms.into()));
-        self.disk_watch.review(self.outlier.rest_left(self.now), peers);
-        if was_crawling && !self.disk_watch.is_crawling() {
-            self.outlier.begin_return();
-        }
-        if self.disk_watch.is_crawling() && !was_crawling {
-            tracing::warn!(
-                write_ms = self.disk_watch.write_time().as_millis(),
-                "this server's disk is far slower than its peers', so its copies go to any that can take them; check the disk"
-            );
-        }
+    fn health(&self) -> Health {
+        if self.verdict.is_slow() { Health::Slow } else { self.presence.health }
     }
 
     fn compare_clocks(&mut self) {
@@ -685,7 +653,7 @@ impl Host {
             median_load: self.mesh.median_load(self.lateness.load(self.timeouts.real_now())),
             time_of_day: self.wall_clocks.agreed(),
             stamp_clock: self.stamp_clock,
-            is_slow: self.outlier.is_slow(),
+            is_slow: self.verdict.is_slow(),
             is_starved: self.lateness.is_starved(),
         });
         self.to_front.push_back(ToFront { clock: self.clock, news });

@@ -108,6 +108,11 @@ impl Lateness {
         }
     }
 
+    /// The load of the host's thread alone.
+    pub fn host_load(&self) -> Load {
+        self.host.load()
+    }
+
     /// The load of the host and its disk.
     pub fn own_load(&self) -> Load {
         self.host.load().max(self.disk.load())

@@ -23,6 +23,7 @@ mod stamp_clock;
 mod stand_ins;
 mod stopwatch;
 mod succession;
+mod verdict;
 mod wall_clocks;
 
 pub use expiry::{RollCall, RollCallAnswer};

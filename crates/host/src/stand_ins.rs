@@ -1,10 +1,10 @@
-//! Where a region's copies go for a while, if most of its servers are slow, or if one's disk crawls.
+//! Where a region's copies go for a while, if most of its servers are slow, or if one's disk or network is.
 //!
 //! Every commit of such a region waits for a slow server, even after that has given away all its
 //! other work. So slow servers make way for healthy ones, until those are a majority. Each host works
 //! this out from heartbeats, and each leader acts on its own host's word, as it would on the map's.
 //!
-//! A server whose disk crawls makes way even if it is the only slow one (see `disk_watch.rs`).
+//! A server that sheds its copies makes way even if it is the only slow one (see `verdict.rs`).
 
 use std::collections::BTreeSet;
 
@@ -20,20 +20,20 @@ pub(crate) struct StandIns {
     /// it doesn't come back to a slow one just because another has recovered.
     lately_slow: BTreeSet<ServerId>,
     healthy: BTreeSet<ServerId>,
-    /// The slow ones whose disks crawl.
-    crawling: BTreeSet<ServerId>,
+    /// The slow ones that shed their copies.
+    shedding: BTreeSet<ServerId>,
 }
 
 impl StandIns {
-    /// Takes the health of this server and of those in reach, and which of them say that their disks
-    /// are `crawling`. Returns whether a placement may have changed.
+    /// Takes the health of this server and of those in reach, and which of them say that they
+    /// are `shedding` their copies. Returns whether a placement may have changed.
     pub fn review(
         &mut self,
         me: ServerId,
         heard: &[(ServerId, Health)],
-        crawling: &[ServerId],
+        shedding: &[ServerId],
     ) -> bool {
-        let before = (self.slow.clone(), self.healthy.clone(), self.crawling.clone());
+        let before = (self.slow.clone(), self.healthy.clone(), self.shedding.clone());
         // A slow server loses touch with the others through no fault of theirs.
         if !heard.contains(&(me, Health::Slow)) {
             self.healthy.retain(|server| heard.iter().any(|(it, _)| it == server));
@@ -51,10 +51,10 @@ impl StandIns {
         self.lately_slow.retain(|_| !self.slow.is_empty());
         self.lately_slow.extend(&self.slow);
         let has_just_spoken = |server: &ServerId| heard.contains(&(*server, Health::Slow));
-        self.crawling.retain(|server| self.slow.contains(server) && !has_just_spoken(server));
-        self.crawling.extend(crawling.iter().filter(|server| self.slow.contains(server)));
-        let has_stand_ins = were_several || self.lately_slow.len() > 1 || !self.crawling.is_empty();
-        before.2 != self.crawling
+        self.shedding.retain(|server| self.slow.contains(server) && !has_just_spoken(server));
+        self.shedding.extend(shedding.iter().filter(|server| self.slow.contains(server)));
+        let has_stand_ins = were_several || self.lately_slow.len() > 1 || !self.shedding.is_empty();
+        before.2 != self.shedding
             || (has_stand_ins && (&before.0, &before.1) != (&self.slow, &self.healthy))
     }
 
@@ -63,12 +63,12 @@ impl StandIns {
         self.slow.iter().copied().filter(|_| self.slow.len() > 1)
     }
 
-    /// Whether the slow servers wait only for their disks, which less work would make no quicker.
-    pub fn are_only_disks_slow(&self) -> bool {
-        self.slow == self.crawling
+    /// Whether the slow servers wait only for their disks or networks, which less work would make no quicker.
+    pub fn do_all_shed_copies(&self) -> bool {
+        self.slow == self.shedding
     }
 
-    /// The map's placement, unless most of that is slow or a disk in it crawls. Then the slow servers
+    /// The map's placement, unless most of that is slow or a server in it sheds its copies. Then the slow servers
     /// that stay come last.
     pub fn placement(&self, map: &Map, region: RegionId) -> Servers {
         let mut servers = Servers::from(map.servers_of(region));
@@ -76,7 +76,7 @@ impl StandIns {
             |servers: &Servers| servers.iter().filter(|it| self.lately_slow.contains(it)).count();
         // With only two copies, every commit would still need the slow one that stays.
         let leavers =
-            |servers: &Servers| if slow_count(servers) > 1 { &self.slow } else { &self.crawling };
+            |servers: &Servers| if slow_count(servers) > 1 { &self.slow } else { &self.shedding };
         while servers.len() > 2
             && let Some((at, stand_in)) = self.next_swap(map, region, &servers, leavers(&servers))
         {

@@ -36,6 +36,8 @@ const MOST_IDLE_BEATS: usize = 40;
 /// It also tries so many peers that are gone, and each within so many heartbeats.
 const GONE_PEERS_A_BEAT: usize = 64;
 const MOST_GONE_BEATS: usize = 10;
+/// A server that has given all its work away goes on comparing itself with so many peers.
+const WITNESSES: usize = 5;
 
 /// How often a server may speak to all the others, so that the cost of that doesn't follow their number.
 pub fn beat_interval(servers: usize) -> Duration {
@@ -164,6 +166,11 @@ impl<M: Payload> Mesh<M> {
                 peer.ask();
             }
         }
+        if self.beat.presence.sheds_copies {
+            // It works with nobody, and must still be able to tell when it is well again.
+            let heard = self.peers.values_mut().filter(|peer| !peer.is_gone());
+            heard.take(WITNESSES).for_each(Peer::ask);
+        }
     }
 
     /// Takes only the regions that `presence` offers to serve. Viewers may be waiting for those, so
@@ -238,6 +245,12 @@ impl<M: Payload> Mesh<M> {
     /// What `server` has last said, if it is heard. There may be no path to it.
     pub fn heard_from(&self, server: ServerId) -> Option<&Presence> {
         self.peers.get(&server).filter(|peer| !peer.is_gone()).map(|peer| &peer.beat.presence)
+    }
+
+    /// What each peer that this server speaks with often has last said. The others' words may be seconds old.
+    pub fn close(&self) -> impl Iterator<Item = &Presence> {
+        let heard = self.peers.values().filter(|peer| !peer.is_gone());
+        heard.filter(|it| it.round_trip.is_fresh(self.now.steady)).map(|it| &it.beat.presence)
     }
 
     /// The round trip to each peer that this server speaks with often, and what that peer has last said.

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use meridian_world::{Moment, timing};
+use meridian_world::{Cause, Moment, timing};
 
 use crate::{Load, Presence};
 
@@ -33,6 +33,19 @@ pub enum Waiting {
     Cpu(u16),
     /// Its disk is slow, and nothing else is.
     Disk,
+    /// Its round trips are long, though its host is attentive.
+    Network,
+}
+
+impl Waiting {
+    /// The same, for an operator.
+    pub fn cause(self) -> Cause {
+        match self {
+            Self::Cpu(_) => Cause::Cpu,
+            Self::Disk => Cause::Disk,
+            Self::Network => Cause::Network,
+        }
+    }
 }
 
 /// How many of a server's peers are in each condition.
@@ -134,7 +147,7 @@ impl Outlier {
 
     /// Compares this machine's `own` load with those of its `peers`, once a heartbeat.
     ///
-    /// It stands out only if it is `waiting` for a CPU or for its disk, rather than working. A crowd
+    /// It stands out only if it is `waiting` for something, rather than working. A crowd
     /// or a rush of logins would overload the next server just as well.
     pub fn review<'a>(
         &mut self,

@@ -60,8 +60,10 @@ pub struct Presence {
     pub wakes_late: bool,
     /// How long its disk has last taken over a write.
     pub write_ms: u16,
-    /// Whether it is slow, and its disk has been far slower than most for seconds. Its copies are then to go too.
-    pub is_disk_crawling: bool,
+    /// The median of its round trips to the peers that it speaks with often.
+    pub round_trip_ms: u16,
+    /// Whether it is slow for its disk or its network, so that its copies are to go too.
+    pub sheds_copies: bool,
     /// Whether it has a copy of a region that is trying to get away from two slow servers.
     pub is_held_up: bool,
     /// Its own, however wrong.
@@ -109,7 +111,7 @@ impl Presence {
     pub(crate) fn is_news_after(&self, before: &Self) -> bool {
         let condition = |it: &Self| {
             let is_overloaded = it.load >= Load::OVERLOADED;
-            let flags = [it.is_starved, it.is_disk_crawling, it.is_held_up, it.refuses_logins];
+            let flags = [it.is_starved, it.sheds_copies, it.is_held_up, it.refuses_logins];
             (it.health, is_overloaded, flags)
         };
         condition(self) != condition(before) || self.has_other_offer(before)

@@ -10,7 +10,7 @@ const WINDOW: Duration = timing::LOAD_MEMORY;
 /// Fewer samples in that span may all have waited for the same pause.
 const LEAST_SAMPLES: usize = 3;
 /// A sample that shared the link with more bytes than this may have waited for them.
-const MOST_BYTES: usize = 128 << 10;
+const MOST_BYTES: usize = 1 << 20;
 /// No more is allowed for, so that one long pause doesn't hide a later death.
 const LONGEST_ALLOWANCE: Duration = Duration::from_secs(1);
 
@@ -59,6 +59,11 @@ impl RoundTrip {
     /// How much longer to wait for this peer's answers than for those of one next door.
     pub fn allowance(&self) -> Duration {
         self.quickest().unwrap_or_default().min(LONGEST_ALLOWANCE)
+    }
+
+    /// Whether the peer's last heartbeat is recent.
+    pub fn is_fresh(&self, now: Moment) -> bool {
+        self.to_return.is_some_and(|(_, then)| now - then <= WINDOW)
     }
 
     /// The round trip, if enough has lately been exchanged to tell.

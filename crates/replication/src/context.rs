@@ -9,8 +9,8 @@ use meridian_world::{Moment, RegionId, ServerId};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 
 use crate::{
-    Config, Counters, Event, Fork, Message, Probe, kept::KeptCopies, parts::Uploads,
-    replica::SlowTogether, roster::Roster, writes::Writes,
+    Config, Counters, Event, Fork, Health, Message, Probe, Thrift, kept::KeptCopies,
+    parts::Uploads, replica::SlowTogether, roster::Roster, writes::Writes,
 };
 
 pub(crate) struct Context {
@@ -22,19 +22,10 @@ pub(crate) struct Context {
     /// Every server in the cluster.
     pub servers: Vec<ServerId>,
     pub roster: Roster,
-    /// Servers that are given no lead that can stay where it is.
-    pub unready: Vec<ServerId>,
-    /// Servers that are far slower than the rest, perhaps including this one.
-    pub slow: Vec<ServerId>,
+    pub health: Health,
     pub slow_together: SlowTogether,
-    /// Whether no snapshot is to be asked for just now.
-    pub defers_snapshots: bool,
-    /// Whether this server is to keep what CPU it has for handing its regions over, and for its votes.
-    pub is_giving_way: bool,
     /// Leaders that are to be preferred to the first in their regions' placements.
     pub first_choices: Vec<(RegionId, ServerId)>,
-    /// Servers that are heard, but that no answer reaches.
-    pub deaf: Vec<ServerId>,
     /// Servers to which heartbeats may be held up behind much else.
     pub congested: Vec<ServerId>,
     /// Each new leader's server sends snapshots to mirrors.
@@ -61,13 +52,9 @@ impl Context {
             probe: Probe::default(),
             servers: Vec::new(),
             roster: Roster::default(),
-            unready: Vec::new(),
-            slow: Vec::new(),
+            health: Health::default(),
             slow_together: SlowTogether::default(),
-            defers_snapshots: false,
-            is_giving_way: false,
             first_choices: Vec::new(),
-            deaf: Vec::new(),
             congested: Vec::new(),
             transfers: Quota::default(),
             enrolments: Quota::default(),
@@ -98,12 +85,24 @@ impl Context {
 
     /// Whether `server` is slow, or was when it was last heard and is one of several.
     pub fn is_slow(&self, server: ServerId) -> bool {
-        self.slow.contains(&server) || self.slow_together.has(server)
+        self.health.slow.contains(&server) || self.slow_together.has(server)
+    }
+
+    /// Whether a follower stops waiting for a leader on `server`, whatever that says. A slow leader hands
+    /// its regions over, but may be too slow even for that.
+    pub fn gives_up_on(&self, server: ServerId) -> bool {
+        let Health { deaf, slow, .. } = &self.health;
+        deaf.contains(&server) || (slow.contains(&server) && !slow.contains(&self.config.me))
+    }
+
+    /// Whether this server is to keep what CPU it has for handing its regions over, and for its votes.
+    pub fn is_giving_way(&self) -> bool {
+        self.health.thrift == Thrift::Entries
     }
 
     /// Whether any other server would make a better leader.
     pub fn is_unfit_to_lead(&self) -> bool {
-        self.is_disk_behind() || self.slow.contains(&self.config.me)
+        self.is_disk_behind() || self.health.slow.contains(&self.config.me)
     }
 
     pub fn is_disk_behind(&self) -> bool {

@@ -9,8 +9,8 @@ use bytes::Bytes;
 use meridian_world::{Moment, RegionId, ServerId};
 
 use crate::{
-    Config, Counters, ForceError, Fork, KeptCopy, Message, Probe, Saved, Seat, Status, Stored,
-    Write,
+    Config, Counters, ForceError, Fork, Health, KeptCopy, Message, Probe, Saved, Seat, Status,
+    Stored, Write,
     context::{Context, Quota},
     domains::Domains,
     kept::KeptCopies,
@@ -205,35 +205,23 @@ impl Replicas {
         self.replicas.values_mut().filter_map(|it| it.vacate(&mut self.context)).collect()
     }
 
-    /// Names the servers that aren't ready for work. Their regions' leaders wait to hand over.
-    pub fn set_unready(&mut self, servers: impl IntoIterator<Item = ServerId>) {
-        self.context.unready = servers.into_iter().collect();
-    }
-
     /// Names some regions' first choices of leader, in order. Those of the placement come after them.
     pub fn set_first_choices(&mut self, choices: impl IntoIterator<Item = (RegionId, ServerId)>) {
         self.context.first_choices = choices.into_iter().collect();
     }
 
-    /// Names the servers that are far slower than the rest. If this is one, it hands over all that
-    /// it leads to those that aren't.
-    pub fn set_slow(&mut self, servers: impl IntoIterator<Item = ServerId>) {
+    /// Says who is well. If this server has become slow, it hands over all that it leads to those that aren't.
+    pub fn set_health(&mut self, health: Health) {
         let cx = &mut self.context;
-        let was_slow = cx.slow.contains(&cx.config.me);
-        cx.slow = servers.into_iter().collect();
-        if !was_slow && cx.slow.contains(&cx.config.me) {
+        cx.slow_together.follow(cx.now, &health);
+        let was_slow = std::mem::replace(&mut cx.health, health).slow.contains(&cx.config.me);
+        if !was_slow && cx.health.slow.contains(&cx.config.me) {
             // Its next heartbeat may be seconds away, and behind an entry that takes longer still.
             self.replicas.values_mut().for_each(|replica| replica.hand_over_now(cx));
         }
     }
 
-    /// Names the slow servers, heard or not, if there are two or more. For a few seconds they are sent
-    /// only what it takes to move the regions that they hold up to new placements.
-    pub fn set_slow_together(&mut self, servers: impl IntoIterator<Item = ServerId>) {
-        self.context.slow_together.set(self.context.now, servers.into_iter().collect());
-    }
-
-    /// Whether `server` is one of those, and its few seconds aren't over.
+    /// Whether `server` is one of [several that are slow](Health::slow_together), and is being sent as little as possible.
     pub fn is_relieved(&self, server: ServerId) -> bool {
         self.context.slow_together.relieves(self.context.now, server)
     }
@@ -241,34 +229,6 @@ impl Replicas {
     /// Whether a region of this server's is on its way from slow voters to a better placement.
     pub fn is_held_up(&self) -> bool {
         self.replicas.values().any(|replica| replica.is_held_up(&self.context))
-    }
-
-    /// Says that some region, here or elsewhere, still [is](Self::is_held_up). The slow servers' few
-    /// seconds last for as long as this is said with each heartbeat, up to a minute.
-    pub fn prolong_relief(&mut self) {
-        self.context.slow_together.prolong_relief(self.context.now);
-    }
-
-    /// Says whether this slow server is to keep what CPU it has for handing its regions over, and for its
-    /// votes. It then proposes nothing while it has a successor, and saves only what commits need.
-    pub fn give_way(&mut self, is_giving_way: bool) {
-        self.context.is_giving_way = is_giving_way;
-    }
-
-    /// While this is set, no snapshot is asked for, and logs grow instead.
-    pub fn defer_snapshots(&mut self, is_deferred: bool) {
-        self.context.defers_snapshots = is_deferred;
-    }
-
-    /// Names the servers that keep up with their work. Any slow one among them is sent everything again.
-    pub fn handle_keeping_up(&mut self, servers: impl IntoIterator<Item = ServerId>) {
-        servers.into_iter().for_each(|server| self.context.slow_together.end_relief(server));
-    }
-
-    /// Names the servers that are heard, but can't be answered. A leader there can commit nothing,
-    /// so its followers don't wait for it to find that out.
-    pub fn set_deaf(&mut self, servers: impl IntoIterator<Item = ServerId>) {
-        self.context.deaf = servers.into_iter().collect();
     }
 
     /// Names the servers whose links are so full that only [urgent](Message::is_urgent) messages get

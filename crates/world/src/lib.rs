@@ -4,6 +4,7 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod cause;
 mod change;
 mod config;
 mod control;
@@ -31,6 +32,7 @@ mod transform;
 mod viewpoint;
 mod workers;
 
+pub use cause::Cause;
 pub use change::{Change, Edit, Outcome, Patch, Refusal};
 pub use config::{ConfigError, World};
 pub use control::{Control, ControlChange, Tenure};

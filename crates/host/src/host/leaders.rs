@@ -34,7 +34,7 @@ impl Host {
             let others = self.map.servers_of(region).iter().filter(|it| !slow.contains(it));
             choices.extend(others.map(|&server| (region, server)));
         }
-        if self.outlier.is_slow() {
+        if self.verdict.is_slow() {
             // Another that is starved may be about to find itself slow, and would have to pass them on.
             // The rest may have lost touch with this server for a moment, through no fault of theirs.
             let is_well = |it: &Presence| {

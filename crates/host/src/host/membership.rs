@@ -2,7 +2,7 @@
 
 use meridian_mesh::{Health, Load, Presence};
 use meridian_placement::Standing;
-use meridian_replication::{Role, Seat, Status};
+use meridian_replication::{Role, Seat, Status, Thrift};
 use meridian_world::{ServerId, timing};
 
 use super::Host;
@@ -63,48 +63,65 @@ impl Host {
         self.unconsulted = self.replicas.unconsulted_servers();
     }
 
-    /// Moves copies off slow servers, or back, by this server's `own` health and that of its `peers`.
-    pub(super) fn review_stand_ins(
-        &mut self,
-        own: Health,
-        peers: &[(ServerId, ServerId, Presence)],
-    ) {
-        let me = self.settings.me;
-        // A slow server that is called back because the rest are overloaded has not recovered.
-        let doubted = |health: Health, is_starved| {
-            if is_starved { health.min(Health::OnProbation) } else { health }
+    /// Has the replicas go by this server's health and that of its `peers`, and moves copies off slow servers, or back.
+    pub(super) fn tell_replicas_of_health(&mut self, peers: &[(ServerId, ServerId, Presence)]) {
+        let own = Presence {
+            health: self.health(),
+            load: self.lateness.load(self.timeouts.real_now()),
+            is_starved: self.lateness.is_starved(),
+            sheds_copies: self.verdict.sheds_copies(),
+            is_held_up: self.is_held_up(),
+            ..Presence::default()
         };
-        let heard = peers.iter().map(|(id, _, said)| (*id, doubted(said.health, said.is_starved)));
-        let heard = heard.chain([(me, doubted(own, self.lateness.is_starved()))]);
-        let crawling = peers.iter().filter(|(.., said)| said.is_disk_crawling).map(|(id, ..)| *id);
-        let crawling = Vec::from_iter(crawling.chain(self.disk_watch.is_crawling().then_some(me)));
-        if self.stand_ins.review(me, &Vec::from_iter(heard), &crawling) {
-            self.replicas.set_slow_together(self.stand_ins.slow_together());
+        let (me, others) = (self.settings.me, peers.iter().map(|(id, _, said)| (*id, said)));
+        let all = || others.clone().chain([(me, &own)]);
+        let those = |is_meant: fn(&Presence) -> bool| {
+            Vec::from_iter(all().filter(|(_, said)| is_meant(said)).map(|(id, _)| id))
+        };
+        // A slow server that is called back because the rest are overloaded has not recovered.
+        let doubted = |it: &Presence| {
+            if it.is_starved { it.health.min(Health::OnProbation) } else { it.health }
+        };
+        let healths = Vec::from_iter(all().map(|(id, said)| (id, doubted(said))));
+        let has_moved = self.stand_ins.review(me, &healths, &those(|it| it.sheds_copies));
+        let mut unready = those(|it| it.health < Health::OnProbation || !it.loading.is_empty());
+        unready.retain(|server| *server != me);
+        self.replicas.set_health(meridian_replication::Health {
+            unready,
+            deaf: self.mesh.deaf().collect(),
+            slow: those(|it| it.health == Health::Slow),
+            slow_together: self.stand_ins.slow_together().collect(),
+            keeping_up: those(|it| it.health > Health::Stalled && it.load < Load::BEHIND),
+            is_any_held_up: all().any(|(_, it)| it.is_held_up)
+                && !self.stand_ins.do_all_shed_copies(),
+            thrift: self.thrift(),
+        });
+        if has_moved {
             self.follow_map();
             let relieved =
                 self.stand_ins.slow_together().filter(|it| self.replicas.is_relieved(*it));
             relieved.for_each(|server| self.publisher.unsubscribe(server));
         }
-        let is_any_held_up = self.is_held_up() || peers.iter().any(|(.., said)| said.is_held_up);
-        if is_any_held_up && !self.stand_ins.are_only_disks_slow() {
-            self.replicas.prolong_relief();
+    }
+
+    fn thrift(&self) -> Thrift {
+        if self.verdict.is_slow() && self.lateness.is_starved() && self.may_be_waited_for() {
+            Thrift::Entries
+        } else if self.is_handing_over() {
+            Thrift::Snapshots
+        } else {
+            Thrift::None
         }
-        // This server is among them, since it relieves its own mirror too.
-        let own_load = self.lateness.load(self.timeouts.real_now());
-        let loads = peers.iter().map(|(id, _, said)| (*id, said.health, said.load));
-        let keeping_up = (loads.chain([(me, own, own_load)]))
-            .filter(|&(_, health, load)| health > Health::Stalled && load < Load::BEHIND);
-        self.replicas.handle_keeping_up(keeping_up.map(|(id, ..)| id));
     }
 
     /// Whether a region here has yet to get away from slow servers. One of those may never hear that it has.
     pub(super) fn is_held_up(&self) -> bool {
-        !self.outlier.is_slow() && self.replicas.is_held_up()
+        !self.verdict.is_slow() && self.replicas.is_held_up()
     }
 
     /// Whether a region may be waiting for this slow server: to be handed over, or for its vote, since
     /// another server is in trouble too. If none is, its copies had better stay up to date.
-    pub(super) fn may_be_waited_for(&self) -> bool {
+    fn may_be_waited_for(&self) -> bool {
         let is_well = |it: &&Presence| it.health > Health::Slow && !it.is_starved;
         let are_all_well = self.mesh.heard().filter(is_well).count() + 1 >= self.map.members.len();
         self.replicas.is_relieved(self.settings.me)

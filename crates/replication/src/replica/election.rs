@@ -95,7 +95,7 @@ impl Replica {
 
     /// Notes a message of the current term, which the library has just taken as a follower.
     pub(super) fn note_word_from(&mut self, cx: &Context, from: ReplicaId, kind: MessageType) {
-        if from.0 == self.raft.leader_id && !cx.deaf.contains(&from.server()) {
+        if from.0 == self.raft.leader_id && !cx.gives_up_on(from.server()) {
             self.election_timer.heard = Some((from.server(), cx.now));
             self.election_timer.chosen =
                 cx.first_choices_of(self.region).find(|it| **it != from.server()).copied();

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Replica, set_voters, transfer::is_successors_request};
 use crate::{
-    Bug, Event, Message,
+    Bug, Event, Message, Thrift,
     context::Context,
     entry::{Entry, Payload, Position, Snapshot},
     log::Log,
@@ -181,7 +181,7 @@ impl Replica {
             }
         }
         self.raft.raft_log.applied = committed;
-        let is_snapshot_due = self.compaction.bytes_left == 0 && !cx.defers_snapshots;
+        let is_snapshot_due = self.compaction.bytes_left == 0 && cx.health.thrift == Thrift::None;
         if is_snapshot_due && self.compaction.wanted_at.is_none() {
             self.compaction.wanted_at = Some(committed);
             cx.events.push_back(Event::WantSnapshot { region });

@@ -13,7 +13,7 @@ use meridian_world::{Moment, ServerId};
 
 use super::Replica;
 use crate::{
-    Message,
+    Health, Message,
     context::Context,
     voters::{ReplicaId, is_majority},
 };
@@ -47,24 +47,18 @@ pub(crate) struct SlowTogether {
 }
 
 impl SlowTogether {
-    pub fn set(&mut self, now: Moment, servers: Vec<ServerId>) {
-        if servers.iter().any(|server| !self.has(*server)) {
+    pub fn follow(&mut self, now: Moment, health: &Health) {
+        if health.slow_together.iter().any(|server| !self.has(*server)) {
             (self.relief_since, self.relief_until) = (now, now + RELIEF);
-            self.behind.clone_from(&servers);
+            self.behind.clone_from(&health.slow_together);
         }
-        self.servers = servers;
-    }
-
-    /// Some region is still held up. A relief that has ended doesn't begin again for that.
-    pub fn prolong_relief(&mut self, now: Moment) {
-        if self.servers.iter().any(|server| self.relieves(now, *server)) {
+        self.servers.clone_from(&health.slow_together);
+        // A relief that has ended doesn't begin again for a region that is still held up.
+        if health.is_any_held_up && self.servers.iter().any(|server| self.relieves(now, *server)) {
             let until = (now + RELIEF_AFTER_WORD).min(self.relief_since + LONGEST_RELIEF);
             self.relief_until = self.relief_until.max(until);
         }
-    }
-
-    pub fn end_relief(&mut self, server: ServerId) {
-        self.behind.retain(|it| *it != server);
+        self.behind.retain(|server| !health.keeping_up.contains(server));
     }
 
     pub fn has(&self, server: ServerId) -> bool {
@@ -115,7 +109,7 @@ impl Replica {
     /// other voters commit without it. If their commits stop, it may be needed after all.
     pub(super) fn sheds_entries(&self, cx: &Context) -> bool {
         let fast = self.voters().iter().filter(|voter| !cx.is_slow(voter.server()));
-        cx.is_giving_way
+        cx.is_giving_way()
             && is_majority(fast.count(), self.voters().len())
             && cx.now - self.progress.at < cx.config.heartbeat * BEATS_WITHOUT_PROGRESS
     }

@@ -93,7 +93,7 @@ impl Replica {
     fn press_transfer(&mut self, cx: &mut Context, successor: ReplicaId, at: Moment) -> Transfer {
         let is_told = self.matched(successor) == self.log().last().index;
         // A slow leader's turns are long, and its region is as good as paused while it leads.
-        let is_slow = cx.slow.contains(&cx.config.me);
+        let is_slow = cx.health.slow.contains(&cx.config.me);
         let patience = if is_slow && cx.is_slow(successor.server()) {
             Duration::ZERO
         } else if cx.slow_together.has(cx.config.me) && self.is_present(cx, successor) {
@@ -109,7 +109,7 @@ impl Replica {
             cx.counters.transfers_abandoned += 1;
             self.raft.abort_leader_transfer();
             // All that has gathered meanwhile would be proposed, and take this server many seconds.
-            if let Some(next) = self.successor(cx).filter(|_| cx.is_giving_way) {
+            if let Some(next) = self.successor(cx).filter(|_| cx.is_giving_way()) {
                 return self.begin_transfer(cx, next);
             }
             return Transfer::Resting { until: if is_slow { cx.now } else { cx.now + BACKOFF } };
@@ -135,13 +135,13 @@ impl Replica {
             self.leader_state.as_ref().filter(|_| !self.is_changing_voters())?;
         let can_stay = cx.now - *wanted_at < WAIT_FOR_FIRST_CHOICE && !cx.is_unfit_to_lead();
         let choices = match self.choices_of_leader(cx).next() {
-            Some(first) if can_stay => usize::from(!cx.unready.contains(first)),
+            Some(first) if can_stay => usize::from(!cx.health.unready.contains(first)),
             _ => usize::MAX,
         };
         // A slow leader reads its answers too late to tell who keeps up.
         let keeps_up = |peer: &Peer| {
             peer.beats_kept_up >= BEATS_TO_TRUST
-                || (cx.slow.contains(&cx.config.me)
+                || (cx.health.slow.contains(&cx.config.me)
                     && self.is_present(cx, peer.id)
                     && self.matched(peer.id) >= self.committed())
         };
@@ -153,7 +153,8 @@ impl Replica {
             choices.find_map(|server| fit().map(|peer| peer.id).find(|id| id.server() == *server))
         };
         // A busy server's answers wait behind all else that it sends, so a slow voter's may always come first.
-        let answers = |peer: &Peer| cx.slow.contains(&cx.config.me) && self.is_present(cx, peer.id);
+        let answers =
+            |peer: &Peer| cx.health.slow.contains(&cx.config.me) && self.is_present(cx, peer.id);
         first_that(&keeps_up).or_else(|| first_that(&answers))
     }
 

@@ -287,11 +287,13 @@ fn while_two_servers_are_slow_one_that_no_commit_needs_is_spared_but_not_for_lon
         let lag = |cluster: &Cluster| {
             cluster.status(0, 0).unwrap().last - cluster.status(2, 0).unwrap().last
         };
-        cluster.replicas(0).set_slow_together(ids(&[2, 3]));
+        let health = crate::Health { slow_together: ids(&[2, 3]), ..<_>::default() };
+        cluster.replicas(0).set_health(health.clone());
         cluster.longest_pause_ms = 0;
         cluster.run(2_000);
         assert!(lag(&cluster) > 90);
-        cluster.replicas(0).handle_keeping_up(ids(&[2][..usize::from(says_it_keeps_up)]));
+        let keeping_up = ids(&[2][..usize::from(says_it_keeps_up)]);
+        cluster.replicas(0).set_health(crate::Health { keeping_up, ..health });
         assert!(cluster.run_until(if says_it_keeps_up { 500 } else { 8_500 }, |it| lag(it) < 2));
         assert!(cluster.longest_pause_ms < 60, "{}", cluster.longest_pause_ms);
     }

@@ -1,7 +1,7 @@
 //! Two of a region's three servers are so short of CPU that they read what the third sends seconds late.
 
 use super::cluster::{Cluster, USUAL, ids};
-use crate::Role;
+use crate::{Health, Role, Thrift};
 
 const SLOW: [usize; 2] = [0, 1];
 const HEALTHY: usize = 2;
@@ -12,10 +12,17 @@ fn slowed(placement: &[usize], lag_ms: u64) -> Cluster {
     cluster.network.lags_ms.extend(SLOW.map(|slow| ((HEALTHY, slow), lag_ms)));
     cluster.run(300);
     for server in 0..4 {
-        cluster.replicas(server).set_slow_together(ids(&SLOW));
-        cluster.replicas(server).set_slow(ids(&SLOW));
+        cluster.replicas(server).set_health(two_slow());
     }
     cluster
+}
+
+fn two_slow() -> Health {
+    Health { slow: ids(&SLOW), slow_together: ids(&SLOW), ..Health::default() }
+}
+
+fn starved() -> Health {
+    Health { slow: ids(&[0]), thrift: Thrift::Entries, ..Health::default() }
 }
 
 #[test]
@@ -53,7 +60,7 @@ fn relief_s(held_up_s: u64) -> u64 {
     let mut cluster = slowed(&[HEALTHY, 3, 0], 0);
     let is_over = |tenth: &u64| {
         if *tenth < 10 * held_up_s {
-            cluster.replicas(HEALTHY).prolong_relief();
+            cluster.replicas(HEALTHY).set_health(Health { is_any_held_up: true, ..two_slow() });
         }
         cluster.run(100);
         !cluster.replicas(HEALTHY).is_relieved(ids(&SLOW)[0])
@@ -80,8 +87,7 @@ fn a_region_is_held_up_only_while_it_has_a_better_placement_to_get_to() {
 #[test]
 fn a_starved_server_saves_no_entries_until_commits_need_it() {
     let mut cluster = Cluster::on_domains("abc", 3, &[HEALTHY, 1, 0], USUAL);
-    cluster.replicas(0).set_slow(ids(&[0]));
-    cluster.replicas(0).give_way(true);
+    cluster.replicas(0).set_health(starved());
     let last = cluster.status(0, 0).unwrap().last;
     cluster.run(5_000);
     assert!(cluster.status(0, 0).unwrap().last <= last + 1);
@@ -96,8 +102,7 @@ fn a_starved_leader_proposes_nothing_between_two_attempts_to_hand_over() {
     let mut cluster = Cluster::on_domains("abc", 3, &[0, 1, HEALTHY], USUAL);
     // Its first choice is about to be found slow too, and reads nothing meanwhile.
     cluster.servers[1].paused_until_ms = cluster.now_ms + 5_000;
-    cluster.replicas(0).give_way(true);
-    cluster.replicas(0).set_slow(ids(&[0]));
+    cluster.replicas(0).set_health(starved());
     let last = cluster.status(0, 0).unwrap().last;
     assert!(cluster.run_until(3_000, |it| it.role(0) != Role::Leader));
     assert!(cluster.totals()["transfers_abandoned"] > 0);

@@ -7,7 +7,7 @@ use super::{
     cluster::{CRAMPED, Cluster, USUAL, ids},
     ledger::Chain,
 };
-use crate::{ForceError, MemoryDisk, Obstacle, ProposeError, Risk, Role};
+use crate::{ForceError, Health, MemoryDisk, Obstacle, ProposeError, Risk, Role};
 
 const REGION: RegionId = RegionId(0);
 
@@ -164,7 +164,7 @@ fn a_leader_that_is_known_to_be_deaf_is_replaced_as_soon_as_a_dead_one() {
     let mut cluster = running(&[0, 1, 2]);
     for follower in 1..3 {
         cluster.network.cuts.insert((follower, 0));
-        cluster.replicas(follower).set_deaf([ServerId(0)]);
+        cluster.replicas(follower).set_health(Health { deaf: ids(&[0]), ..Health::default() });
     }
     cluster.run(3_000);
     assert_eq!(cluster.status(1, 0).unwrap().role, Role::Leader);
@@ -691,10 +691,10 @@ fn a_region_that_moves_to_three_new_servers_changes_its_leader_once() {
 #[test]
 fn a_server_that_is_not_ready_is_not_given_the_lead() {
     let mut cluster = running(&[0, 1, 2]);
-    cluster.replicas(0).set_unready([ServerId(1)]);
+    cluster.replicas(0).set_health(Health { unready: ids(&[1]), ..Health::default() });
     cluster.place(&[1, 0, 2]);
     cluster.run(5_000);
     assert_eq!(cluster.status(0, 0).unwrap().role, Role::Leader);
-    cluster.replicas(0).set_unready([]);
+    cluster.replicas(0).set_health(Health::default());
     cluster.converge(1_000);
 }

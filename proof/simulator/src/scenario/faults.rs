@@ -44,6 +44,12 @@ pub(crate) enum Fault {
         from: usize,
         to: usize,
     },
+    /// All between these servers and their peers takes so much longer, each way.
+    #[cfg(test)]
+    SlowLinks {
+        servers: Vec<usize>,
+        delay: Duration,
+    },
     /// No client can reach these servers.
     CutFromClients {
         servers: Vec<usize>,
@@ -54,6 +60,7 @@ pub(crate) enum Fault {
         duplicate_percent: u32,
         most_delay_ms: u32,
     },
+    /// Each fsync takes from a quarter of this to all of it.
     SlowDisk {
         servers: Vec<usize>,
         most_fsync_ms: u32,
@@ -111,6 +118,8 @@ impl Fault {
             Self::Cut { is_both_ways: false, .. } => "faults: one-way partitions",
             #[cfg(test)]
             Self::BrokenRelay { .. } => "faults: broken links between fronts",
+            #[cfg(test)]
+            Self::SlowLinks { .. } => "faults: slow links",
             Self::CutFromClients { .. } => "faults: servers cut from clients",
             Self::Noise { .. } => "faults: noisy networks",
             Self::SlowDisk { .. } => "faults: slow disks",

@@ -82,6 +82,12 @@ impl Simulation<'_> {
                 {
                     return;
                 }
+                #[cfg(test)]
+                Fault::SlowLinks { servers, delay }
+                    if servers.contains(&sender) || servers.contains(&receiver) =>
+                {
+                    leaves_at = leaves_at + *delay;
+                }
                 &Fault::Noise { loss_percent, duplicate_percent, most_delay_ms: most } => {
                     if self.dice.chance(loss_percent) {
                         return;

@@ -20,6 +20,7 @@ mod retry_limit;
 mod revocations;
 mod slow_disks;
 mod slow_links;
+mod slow_servers;
 mod stopped_regions;
 mod transfers;
 mod views;

@@ -14,7 +14,7 @@ const SLOW_FROM_MS: u64 = 6000;
 const END_MS: u64 = 36_000;
 
 /// Each region has a viewer, and the first so many have an object that keeps moving.
-fn town(busy_regions: usize, luck: u64) -> Scenario {
+pub(super) fn town(busy_regions: usize, luck: u64) -> Scenario {
     let mut scenario = Scenario::strip(SERVERS as u32, SERVERS, luck);
     (scenario.healed, scenario.quiet) = (after_opening(END_MS), after_opening(END_MS));
     for region in scenario.world.land.regions() {
