@@ -27,7 +27,6 @@ pub struct Mirror<K> {
     awaited: BTreeMap<RegionId, Ask>,
     /// Revisions for which regions have told all, but of which something may still be withheld.
     told: BTreeMap<RegionId, u64>,
-    new_owners: Vec<(RegionId, ServerId)>,
     gaps: u64,
     snapshots: u64,
 }
@@ -85,7 +84,6 @@ impl<K: Copy> Mirror<K> {
             leases: Leases::default(),
             awaited: BTreeMap::new(),
             told: BTreeMap::new(),
-            new_owners: Vec::new(),
             gaps: 0,
             snapshots: 0,
         }
@@ -232,7 +230,6 @@ impl<K: Copy> Mirror<K> {
             }
             PageKind::Snapshot { .. } | PageKind::Continued(_) => {
                 (feed.owner, feed.claimant, feed.began) = (Some(sender), None, page.stamp);
-                self.new_owners.push((page.region, sender.0));
             }
             PageKind::Changes if is_followed => {}
             PageKind::Replayed if is_followed && page.stamp > passed => {}
@@ -359,11 +356,6 @@ impl<K: Copy> Mirror<K> {
         };
         let is_fed = feed.owner.as_ref().is_some_and(is_subscribed);
         feed.claimant.filter(|it| !is_fed && is_subscribed(it)).map(|(server, _)| server)
-    }
-
-    /// Regions whose feeds have begun afresh since the last call, each with its owner.
-    pub fn drain_new_owners(&mut self) -> impl Iterator<Item = (RegionId, ServerId)> {
-        self.new_owners.drain(..)
     }
 
     /// The objects that have come, changed region or gone since the last call, in order.

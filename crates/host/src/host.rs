@@ -5,6 +5,7 @@ mod cuts;
 mod leaders;
 mod log;
 mod membership;
+mod routes;
 pub(crate) mod search;
 mod tallies;
 
@@ -20,6 +21,7 @@ use meridian_mesh::{Health, Load, Mesh, Outlier, Presence};
 use meridian_placement::Map;
 use meridian_region::{Entry, Region};
 use meridian_replication::{Event, ForceError, KeptCopy, Replicas, Saved, Stored, Write};
+use meridian_routing::Router;
 use meridian_trace::{Commit, Recent};
 use meridian_world::{
     HashMap, Moment, RegionId, ServerId, Stamp, TimeoutClock, Timings, limits, timing,
@@ -97,10 +99,7 @@ pub struct Host {
     out_of_step_since: Option<u32>,
     handoff_window: Window,
     successions: Successions,
-    /// For each region, the owner as last heard.
-    owners: Vec<Option<ServerId>>,
-    /// The regions whose last known owner has gone, and has no successor yet.
-    ownerless: BTreeSet<RegionId>,
+    router: Router,
     publisher: Publisher,
     tree: Tree,
     presence: Presence,
@@ -194,8 +193,7 @@ impl Host {
             out_of_step_since: None,
             handoff_window: Window::default(),
             successions: Successions::default(),
-            ownerless: BTreeSet::new(),
-            owners: vec![None; map.world.land.region_count()],
+            router: Router::new(settings.me, settings.incarnation, &map.world.land, now),
             publisher: Publisher::new(&map.world, settings.feed, settings.incarnation),
             tree: Tree::new(settings.feed.fan_out),
             presence: Presence::default(),
@@ -322,19 +320,6 @@ impl Host {
                 self.lateness.note_front(now, load);
                 self.mesh.announce_teams(&presence);
                 (self.presence, self.announced_at) = (presence, self.now)
-            }
-            Instruction::Ownerless(regions) => self.ownerless = regions,
-            Instruction::Owners { owners, are_new } => {
-                for (region, owner) in owners {
-                    self.ownerless.remove(&region);
-                    if self.owners[region.index()].replace(owner) != Some(owner) || are_new {
-                        for owned in self.owned.values_mut() {
-                            owned.courier.start_over(region);
-                            owned.tallies_due.insert(region);
-                        }
-                        self.next_tick = now;
-                    }
-                }
             }
         }
     }
@@ -501,6 +486,7 @@ impl Host {
         self.disk_watch.note_tick();
         self.timeouts.set_stretch(self.mesh.median_load(self.lateness.load(real_now)).stretch());
         self.replicas.handle_timeout(self.now);
+        self.router.handle_tick(self.now);
         self.catch_up();
         self.review_unconsulted();
         self.tend_copies();
@@ -578,10 +564,7 @@ impl Host {
         let peers = self.peers();
         self.compare_clocks(&peers);
         let reachable: Vec<_> = peers.iter().map(|(server, ..)| *server).collect();
-        for &lost in self.reachable.iter().filter(|old| reachable.binary_search(old).is_err()) {
-            tracing::warn!(server = %lost, "lost touch with a server");
-            self.publisher.unsubscribe(lost);
-        }
+        self.handle_reachable(&reachable);
         let me = self.settings.me;
         let fronts = peers.iter().map(|(id, _, said)| (*id, said)).chain([(me, &self.presence)]);
         let running = fronts.filter(|(_, said)| said.health > Health::Stalled);
@@ -647,6 +630,7 @@ impl Host {
         self.told_front_at = self.now;
         let news = News::Peers(Peers {
             reachable,
+            routes: self.router.table().clone(),
             host_load: self.lateness.own_load(),
             host_busy: self.lateness.busy(),
             median_load: self.mesh.median_load(self.lateness.load(self.timeouts.real_now())),
@@ -656,13 +640,6 @@ impl Host {
             is_starved: self.lateness.is_starved(),
         });
         self.to_front.push_back(ToFront { clock: self.clock, news });
-    }
-
-    /// Retries back off in case silence means overload. After a known loss they needn't.
-    fn mend_loss(&mut self, server: ServerId) {
-        let is_there = |region: RegionId| self.owners[region.index()] == Some(server);
-        self.owned.values_mut().for_each(|owned| owned.courier.hasten(is_there));
-        self.to_front.push_back(ToFront { clock: self.clock, news: News::Loss(server) });
     }
 
     /// Acts on all that replication and the publisher have ready.
@@ -675,6 +652,7 @@ impl Host {
             self.handle_replication(event);
         }
         self.tend_successions();
+        self.tend_routes();
         while let Some((to, message)) = self.replicas.poll_message() {
             self.send(to, Message::Host(ForHost::Replication(message)));
         }
@@ -724,6 +702,10 @@ impl Host {
             }
             Message::Host(ForHost::Rush(region, command, quarry)) => {
                 self.rush(region, command, quarry)
+            }
+            Message::Host(ForHost::Claims(claims)) => {
+                self.router.handle_claims(self.now, from, &claims);
+                self.tend_routes();
             }
             Message::Host(ForHost::Search(region, search)) => self.search(region, search),
             Message::Host(ForHost::Survey(survey)) => self.answer_survey(from, &survey),

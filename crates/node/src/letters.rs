@@ -8,6 +8,7 @@ use meridian_host::StampClock;
 use meridian_mesh::{Health, Load};
 use meridian_region::Answer;
 use meridian_relay::{FromView, ToView, ViewId};
+use meridian_routing::RoutingTable;
 use meridian_world::{Moment, ObjectId, RegionId, ServerId, Stamp};
 
 /// From the front to the views.
@@ -27,6 +28,8 @@ pub(crate) enum Request {
         members: usize,
         stamp_clock: StampClock,
     },
+    /// Who owns each region, whenever that changes.
+    Routes(Arc<RoutingTable>),
     /// The answer to a read by id, or `None` if the object's region has stopped. The read was served
     /// no later than this stamp.
     Reading(ObjectId, Option<Answer>, Stamp),
@@ -60,7 +63,7 @@ impl Request {
     /// Whether it is said again and again, so that views which have stalled can do without it.
     pub fn is_repeated(&self) -> bool {
         use ToView::{Poll, Sees, Stop};
-        !matches!(self, Self::Reading(..) | Self::Message(..))
+        !matches!(self, Self::Reading(..) | Self::Message(..) | Self::Routes(_))
             || matches!(self, Self::Message(_, Poll { .. } | Sees { .. } | Stop))
     }
 }
@@ -74,15 +77,13 @@ pub struct FromViews {
     /// Reads by id.
     pub(crate) lookups: Vec<ObjectId>,
     pub(crate) moves: Vec<Move>,
-    /// Regions whose feeds have begun afresh, each with its owner.
-    pub(crate) new_owners: Vec<(RegionId, ServerId)>,
     pub(crate) report: Option<Report>,
 }
 
 impl FromViews {
     /// Whether the front should be woken for it. Otherwise it can wait for the front's next step.
     pub fn is_urgent(&self) -> bool {
-        !(self.messages.is_empty() && self.lookups.is_empty() && self.new_owners.is_empty())
+        !(self.messages.is_empty() && self.lookups.is_empty())
     }
 }
 
@@ -100,6 +101,4 @@ pub(crate) struct Report {
     pub is_complete: bool,
     /// The weight of the views that are here on account of each region.
     pub weights: BTreeMap<RegionId, Weight>,
-    /// Each region's owner, if it has one that can be reached.
-    pub owners: Vec<Option<ServerId>>,
 }

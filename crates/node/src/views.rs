@@ -8,10 +8,11 @@ use meridian_host::{ForFront, ForHost, Instruction, News, StampClock, ToFront, T
 use meridian_mesh::{BusyMeter, Health, Load, LoadMeter, OverrunMeter, beat_interval};
 use meridian_placement::Map;
 use meridian_relay::ToView;
+use meridian_routing::RoutingTable;
 use meridian_session::Signer;
 use meridian_view::Config;
 use meridian_view_server::{Conditions, Review, ViewCounters, ViewServer};
-use meridian_world::{Land, Moment, ServerId, Stamp, TimeoutClock, Timings, Workers, timing};
+use meridian_world::{Moment, ServerId, Stamp, TimeoutClock, Timings, Workers, timing};
 
 use crate::{
     FromViews, STEPS_PER_REVIEW, Settings, ToViews,
@@ -24,7 +25,7 @@ use crate::{
 /// [`Views::take_feeds`], [`Views::step`] and [`Views::admit`].
 pub struct Views {
     server: ViewServer,
-    land: Land,
+    routes: Arc<RoutingTable>,
     config: Config,
     timeouts: TimeoutClock,
     /// The highest stamp heard of.
@@ -91,7 +92,7 @@ impl Views {
         let (step, idle) = (config.step_length(), BusyMeter::new(now));
         Self {
             server: ViewServer::new(me, &map.world, config, (digest_key, incarnation), now),
-            land: map.world.land,
+            routes: Arc::new(RoutingTable::new(&map.world.land, now)),
             config,
             timeouts: TimeoutClock::new(now),
             clock: Stamp(0),
@@ -156,6 +157,7 @@ impl Views {
                 (self.members, self.stamp_clock) = (members, stamp_clock);
                 self.handle_peers(now, servers);
             }
+            Request::Routes(routes) => self.routes = routes,
             Request::Reading(id, answer, clock) => {
                 self.clock = self.clock.max(clock);
                 self.server.handle_lookup((now, clock), id, answer);
@@ -164,14 +166,13 @@ impl Views {
     }
 
     fn handle_peers(&mut self, now: Moment, servers: Vec<ServerId>) {
-        let is_fed_by_all = self.land.regions().all(|it| self.server.mirror().owner(it).is_some());
         self.server.set_publishers(now, &servers);
         // Both make more work, which a server that is behind can't afford.
         if self.cue.load < Load::FULL {
             if self.peers.iter().any(|old| !servers.contains(old)) {
                 self.server.view_mut().expect_late_changes();
             }
-            if !is_fed_by_all && !self.cue.is_overloaded {
+            if !self.routes.are_all_owned() && !self.cue.is_overloaded {
                 self.server.view_mut().note_outage();
             }
         }
@@ -280,7 +281,6 @@ impl Views {
             mirrored: self.server.mirrored_regions().collect(),
             is_complete: mirror.is_complete(),
             weights: self.server.weights().clone(),
-            owners: self.land.regions().map(|region| mirror.owner(region)).collect(),
         }
     }
 
@@ -319,10 +319,8 @@ impl Views {
             report: self.report.take(),
             ..FromViews::default()
         };
-        // The gateway must hear of a new owner together with the list that has it.
         if news.report.is_some() {
-            (news.moves, news.new_owners) =
-                (self.server.take_moves(), self.server.drain_new_owners());
+            news.moves = self.server.take_moves();
         }
         (news.is_urgent() || news.report.is_some()).then_some(news)
     }

@@ -413,7 +413,7 @@ impl ViewServer {
 
 /// Keeping the mirror fed.
 impl ViewServer {
-    /// The subscriptions, which also say who owns each region.
+    /// The subscriptions, and how far each feed has come.
     pub fn mirror(&self) -> &Mirror<Key> {
         &self.state.mirror
     }
@@ -452,11 +452,6 @@ impl ViewServer {
     /// A step begins, with the cluster's clock at `clock`.
     pub fn note_step(&mut self, now: Moment, clock: Stamp, health: Health) {
         self.state.note_step(now, clock, health == Health::Healthy);
-    }
-
-    /// Regions whose feeds have begun afresh since the last call, each with its owner.
-    pub fn drain_new_owners(&mut self) -> Vec<(RegionId, ServerId)> {
-        self.state.mirror.drain_new_owners().collect()
     }
 
     /// The objects that have come, changed region or gone since the last call, in order.

@@ -133,14 +133,12 @@ fn a_stamp_that_is_awaited_everywhere_is_asked_of_the_regions_that_lag_and_have_
 #[test]
 fn a_deposed_owner_is_not_listened_to() {
     let mut stage = Stage::new();
-    stage.mirror.drain_new_owners().for_each(drop);
     stage.tell(1, page(0, 9, SNAPSHOT, &[]));
     for kind in [Changes, SNAPSHOT, takeover(1, 4), Replayed, Resigned] {
         stage.tell(0, page(0, 5, kind, &[present(7, 1)]));
         assert_eq!(stage.shown.list(), [], "{kind:?}");
         assert_eq!(stage.mirror.owner(RegionId(0)), Some(ServerId(1)), "{kind:?}");
     }
-    assert!(stage.mirror.drain_new_owners().eq([(RegionId(0), ServerId(1))]));
 }
 
 #[test]

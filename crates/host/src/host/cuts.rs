@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use meridian_region::Answer;
+use meridian_routing::RoutingTable;
 use meridian_world::{CutAnswer, CutId, CutRequest, RegionId, ServerId, limits};
 
 use super::Host;
@@ -41,7 +42,7 @@ impl Host {
             CutRequest::Renew(cut) => (cut, Order::Renew),
             CutRequest::Release(cut) => (cut, Order::Release),
         };
-        for owner in distinct(&self.owners) {
+        for owner in owners(self.router.table()) {
             self.send(owner, Message::Host(ForHost::CutOrder(cut, order)));
         }
         Some(CutAnswer::Done)
@@ -60,7 +61,7 @@ impl Host {
     }
 
     pub(super) fn tend_cuts(&mut self) {
-        self.cut_coordinator.handle_timeout(self.now, || distinct(&self.owners));
+        self.cut_coordinator.handle_timeout(self.now, || owners(self.router.table()));
         while let Some((to, cut, order)) = self.cut_coordinator.poll_order() {
             self.send(to, Message::Host(ForHost::CutOrder(cut, order)));
         }
@@ -70,6 +71,6 @@ impl Host {
     }
 }
 
-fn distinct(owners: &[Option<ServerId>]) -> BTreeSet<ServerId> {
-    owners.iter().flatten().copied().collect()
+fn owners(table: &RoutingTable) -> BTreeSet<ServerId> {
+    table.owners().map(|(_, owner)| owner).collect()
 }

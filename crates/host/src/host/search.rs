@@ -60,14 +60,12 @@ impl Host {
         let trail = region.and_then(|it| it.trail(search.id)).filter(|it| it.1 > search.left_at);
         let answer = match (region.map(|it| it.has_object(search.id)), trail) {
             (Some(Some(true)), _) => Answer::Located(here),
-            (Some(None), Some((next, _))) if self.ownerless.contains(&next) => {
-                Answer::Elsewhere(next)
-            }
+            (Some(None), Some((next, _))) if self.is_ownerless(next) => Answer::Elsewhere(next),
             (Some(None), Some((next, left_at))) => {
                 return self.tell_owner(next, ForHost::Search(next, Search { left_at, ..search }));
             }
             (Some(None), None) if here != home && search.left_at == Version(0) => {
-                if !self.ownerless.contains(&home) {
+                if !self.is_ownerless(home) {
                     return self.tell_owner(home, ForHost::Search(home, search));
                 }
                 Answer::Elsewhere(home)

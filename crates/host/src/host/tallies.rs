@@ -32,7 +32,7 @@ impl Host {
             {
                 room -= 1;
                 let tally = Some(region.tally_for(other)).filter(|it| !it.is_blank());
-                if let Some((owner, tally)) = self.owners[other.index()].zip(tally) {
+                if let Some((owner, tally)) = self.router.table().last_owner(other).zip(tally) {
                     by_owner.entry(owner).or_default().push((other, tally));
                 }
             }

@@ -2,12 +2,12 @@
 
 use meridian_feed::Move;
 use meridian_gateway::Sighting;
-use meridian_world::{HashMap, ObjectId, RegionId, ServerId};
+use meridian_world::{HashMap, ObjectId};
 
 use crate::letters::Report;
 
-/// The views' last report, and the region of each mirrored object. Both are only hints to the gateway,
-/// so it does no harm that they are a step old.
+/// The views' last report, and the region of each mirrored object. That is only a hint to the gateway,
+/// so it does no harm that it is a step old.
 #[derive(Default)]
 pub(super) struct MirrorDigest {
     pub report: Report,
@@ -27,10 +27,6 @@ impl MirrorDigest {
     /// The region in which the mirror last saw an object, and the object's version when it came there.
     pub fn locate(&self, id: ObjectId) -> Option<Sighting> {
         self.regions.get(&id).copied()
-    }
-
-    pub fn owner(&self, region: RegionId) -> Option<ServerId> {
-        *self.report.owners.get(region.index())?
     }
 
     /// Gives back the memory that a wave of deletions has left unused.

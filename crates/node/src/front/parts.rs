@@ -9,6 +9,7 @@ use meridian_mesh::Load;
 use meridian_placement::Map;
 use meridian_region::{Answer, Operation, WriterId};
 use meridian_relay::{Body, FromView, Message, Received, Relay, ViewId};
+use meridian_routing::RoutingTable;
 use meridian_session::{Context, Outlet, Sessions, Signer};
 use meridian_world::{Moment, ObjectId, RegionId, ServerId, Stamp, TimeoutClock, World};
 
@@ -31,6 +32,7 @@ pub(super) struct Parts<O> {
     pub time: Timekeeper,
     pub sessions: Sessions<O>,
     pub gateway: Gateway,
+    pub routes: Arc<RoutingTable>,
     pub mirror: MirrorDigest,
     pub balancer: Balancer,
     pub relay: Relay,
@@ -63,6 +65,7 @@ impl<O: Outlet> Parts<O> {
             time: Timekeeper::new(now),
             sessions: Sessions::new(of_sessions, world),
             gateway,
+            routes: Arc::new(RoutingTable::new(&world.land, now)),
             mirror: MirrorDigest::default(),
             balancer: Balancer::new(me, map.clone()),
             relay: Relay::new(me, seed, world.land),
@@ -109,6 +112,7 @@ impl<O: Outlet> Parts<O> {
             wall_clock: self.time.wall_clock(self.timeouts.real_now()),
             world: &self.map.world,
             sessions: &mut self.sessions,
+            routes: &self.routes,
             mirror: &self.mirror,
             to_views: &mut self.to_views,
         };
@@ -197,6 +201,7 @@ pub(super) struct Recipients<'a, O> {
     wall_clock: Stamp,
     world: &'a World,
     sessions: &'a mut Sessions<O>,
+    routes: &'a RoutingTable,
     mirror: &'a MirrorDigest,
     to_views: &'a mut VecDeque<Request>,
 }
@@ -219,7 +224,7 @@ impl<O: Outlet> Clients for Recipients<'_, O> {
     }
 
     fn owner(&self, region: RegionId) -> Option<ServerId> {
-        self.mirror.owner(region)
+        self.routes.owner(region)
     }
 
     fn wall_clock(&self) -> Stamp {
