@@ -75,7 +75,7 @@ pub struct Args {
     /// How many threads may write frames at once, and how many may serve sockets. 0 means one for each core, up to 8.
     #[arg(long, default_value_t = 0)]
     threads: usize,
-    /// To how many servers this one writes the same changes. Those pass them on to the rest.
+    /// To how many servers this one writes a crowd's changes. Those pass them on to the rest.
     #[arg(long, default_value_t = 8, value_name = "SERVERS", value_parser = clap::value_parser!(u16).range(1..))]
     feed_fan_out: u16,
     /// Send every viewer in a crowd all that its budget allows, so that distant objects are fresher.

@@ -8,10 +8,12 @@ pub struct Config {
     /// To how many servers one entry's changes are written. Those pass them on to the rest. In a
     /// city, the default lets a server write to all of its neighbours itself.
     pub fan_out: usize,
+    /// A smaller delivery is always written to its own server, since passing it on costs as much as that.
+    pub tree_bytes: usize,
 }
 
 impl Default for Config {
     fn default() -> Self {
-        Self { slice_bytes: 256 << 10, fan_out: 8 }
+        Self { slice_bytes: 256 << 10, fan_out: 8, tree_bytes: 4 << 10 }
     }
 }

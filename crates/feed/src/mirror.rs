@@ -1,6 +1,9 @@
 //! The receiving end: subscriptions to every server, and which of them speaks for each region.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use meridian_region::{Found, WriterId};
 use meridian_world::{Land, Moment, ObjectId, Place, RegionId, ServerId, Stamp, World, timing};
@@ -13,6 +16,14 @@ use crate::{
     stream::{Arrival, Stream},
 };
 
+/// A feed with nothing to tell is silent, and its publisher speaks up after a known loss. In case one goes unnoticed,
+/// a silent publisher is asked after this long, or in a large cluster after this long for each.
+const LEAST_SILENCE: Duration = Duration::from_secs(2);
+const SILENCE_A_PUBLISHER: Duration = Duration::from_millis(100);
+/// The same while a region has stopped. It then matters that the others have nothing to tell.
+const LEAST_SILENCE_BESIDE_A_STOP: Duration = Duration::from_millis(300);
+const SILENCE_A_PUBLISHER_BESIDE_A_STOP: Duration = Duration::from_millis(5);
+
 /// One server's copy of all that can be seen from its interest.
 #[derive(Debug)]
 pub struct Mirror<K> {
@@ -21,6 +32,7 @@ pub struct Mirror<K> {
     next_subscription: u64,
     streams: BTreeMap<ServerId, Stream>,
     feeds: Vec<Feed>,
+    has_overdue_regions: bool,
     merge: Merge<K>,
     leases: Leases,
     /// Stamps that viewers are waiting for regions to pass.
@@ -55,8 +67,10 @@ struct Feed {
     covered_since: Option<u64>,
     /// Whether its last page left some of a snapshot, or of a change of interest, to come.
     is_partial: bool,
-    /// When an owner was last heard from, or else when one was first missed.
+    /// When an owner was last heard from.
     heard_at: Option<Moment>,
+    /// When an owner was last known to live, or else when one was first missed.
+    owned_at: Option<Moment>,
     /// Whether its owner's stream ended long ago.
     is_stopped: bool,
     /// Whether that was for longer than the old ancestors of a child wait for word of it.
@@ -80,6 +94,7 @@ impl<K: Copy> Mirror<K> {
             next_subscription: seed,
             streams: BTreeMap::new(),
             feeds: vec![Feed::default(); world.land.region_count()],
+            has_overdue_regions: false,
             merge: Merge::new(world),
             leases: Leases::default(),
             awaited: BTreeMap::new(),
@@ -111,11 +126,26 @@ impl<K: Copy> Mirror<K> {
         self.streams.values_mut().for_each(Stream::request_again);
     }
 
+    /// `server` has no subscription from this mirror, though it would take one.
+    pub fn handle_invitation(&mut self, server: ServerId) {
+        self.streams.get_mut(&server).into_iter().for_each(Stream::request_again);
+    }
+
+    /// For how long a publisher may be silent before it is asked whether anything was lost.
+    pub fn silence(&self) -> Duration {
+        let publishers = self.streams.len() as u32;
+        match self.has_overdue_regions {
+            true => LEAST_SILENCE_BESIDE_A_STOP.max(SILENCE_A_PUBLISHER_BESIDE_A_STOP * publishers),
+            false => LEAST_SILENCE.max(SILENCE_A_PUBLISHER * publishers),
+        }
+    }
+
     /// Subscribes to each of `servers`, and to no others. What the others told stays as it is.
     ///
     /// Call it at every heartbeat, since it also notices which regions have stopped.
     pub fn set_publishers(&mut self, now: Moment, servers: &[ServerId]) {
-        self.streams.retain(|server, _| servers.contains(server));
+        let listed = BTreeSet::from_iter(servers);
+        self.streams.retain(|server, _| listed.contains(server));
         for &server in servers {
             if !self.streams.contains_key(&server) {
                 self.resubscribe(now, server);
@@ -127,10 +157,14 @@ impl<K: Copy> Mirror<K> {
                 self.streams.get(&owner).filter(|stream| stream.subscription == subscription)
             });
             feed.heard_at = stream.map(|stream| stream.heard_at).or(feed.heard_at);
-            let silence = now - *feed.heard_at.get_or_insert(now);
+            // A publisher that has died is still among the servers for a while.
+            let lived = Moment(now.0.saturating_sub(timing::PEER_SILENCE.as_micros() as u64));
+            feed.owned_at = feed.owned_at.max(feed.heard_at).max(stream.map(|_| lived));
+            let silence = now - *feed.owned_at.get_or_insert(now);
             feed.is_stopped = stream.is_none() && silence > timing::FEED_STOPPED_AFTER;
             feed.is_overdue = stream.is_none() && silence > timing::EXCURSION_HOLD;
         }
+        self.has_overdue_regions = self.feeds.iter().any(|feed| feed.is_overdue);
     }
 
     /// Takes in what `from` has sent.
@@ -305,7 +339,7 @@ impl<K: Copy> Mirror<K> {
         partial().map(move |(&server, _)| (server, ToPublisher::Grant { shared_by }))
     }
 
-    /// What to tell publishers now. Each speaks at least once in any `silence` while it is well.
+    /// What to tell publishers now. Each that has been silent for longer than `silence` is asked why.
     pub fn poll_requests(
         &mut self,
         now: Moment,
@@ -400,10 +434,12 @@ impl<K: Copy> Mirror<K> {
     }
 
     /// Whether news that doesn't come must be in a region that has stopped. That is so if some region has been without
-    /// an owner for longer than a failover takes, and every other has been heard within `silence`.
-    pub fn lacks_only_stopped_regions(&self, now: Moment, silence: Duration) -> bool {
+    /// an owner for longer than a failover takes, and every other has been heard lately.
+    pub fn lacks_only_stopped_regions(&self, now: Moment) -> bool {
+        let silence = 2 * self.silence();
         let is_heard = |feed: &Feed| feed.heard_at.is_some_and(|at| now - at <= silence);
-        self.feeds.iter().any(|feed| feed.is_overdue && !is_heard(feed))
+        self.has_overdue_regions
+            && self.feeds.iter().any(|feed| feed.is_overdue && !is_heard(feed))
             && self.feeds.iter().all(|feed| feed.is_overdue || is_heard(feed))
     }
 

@@ -14,6 +14,9 @@ use crate::{
 /// So many slices take up to half of a tick, which leaves the rest for commits and heartbeats.
 const SLICES_A_TICK: usize = 8;
 
+/// A mirror whose deliveries go by the tree is sent one directly after so many ticks, which shows any loss.
+const TICKS_BY_TREE: u64 = 5;
+
 /// The feeds of all the regions that one server owns.
 #[derive(Debug)]
 pub struct Publisher {
@@ -28,6 +31,8 @@ pub struct Publisher {
     owed: BTreeSet<ServerId>,
     /// Those that are owed one for some changes, which other servers may pass on.
     owed_changes: BTreeSet<ServerId>,
+    /// Those whose last deliveries went by the tree, each with the tick since which they have.
+    by_tree: BTreeMap<ServerId, u64>,
     snapshots: Snapshots,
     ticks: u64,
 }
@@ -46,6 +51,7 @@ impl Publisher {
             asks: BTreeMap::new(),
             owed: BTreeSet::new(),
             owed_changes: BTreeSet::new(),
+            by_tree: BTreeMap::new(),
             snapshots: Snapshots::new(land, ruler, config.slice_bytes),
             ticks: 0,
         }
@@ -99,7 +105,12 @@ impl Publisher {
         }
     }
 
-    /// Stops feeding `server`. It will notice the silence, and subscribe again if it can.
+    /// Whether `server` is being fed.
+    pub fn has_subscriber(&self, server: ServerId) -> bool {
+        self.subscribers.binary_search_by_key(&server, Subscriber::server).is_ok()
+    }
+
+    /// Stops feeding `server`, which is told nothing. It must be [invited](crate::Mirror::handle_invitation) back.
     pub fn unsubscribe(&mut self, server: ServerId) {
         self.subscribers.retain(|subscriber| subscriber.server() != server);
         self.audiences.clear();
@@ -118,7 +129,7 @@ impl Publisher {
         self.snapshots.forget(id);
         self.audiences.remove(&id);
         self.subscribers.iter_mut().for_each(|them| them.send_takeover(id, stamp, takeover));
-        self.keep_alive();
+        self.owe_all();
         for entry in inherited {
             let mut edition = self.edition(id);
             region.apply(entry, &mut edition);
@@ -131,6 +142,9 @@ impl Publisher {
     pub fn handle_tick<'a>(&mut self, open: impl Fn(RegionId) -> Option<&'a Region>) {
         self.ticks += 1;
         self.snapshots.handle_tick();
+        let unchecked =
+            self.by_tree.iter().filter(|(_, since)| self.ticks - **since >= TICKS_BY_TREE);
+        self.owed.extend(unchecked.map(|(server, _)| server));
         let shared_bytes = self.send_shared_slices(&open);
         let mut room_bytes = (SLICES_A_TICK * self.config.slice_bytes).saturating_sub(shared_bytes);
         for them in &mut self.subscribers {
@@ -200,19 +214,34 @@ impl Publisher {
         must_commit
     }
 
-    /// Owes every subscriber a delivery, so that a quiet feed can be told from a broken one.
-    pub fn keep_alive(&mut self) {
-        self.owed.extend(self.subscribers.iter().map(Subscriber::server));
+    /// Something that was sent to `server` may have been lost. Its next delivery will show it the gap.
+    pub fn handle_loss(&mut self, server: ServerId) {
+        self.owed.insert(server);
     }
 
-    /// The deliveries that are due and have nothing but changes and shared slices, which may go by a
-    /// [`Tree`](crate::Tree). The rest must go straight to their servers: one that says only that
-    /// nothing was lost, or is sent again, is of use only if it doesn't share the fate of the others.
+    /// The deliveries that are due and should go by a [`Tree`](crate::Tree): those with nothing but changes and
+    /// shared slices, if they are large and many. One that says only that nothing was lost, or is sent again, is
+    /// of use only if it doesn't share the fate of the others.
     pub fn take_changes(&mut self) -> Bundle {
-        let servers = std::mem::take(&mut self.owed_changes).into_iter();
-        let deliver =
-            |server| Some((server, find(&mut self.subscribers, server)?.deliver(self.ticks)));
-        Bundle(servers.filter(|it| !self.owed.contains(it)).filter_map(deliver).collect())
+        let Config { fan_out, tree_bytes, .. } = self.config;
+        if self.owed_changes.len() <= fan_out {
+            return Bundle(Vec::new());
+        }
+        let is_large = |them: &&mut Subscriber| {
+            self.owed_changes.contains(&them.server())
+                && !self.owed.contains(&them.server())
+                && them.next_bytes() >= tree_bytes
+        };
+        let mut large = Vec::from_iter(self.subscribers.iter_mut().filter(is_large));
+        if large.len() <= fan_out {
+            large.clear();
+        }
+        let deliver = |them: &mut Subscriber| {
+            self.owed_changes.remove(&them.server());
+            self.by_tree.entry(them.server()).or_insert(self.ticks);
+            (them.server(), them.deliver(self.ticks))
+        };
+        Bundle(large.into_iter().map(deliver).collect())
     }
 
     /// The next delivery to send straight to its server.
@@ -220,6 +249,7 @@ impl Publisher {
         self.owed.append(&mut self.owed_changes);
         loop {
             let server = self.owed.pop_first()?;
+            self.by_tree.remove(&server);
             let Some(them) = find(&mut self.subscribers, server) else { continue };
             let again = them.repeat().inspect(|_| _ = self.owed.insert(server));
             return Some((server, again.unwrap_or_else(|| them.deliver(self.ticks))));
@@ -255,7 +285,11 @@ impl Publisher {
 
     fn tell_all(&mut self, region: &Region, kind: PageKind) {
         self.subscribers.iter_mut().for_each(|them| them.send_events(region, kind));
-        self.keep_alive();
+        self.owe_all();
+    }
+
+    fn owe_all(&mut self) {
+        self.owed.extend(self.subscribers.iter().map(Subscriber::server));
     }
 
     fn answer_asks(&mut self, region: &Region) {

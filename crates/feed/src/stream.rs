@@ -21,6 +21,8 @@ pub(crate) struct Stream {
     pub heard_at: Moment,
     /// When the publisher was last sent the subscription, unless that is due now.
     requested_at: Option<Moment>,
+    /// The publisher may have dropped the subscription, and has not been heard since.
+    is_in_doubt: bool,
     /// While a delivery is missing: the rewinds so far, and when to ask for another.
     missing: Option<(u32, Moment)>,
     /// Those that have overtaken it, by number.
@@ -47,6 +49,7 @@ impl Stream {
             is_partial: false,
             heard_at: now,
             requested_at: None,
+            is_in_doubt: false,
             missing: None,
             early: BTreeMap::new(),
         }
@@ -73,7 +76,7 @@ impl Stream {
             if !delivery.is_partial {
                 self.revision = Some(delivery.revision);
             }
-            (self.heard_at, self.missing) = (now, None);
+            (self.heard_at, self.missing, self.is_in_doubt) = (now, None, false);
             self.early.remove(&number);
             if let Some(rewinds) = self.early.values().map(|it| it.rewinds).max() {
                 self.miss(now, rewinds);
@@ -105,13 +108,14 @@ impl Stream {
     }
 
     pub fn request_again(&mut self) {
-        self.requested_at = None;
+        (self.requested_at, self.is_in_doubt) = (None, true);
     }
 
     /// Whether to send the subscription now. Repeating it costs a publisher that has it nothing,
     /// so a slow snapshot is never started over.
     pub fn take_request(&mut self, now: Moment, revision: u64, silence: Duration) -> bool {
-        let is_wanting = self.revision != Some(revision) || now - self.heard_at > silence;
+        let is_wanting =
+            self.is_in_doubt || self.revision != Some(revision) || now - self.heard_at > silence;
         let is_due =
             self.requested_at.is_none_or(|then| is_wanting && now - then >= timing::FEED_RETRY);
         if is_due {

@@ -242,6 +242,11 @@ impl Subscriber {
         self.history.repeat().map(|again| Delivery { rewinds: self.next.rewinds, ..again })
     }
 
+    /// The size of the events in the pages that have gathered.
+    pub fn next_bytes(&self) -> usize {
+        self.next.bytes()
+    }
+
     /// Makes a delivery of the pages that have gathered.
     pub fn deliver(&mut self, tick: u64) -> Delivery {
         let (pages, is_partial) =

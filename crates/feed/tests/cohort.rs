@@ -68,7 +68,11 @@ impl Stage {
         let mut stage = Self {
             land: world.land,
             region: Region::new(RegionId(0), world.land),
-            publisher: Publisher::new(&world, Config { slice_bytes: 120, fan_out: 8 }, 0),
+            publisher: Publisher::new(
+                &world,
+                Config { slice_bytes: 120, fan_out: 1, tree_bytes: 0 },
+                0,
+            ),
             mirrors: (0..MIRRORS).map(|_| (Mirror::new(&world, 0), Shown::default())).collect(),
             busy: BTreeSet::new(),
             now: Moment(0),

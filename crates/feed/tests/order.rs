@@ -247,7 +247,7 @@ impl Run {
                     }
                 }
             }
-            owner.publisher.keep_alive();
+            owner.publisher.handle_loss(VIEW_SERVER);
             (0..self.ticks_an_exchange)
                 .for_each(|_| owner.publisher.handle_tick(|_| Some(&owner.region)));
             let deliveries = std::iter::from_fn(|| owner.publisher.poll_delivery());

@@ -5,6 +5,7 @@
 
 mod connection_id;
 mod detour;
+mod flights;
 mod gateway;
 mod inquiry;
 mod surveys;

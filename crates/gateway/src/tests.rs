@@ -1,5 +1,6 @@
 //! A writer that creates a parent and names it, without waiting for the answer.
 
+mod losses;
 mod searches;
 
 use std::time::Duration;
@@ -307,11 +308,15 @@ fn a_backlog_of_large_changes_goes_a_window_at_a_time_and_holds_no_other_writer_
     stage.submit(1, ids.next().unwrap(), create());
     let [light] = stage.flush();
     assert_eq!(light.requests.len(), 1);
+    let mut light = Some(light);
     loop {
         assert!(1000 * batch.requests.len() < limits::CHANGE_WINDOW_BYTES + 3000);
         let made = Answer::Changed(Ok(Version(1)), home);
-        stage.answer(&batch, vec![made; batch.requests.len()]);
-        if stage.front.replies.len() == 4999 {
+        stage.answer(&batch, vec![made.clone(); batch.requests.len()]);
+        if let Some(light) = light.take() {
+            stage.answer(&light, vec![made]);
+        }
+        if stage.front.replies.len() == 5000 {
             break;
         }
         [batch] = stage.flush();

@@ -1,4 +1,7 @@
 //! Keeps an owner's outbox moving.
+//!
+//! A handoff is sent again after a known loss, or to a new owner. A target that is only slow is left in peace
+//! until [`timing::HANDOFF_PATIENCE`] is up.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -15,8 +18,6 @@ const CENSUS_TURN: Duration = Duration::from_millis(15);
 
 /// A lane may always have this much on its way, so that no other can keep it waiting.
 const LANE_SHARE_BYTES: usize = 4 << 10;
-/// A full window may take this much longer to be confirmed than one small handoff.
-const WINDOW_TIME: Duration = Duration::from_millis(500);
 
 /// The data and properties in all of one server's handoffs that are sent and not confirmed.
 ///
@@ -31,10 +32,6 @@ impl Window {
         let share = LANE_SHARE_BYTES.saturating_sub(lane.unconfirmed_bytes());
         let free = limits::CHANGE_WINDOW_BYTES.saturating_sub(self.used_bytes);
         if lane.is_overdue { share } else { free.max(share) }
-    }
-
-    fn delay(&self) -> Duration {
-        if 2 * self.used_bytes > limits::CHANGE_WINDOW_BYTES { WINDOW_TIME } else { Duration::ZERO }
     }
 }
 
@@ -116,7 +113,7 @@ impl Courier {
             confirmed,
             sent: sent.max(confirmed),
             waiting_since: now,
-            patience: timing::FIRST_HANDOFF_PATIENCE,
+            patience: timing::HANDOFF_PATIENCE,
             is_overdue: false,
             shipments: VecDeque::new(),
         };
@@ -126,11 +123,8 @@ impl Courier {
                 Lane { shipments: lane.shipments, ..fresh(lane.sent) }
             }
             Some(lane) if lane.sent == confirmed => Lane { waiting_since: now, ..lane },
-            Some(lane) if now - lane.waiting_since < lane.patience + window.delay() => lane,
-            Some(lane) => {
-                let patience = timing::LAST_HANDOFF_PATIENCE.min(2 * lane.patience);
-                Lane { patience, is_overdue: true, ..fresh(0) }
-            }
+            Some(lane) if now - lane.waiting_since < lane.patience => lane,
+            Some(_) => Lane { is_overdue: true, ..fresh(0) },
         };
         let has_room = lane.sent - confirmed < MAX_UNCONFIRMED_HANDOFFS;
         lane.shipments.retain(|&(end, _)| end > confirmed);
@@ -151,10 +145,10 @@ impl Courier {
         self.lanes.values().filter(|it| !it.is_overdue).map(Lane::unconfirmed_bytes).sum()
     }
 
-    /// Handoffs for these targets may have been lost, so their retries stop backing off.
-    pub fn hasten(&mut self, is_meant: impl Fn(RegionId) -> bool) {
+    /// Handoffs for these targets may have been lost, or their confirmations.
+    pub fn handle_loss(&mut self, is_meant: impl Fn(RegionId) -> bool) {
         for (_, lane) in self.lanes.iter_mut().filter(|(target, _)| is_meant(**target)) {
-            lane.patience = timing::FIRST_HANDOFF_PATIENCE;
+            lane.patience = timing::REPEAT_AFTER_LOSS;
         }
     }
 
@@ -193,6 +187,7 @@ mod tests {
                 now = now + Duration::from_millis(20);
             }
             assert_eq!(reached.len(), 80);
+            now = now + timing::HANDOFF_PATIENCE;
         }
     }
 

@@ -587,7 +587,7 @@ impl Host {
         // A server that has just returned is catching up on its logs.
         let is_behind = |it: &Presence| it.load >= Load::BEHIND || it.health < Health::Healthy;
         self.tree.set_forwarders(linked.map(|(id, _, said)| (*id, is_behind(said))));
-        self.publisher.keep_alive();
+        self.invite_mirrors();
         self.tell_front_of(peers);
         self.mesh.lossy().collect::<Vec<_>>().into_iter().for_each(|server| self.mend_loss(server));
     }
@@ -733,11 +733,23 @@ impl Host {
         }
     }
 
+    fn would_feed(&self, server: ServerId) -> bool {
+        !self.replicas.is_relieved(server) && !self.is_giving_regions_away()
+    }
+
+    /// A mirror can't tell a publisher that has dropped it from one that has nothing to say.
+    fn invite_mirrors(&mut self) {
+        let servers = self.reachable.iter().copied().chain([self.settings.me]);
+        let unfed = servers.filter(|&it| !self.publisher.has_subscriber(it) && self.would_feed(it));
+        for server in Vec::from_iter(unfed) {
+            self.send(server, Message::Front(ForFront::Invitation));
+        }
+    }
+
     fn serve_mirror(&mut self, server: ServerId, request: ToPublisher) {
         match request {
             // The mirror asks again, and by then there may be no region left to send it.
-            ToPublisher::Subscribe { .. } if self.replicas.is_relieved(server) => {}
-            ToPublisher::Subscribe { .. } if self.is_giving_regions_away() => {}
+            ToPublisher::Subscribe { .. } if !self.would_feed(server) => {}
             ToPublisher::Subscribe { subscription, revision, interest } => {
                 let regions = open_regions(&self.owned, &self.regions);
                 self.publisher.subscribe(server, (subscription, revision, interest), regions);

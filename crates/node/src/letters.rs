@@ -22,10 +22,9 @@ pub(crate) enum Request {
     Cue(Cue),
     /// The regions from which all that is seen is to be mirrored.
     Assign(Vec<RegionId>),
-    /// All the servers that can be reached, this one included, and how many the cluster has.
+    /// All the servers that can be reached, this one included.
     Peers {
         servers: Vec<ServerId>,
-        members: usize,
         stamp_clock: StampClock,
     },
     /// Who owns each region, whenever that changes.

@@ -5,7 +5,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use meridian_balancer::{Busy, Routes};
 use meridian_feed::ToPublisher;
 use meridian_host::{ForFront, ForHost, Instruction, News, StampClock, ToFront, ToHost};
-use meridian_mesh::{BusyMeter, Health, Load, LoadMeter, OverrunMeter, beat_interval};
+use meridian_mesh::{BusyMeter, Health, Load, LoadMeter, OverrunMeter};
 use meridian_placement::Map;
 use meridian_relay::ToView;
 use meridian_routing::RoutingTable;
@@ -36,7 +36,6 @@ pub struct Views {
     /// The front's last word.
     cue: Cue,
     peers: Vec<ServerId>,
-    members: usize,
     steps: usize,
     /// When the last step began, how long after the one before, and when the next one should.
     began: Moment,
@@ -109,7 +108,6 @@ impl Views {
                 routes: Arc::new(Routes::none(me, map)),
             },
             peers: Vec::new(),
-            members: map.members.len(),
             steps: 0,
             began: now,
             stride: step,
@@ -134,6 +132,8 @@ impl Views {
         if let News::Message(from, sent, ForFront::Feed(delivery)) = news {
             self.deliveries_sent.push(sent);
             self.server.handle_delivery(from, delivery);
+        } else if let News::Message(from, _, ForFront::Invitation) = news {
+            self.server.handle_invitation(from);
         }
     }
 
@@ -153,8 +153,8 @@ impl Views {
                 (self.clock, self.cue) = (self.clock.max(cue.clock), cue);
             }
             Request::Assign(regions) => self.server.assign(now, &regions),
-            Request::Peers { servers, members, stamp_clock } => {
-                (self.members, self.stamp_clock) = (members, stamp_clock);
+            Request::Peers { servers, stamp_clock } => {
+                self.stamp_clock = stamp_clock;
                 self.handle_peers(now, servers);
             }
             Request::Routes(routes) => self.routes = routes,
@@ -285,8 +285,7 @@ impl Views {
     }
 
     fn ask_feeds(&mut self) {
-        let requests =
-            self.server.poll_requests(self.timeouts.now(), 3 * beat_interval(self.members));
+        let requests = self.server.poll_requests(self.timeouts.now());
         self.tell_feeds(requests);
     }
 

@@ -1,7 +1,5 @@
 //! The mirror, the index over it, and what keeps both fed.
 
-use std::time::Duration;
-
 use meridian_feed::{Delivery, Mirror, Observation};
 use meridian_region::Answer;
 use meridian_relay::Clearance;
@@ -24,8 +22,6 @@ pub(crate) struct MirrorState {
     deliveries: Vec<(ServerId, Delivery)>,
     /// Whether the mirror may have changed since the views last took a step.
     pub has_changed: bool,
-    /// A publisher that is well speaks at least this often.
-    pub feed_silence: Duration,
     /// When the last step began, and the cluster's clock then.
     last_step: (Moment, Stamp),
     /// The mirror may hold objects from before an outage that ended at about this stamp.
@@ -48,7 +44,6 @@ impl MirrorState {
             lookups: Lookups::default(),
             deliveries: Vec::new(),
             has_changed: true,
-            feed_silence: timing::LINK_SILENCE,
             last_step: (now, Stamp(0)),
             outage_ended: Stamp(0),
             first_bookmark: seed as u32,
@@ -76,7 +71,7 @@ impl MirrorState {
             self.outage_ended = self.outage_ended.max(clock);
         }
         self.last_step = (now, clock);
-        self.view.set_cut_off(self.mirror.lacks_only_stopped_regions(now, 2 * self.feed_silence));
+        self.view.set_cut_off(self.mirror.lacks_only_stopped_regions(now));
     }
 
     /// Whether the last step is still under way, so that a new view can join it.

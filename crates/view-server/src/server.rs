@@ -444,6 +444,11 @@ impl ViewServer {
         self.state.queue(from, delivery);
     }
 
+    /// `server` has no subscription from this one.
+    pub fn handle_invitation(&mut self, server: ServerId) {
+        self.state.mirror.handle_invitation(server);
+    }
+
     /// Takes in the deliveries that are waiting.
     pub fn take_feeds(&mut self, now: Moment) {
         self.state.take_feeds(now);
@@ -464,14 +469,9 @@ impl ViewServer {
         self.state.mirror.has_awaited_stamps()
     }
 
-    /// What to tell publishers now. Each speaks at least once in any `silence` while it is well.
-    pub fn poll_requests(
-        &mut self,
-        now: Moment,
-        silence: Duration,
-    ) -> Vec<(ServerId, ToPublisher)> {
-        self.state.feed_silence = silence;
-        self.state.mirror.poll_requests(now, silence)
+    /// What to tell publishers now.
+    pub fn poll_requests(&mut self, now: Moment) -> Vec<(ServerId, ToPublisher)> {
+        self.state.mirror.poll_requests(now, self.state.mirror.silence())
     }
 
     /// The requests for leases that are due.

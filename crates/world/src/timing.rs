@@ -120,16 +120,14 @@ pub const GREETING_HELD_BRIEFLY: Duration = times(2, STEP);
 
 // Trying again.
 
-/// A batch with no answer is sent again after this long. A new owner is usually announced sooner.
+/// After a batch has had no answer for this long, an empty one follows. If that is answered first, the batch was lost.
 pub const FIRST_BATCH_PATIENCE: Duration = ms(400);
-/// That doubles up to this, which keeps retries from feeding an overload.
+/// The time until the next empty one doubles up to this.
 pub const LAST_BATCH_PATIENCE: Duration = ms(3000);
-/// A batch is repeated this soon over a link that is known to be losing envelopes.
+/// A batch or a handoff is repeated this soon over a link that is known to be losing envelopes.
 pub const REPEAT_AFTER_LOSS: Duration = ms(90);
-/// A handoff that isn't confirmed is sent again after this long.
-pub const FIRST_HANDOFF_PATIENCE: Duration = ms(150);
-/// That doubles up to this.
-pub const LAST_HANDOFF_PATIENCE: Duration = ms(2000);
+/// A handoff that isn't confirmed is sent again after this long, in case a loss has gone unnoticed.
+pub const HANDOFF_PATIENCE: Duration = ms(1500);
 /// Longer than a planned change of owner takes. After that, commands are left to their senders.
 pub const WAIT_FOR_SUCCESSOR: Duration = ms(250);
 /// A subscription or a rewind that has had no effect is repeated this often.
@@ -205,7 +203,7 @@ const _: () = {
     ]);
     // Running regions are searched before a request is refused.
     rising(&[SEARCH_AGAIN_AFTER, SEARCH_AFTER, LONGEST_SURVEY, REGION_STOPPED_AFTER]);
-    rising(&[FIRST_HANDOFF_PATIENCE, LAST_HANDOFF_PATIENCE, RECOVERY]);
+    rising(&[REPEAT_AFTER_LOSS, HANDOFF_PATIENCE, EXCURSION_TIME, RECOVERY]);
     // No excursion is judged by ancestors that have moved on, and no wait for one outlasts its fault.
     rising(&[EXCURSION_TIME, EXCURSION_HOLD, RECOVERY]);
     // A server that is back has heard from all the others before it stands in for any, and is back

@@ -17,7 +17,7 @@ use crate::{
 
 const MIRROR: ServerId = ServerId(9);
 /// Every snapshot here fits one page.
-const WHOLE: Config = Config { slice_bytes: 1 << 26, fan_out: 8 };
+const WHOLE: Config = Config { slice_bytes: 1 << 26, fan_out: 8, tree_bytes: 0 };
 
 fn region(id: u32) -> Region {
     Region::new(RegionId(id), world().land)
@@ -78,7 +78,7 @@ fn a_lost_delivery_is_sent_again_unless_it_is_too_old() {
     for (ticks, is_kept) in [(50, true), (100, false)] {
         let mut publisher = publisher(&[MIRROR], interest_in(0));
         (0..ticks).for_each(|_| publisher.handle_tick(|_| None));
-        publisher.keep_alive();
+        publisher.handle_loss(MIRROR);
         let stream = sent(&mut publisher)[0].stream;
 
         publisher.rewind(MIRROR, stream, 0, 0);

@@ -16,11 +16,12 @@ impl Host {
         self.router.set_reachable(self.now, reachable);
     }
 
-    /// Retries back off in case silence means overload. After a known loss they needn't.
+    /// Something that was sent to `server`, or by it, may have been lost. All that has had no answer goes again.
     pub(super) fn mend_loss(&mut self, server: ServerId) {
         self.router.handle_loss(server);
+        self.publisher.handle_loss(server);
         let is_there = |region| self.router.table().last_owner(region) == Some(server);
-        self.owned.values_mut().for_each(|owned| owned.courier.hasten(is_there));
+        self.owned.values_mut().for_each(|owned| owned.courier.handle_loss(is_there));
         self.to_front.push_back(ToFront { clock: self.clock, news: News::Loss(server) });
     }
 

@@ -232,6 +232,7 @@ impl Scenario {
             let mut dice = Dice::new(self.luck ^ 18);
             self.feed.slice_bytes = dice.scale(200..=4000) as usize;
             self.feed.fan_out = dice.pick(&[1, 1, 2, 3]);
+            self.feed.tree_bytes = dice.pick(&[0, 0, 60]);
         }
         let (stop, world) = (self.long_stop.as_ref(), &self.world);
         self.roles.extend(stop.map(|stop| stop.role(world, quiet)));

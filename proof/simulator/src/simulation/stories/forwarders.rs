@@ -12,7 +12,7 @@ use crate::{Scenario, scenario::workload::Role};
 /// Every server sees the giant. Only the viewers of the victim's own region are excused.
 fn check(blow: Blow, length: Duration, victim: usize) {
     let mut scenario = Scenario::strip(10, 10, victim as u64);
-    scenario.feed.fan_out = 3;
+    (scenario.feed.fan_out, scenario.feed.tree_bytes) = (3, 0);
     let (placement, from) = (scenario.placement(), after_opening(3000));
     let victim = placement[victim][0];
     scenario.strike(blow, &[victim], from, length);

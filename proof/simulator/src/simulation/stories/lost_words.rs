@@ -130,10 +130,16 @@ fn fill_and_board(
     writer.cues.sort_by_key(|(at, _)| *at);
 }
 
-/// Tries each step at which the owner can die, of which some must lose the word.
+/// Tries each step at which the owner can die, of which some must lose the word. It is lost only if the owner
+/// dies between a commit and its own word of that, so the moments in between are tried too if need be.
 fn check(obstacle: Obstacle, errand: Errand, refused_if_lost: u64) {
-    let outcomes = Vec::from_iter((0..48).step_by(2)).into_par_iter();
-    let outcomes: Vec<_> = outcomes.map(|ms| play(obstacle, ms, errand)).collect();
+    let mut outcomes: Vec<(u64, bool)> = Vec::new();
+    for first_ms in [0, 1] {
+        if !outcomes.iter().any(|(_, was_lost)| *was_lost) {
+            let moments = Vec::from_iter((first_ms..48).step_by(2)).into_par_iter();
+            outcomes.par_extend(moments.map(|ms| play(obstacle, ms, errand)));
+        }
+    }
     assert!(outcomes.iter().any(|(_, was_lost)| *was_lost), "the word was never lost");
     let is_right = |&(refused, was_lost)| refused == if was_lost { refused_if_lost } else { 0 };
     assert!(outcomes.iter().all(is_right), "refusals, and whether the word was lost: {outcomes:?}");
