@@ -69,7 +69,7 @@ fn play(obstacle: Obstacle, early_ms: u64, errand: Errand) -> (u64, bool) {
     writer.submit(after_opening(1000), cargo, Edit::Update(Patch::attach(bus)));
     writer.move_to(after_opening(FAILS_MS - 200), ship, spot(port, 1));
     let aboard = Patch::attach_at(ship, Default::default(), Default::default());
-    writer.submit(after_opening(FAILS_MS - early_ms), cargo, Edit::Update(aboard));
+    writer.submit(after_opening(FAILS_MS), cargo, Edit::Update(aboard));
     if obstacle == Obstacle::HomeOfCrate {
         writer.move_to(after_opening(FAILS_MS + 1000), bus, spot(yard, 0));
     }
@@ -81,7 +81,7 @@ fn play(obstacle: Obstacle, early_ms: u64, errand: Errand) -> (u64, bool) {
     scenario.roles = vec![writer];
 
     let seconds = Duration::from_secs;
-    scenario.strike(Blow::Kill, killed, after_opening(FAILS_MS), seconds(for_s));
+    scenario.strike(Blow::Kill, killed, after_opening(FAILS_MS + early_ms), seconds(for_s));
     if obstacle == Obstacle::SlowPort {
         let fault = Fault::SlowDisk { servers: crew.clone(), most_fsync_ms: 400 };
         let [from, until] = [ERRAND_MS - 500, ERRAND_MS + 2000].map(after_opening);
