@@ -228,7 +228,7 @@ mod tests {
     /// Its players would otherwise be found away.
     #[test]
     fn a_server_in_reach_is_waited_for_however_far_apart_heartbeats_are() {
-        let (mut reach, began) = (Reach::default(), Moment(0) + meridian_mesh::beat_interval(1000));
+        let (mut reach, began) = (Reach::default(), Moment(0) + Duration::from_millis(1500));
         reach.note_running(Moment(0), [ServerId(1)].into_iter());
         let (silent, answered) = Default::default();
         let round = Round { began, silent, answered, witnessed: Duration::MAX, ask_at: began };

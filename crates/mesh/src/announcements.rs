@@ -5,7 +5,10 @@
 
 use std::time::Duration;
 
-use meridian_world::Moment;
+use meridian_world::{Moment, timing};
+
+/// The interval grows by this much for each peer, so that the packets a second don't.
+const TIME_A_PEER: Duration = Duration::from_micros(1500);
 
 /// What there is to tell, from the least pressing to the most.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -38,8 +41,9 @@ impl Announcements {
         self.untold = self.untold.max(Some(news));
     }
 
-    /// Whether to tell everyone now.
-    pub fn take_turn(&mut self, now: Moment, interval: Duration) -> bool {
+    /// Whether to tell all of so many `peers` now.
+    pub fn take_turn(&mut self, now: Moment, peers: usize) -> bool {
+        let interval = (TIME_A_PEER * peers as u32).max(timing::HEARTBEAT);
         let owed = self.paid_until - now;
         let is_due = self.untold.take_if(|news| owed < interval * news.burst()).is_some();
         if is_due {

@@ -39,11 +39,6 @@ const MOST_GONE_BEATS: usize = 10;
 /// A server that has given all its work away goes on comparing itself with so many peers.
 const WITNESSES: usize = 5;
 
-/// How often a server may speak to all the others, so that the cost of that doesn't follow their number.
-pub fn beat_interval(servers: usize) -> Duration {
-    Duration::from_micros(1500 * servers as u64).max(timing::HEARTBEAT)
-}
-
 /// Messages that have arrived, with their sender and its clock.
 pub type Mail<M> = (ServerId, Stamp, Vec<M>);
 
@@ -199,7 +194,7 @@ impl<M: Payload> Mesh<M> {
     /// Settles whom the next packets go to. Call it once a step, after any [`Mesh::beat`].
     pub fn speak(&mut self) {
         let now = self.now.attentive;
-        if self.announcements.take_turn(now, beat_interval(self.peers.len() + 1)) {
+        if self.announcements.take_turn(now, self.peers.len()) {
             self.renew_beat();
             self.peers.values_mut().for_each(Peer::ask);
         }

@@ -61,8 +61,12 @@ impl<O: Outlet> Sessions<O> {
 
     /// A client has sent a message. If it is bad, the connection ends with the reason.
     pub fn handle_message(&mut self, cx: &mut Context, id: ConnectionId, message: &[u8]) {
-        self.strangers.remove(&id);
         self.act(cx, id, |connection, cx, shared| connection.handle_message(message, cx, shared));
+        if self.strangers.contains(&id)
+            && self.table.get(id).is_some_and(|it| it.session().is_some())
+        {
+            self.strangers.remove(&id);
+        }
         if cx.is_slow_to_read {
             self.handle_wait(id);
         }
