@@ -17,7 +17,7 @@ use std::{
 
 use bytes::Bytes;
 use meridian_feed::{Bundle, Publisher, ToPublisher, Tree};
-use meridian_mesh::{Health, Load, Mesh, Presence};
+use meridian_mesh::{Health, Load, Mesh, Pacemaker, Presence};
 use meridian_placement::Map;
 use meridian_region::{Entry, Region};
 use meridian_replication::{Event, ForceError, KeptCopy, Replicas, Saved, Stored, Write};
@@ -307,9 +307,9 @@ impl Host {
         self.mesh.handle_bytes(server);
     }
 
-    /// The servers that must hear from this process even while the host is busy.
-    pub fn partners(&self) -> &[ServerId] {
-        self.mesh.partners()
+    /// A turn has ended, and its packets have been sent. The `pacemaker` speaks if the next one is late.
+    pub fn reset_pacemaker(&self, now: Moment, pacemaker: &mut Pacemaker) {
+        self.mesh.reset_pacemaker(now, pacemaker);
     }
 
     /// This write and all earlier ones are safely on disk.

@@ -21,7 +21,7 @@ use bytes::Bytes;
 use meridian_world::{Moment, ServerId, Stamp, TimeoutClock, timing};
 
 use crate::{
-    Envelope, Health, Load, Packet, Payload, Presence,
+    Envelope, Health, Load, Pacemaker, Packet, Payload, Presence,
     announcements::{Announcements, News},
     detector::Liveness,
     pacemaker::longest_stall,
@@ -111,9 +111,9 @@ impl<M: Payload> Mesh<M> {
         self.partners = partners.into_iter().filter(|it| self.peers.contains_key(it)).collect();
     }
 
-    /// Those servers, for the [`Pacemaker`](crate::Pacemaker).
-    pub fn partners(&self) -> &[ServerId] {
-        &self.partners
+    /// The host has ended a turn, and has sent all its packets.
+    pub fn reset_pacemaker(&self, now: Moment, pacemaker: &mut Pacemaker) {
+        pacemaker.note_turn(now, &self.partners, self.stretch);
     }
 
     /// Gives the revision of the map that the members are from, which heartbeats pass on.
@@ -292,7 +292,7 @@ impl<M: Payload> Mesh<M> {
         self.update(neighbour, |link| link.detector.note_word_on_link(now.attentive));
         let (from, mut envelope) = match packet {
             Packet::Pulse { .. } => {
-                self.update(neighbour, |peer| peer.hear(now.attentive, false));
+                self.update(neighbour, |peer| peer.hear_pulse(now.attentive));
                 return None;
             }
             Packet::Express(Envelope { header, messages, .. }) => {
@@ -323,8 +323,11 @@ impl<M: Payload> Mesh<M> {
     pub fn poll_packet(&mut self, clock: Stamp) -> Option<(ServerId, Bytes)> {
         while self.packets.is_empty() {
             let to = self.owed_an_envelope.pop_first()?;
+            if self.peers.get(&to).is_none_or(|peer| peer.is_held(self.now.attentive)) {
+                continue;
+            }
             self.try_next_relay(to);
-            let Some(peer) = self.peers.get_mut(&to) else { continue };
+            let peer = self.peers.get_mut(&to).expect("it is a peer");
             let envelope =
                 peer.seal(self.now, (self.incarnation, clock), (self.beat_number, &self.beat));
             match self.path(to, &self.peers[&to]).filter(|&first_hop| first_hop != to) {

@@ -9,7 +9,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use meridian_world::{Moment, ServerId, timing};
 
-use crate::{Load, Packet};
+use crate::Packet;
+
+/// The host's last heartbeat may have left a while before its last turn. The first pulse is still in time.
+const PULSE_INTERVAL: Duration = timing::PARTNER_HEARTBEAT.saturating_mul(2);
 
 /// Speaks to a server's partners in its host's place. All its moments are the steady clock's.
 #[derive(Default)]
@@ -17,19 +20,21 @@ pub struct Pacemaker {
     partners: Vec<ServerId>,
     turn_ended: Moment,
     pulsed_at: Moment,
+    /// Nobody would believe a pulse after this.
+    gives_up_at: Moment,
 }
 
 impl Pacemaker {
     /// The host has ended a turn, and has sent what it owed to these `partners`.
-    pub fn note_turn(&mut self, now: Moment, partners: &[ServerId]) {
-        self.turn_ended = now;
+    pub(crate) fn note_turn(&mut self, now: Moment, partners: &[ServerId], stretch: f32) {
+        // The others' timeouts may stretch while this host is stalled.
+        (self.turn_ended, self.gives_up_at) = (now, now + 2 * longest_stall(stretch));
         partners.clone_into(&mut self.partners);
     }
 
     /// When to call [`Self::poll_pulses`] next.
     pub fn next_timeout(&self) -> Moment {
-        // A host that ticks on time takes a turn in every step.
-        (self.turn_ended + timing::STEP).max(self.pulsed_at) + timing::PARTNER_HEARTBEAT
+        self.turn_ended.max(self.pulsed_at) + PULSE_INTERVAL
     }
 
     /// The packets that are due.
@@ -39,7 +44,7 @@ impl Pacemaker {
         }
         self.pulsed_at = now;
         let stalled = now - self.turn_ended;
-        if stalled > longest_stall(Load::MAX.stretch()) {
+        if now > self.gives_up_at {
             return Vec::new();
         }
         let pulse = Packet::<()>::Pulse { stalled_ms: stalled.as_millis() as u16 }.encode();

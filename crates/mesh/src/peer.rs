@@ -3,6 +3,9 @@
 //! An envelope with messages or a question is answered within a partner's heartbeat, which is about when
 //! TCP would send a bare acknowledgement anyway. The answer rides on other traffic if there is any. A
 //! question is asked again until it is answered, so even the loss of the last envelope shows at both ends.
+//!
+//! A host that has stopped answering isn't reading either. If it is short of CPU, each packet that piles
+//! up makes its next turn longer still. So all that it is sent is gathered into ever fewer packets.
 
 use std::{mem, time::Duration};
 
@@ -17,6 +20,9 @@ use crate::{
 
 /// A loss is reported for this long, since what is sent again may be lost too.
 const LOSS_MEMORY: Duration = timing::HEARTBEAT.saturating_mul(3);
+/// Messages for a host that isn't answering wait for up to one part in so many of its silence, and no longer than this.
+const SILENCE_PER_HOLD: u32 = 3;
+const LONGEST_HOLD: Duration = Duration::from_millis(400);
 /// Ticks are not exactly a step apart, and what is due just after one must not wait for the next.
 const TICK_SLACK: Duration = Duration::from_millis(5);
 
@@ -51,6 +57,8 @@ pub(crate) struct Peer<M> {
     has_question: bool,
     /// The number of the last envelope that asked, and when it left, while that is unanswered.
     unanswered: Option<(u64, Moment)>,
+    /// When it was first asked, since its host last spoke.
+    ignored_since: Option<Moment>,
     /// When the oldest of its questions came that this server has yet to answer.
     owed_since: Option<Moment>,
     /// How often this server has missed something of the peer's, and what the peer last said of the reverse.
@@ -78,6 +86,7 @@ impl<M: Payload> Peer<M> {
             beat_told: 0,
             has_question: true,
             unanswered: None,
+            ignored_since: None,
             owed_since: None,
             losses: 0,
             its_losses: 0,
@@ -125,9 +134,17 @@ impl<M: Payload> Peer<M> {
     pub fn is_due(&self, now: Moment) -> bool {
         let has_passed = |then: Moment| now - then + TICK_SLACK >= timing::PARTNER_HEARTBEAT;
         self.has_question
+            || !self.outbox.is_empty()
             || self.must_ask_again(now)
             || (self.is_watched() && has_passed(self.sent_at))
             || self.owed_since.is_some_and(has_passed)
+    }
+
+    /// Whether its next envelope is to wait for a later tick.
+    pub fn is_held(&self, now: Moment) -> bool {
+        let ignored = self.ignored_since.map_or(Duration::ZERO, |then| now - then);
+        ignored > timing::HEARTBEAT + self.round_trip.allowance()
+            && now - self.sent_at < LONGEST_HOLD.min(ignored / SILENCE_PER_HOLD)
     }
 
     fn is_watched(&self) -> bool {
@@ -155,6 +172,7 @@ impl<M: Payload> Peer<M> {
         (self.last_sent, self.sent_at, self.owed_since) = (self.last_sent + 1, now.attentive, None);
         if wants_answer {
             self.unanswered = Some((self.last_sent, now.attentive));
+            self.ignored_since.get_or_insert(now.attentive);
             self.detector.note_question(now.attentive);
         }
         let has_beat = mem::replace(&mut self.beat_told, number) != number || has_question;
@@ -183,13 +201,19 @@ impl<M: Payload> Peer<M> {
         is_due
     }
 
-    /// Notes that the peer lives, and whether it waits for an answer.
-    pub fn hear(&mut self, now: Moment, wants_answer: bool) {
+    /// Notes that the peer's process lives.
+    pub fn hear_pulse(&mut self, now: Moment) {
         if self.is_gone() {
             // It may have given this server up too, and be without its heartbeat.
             self.ask();
         }
         self.detector.note_word(now);
+    }
+
+    /// Notes that its host is at work too, and whether that waits for an answer.
+    pub fn hear(&mut self, now: Moment, wants_answer: bool) {
+        self.hear_pulse(now);
+        self.ignored_since = None;
         if wants_answer {
             self.owed_since.get_or_insert(now);
         }

@@ -1,5 +1,4 @@
 use super::*;
-use crate::Pacemaker;
 
 const STEP_MS: u64 = timing::STEP.as_millis() as u64;
 
@@ -87,7 +86,7 @@ impl Cluster {
             }
             server.mesh.speak();
         }
-        server.pacemaker.note_turn(now, server.mesh.partners());
+        server.mesh.reset_pacemaker(now, &mut server.pacemaker);
         let packets = Vec::from_iter(std::iter::from_fn(|| server.mesh.poll_packet(Stamp(0))));
         packets.into_iter().for_each(|(to, packet)| self.carry(id, to, packet));
     }
@@ -212,6 +211,18 @@ fn a_busy_host_keeps_its_place_but_one_that_is_stuck_does_not() {
     cluster.run(600);
     assert_eq!(cluster.silences(), 0);
     assert!(cluster.ms_until(|it| it.reaching(0) == 0) <= 540);
+}
+
+#[test]
+fn what_is_sent_to_a_host_that_is_not_reading_is_gathered_and_none_of_it_is_lost() {
+    let mut cluster = Cluster { busy: Some(0), ..Cluster::of(2) };
+    for _ in 0..100 {
+        cluster.servers[1].mesh.send(ServerId(0), ());
+        cluster.run(STEP_MS);
+    }
+    assert!(cluster.servers[0].inbox.len() < 20, "{}", cluster.servers[0].inbox.len());
+    cluster.busy = None;
+    assert!(cluster.ms_until(|it| it.servers[0].messages == 100) <= 60);
 }
 
 #[test]
