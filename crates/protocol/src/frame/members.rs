@@ -11,6 +11,32 @@ use super::{
 /// In place of a rebind's position and carry: an object that has a handle is given whole.
 pub(super) const RESTATEMENT: u32 = 3;
 
+/// The first byte of a packed frame. No avatar has this version, so no plain frame begins with it.
+pub(super) const PACKED: u8 = 0;
+
+/// What a frame says before its sections.
+#[derive(Clone, Copy)]
+pub(super) struct Head {
+    pub avatar_version: Version,
+    /// Only a packed frame has it.
+    pub elapsed_ms: Option<u64>,
+    /// How many updates its turns bring, at least.
+    pub news: u16,
+}
+
+impl Head {
+    #[inline]
+    fn read(reader: &mut Reader) -> Result<Self, Problem> {
+        let Some(rest) = reader.0.strip_prefix(&[PACKED]) else {
+            let avatar_version = Version(reader.varint()?);
+            return Ok(Self { avatar_version, elapsed_ms: None, news: 0 });
+        };
+        reader.0 = rest;
+        let (avatar_version, elapsed_ms) = (Version(reader.varint()?), Some(reader.varint()?));
+        Ok(Self { avatar_version, elapsed_ms, news: reader.u16()? })
+    }
+}
+
 /// One record from the sections before the updates.
 pub(super) enum Move<'a> {
     Drop {
@@ -39,13 +65,13 @@ pub(super) enum Move<'a> {
     },
 }
 
-/// Reads a frame up to its updates. Returns the avatar's version, and how many updates follow.
+/// Reads a frame up to its updates. Returns its head, and how many updates follow.
 #[inline]
 pub(super) fn read_moves<'a>(
     reader: &mut Reader<'a>,
     mut on_move: impl FnMut(Move<'a>) -> Result<(), Problem>,
-) -> Result<(Version, u32), Problem> {
-    let avatar_version = Version(reader.varint()?);
+) -> Result<(Head, u32), Problem> {
+    let head = Head::read(reader)?;
     for _ in 0..reader.varint32()? {
         on_move(Move::Drop { position: reader.varint32()? })?;
     }
@@ -71,7 +97,7 @@ pub(super) fn read_moves<'a>(
         let (handle, id) = (reader.varint32()?, ObjectId(reader.varint()?));
         on_move(Move::Enter { handle, id, state: reader.state()?, data: Incoming::read(reader)? })?;
     }
-    Ok((avatar_version, reader.varint32()?))
+    Ok((head, reader.varint32()?))
 }
 
 /// The parent of each of `ids` or 0, as a `Watch` lists them. It is empty if none has a parent.

@@ -1,26 +1,37 @@
-//! The packed frame that tells a viewer how its set has changed. `docs/reference/frames.md` is the layout.
+//! The frame that tells a viewer how its set has changed. `docs/reference/frames.md` is the layout.
 //!
 //! A server builds frames with a [`Writer`] and shared [`Record`]s. A client applies them to a
 //! [`Set`], or to a [`Skimmer`] if it only needs to know which objects it holds.
+//!
+//! A *plain* frame has a record for each update. A *packed* one also has [`Turns`], whose symbols
+//! carry only what a [`Predictor`] didn't expect.
 
+mod bits;
 mod bytes;
 mod events;
 mod extras;
+mod lists;
 mod members;
+mod predictor;
 mod properties;
 mod set;
 mod settings;
 mod skimmer;
+mod symbol;
 #[cfg(test)]
 mod tests;
+mod turns;
 mod update;
 mod writer;
 
+pub use bits::Piece;
 pub use events::{append_events, event_bytes};
+pub use predictor::Predictor;
 pub use set::{Event, Set};
 pub use skimmer::{Skimmed, Skimmer};
+pub use turns::{LISTS, Turns};
 pub use update::{Drift, Record};
-pub use writer::{Carry, Rebind, Writer};
+pub use writer::{Carry, Packing, Rebind, Writer};
 
 /// A server's short name for an object, the same for all its viewers so that they can share bytes.
 ///

@@ -6,10 +6,12 @@ use meridian_world::{Data, HashMap, Land, Object, ObjectId, Pose, Version, ViewS
 
 use super::{
     Handle,
+    bits::Receiver,
     bytes::{Problem, Reader, read_place},
     events,
+    lists::{self, Lists},
     members::{Brought, Move, NO_SUCH_HANDLE, list_parents, read_moves},
-    settings, update,
+    settings, turns, update,
 };
 use crate::Malformed;
 
@@ -36,6 +38,9 @@ pub struct Set {
     bound: HashMap<Handle, Member>,
     brought: Brought<Member>,
     names: HashMap<ObjectId, Name>,
+    lists: Lists,
+    /// The server's time at this view's last packed frame.
+    time_ms: Option<u64>,
     settings: ViewSettings,
     /// Whether the next frame is a view's first, which names the settings unless they are the default.
     is_view_new: bool,
@@ -74,8 +79,11 @@ impl Set {
         mut on_event: impl FnMut(Event<'_>, bool),
     ) -> Result<Version, Malformed> {
         let mut reader = Reader(frame);
-        let (avatar_version, updates) =
+        let (head, updates) =
             read_moves(&mut reader, |moved| self.apply_move(moved, &mut |it| on_event(it, false)))?;
+        if let Some(elapsed_ms) = head.elapsed_ms {
+            self.time_ms = Some(self.time_ms.unwrap_or(0).wrapping_add(elapsed_ms));
+        }
         let mut fetched = 0;
         for _ in 0..updates {
             if fetched == 0 {
@@ -88,8 +96,13 @@ impl Set {
             on_event(Event::Update(object), is_only_a_move);
         }
         let mut named = std::mem::take(&mut self.is_view_new).then_some(ViewSettings::NONE);
+        let mut news = 0;
         while !reader.0.is_empty() {
             match reader.extension()? {
+                (turns::KIND, content) => {
+                    news +=
+                        self.apply_turns(content, &mut |it| on_event(Event::Update(it), true))?
+                }
                 (settings::KIND, content) => named = Some(settings::decode(content)?),
                 (events::KIND, content) => {
                     events::read(Reader(content), &mut |it| on_event(it, false))?
@@ -98,11 +111,45 @@ impl Set {
                 _ => {}
             }
         }
+        if news < head.news.into() {
+            return Err("a frame counts more updates than its turns bring".into());
+        }
         if let Some(settings) = named.filter(|it| *it != self.settings) {
             self.settings = settings;
             on_event(Event::Settings(&self.settings), false);
         }
-        Ok(avatar_version)
+        Ok(head.avatar_version)
+    }
+
+    /// Returns how many updates they brought.
+    fn apply_turns(
+        &mut self,
+        turns: &[u8],
+        on_update: &mut impl FnMut(&Object),
+    ) -> Result<usize, Problem> {
+        let (mut receiver, mut news) = (Receiver::new(turns), 0);
+        while receiver.has_byte() {
+            let held = |handle| Some(&self.bound.get(&handle)?.object);
+            let (list, spoken) = self.lists.read_turn(&mut receiver, self.bound.len(), held)?;
+            for batch in spoken.chunks(FETCHED) {
+                let entries = batch.iter().map(|&at| &list[at as usize]);
+                entries.clone().for_each(|entry| fetch(&self.bound, entry.handle));
+                for lists::Entry { handle, predictor } in entries {
+                    let object = &mut self.bound.get_mut(handle).ok_or(lists::NOT_HELD)?.object;
+                    if predictor.version() > object.version {
+                        (object.version, object.pose) = (predictor.version(), predictor.pose());
+                        news += 1;
+                        on_update(object);
+                    }
+                }
+            }
+        }
+        Ok(news)
+    }
+
+    /// The server's time at this view's last packed frame, in milliseconds.
+    pub fn time_ms(&self) -> Option<u64> {
+        self.time_ms
     }
 
     /// The threshold and the layers that the last frame was made with.
@@ -110,14 +157,12 @@ impl Set {
         &self.settings
     }
 
-    /// Reads the objects of the next few updates, so that the waits for memory overlap. Says how many.
+    /// Reads the objects of the next few updates, and says how many.
     fn fetch_upcoming(&self, updates: &[u8]) -> usize {
-        let fetch = |handle: &Handle| {
-            _ = std::hint::black_box(
-                self.bound.get(handle).map(|it| (it.object.version, it.object.pose)),
-            )
-        };
-        update::upcoming_handles(updates).take(32).inspect(fetch).count()
+        update::upcoming_handles(updates)
+            .take(FETCHED)
+            .inspect(|&it| fetch(&self.bound, it))
+            .count()
     }
 
     fn apply_move(
@@ -169,7 +214,8 @@ impl Set {
     /// Ends the old view's handles, and gives each object its position. Returns their ids and
     /// versions in that order, as a `Watch` lists them.
     pub fn renumber(&mut self) -> (Vec<u64>, Vec<u64>) {
-        self.is_view_new = true;
+        (self.is_view_new, self.time_ms) = (true, None);
+        self.lists.clear();
         let bound = self.bound.drain().map(|(_, member)| member);
         let (ids, versions) =
             self.brought.renumber(bound, |member| (member.object.id, member.named));
@@ -212,6 +258,14 @@ impl Set {
     pub fn is_empty(&self) -> bool {
         self.names.is_empty()
     }
+}
+
+/// So many objects are read ahead of their updates, so that the waits for memory overlap.
+const FETCHED: usize = 32;
+
+#[inline]
+fn fetch(bound: &HashMap<Handle, Member>, handle: Handle) {
+    std::hint::black_box(bound.get(&handle).map(|it| (it.object.version, it.object.pose)));
 }
 
 /// Only its data says whether an object's place was written as an offset.

@@ -5,7 +5,7 @@ use meridian_world::{HashMap, ObjectId, Version};
 use super::{
     Handle,
     bytes::{Problem, Reader},
-    members::{Brought, Move, NO_SUCH_HANDLE, list_parents, read_moves},
+    members::{Brought, Head, Move, NO_SUCH_HANDLE, list_parents, read_moves},
 };
 use crate::Malformed;
 
@@ -40,7 +40,7 @@ pub struct Skimmed {
     pub avatar_version: Version,
     /// Objects that came into view.
     pub enters: u32,
-    /// Updates, and rebinds that carried a state.
+    /// Updates, rebinds that carried a state, and the updates that its turns are sure to bring.
     pub updates: u32,
     /// Objects that went out of view.
     pub leaves: u32,
@@ -70,14 +70,15 @@ impl Skimmer {
     /// Applies one frame's enters and leaves. After an error the skimmer must not be used again.
     pub fn apply(&mut self, frame: &[u8]) -> Result<Skimmed, Malformed> {
         let mut skimmed = Skimmed::default();
-        let (avatar_version, updates) =
+        let (Head { avatar_version, news, .. }, updates) =
             read_moves(&mut Reader(frame), |moved| self.apply_move(moved, &mut skimmed))?;
         let len = (self.len + skimmed.enters as usize).checked_sub(skimmed.leaves as usize);
         self.len = len.ok_or(NO_SUCH_HANDLE)?;
         if self.left.len() > self.len / 2 {
             self.match_up()?;
         }
-        Ok(Skimmed { avatar_version, updates: skimmed.updates.saturating_add(updates), ..skimmed })
+        let updates = skimmed.updates.saturating_add(updates).saturating_add(news.into());
+        Ok(Skimmed { avatar_version, updates, ..skimmed })
     }
 
     #[inline]

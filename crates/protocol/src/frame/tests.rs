@@ -3,6 +3,8 @@ use proptest::{collection::vec, prelude::*};
 
 use super::*;
 
+mod packed;
+
 fn cup(id: u64) -> Object {
     let pose = Pose { place: Place::new(130_000, 128_000, 800), size_mm: 100, ..Pose::default() };
     Object { id: ObjectId(id), version: Version(1), pose, data: b"cup"[..].into() }

@@ -1,12 +1,12 @@
 //! Builds a frame, section by section.
 
-use meridian_world::{Object, ObjectId, Version, ViewSettings};
+use meridian_world::{Object, ObjectId, Place, Version, ViewSettings};
 
 use super::{
-    Drift, Handle, Record,
+    Drift, Handle, Record, Turns,
     bytes::{Pack, Packer},
     extras,
-    members::RESTATEMENT,
+    members::{PACKED, RESTATEMENT},
     properties, settings, update,
 };
 
@@ -34,18 +34,68 @@ pub enum Carry {
     StateAndData = 2,
 }
 
+/// What a packed frame needs beyond a plain one.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Packing {
+    /// The server's time, less that of the view's last packed frame if it has had one.
+    pub elapsed_ms: u64,
+    /// Where the viewer is. Any place is right, but enters near this one are shorter.
+    pub origin: Place,
+}
+
+impl Packing {
+    /// Encodes one enter for [`Writer::shared_enters`]. It serves every packed frame with this origin,
+    /// unless someone holds control of the object: then it is for `viewer` alone.
+    #[inline]
+    pub fn append_enter(
+        &self,
+        handle: Handle,
+        object: &Object,
+        viewer: ObjectId,
+        out: &mut Vec<u8>,
+    ) {
+        Writer::for_extensions(out).for_viewer(viewer).whole(handle, object);
+    }
+}
+
 /// Appends a frame to a buffer. Write all five sections, in the order of their methods.
 pub struct Writer<'a> {
     out: &'a mut Vec<u8>,
     viewer: ObjectId,
+    packed: Option<Packed>,
+}
+
+#[derive(Clone, Copy)]
+struct Packed {
+    /// Where the frame counts the updates that its turns bring.
+    news_at: usize,
 }
 
 impl<'a> Writer<'a> {
-    /// Starts a frame as seen from this version of the viewer's avatar.
+    /// Starts a plain frame as seen from this version of the viewer's avatar.
     pub fn new(out: &'a mut Vec<u8>, avatar_version: Version) -> Self {
-        let mut writer = Self { out, viewer: ObjectId(0) };
+        let mut writer = Self::for_extensions(out);
         writer.varint(avatar_version.0);
         writer
+    }
+
+    /// Starts a packed frame, for a client that has [`Features::PACKED`](crate::Features::PACKED).
+    pub fn packed(out: &'a mut Vec<u8>, avatar_version: Version, packing: Packing) -> Self {
+        out.push(PACKED);
+        let mut writer = Self::new(out, avatar_version);
+        writer.varint(packing.elapsed_ms);
+        let news_at = writer.out.len();
+        writer.out.extend_from_slice(&[0; 2]);
+        Self { packed: Some(Packed { news_at }), ..writer }
+    }
+
+    pub(super) fn for_extensions(out: &'a mut Vec<u8>) -> Self {
+        Self { out, viewer: ObjectId(0), packed: None }
+    }
+
+    /// After the updates of a packed frame: the turns of its lists.
+    pub fn turns(self) -> Turns<'a> {
+        Turns::new(self.out, self.packed.expect("only a packed frame has turns").news_at)
     }
 
     /// Names the viewer's avatar, which is the only holder of control that it is told of.
@@ -111,6 +161,14 @@ impl<'a> Writer<'a> {
         for (handle, object) in enters {
             self.whole(handle, object);
         }
+        self
+    }
+
+    /// The same section of a packed frame, from what [`Packing::append_enter`] has encoded.
+    #[inline]
+    pub fn shared_enters<'e>(mut self, enters: impl ExactSizeIterator<Item = &'e [u8]>) -> Self {
+        self.varint(enters.len() as u64);
+        enters.for_each(|enter| self.out.extend_from_slice(enter));
         self
     }
 

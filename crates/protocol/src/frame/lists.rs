@@ -1,0 +1,94 @@
+//! A client's ordered lists of moving objects.
+
+use meridian_world::Object;
+
+use super::{
+    Handle, Predictor,
+    bits::{Channel, Receiver},
+    bytes::Problem,
+    symbol::Kind,
+    turns::{RESETS_ALL, RESETS_LIST},
+};
+
+pub(super) const NOT_HELD: Problem = "a symbol names a handle that is not in the set";
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Entry {
+    pub handle: Handle,
+    pub predictor: Predictor,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Lists {
+    /// Up to the highest that has had a turn.
+    lists: Vec<Vec<Entry>>,
+    /// A list as it was before its turn.
+    before: Vec<Entry>,
+    /// Where the entries are that the last turn changed or inserted.
+    spoken: Vec<u32>,
+}
+
+impl Lists {
+    pub fn clear(&mut self) {
+        self.lists.clear();
+    }
+
+    /// Reads one turn, for a set of `held_count` objects. Returns its list, and where in that the
+    /// entries are that it changed or inserted.
+    pub fn read_turn<'a>(
+        &mut self,
+        receiver: &mut Receiver,
+        held_count: usize,
+        held: impl Fn(Handle) -> Option<&'a Object>,
+    ) -> Result<(&[Entry], &[u32]), Problem> {
+        let head = receiver.bits(0, u8::BITS) as u8;
+        if head & RESETS_ALL != 0 {
+            self.clear();
+        }
+        let number = usize::from(head & !(RESETS_ALL | RESETS_LIST));
+        self.lists.resize_with(self.lists.len().max(number + 1), Vec::new);
+        let list = &mut self.lists[number];
+        if head & RESETS_LIST != 0 {
+            list.clear();
+        }
+        std::mem::swap(list, &mut self.before);
+        list.clear();
+        self.spoken.clear();
+        let mut before = self.before.iter().copied();
+        let mut next = || before.next().ok_or("a turn has more symbols than its list has entries");
+        loop {
+            let entry = match Kind::End.cross(receiver) {
+                Kind::Change => {
+                    let mut entry = next()?;
+                    entry.predictor.read_change(receiver);
+                    entry
+                }
+                Kind::Insertion => {
+                    let handle = Handle::try_from(receiver.golomb(0, 16));
+                    receiver.check()?;
+                    let handle = handle.map_err(|_| NOT_HELD)?;
+                    let predictor = Predictor::read_copy(held(handle).ok_or(NOT_HELD)?, receiver);
+                    Entry { handle, predictor }
+                }
+                Kind::Unchanged => {
+                    list.push(next()?);
+                    continue;
+                }
+                Kind::Removal => {
+                    next()?;
+                    continue;
+                }
+                Kind::End => break,
+            };
+            self.spoken.push(list.len() as u32);
+            list.push(entry);
+        }
+        receiver.check()?;
+        if before.len() > 0 {
+            return Err("a turn ends before its list does");
+        } else if list.len() > held_count {
+            return Err("a list has more entries than the set has objects");
+        }
+        Ok((list, &self.spoken))
+    }
+}

@@ -1,0 +1,39 @@
+//! The kinds of symbol that a turn is made of.
+
+use super::bits::{Channel, Piece};
+
+/// What a symbol does. It starts with as many zeros as its number here, and then a one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Kind {
+    Change,
+    Unchanged,
+    Insertion,
+    Removal,
+    /// Needs no one after its zeros, being the last.
+    End,
+}
+
+impl Kind {
+    const ALL: [Self; 5] =
+        [Self::Change, Self::Unchanged, Self::Insertion, Self::Removal, Self::End];
+
+    #[inline(always)]
+    pub fn cross(self, channel: &mut impl Channel) -> Self {
+        Self::ALL[channel.unary(self as u32, Self::End as u32) as usize]
+    }
+
+    /// The whole of a symbol that has nothing but its kind.
+    pub const fn piece(self) -> Piece {
+        match self {
+            Self::End => Piece::new(0, self as u32),
+            _ => Piece::new(1 << self as u32, self as u32 + 1),
+        }
+    }
+}
+
+impl Piece {
+    /// The symbol for an entry that stays as it is.
+    pub const UNCHANGED: Self = Kind::Unchanged.piece();
+    /// The symbol that takes an entry out of its list. Its object stays in the set.
+    pub const REMOVE: Self = Kind::Removal.piece();
+}

@@ -1,0 +1,103 @@
+//! Writes the turns of a packed frame.
+
+use prost::encoding::encode_varint;
+
+use super::{
+    Writer,
+    bits::{Joiner, Piece},
+    symbol::Kind,
+};
+
+/// The kind of the extension that holds them.
+pub(super) const KIND: u32 = 8;
+/// How many lists a client keeps.
+pub const LISTS: usize = 64;
+
+// A turn's head has the list's number, and these flags.
+pub(super) const RESETS_LIST: u8 = 0x40;
+pub(super) const RESETS_ALL: u8 = 0x80;
+
+/// Appends turns to a frame whose five sections are written. It must be [finished](Self::finish).
+#[must_use]
+pub struct Turns<'a> {
+    joiner: Joiner<'a>,
+    /// Where the frame counts its news.
+    news_at: usize,
+    /// Where the extension begins.
+    start: usize,
+    resets_all: bool,
+}
+
+/// An extension's kind, and room for the usual length.
+const HEAD: [u8; 3] = [KIND as u8, 0, 0];
+
+impl<'a> Turns<'a> {
+    pub(super) fn new(frame: &'a mut Vec<u8>, news_at: usize) -> Self {
+        let start = frame.len();
+        frame.extend_from_slice(&HEAD);
+        Self { joiner: Joiner::new(frame), news_at, start, resets_all: false }
+    }
+
+    /// Empties all the client's lists, before the next turn.
+    pub fn clear_lists(&mut self) {
+        self.resets_all = true;
+    }
+
+    /// Starts a turn of a list, which is emptied first if `is_reset`.
+    #[inline]
+    pub fn begin(&mut self, list: u8, is_reset: bool) {
+        assert!(usize::from(list) < LISTS, "a client has no list {list}");
+        let resets_all = std::mem::take(&mut self.resets_all);
+        let head = list + u8::from(is_reset) * RESETS_LIST + u8::from(resets_all) * RESETS_ALL;
+        self.joiner.push(Piece::new(head.into(), u8::BITS));
+    }
+
+    /// Adds symbols to the turn. In all it needs one for each entry, besides its insertions.
+    #[inline]
+    pub fn extend(&mut self, pieces: &[Piece]) {
+        self.joiner.extend(pieces.iter().copied());
+    }
+
+    /// Adds each of `pieces` whose mask has the bit `lane`.
+    #[inline]
+    pub fn extend_for(&mut self, lane: u32, masks: &[u64], pieces: &[Piece]) {
+        assert_eq!(masks.len(), pieces.len(), "each piece has a mask");
+        self.joiner.extend(pieces.iter().zip(masks).map(|(piece, &mask)| piece.if_in(mask, lane)));
+    }
+
+    /// Ends the turn.
+    #[inline]
+    pub fn end(&mut self) {
+        self.joiner.push(Kind::End.piece());
+    }
+
+    /// Ends the turns, of whose symbols at least `news` are sure to be updates.
+    /// Only other extensions may be written after them.
+    pub fn finish(mut self, news: usize) -> Writer<'a> {
+        if self.resets_all {
+            self.begin(0, false);
+            self.end();
+        }
+        let Self { joiner, news_at, start, .. } = self;
+        let frame = joiner.finish();
+        let news = u16::try_from(news).unwrap_or(u16::MAX);
+        frame[news_at..][..2].copy_from_slice(&news.to_le_bytes());
+        let content = start + HEAD.len();
+        match frame.len() - content {
+            0 => frame.truncate(start),
+            length @ ..0x80 => {
+                frame[start + 1] = length as u8;
+                frame.remove(start + 2);
+            }
+            length @ ..0x4000 => {
+                (frame[start + 1], frame[start + 2]) = (length as u8 | 0x80, (length >> 7) as u8);
+            }
+            length => {
+                let mut varint = Vec::new();
+                encode_varint(length as u64, &mut varint);
+                frame.splice(start + 1..content, varint);
+            }
+        }
+        Writer::for_extensions(frame)
+    }
+}
