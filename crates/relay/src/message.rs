@@ -115,6 +115,8 @@ pub struct Terms {
     pub spends_budget: bool,
     /// The steps from one of its frames to the next.
     pub steps_per_tick: u32,
+    /// Whether it reads packed frames.
+    pub takes_packed: bool,
 }
 
 /// From a view to its session.

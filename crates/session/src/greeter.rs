@@ -85,6 +85,7 @@ pub(crate) fn welcome(
         let mut viewing = Viewing::new(cx.now, (id, writer), avatar, round_trip);
         viewing.restrict_to(who.grant());
         viewing.fit_tick(&shared.view);
+        viewing.set_features(Features::known(hello.features));
         viewing
     });
     viewing.iter_mut().zip(transfer).for_each(|(viewing, it)| viewing.adopt(it, shared));

@@ -197,6 +197,7 @@ impl HostedView {
     ) -> bool {
         (self.credit, self.is_rationed) = (credit, is_overloaded);
         self.viewer.set_steps_per_tick(terms.steps_per_tick.clamp(1, config.steps_per_tick));
+        self.viewer.set_packs(terms.takes_packed);
         self.viewer.set_budget(terms.budget_bytes_per_s);
         self.viewer.set_spends_budget(terms.spends_budget || config.spends_budgets);
         std::mem::replace(&mut self.polled, (now, self.frames)).1 == self.frames

@@ -250,6 +250,7 @@ impl View {
             looked: 0,
             bookmark: None,
             must_reopen: false,
+            packs: false,
         }
     }
 

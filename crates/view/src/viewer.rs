@@ -45,6 +45,8 @@ pub struct Viewer {
     pub(crate) bookmark: Option<Step>,
     /// Its set has an object that must wait as it is. One with a handle can't, so there are no more frames.
     pub(crate) must_reopen: bool,
+    /// Whether its client reads packed frames.
+    pub(crate) packs: bool,
 }
 
 impl Viewer {
@@ -68,6 +70,11 @@ impl Viewer {
     pub fn prefetch(&self) {
         [self.eye.seen(), &self.owed].into_iter().for_each(Mask::prefetch);
         self.ration.prefetch();
+    }
+
+    /// Says whether its client reads packed frames.
+    pub fn set_packs(&mut self, packs: bool) {
+        self.packs = packs;
     }
 
     /// Lowers the budget. 0, or anything above the default, means the default.
