@@ -49,22 +49,41 @@ pub(super) trait Channel {
         self.bits(value.into(), 1) == 1
     }
 
-    /// Any number, in an exponential Golomb code that is shortest below `2^order`.
-    #[inline]
-    fn golomb(&mut self, value: u64, order: u32) -> u64 {
-        let excess = self.unary(width(value >> order), Piece::MOST_BITS - order);
-        if excess == 0 {
-            return self.bits(value, order);
+    /// A number in a Rice code for its first `steps` multiples of `2^order`, and past those in an
+    /// exponential Golomb code. So a number that is far too large for its order costs little more.
+    fn rice(&mut self, value: u32, order: u32, steps: u32) -> u32;
+
+    /// A number that is usually below `2^order`.
+    #[inline(always)]
+    fn number(&mut self, value: u32, order: u32) -> u32 {
+        self.rice(value, order, 1)
+    }
+
+    /// A number with a sign, whose [`zigzag`] is usually below `2^order`.
+    #[inline(always)]
+    fn signed(&mut self, value: i32, order: u32) -> i32 {
+        unzigzag(self.number(zigzag(value), order))
+    }
+
+    /// An id or a version, in `least` bits or some fours more.
+    #[inline(always)]
+    fn long(&mut self, value: u64, least: u32) -> u64 {
+        let fours = width(value).saturating_sub(least).div_ceil(4);
+        let count = least + 4 * self.unary(fours, (u64::BITS - least) / 4);
+        match count.checked_sub(u32::BITS + 1) {
+            None => self.bits(value, count),
+            Some(more) => self.bits(value, 32) | self.bits(value >> 32, more + 1) << 32,
         }
-        let below_top = excess + order - 1;
-        1 << below_top | self.bits(value, below_top)
     }
 }
 
+/// A code has at most so many zeros. No number of 32 bits needs as many.
+const MOST_ZEROS: u32 = 36;
+
 /// How many bits a number has, without its leading zeros.
 #[inline(always)]
-pub(super) fn width(value: u64) -> u32 {
-    u64::BITS - value.leading_zeros()
+pub(super) fn width(value: impl Into<u64>) -> u32 {
+    u64::BITS - value.into().leading_zeros()
 }
 
 #[inline(always)]
@@ -84,33 +103,51 @@ pub(super) fn unzigzag(value: u32) -> i32 {
     (value >> 1 ^ (value & 1).wrapping_neg()).cast_signed()
 }
 
-/// Cuts what is sent into pieces.
-pub(super) struct Sender<'a> {
-    pieces: &'a mut Vec<Piece>,
+/// Cuts what is sent into pieces, and gives those to a sink.
+pub(super) struct Sender<S> {
+    sink: S,
     bits: u64,
     count: u32,
 }
 
-impl<'a> Sender<'a> {
-    /// Appends whatever `send` sends to `pieces`.
+impl<S: FnMut(Piece)> Sender<S> {
     #[inline(always)]
-    pub fn append(pieces: &'a mut Vec<Piece>, send: impl FnOnce(&mut Self)) {
-        let mut sender = Self { pieces, bits: 0, count: 0 };
-        send(&mut sender);
-        sender.pieces.push(Piece::new(sender.bits, sender.count));
+    pub fn new(sink: S) -> Self {
+        Self { sink, bits: 0, count: 0 }
+    }
+
+    /// Gives the sink the last piece.
+    #[inline(always)]
+    pub fn finish(mut self) {
+        (self.sink)(Piece::new(self.bits, self.count));
     }
 }
 
-impl Channel for Sender<'_> {
+impl<S: FnMut(Piece)> Channel for Sender<S> {
     #[inline(always)]
     fn bits(&mut self, value: u64, count: u32) -> u64 {
         let value = low_bits(value, count);
         if self.count + count > Piece::MOST_BITS {
-            self.pieces.push(Piece::new(self.bits, self.count));
+            (self.sink)(Piece::new(self.bits, self.count));
             (self.bits, self.count) = (0, 0);
         }
         self.bits |= value << self.count;
         self.count += count;
+        value
+    }
+
+    #[inline(always)]
+    fn rice(&mut self, value: u32, order: u32, steps: u32) -> u32 {
+        let taken = (value >> order).min(steps);
+        let rest = u64::from(value - (taken << order)) + (1 << order);
+        let count = (rest | 1).ilog2();
+        let zeros = taken + count - order;
+        if zeros + count < Piece::MOST_BITS {
+            self.bits((rest << 1 | 1) << zeros, zeros + 1 + count);
+        } else {
+            self.unary(zeros, MOST_ZEROS);
+            self.bits(rest, count);
+        }
         value
     }
 
@@ -179,25 +216,33 @@ impl<'a> Joiner<'a> {
 }
 
 /// Reads bits. Past the end it reads zeros, which [`Self::check`] then refuses.
+#[derive(Clone, Copy)]
 pub(super) struct Receiver<'a> {
     bytes: &'a [u8],
     position: usize,
+    has_bad_code: bool,
 }
 
 impl<'a> Receiver<'a> {
     pub fn new(bytes: &'a [u8]) -> Self {
-        Self { bytes, position: 0 }
+        Self { bytes, position: 0, has_bad_code: false }
     }
 
     /// At least the next 57 bits.
     #[inline(always)]
     fn peek(&self) -> u64 {
-        let rest = self.bytes.get(self.position / 8..).unwrap_or_default();
-        let word = match rest.first_chunk() {
+        let start = self.position / 8;
+        let word = match self.bytes.get(start..start + 8).and_then(<[u8]>::first_chunk) {
             Some(word) => u64::from_le_bytes(*word),
-            None => rest.iter().rfold(0, |word, &byte| word << 8 | u64::from(byte)),
+            None => last_word(self.bytes, start),
         };
         word >> (self.position % 8)
+    }
+
+    /// The bytes after the one that was read last.
+    #[inline]
+    pub fn finish(self) -> Result<&'a [u8], Problem> {
+        self.check().map(|()| &self.bytes[self.position.div_ceil(8)..])
     }
 
     /// Whether a whole byte's worth of bits is left.
@@ -205,11 +250,38 @@ impl<'a> Receiver<'a> {
         self.position + 8 <= 8 * self.bytes.len()
     }
 
-    /// Fails if more has been read than there is.
+    /// Fails if more has been read than there is, or a code that no number has.
     #[inline]
     pub fn check(&self) -> Result<(), Problem> {
-        (self.position <= 8 * self.bytes.len()).then_some(()).ok_or("a frame ends in mid-symbol")
+        if self.position > 8 * self.bytes.len() {
+            Err("a frame ends in mid-symbol")
+        } else if self.has_bad_code {
+            Err("a coded number in a frame is over 32 bits")
+        } else {
+            Ok(())
+        }
     }
+
+    /// The same as `rice`, for a code of any length.
+    #[cold]
+    fn long_rice(mut self, order: u32, steps: u32) -> (Self, u32) {
+        let zeros = self.unary(0, MOST_ZEROS);
+        let count = (order + zeros.saturating_sub(steps)).min(MOST_ZEROS);
+        let value = rice_value(self.bits(0, count), count, zeros.min(steps), order);
+        self.has_bad_code |= value > u32::MAX.into();
+        (self, value as u32)
+    }
+}
+
+#[cold]
+fn last_word(bytes: &[u8], start: usize) -> u64 {
+    let rest = bytes.get(start..).unwrap_or_default();
+    rest.iter().rfold(0, |word, &byte| word << 8 | u64::from(byte))
+}
+
+#[inline(always)]
+fn rice_value(bits: u64, count: u32, taken: u32, order: u32) -> u64 {
+    bits + (1 << count) + (u64::from(taken) << order) - (1 << order)
 }
 
 impl Channel for Receiver<'_> {
@@ -218,6 +290,21 @@ impl Channel for Receiver<'_> {
         let value = low_bits(self.peek(), count);
         self.position += count as usize;
         value
+    }
+
+    #[inline(always)]
+    fn rice(&mut self, _: u32, order: u32, steps: u32) -> u32 {
+        let word = self.peek();
+        let zeros = word.trailing_zeros();
+        let taken = zeros.min(steps);
+        let count = order + zeros - taken;
+        if count > 24 {
+            let value;
+            (*self, value) = self.long_rice(order, steps);
+            return value;
+        }
+        self.position += (zeros + 1 + count) as usize;
+        rice_value(low_bits(word >> zeros >> 1, count), count, taken, order) as u32
     }
 
     #[inline(always)]

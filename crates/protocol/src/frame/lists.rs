@@ -58,16 +58,13 @@ impl Lists {
         let mut next = || before.next().ok_or("a turn has more symbols than its list has entries");
         loop {
             let entry = match Kind::End.cross(receiver) {
-                Kind::Change => {
+                kind @ (Kind::Change | Kind::RemarkedChange) => {
                     let mut entry = next()?;
-                    entry.predictor.read_change(receiver);
+                    entry.predictor.read_change(kind, receiver)?;
                     entry
                 }
                 Kind::Insertion => {
-                    let handle = Handle::try_from(receiver.golomb(0, 16));
-                    receiver.check()?;
-                    let handle = handle.map_err(|_| NOT_HELD)?;
-                    let predictor = Predictor::read_copy(held(handle).ok_or(NOT_HELD)?, receiver);
+                    let (handle, predictor) = Predictor::read_insertion(receiver, &held)?;
                     Entry { handle, predictor }
                 }
                 Kind::Unchanged => {

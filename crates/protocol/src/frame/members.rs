@@ -5,6 +5,7 @@ use meridian_world::{ObjectId, Pose, Version};
 use super::{
     Carry, Handle,
     bytes::{Problem, Reader},
+    enter::{self, Origin},
     extras::Incoming,
 };
 
@@ -93,9 +94,17 @@ pub(super) fn read_moves<'a>(
             (carry == Carry::StateAndData as u32).then(|| Incoming::read(reader)).transpose()?;
         on_move(Move::Rebind { position, handle, state, data })?;
     }
-    for _ in 0..reader.varint32()? {
-        let (handle, id) = (reader.varint32()?, ObjectId(reader.varint()?));
-        on_move(Move::Enter { handle, id, state: reader.state()?, data: Incoming::read(reader)? })?;
+    let enters = reader.varint32()?;
+    let is_packed = head.elapsed_ms.is_some();
+    let origin = (is_packed && enters > 0).then(|| Origin::read(reader)).transpose()?;
+    for _ in 0..enters {
+        on_move(match origin {
+            Some(origin) => enter::read(reader, origin)?,
+            None => {
+                let (handle, id) = (reader.varint32()?, ObjectId(reader.varint()?));
+                Move::Enter { handle, id, state: reader.state()?, data: Incoming::read(reader)? }
+            }
+        })?;
     }
     Ok((head, reader.varint32()?))
 }

@@ -8,6 +8,7 @@
 
 mod bits;
 mod bytes;
+mod enter;
 mod events;
 mod extras;
 mod lists;

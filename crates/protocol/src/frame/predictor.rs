@@ -1,105 +1,203 @@
 //! What both ends expect of a moving object. A symbol carries only what they didn't expect.
+//!
+//! The logic is written against a [`Channel`], so the same lines encode and decode, and the two
+//! ends can't disagree. `journal/predicted-updates.md` has what each rule gains.
 
-use meridian_world::{Object, Place, Pose, Rotation, Version};
+mod insertion;
+mod judge;
+mod motion;
 
+use meridian_world::{Place, Pose, Rotation, Version};
+
+use self::{judge::Judge, motion::Motion};
 use super::{
-    Drift, Handle,
-    bits::{Channel, Piece, Sender, unzigzag, width, zigzag},
+    bits::{Channel, Piece, Receiver, Sender},
+    bytes::Problem,
+    enter::{SIZE_ORDER, VERSION_BITS},
     symbol::Kind,
 };
-
-const FIELDS: usize = 7;
 
 /// The last state of one entry in a list, and how it has been changing.
 ///
 /// A server keeps one for a group of viewers, and each of those keeps a copy.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Predictor {
     version: Version,
-    values: [i32; FIELDS],
-    speeds: [i16; FIELDS],
-    orders: [u8; FIELDS],
+    place: [u32; 3],
+    angles: [u16; 3],
+    /// Little-endian. A fourth byte would not fit in the cache line.
+    size_mm: [u8; 3],
+    motion: Motion,
+    /// Only a server uses it.
+    judge: Judge,
 }
 
-fn values_of(Pose { place, size_mm, rotation }: &Pose) -> [i32; FIELDS] {
-    let [yaw, pitch, roll] = [rotation.yaw, rotation.pitch, rotation.roll].map(u32::from);
-    [place.x, place.y, place.z, yaw, pitch, roll, *size_mm].map(u32::cast_signed)
+const _: () = assert!(size_of::<Predictor>() == 64);
+
+/// What is unusual about a change.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+struct Remark {
+    /// It spans so many more versions than the last.
+    longer_by: i32,
+    /// A field moves that was quiet.
+    wakes: bool,
+    switches_style: bool,
+    size_mm: Option<u32>,
+    /// For a version that no stride leads to.
+    version: Option<Version>,
+}
+
+impl Remark {
+    #[inline]
+    fn cross(self, channel: &mut impl Channel) -> Self {
+        let mut crossed = Self::default();
+        if channel.flag(self.longer_by != 0) {
+            crossed.longer_by = channel.signed(self.longer_by, 2);
+        }
+        crossed.wakes = channel.flag(self.wakes);
+        if channel.flag(self.switches_style || self.size_mm.is_some() || self.version.is_some()) {
+            crossed.switches_style = channel.flag(self.switches_style);
+            if channel.flag(self.size_mm.is_some()) {
+                crossed.size_mm = Some(channel.number(self.size_mm.unwrap_or(0), SIZE_ORDER));
+            }
+            if channel.flag(self.version.is_some()) {
+                let version = self.version.unwrap_or_default().0;
+                crossed.version = Some(Version(channel.long(version, VERSION_BITS)));
+            }
+        }
+        crossed
+    }
+}
+
+impl Default for Predictor {
+    fn default() -> Self {
+        Self::new(Version(0), &Pose::default())
+    }
 }
 
 impl Predictor {
     /// Knows this state, and nothing of its motion.
-    pub fn new(version: Version, pose: &Pose) -> Self {
-        Self { version, values: values_of(pose), ..Self::default() }
+    #[inline]
+    pub fn new(version: Version, Pose { place, size_mm, rotation }: &Pose) -> Self {
+        Self {
+            version,
+            place: [place.x, place.y, place.z],
+            angles: [rotation.yaw, rotation.pitch, rotation.roll],
+            size_mm: three_bytes(*size_mm),
+            motion: Motion::UNKNOWN,
+            judge: Judge::default(),
+        }
     }
 
     /// The version that it was last given.
+    #[inline]
     pub fn version(&self) -> Version {
         self.version
     }
 
     /// The pose that it was last given.
+    #[inline]
     pub fn pose(&self) -> Pose {
-        let [x, y, z, yaw, pitch, roll, size_mm] = self.values.map(i32::cast_unsigned);
-        let rotation = Rotation { yaw: yaw as u16, pitch: pitch as u16, roll: roll as u16 };
-        Pose { place: Place::new(x, y, z), size_mm, rotation }
+        let ([x, y, z], [yaw, pitch, roll]) = (self.place, self.angles);
+        let [low, middle, high] = self.size_mm;
+        Pose {
+            place: Place::new(x, y, z),
+            size_mm: u32::from_le_bytes([low, middle, high, 0]),
+            rotation: Rotation { yaw, pitch, roll },
+        }
     }
 
     /// Moves on to this state, and appends the symbol that does the same for each copy.
     /// If the version is the one that it has, that is [`Piece::UNCHANGED`], and the result is `false`.
     #[inline]
     pub fn encode(&mut self, version: Version, pose: &Pose, pieces: &mut Vec<Piece>) -> bool {
-        if version == self.version {
+        let has_changed = version != self.version;
+        if has_changed {
+            self.encode_change(version, pose, pieces);
+        } else {
             pieces.push(Piece::UNCHANGED);
-            return false;
         }
-        Sender::append(pieces, |sender| {
-            Kind::Change.cross(sender);
-            self.change(sender, version, values_of(pose));
-        });
-        true
+        has_changed
     }
 
-    /// Appends the symbol that gives a copy to viewers whose state of the object `drift` covers.
-    pub fn insertion(&self, handle: Handle, _drift: Drift, pieces: &mut Vec<Piece>) {
-        Sender::append(pieces, |sender| {
-            Kind::Insertion.cross(sender);
-            sender.golomb(handle.into(), 16);
-            { *self }.copy(sender);
-        });
-    }
-
-    pub(super) fn read_change(&mut self, channel: &mut impl Channel) {
-        self.change(channel, self.version, self.values);
-    }
-
-    pub(super) fn read_copy(_held: &Object, channel: &mut impl Channel) -> Self {
-        let mut copy = Self::default();
-        copy.copy(channel);
-        copy
-    }
-
-    fn change(&mut self, channel: &mut impl Channel, version: Version, values: [i32; FIELDS]) {
-        self.version = match channel.flag(version == self.version.next()) {
-            true => self.version.next(),
-            false => Version(channel.golomb(version.0, 8)),
+    fn encode_change(&mut self, version: Version, pose: &Pose, pieces: &mut Vec<Piece>) {
+        let (Pose { place, size_mm, rotation }, [x, y, z]) = (*pose, self.place);
+        let [yaw, pitch, roll] = self.angles;
+        let moved = |to: u32, from| to.wrapping_sub(from).cast_signed();
+        let turned = |to: u16, from| i32::from(to.wrapping_sub(from).cast_signed());
+        let deltas = [
+            moved(place.x, x),
+            moved(place.y, y),
+            moved(place.z, z),
+            turned(rotation.yaw, yaw),
+            turned(rotation.pitch, pitch),
+            turned(rotation.roll, roll),
+        ];
+        let stride = u8::try_from(version.0.wrapping_sub(self.version.0)).ok();
+        let remark = Remark {
+            longer_by: stride.map_or(0, |it| i32::from(it) - i32::from(self.motion.stride())),
+            wakes: self.motion.is_woken_by(&deltas),
+            switches_style: self.judge.take_verdict(),
+            size_mm: (size_mm != self.pose().size_mm).then_some(size_mm),
+            version: stride.is_none().then_some(version),
         };
-        for (field, value) in values.into_iter().enumerate() {
-            let expected = self.values[field].wrapping_add(self.speeds[field].into());
-            let miss = zigzag(value.wrapping_sub(expected));
-            let miss = channel.golomb(miss.into(), self.orders[field].into()) as u32;
-            self.values[field] = expected.wrapping_add(unzigzag(miss));
-            self.speeds[field] = self.speeds[field].wrapping_add((unzigzag(miss) / 2) as i16);
-            self.orders[field] = (self.orders[field] + width(miss.into()).min(15) as u8) / 2;
+        let mut sender = Sender::new(|piece| pieces.push(piece));
+        if remark == Remark::default() {
+            Kind::Change.cross(&mut sender);
+        } else {
+            Kind::RemarkedChange.cross(&mut sender);
+            remark.cross(&mut sender);
         }
+        let misses = self.change(&mut sender, remark, &deltas);
+        self.judge.weigh(&misses, self.motion.is_steered());
+        sender.finish();
     }
 
-    fn copy(&mut self, channel: &mut impl Channel) {
-        self.version = Version(channel.golomb(self.version.0, 8));
-        for field in 0..FIELDS {
-            let mut signed = |it, order| unzigzag(channel.golomb(zigzag(it).into(), order) as u32);
-            self.values[field] = signed(self.values[field], 12);
-            self.speeds[field] = signed(self.speeds[field].into(), 2) as i16;
-            self.orders[field] = channel.bits(self.orders[field].into(), 4) as u8;
+    /// Reads the rest of a change, whose `kind` has been read.
+    #[inline(always)]
+    pub(super) fn read_change(&mut self, kind: Kind, from: &mut Receiver) -> Result<(), Problem> {
+        let mut remark = Remark::default();
+        if kind == Kind::RemarkedChange {
+            remark = remark.cross(from);
+            from.check()?;
+            if !(1..=255).contains(&remark.longer_by.saturating_add(self.motion.stride().into())) {
+                return Err(BAD_STRIDE);
+            }
         }
+        self.change(from, remark, &[0; 6]);
+        Ok(())
     }
+
+    /// Returns by how much each field's guess missed.
+    #[inline(always)]
+    fn change(
+        &mut self,
+        channel: &mut impl Channel,
+        remark: Remark,
+        deltas: &[i32; 6],
+    ) -> [i32; 6] {
+        self.motion.lengthen_stride(remark.longer_by);
+        let next = Version(self.version.0.wrapping_add(self.motion.stride().into()));
+        self.version = remark.version.unwrap_or(next);
+        if let Some(size_mm) = remark.size_mm {
+            self.size_mm = three_bytes(size_mm);
+        }
+        if remark.switches_style {
+            self.motion.switch_style();
+        }
+        let crossed = self.motion.cross(channel, deltas, remark.wakes);
+        for axis in 0..3 {
+            self.place[axis] = self.place[axis].wrapping_add_signed(crossed.deltas[axis]);
+            self.angles[axis] = self.angles[axis].wrapping_add(crossed.deltas[3 + axis] as u16);
+        }
+        crossed.misses
+    }
+}
+
+const BAD_STRIDE: Problem = "a symbol's stride is not from 1 to 255";
+
+#[inline]
+fn three_bytes(size_mm: u32) -> [u8; 3] {
+    let [low, middle, high, _] = size_mm.to_le_bytes();
+    [low, middle, high]
 }

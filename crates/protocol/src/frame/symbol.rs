@@ -5,8 +5,11 @@ use super::bits::{Channel, Piece};
 /// What a symbol does. It starts with as many zeros as its number here, and then a one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Kind {
+    /// A change with nothing in it but the misses.
     Change,
     Unchanged,
+    /// A change that also has a remark.
+    RemarkedChange,
     Insertion,
     Removal,
     /// Needs no one after its zeros, being the last.
@@ -14,8 +17,14 @@ pub(super) enum Kind {
 }
 
 impl Kind {
-    const ALL: [Self; 5] =
-        [Self::Change, Self::Unchanged, Self::Insertion, Self::Removal, Self::End];
+    const ALL: [Self; 6] = [
+        Self::Change,
+        Self::Unchanged,
+        Self::RemarkedChange,
+        Self::Insertion,
+        Self::Removal,
+        Self::End,
+    ];
 
     #[inline(always)]
     pub fn cross(self, channel: &mut impl Channel) -> Self {

@@ -81,6 +81,21 @@ impl Drift {
         }
     }
 
+    /// How many versions it spans, unless that is unknown.
+    pub(super) fn versions(self) -> Option<u8> {
+        (self.versions < u8::MAX).then_some(self.versions)
+    }
+
+    /// How far it reaches along x or y and along z, unless that is unknown.
+    pub(super) fn reach_mm(self) -> [Option<u16>; 2] {
+        [self.across_mm, self.up_mm].map(|mm| (mm < u16::MAX).then_some(mm))
+    }
+
+    /// Whether the yaw, the tilt and the size may have changed.
+    pub(super) fn may_change(self) -> [bool; 3] {
+        [YAW, TILT, SIZE].map(|field| self.fields & field != 0)
+    }
+
     /// The shortest form that covers this drift.
     #[inline]
     fn form(self, handle: Handle) -> u8 {
@@ -273,7 +288,7 @@ fn low(value: u32, bits: u32) -> u32 {
 
 /// The number nearest to `held` whose low `bits` are those of `sent`.
 #[inline]
-fn nearest(held: u32, sent: u32, bits: u32) -> u32 {
+pub(super) fn nearest(held: u32, sent: u32, bits: u32) -> u32 {
     let unused = u32::BITS - bits;
     held.wrapping_add_signed((sent.wrapping_sub(held) << unused).cast_signed() >> unused)
 }

@@ -5,6 +5,7 @@ use meridian_world::{Object, ObjectId, Place, Version, ViewSettings};
 use super::{
     Drift, Handle, Record, Turns,
     bytes::{Pack, Packer},
+    enter::{self, Origin},
     extras,
     members::{PACKED, RESTATEMENT},
     properties, settings, update,
@@ -54,7 +55,7 @@ impl Packing {
         viewer: ObjectId,
         out: &mut Vec<u8>,
     ) {
-        Writer::for_extensions(out).for_viewer(viewer).whole(handle, object);
+        enter::append(handle, object, Origin::near(self.origin), viewer, out);
     }
 }
 
@@ -69,6 +70,7 @@ pub struct Writer<'a> {
 struct Packed {
     /// Where the frame counts the updates that its turns bring.
     news_at: usize,
+    origin: Origin,
 }
 
 impl<'a> Writer<'a> {
@@ -86,7 +88,7 @@ impl<'a> Writer<'a> {
         writer.varint(packing.elapsed_ms);
         let news_at = writer.out.len();
         writer.out.extend_from_slice(&[0; 2]);
-        Self { packed: Some(Packed { news_at }), ..writer }
+        Self { packed: Some(Packed { news_at, origin: Origin::near(packing.origin) }), ..writer }
     }
 
     pub(super) fn for_extensions(out: &'a mut Vec<u8>) -> Self {
@@ -157,17 +159,31 @@ impl<'a> Writer<'a> {
         mut self,
         enters: impl ExactSizeIterator<Item = (Handle, &'o Object)>,
     ) -> Self {
-        self.varint(enters.len() as u64);
+        self.count_enters(enters.len());
         for (handle, object) in enters {
-            self.whole(handle, object);
+            match self.packed {
+                Some(Packed { origin, .. }) => {
+                    enter::append(handle, object, origin, self.viewer, self.out)
+                }
+                None => self.whole(handle, object),
+            }
         }
         self
+    }
+
+    #[inline]
+    fn count_enters(&mut self, count: usize) {
+        self.varint(count as u64);
+        if let Some(packed) = self.packed.filter(|_| count > 0) {
+            packed.origin.append(self.out);
+        }
     }
 
     /// The same section of a packed frame, from what [`Packing::append_enter`] has encoded.
     #[inline]
     pub fn shared_enters<'e>(mut self, enters: impl ExactSizeIterator<Item = &'e [u8]>) -> Self {
-        self.varint(enters.len() as u64);
+        debug_assert!(self.packed.is_some(), "a plain frame has enters of another form");
+        self.count_enters(enters.len());
         enters.for_each(|enter| self.out.extend_from_slice(enter));
         self
     }
