@@ -528,6 +528,10 @@ MeridianStatus meridian_set_token(struct MeridianClient *client, const char *tok
 // Describes the world, once a poll has returned the first `CONNECTED`.
 MeridianStatus meridian_world(struct MeridianClient *client, struct MeridianWorld *world);
 
+// The server's clock when it made the last frame that a poll has returned, in milliseconds, or 0
+// before the first. It may jump when another server takes the view over.
+MeridianStatus meridian_server_time(struct MeridianClient *client, uint64_t *time_ms);
+
 // Finds an object in the set, as of the last poll.
 MeridianStatus meridian_object(struct MeridianClient *client,
                                uint64_t id,

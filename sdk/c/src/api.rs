@@ -167,6 +167,13 @@ pub unsafe extern "C" fn meridian_world(client: *mut Client, world: *mut World) 
     unsafe { with(client, |client| put(world, client.world().ok_or(not_yet)?)) }
 }
 
+/// The server's clock when it made the last frame that a poll has returned, in milliseconds, or 0
+/// before the first. It may jump when another server takes the view over.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn meridian_server_time(client: *mut Client, time_ms: *mut u64) -> Status {
+    unsafe { with(client, |client| put(time_ms, client.server_time_ms())) }
+}
+
 /// Finds an object in the set, as of the last poll.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn meridian_object(

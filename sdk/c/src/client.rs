@@ -35,6 +35,8 @@ pub struct Client {
     epoch: Instant,
     /// When the last poll was. All poses are drawn as of then, so that they fit each other.
     now_s: f64,
+    /// Of the last frame that a poll has returned.
+    server_time_ms: u64,
 }
 
 enum State {
@@ -68,9 +70,14 @@ impl Client {
             events: Events::default(),
             epoch: Instant::now(),
             now_s: 0.0,
+            server_time_ms: 0,
         };
         plan.login.map(|login| client.ask(Request::Write(login))).transpose()?;
         Ok(client)
+    }
+
+    pub fn server_time_ms(&self) -> u64 {
+        self.server_time_ms
     }
 
     pub fn avatar(&self) -> ObjectId {
@@ -168,7 +175,8 @@ impl Client {
                     copies;
             }
             Message::Status(status) => self.events.add_status(status),
-            Message::Frame { news, avatar_version, at } => {
+            Message::Frame { news, avatar_version, server_time_ms, at } => {
+                self.server_time_ms = server_time_ms;
                 let at_s = at.duration_since(self.epoch).as_secs_f64();
                 self.apply_frame(news, at_s);
                 self.events.add(EventKind::Frame).value = avatar_version.0;

@@ -3,12 +3,9 @@
 use std::f32::consts::TAU;
 
 use glam::{DVec3, EulerRot, Quat};
-use meridian_world::{Offset, Pose, Rotation};
+use meridian_world::{Offset, Pose, Rotation, Version};
 
-/// The usual time between updates. Glides are no shorter, even where frames come faster.
-const TICK_S: f64 = 0.1;
-/// Glides last a little longer than the gap between updates, so that a late one causes no halt.
-const SLACK: f64 = 1.25;
+use crate::cadence::{Arrival, Cadence};
 
 /// Where in the world to draw an object. The axes are right-handed: x east, y north and z up.
 #[repr(C)]
@@ -64,8 +61,8 @@ impl Smooth {
     }
 }
 
-/// An object's way from where it was being drawn to its newest pose. It takes about the time
-/// between its updates, so it trails by one update, and never overshoots through a wall.
+/// An object's way from where it was being drawn to its newest pose. It keeps the pace at which
+/// its versions come, so it trails by about one update, and never overshoots through a wall.
 pub struct Glide {
     from: Smooth,
     to: Smooth,
@@ -81,13 +78,24 @@ impl Glide {
     }
 
     /// Heads for `new`. A teleport is shown at once.
-    pub fn aim(&mut self, [old, new]: [&Pose; 2], now_s: f64, limits: Limits) {
+    pub fn aim(
+        &mut self,
+        [(held, old), (version, new)]: [(Version, &Pose); 2],
+        cadence: &mut Cadence,
+        now_s: f64,
+        limits: Limits,
+    ) {
         let has_turned = old.rotation != new.rotation;
         let rotation = if has_turned { quaternion(new.rotation) } else { self.to.rotation };
         let to = Smooth::new(new, rotation);
         let is_near = to.place.distance_squared(self.to.place) <= limits.teleport_mm.powi(2);
-        let duration_s = ((now_s - self.began_s).max(TICK_S) * SLACK).min(limits.longest_glide_s);
-        let duration_s = if is_near { duration_s } else { 0.0 };
+        let gap_s = (now_s - self.began_s).max(0.0);
+        let glide_s = cadence.glide_s(Arrival {
+            gap_s: gap_s as f32,
+            versions: version.0.saturating_sub(held.0).max(1) as f32,
+            reserve_s: (self.duration_s - gap_s).max(0.0) as f32,
+        });
+        let duration_s = if is_near { f64::from(glide_s).min(limits.longest_glide_s) } else { 0.0 };
         *self = Self { from: self.at(now_s), to, began_s: now_s, duration_s };
     }
 

@@ -27,6 +27,7 @@ pub enum Message {
     Frame {
         news: Vec<Item>,
         avatar_version: Version,
+        server_time_ms: u64,
         at: Instant,
     },
     /// Frames are being skipped, until the game asks for the whole set.
@@ -135,12 +136,13 @@ impl Outlet {
 pub struct Gatherer {
     outlet: Outlet,
     frame: Vec<Item>,
+    server_time_ms: u64,
     end: Option<oneshot::Sender<Error>>,
 }
 
 impl Gatherer {
     pub fn new(outlet: Outlet, end: oneshot::Sender<Error>) -> Self {
-        Self { outlet, frame: Vec::new(), end: Some(end) }
+        Self { outlet, frame: Vec::new(), server_time_ms: 0, end: Some(end) }
     }
 
     fn send_status(&self, message: Message) {
@@ -166,12 +168,17 @@ impl Observer for Gatherer {
         self.frame.push(Item::Move(id, version, pose));
     }
 
+    fn on_time(&mut self, time_ms: u64) {
+        self.server_time_ms = time_ms;
+    }
+
     fn on_frame(&mut self, avatar_version: Version) {
         let mut skipped_enters = self.outlet.gauge.skipped_enters();
         if skipped_enters.is_none() && self.outlet.has_room(0) {
             let next = Vec::with_capacity(self.frame.len().next_power_of_two());
             let news = mem::replace(&mut self.frame, next);
-            return self.outlet.send(Message::Frame { news, avatar_version, at: Instant::now() });
+            let (server_time_ms, at) = (self.server_time_ms, Instant::now());
+            return self.outlet.send(Message::Frame { news, avatar_version, server_time_ms, at });
         }
         if skipped_enters.is_none() {
             self.outlet.send(Message::Skipping);

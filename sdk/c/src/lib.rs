@@ -9,6 +9,7 @@
 #![expect(unsafe_code, reason = "C passes pointers")]
 
 mod api;
+mod cadence;
 mod change;
 mod client;
 mod events;

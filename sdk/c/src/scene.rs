@@ -6,6 +6,7 @@ use meridian_index::prefetch;
 use meridian_world::{HashMap, Land, MAX_GROUP_DEPTH, Object, ObjectId, Pose, Version, world_pose};
 
 use crate::{
+    cadence::Cadence,
     glide::{DrawPose, Glide, Limits},
     values,
 };
@@ -23,6 +24,7 @@ struct Member {
     object: Object,
     /// The same for C. It is kept, so that a move doesn't have to fetch the object's data.
     lent: values::Object,
+    cadence: Cadence,
 }
 
 /// All that is needed to draw an object.
@@ -46,16 +48,19 @@ impl Scene {
         let Some(index) = self.index(id) else {
             self.indexes.insert(id, self.members.len() as u32);
             self.figures.push(standing(&object.pose));
-            return (&self.members.push_mut(Member { object, lent }).object, None);
+            let member = Member { object, lent, cadence: Cadence::default() };
+            return (&self.members.push_mut(member).object, None);
         };
         let (member, figure) = (&mut self.members[index], &mut self.figures[index]);
         if figure.parent == parent {
-            figure.glide.aim([&member.object.pose, &object.pose], at_s, self.limits);
+            let states = [&member.object, &object].map(|it| (it.version, &it.pose));
+            figure.glide.aim(states, &mut member.cadence, at_s, self.limits);
         } else {
             *figure = standing(&object.pose);
         }
-        let old = mem::replace(member, Member { object, lent });
-        (&member.object, Some(old.object))
+        let old = mem::replace(&mut member.object, object);
+        member.lent = lent;
+        (&member.object, Some(old))
     }
 
     /// Takes an update that sets only a version and a pose.
@@ -67,8 +72,9 @@ impl Scene {
         at_s: f64,
     ) -> values::Object {
         let index = self.index(id).expect("only an object in the set moves");
-        let Member { object, lent } = &mut self.members[index];
-        self.figures[index].glide.aim([&object.pose, &pose], at_s, self.limits);
+        let Member { object, lent, cadence } = &mut self.members[index];
+        let states = [(object.version, &object.pose), (version, &pose)];
+        self.figures[index].glide.aim(states, cadence, at_s, self.limits);
         (object.version, object.pose) = (version, pose);
         (lent.version, lent.pose) = (version.0, pose.into());
         *lent
@@ -173,6 +179,49 @@ mod tests {
         assert_drawn(&scene, 1, 9.0, [2000.0, 0.0, 0.0]);
         scene.put(object(1, None, [60_000, 0, 0], [0; 3]), 0.3);
         assert_drawn(&scene, 1, 0.3, [60_000.0, 0.0, 0.0]);
+    }
+
+    /// A walker's moves take up to 30 ms to reach its server, whose frames begin `phase_s` after one.
+    /// Returns the share of pictures in which it is not drawn at 5 m/s, and how far behind it is drawn.
+    fn walk(phase_s: f64) -> (f64, f64) {
+        let mut jitter_s = (1..).map(|it: u32| f64::from(it.pow(3) % 31) / 1000.0);
+        let mut scene = scene();
+        let mut walker = object(1, None, [0; 3], [0; 3]);
+        scene.put(walker.clone(), 0.0);
+        let (mut frame_s, mut moves, mut next_move_s) = (phase_s, 0, 0.1);
+        let (mut last_mm, mut uneven, mut behind_s) = (0.0, 0.0, 0.0);
+        for picture in 0..1860 {
+            let now_s = f64::from(picture) / 60.0;
+            if frame_s <= now_s {
+                let before = moves;
+                while next_move_s <= frame_s {
+                    moves += 1;
+                    next_move_s = f64::from(moves + 1) / 10.0 + jitter_s.next().unwrap();
+                }
+                if moves > before {
+                    (walker.version.0, walker.pose.place.x) = (u64::from(moves) + 1, 500 * moves);
+                    scene.shift(walker.id, walker.version, walker.pose, frame_s);
+                }
+                frame_s += 0.1;
+            }
+            let x = scene.draw_pose(walker.id, now_s).unwrap().x;
+            if picture >= 60 {
+                uneven += f64::from(!(4000.0..6000.0).contains(&(60.0 * (x - last_mm))));
+                behind_s += now_s - x / 5000.0;
+            }
+            last_mm = x;
+        }
+        (uneven / 1800.0, behind_s / 1800.0)
+    }
+
+    #[test]
+    fn steady_walkers_are_drawn_at_a_steady_speed_though_their_moves_miss_frames() {
+        let walks = Vec::from_iter((0..20).map(|phase| walk(0.0025 + 0.005 * f64::from(phase))));
+        assert!(walks.iter().all(|&(uneven, _)| uneven < 0.01), "{walks:?}");
+        assert!(
+            walks.iter().map(|&(_, behind_s)| behind_s).sum::<f64>() / 20.0 < 0.193,
+            "{walks:?}"
+        );
     }
 
     #[test]

@@ -144,6 +144,17 @@ namespace Meridian
             return Await(request, then);
         }
 
+        /// <summary>The server's clock when it made the last frame polled, or 0. It may jump when another server takes the view over.</summary>
+        public ulong ServerTimeMs
+        {
+            get
+            {
+                ulong timeMs;
+                handle.Check(Native.meridian_server_time(handle.Pointer, &timeMs));
+                return timeMs;
+            }
+        }
+
         /// <summary>Changes the most that this viewer wants to be sent. 0 means the server's default.</summary>
         public void SetBudget(uint bytesPerS) => handle.Check(Native.meridian_set_budget(handle.Pointer, bytesPerS));
 

@@ -114,6 +114,13 @@ namespace Meridian
         internal static extern Status meridian_world(void* client, NativeWorld* world);
 
         /// <summary>
+        ///  The server's clock when it made the last frame that a poll has returned, in milliseconds, or 0
+        ///  before the first. It may jump when another server takes the view over.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "meridian_server_time", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Status meridian_server_time(void* client, ulong* time_ms);
+
+        /// <summary>
         ///  Finds an object in the set, as of the last poll.
         /// </summary>
         [DllImport(__DllName, EntryPoint = "meridian_object", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]

@@ -77,6 +77,14 @@ export class Client {
     return this.#session.set.objects;
   }
 
+  /**
+   * The server's clock when it made the last frame, in milliseconds. It may jump when another
+   * server takes the view over.
+   */
+  get serverTimeMs(): number | undefined {
+    return this.#session.set.timeMs;
+  }
+
   /** The viewer's own threshold and layers, as the last frame named them. */
   get settings(): ViewSettings {
     return this.#session.set.settings;

@@ -1,11 +1,8 @@
+import { Cadence } from "./cadence.js";
 import type { Client } from "./client.js";
 import { type Hanging, worldPose } from "./transform.js";
 import type { Pose, WorldObject } from "./world.js";
 
-/** The usual time between updates. Glides are no shorter, even where frames come faster. */
-const TICK_MS = 100;
-/** Glides last a little longer than the gap between updates, so that a late one causes no halt. */
-const SLACK = 1.25;
 const TURN = 65_536;
 
 export interface InterpolatorOptions {
@@ -19,16 +16,17 @@ export interface InterpolatorOptions {
 
 interface Glide {
   from: Pose;
-  to: Hanging;
+  to: WorldObject;
   began: number;
   durationMs: number;
+  cadence: Cadence;
 }
 
 /**
  * Turns ten updates a second into smooth motion.
  *
- * Each object glides from where it is being drawn to its newest pose, over about the time between
- * its updates. So it trails by one update, and never overshoots through a wall. An attached object
+ * Each object glides from where it is being drawn to its newest pose, at the pace at which its
+ * versions come. So it trails by about one update, and never overshoots through a wall. An attached object
  * glides relative to its parent, and is drawn on that wherever that is being drawn.
  */
 export class Interpolator {
@@ -67,15 +65,16 @@ export class Interpolator {
     const { teleportMm, longestGlideMs } = this.#options;
     const began = this.#options.now();
     const last = this.#glides.get(to.id);
-    const isNear = last && last.to.parent === to.parent && distanceMm(last.to, to) <= teleportMm;
-    const from = isNear ? poseAt(last, began) : to;
-    const gapMs = Math.max(began - (last?.began ?? began), TICK_MS);
-    this.#glides.set(to.id, {
-      from,
-      to,
-      began,
-      durationMs: Math.min(gapMs * SLACK, longestGlideMs),
-    });
+    if (!last) {
+      this.#glides.set(to.id, { from: to, to, began, durationMs: 0, cadence: new Cadence(began) });
+      return;
+    }
+    const isNear = last.to.parent === to.parent && distanceMm(last.to, to) <= teleportMm;
+    const versions = Math.max(to.version - last.to.version, 1);
+    last.from = isNear ? poseAt(last, began) : to;
+    last.to = to;
+    last.began = began;
+    last.durationMs = last.cadence.glideMs(began, versions, longestGlideMs);
   }
 }
 

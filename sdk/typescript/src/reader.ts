@@ -6,6 +6,11 @@ export function signed(varint: number): number {
   return (varint >>> 1) ^ -(varint & 1);
 }
 
+/** The number nearest to `held` whose low `bits` are those of `sent`. */
+export function nearest(held: number, sent: number, bits: number): number {
+  return held + (((sent - held) << (32 - bits)) >> (32 - bits));
+}
+
 /** Reads the numbers that frames and Protobuf messages are made of. It never reads past the end. */
 export class Reader {
   #bytes: Uint8Array;
@@ -51,6 +56,15 @@ export class Reader {
   /** All that is left, without a copy. */
   rest(): Uint8Array {
     return this.#take(this.#bytes.length - this.#at);
+  }
+
+  /** All that is left, which is then still to be read. */
+  ahead(): Uint8Array {
+    return this.#bytes.subarray(this.#at);
+  }
+
+  skip(length: number): void {
+    this.#take(length);
   }
 
   string(): string {

@@ -1,8 +1,10 @@
 // Applies frames to the objects that a client holds. docs/reference/frames.md is the layout.
 
+import { BitReader, width } from "./bits.js";
 import { MalformedError } from "./errors.js";
 import { applied, type Data, readData, readProperties } from "./extras.js";
-import { type Reader, signed } from "./reader.js";
+import { type Entry, HANDLE_ORDER, type Held, Lists, SIZE_ORDER, VERSION_BITS } from "./lists.js";
+import { nearest, type Reader, signed } from "./reader.js";
 import { areSame, NO_SETTINGS, readSettings, type ViewSettings } from "./rights.js";
 import { MAX_DATA_BYTES, type Place, type Rotation, type WorldObject } from "./world.js";
 
@@ -13,7 +15,10 @@ const [Z, YAW, TILT, SIZE, DATA] = [0x04, 0x08, 0x10, 0x20, 0x40];
 // In place of that byte, this says that changed properties come before it.
 const PROPERTIES_PREFIX = 0x83;
 // The kinds of extension.
-const [SETTINGS, EVENTS] = [3, 7];
+const [SETTINGS, EVENTS, TURNS] = [3, 7, 8];
+// In place of the avatar's version, this begins a packed frame.
+const PACKED = 0;
+const ORIGIN_UNIT_MM = 4096;
 // How much of an object a rebind carries.
 const [NOTHING, STATE_AND_DATA] = [0, 2];
 // In place of a position and a carry, this says that an object with a handle is given whole.
@@ -35,8 +40,7 @@ export interface SetEvents {
   settings(settings: ViewSettings): void;
 }
 
-interface Member {
-  object: WorldObject;
+interface Member extends Held {
   /** Its version at its enter or rebind, which is what every client claims in a Watch. */
   namedVersion: number;
 }
@@ -46,12 +50,19 @@ export class ObjectSet {
   readonly objects = new Map<number, WorldObject>();
   /** The threshold and the layers that the last frame was made with. */
   settings = NO_SETTINGS;
+  /** The server's time at this view's last packed frame. */
+  timeMs: number | undefined;
   /** A view's first frame names its settings unless they are the default. */
   #namedSettings = NO_SETTINGS;
   #byHandle = new Map<number, Member>();
   /** What earlier views left, by position, until it is dropped or rebound. */
   #byPosition = new Map<number, Member>();
   #events: SetEvents;
+  #lists = new Lists<Member>({
+    count: () => this.#byHandle.size,
+    find: (handle) => find(this.#byHandle, handle),
+    update: (entry) => this.#follow(entry),
+  });
 
   constructor(events: SetEvents) {
     this.#events = events;
@@ -62,11 +73,19 @@ export class ObjectSet {
     const section = (record: () => void) => {
       for (let count = frame.varint(); count > 0; count--) record();
     };
-    const avatarVersion = frame.varint();
+    let avatarVersion = frame.varint();
+    const isPacked = avatarVersion === PACKED;
+    if (isPacked) {
+      avatarVersion = frame.varint();
+      this.timeMs = (this.timeMs ?? 0) + frame.varint();
+      // Its count of updates is for clients that don't read them.
+      frame.u16();
+    }
     section(() => this.#leave(take(this.#byPosition, frame.varint())));
     section(() => this.#leave(take(this.#byHandle, frame.varint())));
     section(() => this.#rebind(frame));
-    section(() => this.#enter(frame));
+    if (isPacked) this.#packedEnters(frame);
+    else section(() => this.#enter(frame.varint(), readState(frame, frame.varint())));
     section(() => this.#update(frame));
     while (!frame.isDone) this.#extension(frame.varint(), frame.nested());
     if (!areSame(this.#namedSettings, this.settings)) {
@@ -82,6 +101,8 @@ export class ObjectSet {
     members.sort((a, b) => a.object.id - b.object.id);
     this.#byPosition = new Map(members.entries());
     this.#byHandle.clear();
+    this.#lists.clear();
+    this.timeMs = undefined;
     this.#namedSettings = NO_SETTINGS;
     return members.map(({ object: { id, parent }, namedVersion: version }) => ({
       id,
@@ -90,7 +111,9 @@ export class ObjectSet {
     }));
   }
 
-  #leave({ object }: Member): void {
+  #leave(member: Member): void {
+    const { object } = member;
+    member.isHeld = false;
     this.objects.delete(object.id);
     this.#events.leave(object);
   }
@@ -117,11 +140,24 @@ export class ObjectSet {
     this.#replace(member, sent);
   }
 
-  #enter(frame: Reader): void {
-    const handle = frame.varint();
-    const object = readState(frame, frame.varint());
+  #packedEnters(frame: Reader): void {
+    let count = frame.varint();
+    if (count === 0) return;
+    const coordinate = () => frame.varint() * ORIGIN_UNIT_MM;
+    const origin = { x: coordinate(), y: coordinate(), z: coordinate() };
+    for (; count > 0; count--) {
+      const data = readData(frame);
+      const from = new BitReader(frame.ahead());
+      const handle = from.number(HANDLE_ORDER);
+      const object = readPackedState(from, origin, data);
+      frame.skip(from.check());
+      this.#enter(handle, object);
+    }
+  }
+
+  #enter(handle: number, object: WorldObject): void {
     if (this.objects.has(object.id)) throw new MalformedError(`object ${object.id} enters twice`);
-    this.#bind(handle, { object, namedVersion: object.version });
+    this.#bind(handle, { object, isHeld: true, namedVersion: object.version });
     this.objects.set(object.id, object);
     this.#events.enter(object);
   }
@@ -163,8 +199,17 @@ export class ObjectSet {
     this.#replace(member, object);
   }
 
+  #follow({ held, version, sizeMm, motion }: Entry<Member>): void {
+    const { object } = held;
+    this.#replace(
+      held,
+      assemble(object.id, version, motion.place(), sizeMm, motion.rotation(), object),
+    );
+  }
+
   /** Any other kind is from a later release. */
   #extension(kind: number, body: Reader): void {
+    if (kind === TURNS) this.#lists.applyTurns(body.rest());
     if (kind === SETTINGS) this.#namedSettings = readSettings(body);
     if (kind !== EVENTS) return;
     const dropped = body.varint();
@@ -199,6 +244,24 @@ function readState(frame: Reader, id: number, keptData?: Data): WorldObject {
   return assemble(id, version, place, sizeMm, rotation, data);
 }
 
+function readPackedState(from: BitReader, origin: Place, data: Data): WorldObject {
+  const id = from.long(20);
+  const version = from.long(VERSION_BITS);
+  const sizeMm = from.number(SIZE_ORDER);
+  const across = Math.min(Math.max(width(sizeMm), 8), 18) + 5;
+  const coordinate = (originMm: number, order: number) =>
+    data.parent ? from.signed(10) : (originMm + from.signed(order)) | 0;
+  const place = {
+    x: coordinate(origin.x, across),
+    y: coordinate(origin.y, across),
+    z: coordinate(origin.z, 12),
+  };
+  const turns = from.flag() ? 16 : 0;
+  const tilts = from.flag() ? 16 : 0;
+  const rotation = { yaw: from.bits(turns), pitch: from.bits(tilts), roll: from.bits(tilts) };
+  return assemble(id, version, place, sizeMm, rotation, data);
+}
+
 /** It names each field, since spreading one object into another took most of an update's time. */
 function assemble(
   id: number,
@@ -223,9 +286,4 @@ function take(members: Map<number, Member>, name: number): Member {
   const member = find(members, name);
   members.delete(name);
   return member;
-}
-
-/** The number nearest to `held` whose low `bits` are those of `sent`. */
-function nearest(held: number, sent: number, bits: number): number {
-  return held + (((sent - held) << (32 - bits)) >> (32 - bits));
 }

@@ -42,6 +42,49 @@ test("an object that is updated seldom glides slowly", () => {
   assert.equal(shown(walker(0), [800, walker(1000)]).xAt(1300), 500);
 });
 
+/** A walker's moves take up to 30 ms to reach its server, whose frames begin `phaseMs` after one. */
+function walk(phaseMs: number) {
+  const listeners = new Listeners();
+  const client = { on: listeners.add.bind(listeners), objects: new Map([[1, walker(0)]]) };
+  let [frameMs, moves, nextMoveMs, lastX, uneven, behindMs] = [0, 0, 100, 0, 0, 0];
+  const smooth = new Interpolator(client, { now: () => frameMs });
+  frameMs = phaseMs;
+  for (let picture = 0; picture < 1860; picture++) {
+    const now = (picture * 1000) / 60;
+    if (frameMs <= now) {
+      const before = moves;
+      while (nextMoveMs <= frameMs) nextMoveMs = 100 * (++moves + 1) + (moves ** 3 % 31);
+      const state = { ...walker(500 * moves), version: moves + 1 };
+      if (moves > before) listeners.tell("update", state, state);
+      frameMs += 100;
+    }
+    const { x } = smooth.poseOf(1, now)!.place;
+    if (picture >= 60) {
+      if (Math.abs(60 * (x - lastX) - 5000) > 1000) uneven += 1 / 1800;
+      behindMs += (now - x / 5) / 1800;
+    }
+    lastX = x;
+  }
+  return { uneven, behindMs };
+}
+
+test("steady walkers are drawn at a steady speed though their moves miss frames", () => {
+  const walks = Array.from({ length: 20 }, (_, phase) => walk(2.5 + 5 * phase));
+  assert.deepEqual(
+    walks.filter(({ uneven }) => uneven >= 0.01),
+    [],
+  );
+  assert.ok(walks.reduce((sum, { behindMs }) => sum + behindMs, 0) / 20 < 193);
+});
+
+test("a walker that sets off again after a pause is not held back", () => {
+  const steps = [100, 200, 300, 9000].map((ms, at): [number, WorldObject] => [
+    ms,
+    walker(500 * at),
+  ]);
+  assert.equal(shown(walker(0), ...steps).xAt(9130), 1500);
+});
+
 test("a teleport is shown at once", () => {
   assert.equal(shown(walker(0), [100, walker(900_000)]).xAt(100), 900_000);
 });

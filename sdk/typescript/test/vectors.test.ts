@@ -89,6 +89,30 @@ test("frames do what the vectors say", () => {
   assert.deepEqual(played, FRAMES);
 });
 
+test("a damaged frame is applied or refused as malformed", () => {
+  let seed = 1;
+  const below = (limit: number) => (seed = (seed * 48_271) % 2_147_483_647) % limit;
+  const ignore = () => {};
+  const deaf = { enter: ignore, update: ignore, leave: ignore, event: ignore, dropped: ignore };
+  const stories = FRAMES.join("\n")
+    .split("\nstory")
+    .map((story) => [...story.matchAll(/^frame (\w+)/gm)].map(([, frame]) => frame!))
+    .filter((frames) => frames.length > 0);
+  for (let round = Number(process.env["FUZZ_ROUNDS"] ?? 10_000); round > 0; round--) {
+    const frames = stories[below(stories.length)]!.map((it) => bytes(...Buffer.from(it, "hex")));
+    const damaged = frames[below(frames.length)]!;
+    for (let flips = below(3); flips >= 0; flips--)
+      damaged[below(damaged.length)]! ^= 1 << below(8);
+    if (below(4) === 0) damaged.fill(255 * below(2), below(damaged.length));
+    const set = new ObjectSet({ ...deaf, settings: ignore });
+    try {
+      for (const frame of frames) set.apply(new Reader(frame));
+    } catch (error) {
+      assert.ok(error instanceof MalformedError, `${String(error)} for ${hex(damaged)}`);
+    }
+  }
+});
+
 test("requests are encoded as the vectors say", () => {
   const origin = { x: 0, y: 0, z: 0 };
   const changes: Change[] = [

@@ -114,6 +114,9 @@ impl State {
         self.session.handle_message(now, id, message, |set, frame| {
             let version =
                 set.apply_noting_moves(frame, |it, is_move| self.audience.tell_event(it, is_move))?;
+            if let Some(time_ms) = set.time_ms() {
+                self.audience.observe(|observer| observer.on_time(time_ms));
+            }
             self.audience.observe(|observer| observer.on_frame(version));
             Ok(())
         });

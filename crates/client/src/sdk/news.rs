@@ -67,6 +67,8 @@ pub trait Observer: Send {
     fn on_news(&mut self, news: News);
     /// An object has a newer version with the same data and extras. This is in place of an update.
     fn on_move(&mut self, id: ObjectId, version: Version, pose: Pose);
+    /// The server made the frame that is about to end at this time, as [`frame::Set::time_ms`] has it.
+    fn on_time(&mut self, _time_ms: u64) {}
     /// The news since the last frame is complete, as seen from this version of the avatar.
     fn on_frame(&mut self, avatar_version: Version);
     /// The session is over.

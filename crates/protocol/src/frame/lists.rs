@@ -35,6 +35,7 @@ impl Lists {
 
     /// Reads one turn, for a set of `held_count` objects. Returns its list, and where in that the
     /// entries are that it changed or inserted.
+    #[inline(always)]
     pub fn read_turn<'a>(
         &mut self,
         receiver: &mut Receiver,
@@ -54,31 +55,27 @@ impl Lists {
         std::mem::swap(list, &mut self.before);
         list.clear();
         self.spoken.clear();
-        let mut before = self.before.iter().copied();
+        let mut before = self.before.iter();
         let mut next = || before.next().ok_or("a turn has more symbols than its list has entries");
         loop {
-            let entry = match Kind::End.cross(receiver) {
+            match Kind::End.cross(receiver) {
                 kind @ (Kind::Change | Kind::RemarkedChange) => {
-                    let mut entry = next()?;
-                    entry.predictor.read_change(kind, receiver)?;
-                    entry
+                    self.spoken.push(list.len() as u32);
+                    // In its new place, since a copy of what has just been written would stall.
+                    list.push_mut(*next()?).predictor.read_change(kind, receiver)?;
                 }
                 Kind::Insertion => {
-                    let (handle, predictor) = Predictor::read_insertion(receiver, &held)?;
-                    Entry { handle, predictor }
+                    self.spoken.push(list.len() as u32);
+                    // By a copy, so that this loop can keep the receiver in registers.
+                    let mut copy = *receiver;
+                    let (handle, predictor) = Predictor::read_insertion(&mut copy, &held)?;
+                    *receiver = copy;
+                    list.push(Entry { handle, predictor });
                 }
-                Kind::Unchanged => {
-                    list.push(next()?);
-                    continue;
-                }
-                Kind::Removal => {
-                    next()?;
-                    continue;
-                }
+                Kind::Unchanged => list.push(*next()?),
+                Kind::Removal => _ = next()?,
                 Kind::End => break,
-            };
-            self.spoken.push(list.len() as u32);
-            list.push(entry);
+            }
         }
         receiver.check()?;
         if before.len() > 0 {

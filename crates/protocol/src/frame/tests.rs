@@ -42,6 +42,12 @@ fn holding(enters: &[(Handle, &Object)]) -> Set {
     set
 }
 
+#[track_caller]
+fn assert_documented(frame: &[u8]) {
+    let hex = Vec::from_iter(frame.iter().map(|byte| format!("{byte:02x}"))).join(" ");
+    assert!(include_str!("../../../../docs/reference/frames.md").contains(&hex), "{hex}");
+}
+
 #[test]
 fn the_documented_example_is_what_is_written() {
     let old = cup(2);
@@ -51,9 +57,7 @@ fn the_documented_example_is_what_is_written() {
     for frame in
         [Frame { enters: &[(5, &old)], ..Frame::default() }, Frame { updates, ..Frame::default() }]
     {
-        let hex: Vec<_> = frame.bytes().iter().map(|byte| format!("{byte:02x}")).collect();
-        let hex = hex.join(" ");
-        assert!(include_str!("../../../../docs/reference/frames.md").contains(&hex), "{hex}");
+        assert_documented(&frame.bytes());
     }
 }
 

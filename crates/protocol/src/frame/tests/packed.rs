@@ -1,4 +1,4 @@
-use meridian_world::{Object, Place, Pose, Rotation, Version};
+use meridian_world::{Object, ObjectId, Place, Pose, Rotation, Version};
 use proptest::{collection::vec, prelude::*, sample::select};
 
 use super::{cup, holding};
@@ -53,6 +53,33 @@ fn moved(object: &Object, versions: u64, by: [i32; 7]) -> Object {
         },
     };
     Object { version: Version(object.version.0 + versions), pose, ..object.clone() }
+}
+
+#[test]
+fn the_documented_example_is_what_is_written() {
+    let mut object = cup(2);
+    let (mut predictor, mut pieces) = (Predictor::new(object.version, &object.pose), Vec::new());
+    predictor.insertion(5, Drift::default(), &mut pieces);
+    let mut frames = vec![Vec::new()];
+    let packing = Packing { elapsed_ms: 100, origin: Place::new(128_000, 128_000, 1000) };
+    let mut enter = Vec::new();
+    packing.append_enter(5, &object, object.id, &mut enter);
+    let writer = Writer::packed(&mut frames[0], Version(7), packing).drops(&[]).leaves(&[]);
+    let writer = writer.rebinds([].into_iter()).shared_enters([&enter[..]].into_iter());
+    let mut turns = writer.updates(0).turns();
+    turns.begin(0, false);
+    turns.extend(&pieces);
+    turns.end();
+    turns.finish(0);
+    let mut bit_counts = Vec::new();
+    for _ in 0..30 {
+        (object, pieces) = (moved(&object, 1, [150, 0, 0, 0, 0, 0, 0]), Vec::new());
+        predictor.encode(object.version, &object.pose, &mut pieces);
+        frames.push(turn(0, 1, &pieces));
+        bit_counts.push(pieces[0].bit_count());
+    }
+    assert_eq!([0, 1, 29].map(|at| bit_counts[at]), [24, 13, 3]);
+    frames[..3].iter().for_each(|frame| super::assert_documented(frame));
 }
 
 #[test]
@@ -172,6 +199,27 @@ proptest! {
                 prop_assert_eq!(told, Vec::from_iter(is_news.then(|| object.clone())));
             }
         }
+    }
+
+    #[test]
+    fn a_packed_enter_is_exact_from_any_origin(
+        (handle, id, version) in (any::<u32>(), any::<u64>(), any::<u64>()),
+        (shift, origin, has_parent) in (0..32u32, any::<[u32; 3]>(), any::<bool>()),
+        by in std::array::from_fn::<_, 7, _>(|_| step()),
+    ) {
+        let mut object = moved(&cup(id >> (2 * shift)), version >> 1 >> (2 * shift), by);
+        object.data = object.data.with_parent(has_parent.then_some(ObjectId(9)));
+        let [x, y, z] = origin.map(|it| it >> shift);
+        let (mut frame, packing) = (Vec::new(), Packing { elapsed_ms: 0, origin: Place::new(x, y, z) });
+        let writer = Writer::packed(&mut frame, Version(7), packing).drops(&[]).leaves(&[]);
+        writer.rebinds([].into_iter()).enters([(handle >> shift, &object)].into_iter()).updates(0);
+        let (mut set, mut skimmer) = (Set::default(), Skimmer::default());
+        set.apply(&frame, |_| {}).unwrap();
+        skimmer.apply(&frame).unwrap();
+        prop_assert_eq!(set.get(object.id), Some(&object));
+        let leave = super::Frame { leaves: &[handle >> shift], ..Default::default() }.bytes();
+        prop_assert!(set.clone().apply(&leave, |_| {}).is_ok());
+        prop_assert_eq!(skimmer.renumber(), set.renumber());
     }
 
     #[test]

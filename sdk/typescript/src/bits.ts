@@ -1,0 +1,107 @@
+// The codes of packed frames. docs/reference/frames.md defines them.
+
+import { MalformedError } from "./errors.js";
+import { signed } from "./reader.js";
+
+/** A code has at most so many zeros. No number of 32 bits needs as many. */
+const MOST_ZEROS = 36;
+/** A peek has at least so many bits. */
+const PEEKED = 24;
+
+/** How many bits a number below 2^32 has, without its leading zeros. */
+export function width(value: number): number {
+  return 32 - Math.clz32(value);
+}
+
+/** Reads bits, lowest first. Past the end it reads zeros, which `check` then refuses. */
+export class BitReader {
+  readonly #bytes: Uint8Array;
+  #at = 0;
+
+  constructor(bytes: Uint8Array) {
+    this.#bytes = bytes;
+  }
+
+  /** Whether a whole byte's worth of bits is left. */
+  get hasByte(): boolean {
+    return this.#at + 8 <= 8 * this.#bytes.length;
+  }
+
+  /** Fails if more has been read than there is. Returns how many bytes have been begun. */
+  check(): number {
+    const begun = (this.#at + 7) >>> 3;
+    if (begun > this.#bytes.length) throw new MalformedError("a frame ends in mid-symbol");
+    return begun;
+  }
+
+  flag(): boolean {
+    return this.bits(1) === 1;
+  }
+
+  bits(count: number): number {
+    if (count > PEEKED) return this.bits(PEEKED) + this.bits(count - PEEKED) * 2 ** PEEKED;
+    const value = this.#peek() & ((1 << count) - 1);
+    this.#at += count;
+    return value;
+  }
+
+  /** So many zeros and a one, or `most` zeros alone. */
+  unary(most: number): number {
+    if (most > PEEKED) {
+      const zeros = this.unary(PEEKED);
+      return zeros < PEEKED ? zeros : zeros + this.unary(most - PEEKED);
+    }
+    const zeros = trailingZeros(this.#peek() | (1 << most));
+    this.#at += zeros < most ? zeros + 1 : most;
+    return zeros;
+  }
+
+  rice(order: number, steps: number): number {
+    const word = this.#peek();
+    const zeros = trailingZeros(word | (1 << PEEKED));
+    const taken = Math.min(zeros, steps);
+    const count = order + zeros - taken;
+    if (zeros + count >= PEEKED) return this.#longRice(order, steps);
+    this.#at += zeros + 1 + count;
+    return ((word >>> (zeros + 1)) & ((1 << count) - 1)) + (1 << count) + ((taken - 1) << order);
+  }
+
+  number(order: number): number {
+    return this.rice(order, 1);
+  }
+
+  signed(order: number): number {
+    return signed(this.number(order));
+  }
+
+  /** An id or a version. */
+  long(least: number): number {
+    return this.bits(least + 4 * this.unary((64 - least) >> 2));
+  }
+
+  #longRice(order: number, steps: number): number {
+    const zeros = this.unary(MOST_ZEROS);
+    const taken = Math.min(zeros, steps);
+    const count = order + zeros - taken;
+    const value = this.bits(count) + 2 ** count + (taken - 1) * 2 ** order;
+    if (value < 2 ** 32) return value;
+    this.check();
+    throw new MalformedError("a coded number is over 32 bits");
+  }
+
+  #peek(): number {
+    const bytes = this.#bytes;
+    const at = this.#at >>> 3;
+    let word = 0;
+    if (at + 3 < bytes.length) {
+      word = bytes[at]! | (bytes[at + 1]! << 8) | (bytes[at + 2]! << 16) | (bytes[at + 3]! << 24);
+    } else {
+      for (let last = bytes.length - 1; last >= at; last--) word = (word << 8) | bytes[last]!;
+    }
+    return (word >>> (this.#at & 7)) & ((1 << PEEKED) - 1);
+  }
+}
+
+function trailingZeros(word: number): number {
+  return 31 - Math.clz32(word & -word);
+}
