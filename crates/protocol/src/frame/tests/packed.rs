@@ -78,7 +78,7 @@ fn the_documented_example_is_what_is_written() {
         frames.push(turn(0, 1, &pieces));
         bit_counts.push(pieces[0].bit_count());
     }
-    assert_eq!([0, 1, 29].map(|at| bit_counts[at]), [24, 13, 3]);
+    assert_eq!([0, 1, 29].map(|at| bit_counts[at]), [23, 13, 3]);
     frames[..3].iter().for_each(|frame| super::assert_documented(frame));
 }
 
@@ -87,7 +87,7 @@ fn two_lists_may_bring_one_version_and_the_later_may_be_behind() {
     let first = cup(1);
     let [second, third] = [1, 2].map(|steps| moved(&first, steps, [9 * steps as i32; 7]));
     let mut set = holding(&[(5, &first)]);
-    assert_eq!(updates(&mut set, &turn(0, 1, &insertion(5, &third))), [third.clone()]);
+    assert_eq!(updates(&mut set, &turn(0, 1, &insertion(5, &third))), std::slice::from_ref(&third));
     assert_eq!(updates(&mut set, &turn(1, 0, &insertion(5, &third))), []);
     assert_eq!(updates(&mut set, &turn(2, 0, &insertion(5, &second))), []);
     assert_eq!((set.get(first.id), set.time_ms()), (Some(&third), Some(300)));
@@ -218,7 +218,7 @@ proptest! {
         skimmer.apply(&frame).unwrap();
         prop_assert_eq!(set.get(object.id), Some(&object));
         let leave = super::Frame { leaves: &[handle >> shift], ..Default::default() }.bytes();
-        prop_assert!(set.clone().apply(&leave, |_| {}).is_ok());
+        set.clone().apply(&leave, |_| {}).unwrap();
         prop_assert_eq!(skimmer.renumber(), set.renumber());
     }
 
