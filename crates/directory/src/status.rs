@@ -411,6 +411,28 @@ mod tests {
     }
 
     #[test]
+    fn a_slow_server_is_named_with_its_cause_and_so_is_a_network_that_is_slow_for_all() {
+        let slowness = |slow_for, round_trips_ms: [u64; 3]| {
+            let mut reports = Vec::from_iter((0..3).map(|server| Report::new(profile(server), 0)));
+            let ledger = Ledger::found(7, town(), &reports);
+            reports
+                .iter_mut()
+                .zip(round_trips_ms)
+                .for_each(|(it, ms)| it.health.round_trip_ms = ms);
+            reports[0].health.slow_for = slow_for;
+            slowness::problems(&Status::new(&ledger, reports, None).servers)
+        };
+        assert_eq!(slowness(None, [300, 1, 1]), [""; 0]);
+        let one = slowness(Some(meridian_world::Cause::Network), [300, 1, 1]);
+        assert!(
+            matches!(&one[..], [it] if it.contains("waiting for its network") && it.contains("300 ms"))
+        );
+        assert!(
+            matches!(&slowness(None, [30, 25, 1])[..], [it] if it.starts_with("most servers take 25 ms"))
+        );
+    }
+
+    #[test]
     fn a_voter_that_runs_and_does_not_answer_is_no_copy() {
         assert_eq!(problems("abc", &[0, 1, 2], &[]), [""; 0]);
         assert_eq!(problems("abc", &[0, 1, 2], &[2]), ["regions short of a copy: [5]"]);

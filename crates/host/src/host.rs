@@ -17,7 +17,7 @@ use std::{
 
 use bytes::Bytes;
 use meridian_feed::{Bundle, Publisher, ToPublisher, Tree};
-use meridian_mesh::{Health, Load, Mesh, Pacemaker, Presence};
+use meridian_mesh::{Health, LinkEvent, Load, Mesh, Pacemaker, Presence};
 use meridian_placement::Map;
 use meridian_region::{Entry, Region};
 use meridian_replication::{Event, ForceError, KeptCopy, Replicas, Saved, Stored, Write};
@@ -295,16 +295,13 @@ impl Host {
         }
     }
 
-    /// The link to `server` has ended, and a new one was refused. Its process is dead.
-    pub fn handle_refusal(&mut self, now: Moment, server: ServerId) {
+    /// A link shows something of another server, besides its packets.
+    pub fn handle_link(&mut self, now: Moment, event: LinkEvent) {
         self.advance(now);
-        self.mesh.handle_refusal(server);
-        self.next_tick = now;
-    }
-
-    /// More has come of a long packet from `server`.
-    pub fn handle_bytes(&mut self, server: ServerId) {
-        self.mesh.handle_bytes(server);
+        self.mesh.handle_link(event);
+        if self.mesh.has_silent() {
+            self.next_tick = now;
+        }
     }
 
     /// A turn has ended, and its packets have been sent. The `pacemaker` speaks if the next one is late.

@@ -16,7 +16,7 @@ mod round_trip;
 
 pub use duplicates::{Arrival, DuplicateFilter};
 pub use load::{BusyMeter, Load, LoadMeter, OverrunMeter, Room};
-pub use mesh::{Mail, Mesh};
+pub use mesh::{LinkEvent, Mail, Mesh};
 pub use outlier::{Outlier, Waiting};
 pub use pacemaker::Pacemaker;
 pub use packet::{Envelope, Packet, Payload};

@@ -42,6 +42,15 @@ const WITNESSES: usize = 5;
 /// Messages that have arrived, with their sender and its clock.
 pub type Mail<M> = (ServerId, Stamp, Vec<M>);
 
+/// What a link shows of a peer, besides its packets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LinkEvent {
+    /// More has come of a long packet, behind which its heartbeats may be waiting.
+    Receiving(ServerId),
+    /// It has no link left, and nothing took a dial to its address.
+    Refused(ServerId),
+}
+
 /// One server's links to all the others.
 pub struct Mesh<M> {
     me: ServerId,
@@ -202,23 +211,26 @@ impl<M: Payload> Mesh<M> {
         self.owed_an_envelope.extend(due.map(|(id, _)| *id));
     }
 
-    /// The link to `server` has ended, and a new one was refused.
-    pub fn handle_refusal(&mut self, server: ServerId) {
-        self.update(server, |peer| peer.detector.note_refusal());
-    }
-
-    /// More has come of a long packet from `server`, whose heartbeats may be waiting behind it.
-    pub fn handle_bytes(&mut self, server: ServerId) {
+    /// Takes what a link shows of a peer.
+    pub fn handle_link(&mut self, event: LinkEvent) {
         let now = self.now.attentive;
-        self.update(server, |peer| {
-            peer.detector.note_word_on_link(now);
-            peer.hear(now, true);
-        });
+        match event {
+            LinkEvent::Refused(server) => self.update(server, |peer| peer.detector.note_refusal()),
+            LinkEvent::Receiving(server) => self.update(server, |peer| {
+                peer.detector.note_word_on_link(now);
+                peer.hear(now, true);
+            }),
+        }
     }
 
     /// Whether a peer has come, gone, or said anything that can't wait, since the last call.
     pub fn take_has_news(&mut self) -> bool {
         mem::take(&mut self.has_news)
+    }
+
+    /// Whether [`Mesh::poll_silent`] has any.
+    pub fn has_silent(&self) -> bool {
+        !self.fallen_silent.is_empty()
     }
 
     /// A server that has fallen silent or died since the last call. Its regions need other owners.

@@ -30,7 +30,7 @@ pub use letters::{FromViews, ToViews};
 pub use meridian_balancer::OverloadLevel;
 pub use meridian_gateway::ConnectionId;
 pub use meridian_host::{Host, HostCounters, ToFront, ToHost};
-pub use meridian_mesh::{Health, Pacemaker};
+pub use meridian_mesh::{Health, LinkEvent, Pacemaker};
 pub use meridian_session::Outlet;
 pub use meridian_view_server::ViewCounters;
 pub use meridian_world::{Inline, Workers};

@@ -1,12 +1,15 @@
 //! The thread that speaks for a host which is busy. It sleeps nearly all the time, so it is soon given a CPU.
 
 use std::{
+    io,
     sync::{Arc, Mutex, MutexGuard, atomic::Ordering::Relaxed},
     thread,
 };
 
 use anyhow::Result;
 use meridian_node::Pacemaker;
+use meridian_placement::Map;
+use mio::Registry;
 
 use crate::{peers::Peers, threads::Shared};
 
@@ -27,8 +30,10 @@ impl HostLinks {
 pub struct SharedLinks(Arc<Mutex<HostLinks>>);
 
 impl SharedLinks {
-    pub fn new(main: Peers, express: Peers) -> Self {
-        Self(Arc::new(Mutex::new(HostLinks { main, express, pacemaker: Pacemaker::default() })))
+    /// Adds an express lane to the `main` one.
+    pub fn open(mut main: Peers, map: &Map, registry: &Registry) -> io::Result<Self> {
+        let (express, pacemaker) = (main.open_express_lane(map, registry)?, Pacemaker::default());
+        Ok(Self(Arc::new(Mutex::new(HostLinks { main, express, pacemaker }))))
     }
 
     pub fn lock(&self) -> MutexGuard<'_, HostLinks> {

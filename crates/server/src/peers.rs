@@ -26,6 +26,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use meridian_node::LinkEvent;
 use meridian_placement::{Halt, Map};
 use meridian_socket::{Authority, Buffer, ClientTls, Ended, ServerTls};
 use meridian_world::{HashMap, Moment, ServerId, Workers, limits};
@@ -82,15 +83,6 @@ pub struct Peers {
     forks: Vec<(ServerId, ForkNotice)>,
     /// Only the hosts' lane has any.
     events: Vec<LinkEvent>,
-}
-
-/// What the links show of a peer, besides its packets.
-#[derive(Debug, PartialEq, Eq)]
-pub enum LinkEvent {
-    /// Bytes have come, but not yet a whole packet.
-    Receiving(ServerId),
-    /// It has no link left, and nothing took a dial to its address.
-    Refused(ServerId),
 }
 
 #[derive(Default)]

@@ -228,10 +228,10 @@ fn what_is_sent_to_a_host_that_is_not_reading_is_gathered_and_none_of_it_is_lost
 #[test]
 fn a_refusal_means_death_but_a_server_behind_a_firewall_is_soon_back_for_good() {
     let mut cluster = Cluster { cuts: vec![(0, 1), (1, 0)], ..Cluster::of(3) };
-    cluster.servers[0].mesh.handle_refusal(ServerId(1));
+    cluster.servers[0].mesh.handle_link(LinkEvent::Refused(ServerId(1)));
     assert_eq!(cluster.reached_by(0), [2]);
     assert!(cluster.ms_until(|it| it.reached_by(0) == [1, 2]) <= 200);
-    cluster.servers[0].mesh.handle_refusal(ServerId(1));
+    cluster.servers[0].mesh.handle_link(LinkEvent::Refused(ServerId(1)));
     assert_eq!(cluster.reached_by(0), [1, 2]);
 }
 

@@ -460,3 +460,48 @@ fn a_dial_that_a_hung_server_has_taken_does_not_hold_up_the_link_to_its_replacem
     a.peers.handle_map(&map);
     assert!((0..20_000).any(|_| turn(&mut a)));
 }
+
+#[test]
+fn two_servers_that_disagree_on_their_newest_link_come_to_send_on_the_same() {
+    let (listeners, map) = cluster("127.0.0.1");
+    let [mut a, mut b] = [0, 1].map(|me| End::new(me, SECRET, &listeners, &map));
+    [&mut a, &mut b].into_iter().for_each(|end| end.send(b"hello"));
+    let links = |end: &End| end.peers.peers[&end.other].links.clone();
+    run(&mut a, &mut b, |a, b| {
+        links(a).len() + links(b).len() == 4 && a.received.len() + b.received.len() == 2
+    });
+    // Whichever link the first chooses, the second follows it.
+    let chosen = [1, 2].map(|round| {
+        a.peers.peers.get_mut(&a.other).unwrap().links.reverse();
+        a.send(b"again");
+        run(&mut a, &mut b, |_, b| b.received.len() == 1 + round);
+        links(&b)[1]
+    });
+    assert_ne!(chosen[0], chosen[1]);
+}
+
+#[test]
+fn a_peer_whose_link_ends_is_dead_only_if_a_new_one_is_refused() {
+    let (listeners, map) = cluster("127.0.0.1");
+    let [mut a, mut b] = [0, 1].map(|me| End::new(me, SECRET, &listeners, &map));
+    drop(listeners);
+    for count in 1..=2 {
+        run(&mut a, &mut b, |a, b| {
+            a.send(b"hello");
+            !b.received.is_empty()
+        });
+        assert_eq!(a.peers.take_events(), [], "after {count} links");
+        if count == 1 {
+            Vec::from_iter(b.peers.links.iter().map(|(key, _)| key))
+                .into_iter()
+                .for_each(|key| b.peers.remove(key));
+            b.received.clear();
+        }
+    }
+    drop(b);
+    let (clock, refused) = (Clock::start(), LinkEvent::Refused(a.other));
+    while !a.peers.take_events().contains(&refused) {
+        assert!(clock.now() < Moment(0) + Duration::from_secs(60), "it never happened");
+        a.turn();
+    }
+}

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use meridian_world::{Moment, timing};
+use meridian_node::LinkEvent;
+use meridian_world::{Moment, ServerId, timing};
 
 use super::{Simulation, agenda::Event, servers::Input};
 use crate::scenario::faults::Fault;
@@ -51,7 +52,7 @@ impl Simulation<'_> {
             if is_hidden.is_none() {
                 let last = self.network.last_arrivals[dead][server][Lane::Hosts as usize];
                 let at = last.max(self.agenda.now) + self.latency() + self.latency();
-                let input = Input::Refusal(dead);
+                let input = Input::Link(LinkEvent::Refused(ServerId(dead as u32)));
                 self.agenda.at(at, Event::Server { server, incarnation: None, input });
             }
         }
@@ -106,7 +107,7 @@ impl Simulation<'_> {
             leaves_at = *busy_until;
             let steps = (1..).map(|step| begins + timing::STEP * step);
             for at in steps.take_while(|at| *at < leaves_at && matches!(lane, Lane::Hosts)) {
-                let input = Input::Bytes(sender);
+                let input = Input::Link(LinkEvent::Receiving(ServerId(sender as u32)));
                 self.agenda.at(at, Event::Server { server: receiver, incarnation: None, input });
             }
         }
