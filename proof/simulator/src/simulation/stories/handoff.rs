@@ -184,5 +184,5 @@ fn nor_does_killing_either_owner_of_a_giant_that_48_servers_mirror() {
 #[test]
 #[should_panic(expected = "two_owners")]
 fn admitting_the_giant_twice_is_caught() {
-    check(FEW_SERVERS, Some(Bug::AdmitTwice), Fate::Moves, &[SOURCE], Blow::Kill, 0);
+    check(FEW_SERVERS, Some(Bug::AdmitTwice), Fate::Moves, &[SOURCE], Blow::PowerLoss, 0);
 }

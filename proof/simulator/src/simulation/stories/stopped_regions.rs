@@ -26,6 +26,11 @@ impl Outage {
         Self::in_strip_of(7, Blow::Kill, 0)
     }
 
+    /// The same, but things are still sent to the region for a moment. A kill would be known at once.
+    fn unnoticed() -> Self {
+        Self::in_strip_of(7, Blow::PowerLoss, 0)
+    }
+
     /// The stopped region's owner is among the victims if the first of them is its replica 0.
     fn in_strip_of(regions: u32, blow: Blow, first_victim: usize) -> Self {
         let (mut scenario, stopped) = (Scenario::strip(regions, 7, 0), RegionId(3));
@@ -299,7 +304,7 @@ fn crate_in_doubt_by(
 
 #[test]
 fn a_bus_drives_on_although_its_crate_was_sent_to_a_region_that_was_just_stopping() {
-    let outage = Outage::new();
+    let outage = Outage::unnoticed();
     let (mut writer, bus) = crate_in_doubt(&outage, 0);
     writer.move_to(after_opening(LATER_MS), bus, spot(outage.running[0], 5000));
     let (refused, _) = outage.play(vec![writer]);
@@ -310,7 +315,7 @@ fn a_bus_drives_on_although_its_crate_was_sent_to_a_region_that_was_just_stoppin
 #[test]
 fn and_it_may_cross_borders_whichever_step_the_crate_had_got_to() {
     journey::with_luck((0..60).step_by(4).collect(), |_, early_ms| {
-        let outage = Outage::new();
+        let outage = Outage::unnoticed();
         let roles = cross_borders(Patch::attach, &outage, early_ms).0;
         assert_eq!(outage.play(roles).0, 0);
     });
@@ -337,7 +342,7 @@ fn and_it_may_be_deleted_or_hidden_and_then_leaves_in_time() {
     let cases = (0..60).step_by(4).flat_map(|ms| edits.clone().map(|edit| (ms, edit)));
     let cases = cases.flat_map(|it| [Patch::attach, put_aboard].map(|patch| (it.clone(), patch)));
     journey::with_luck(cases.collect(), |_, ((early_ms, edit), patch)| {
-        let mut outage = Outage::new();
+        let mut outage = Outage::unnoticed();
         let (mut roles, bus) = cross_borders(patch, &outage, early_ms);
         roles[0].submit(after_opening(LATER_MS + 2000), bus, edit.clone());
         outage.scenario.roles = roles;
@@ -393,7 +398,7 @@ enum Route {
 /// A bus drives on while its crate is in doubt. A viewer holds both. After the fault's first 5 s only the crate
 /// and the stopped region are excused.
 fn watch_the_bus(route: Route, early_ms: u64, distance_mm: u32) -> Report {
-    let mut outage = Outage::new();
+    let mut outage = Outage::unnoticed();
     let [west, east] = *outage.running.array_windows().find(|[a, b]| a.0 + 1 == b.0).unwrap();
     let far = *outage.running.iter().max_by_key(|it| it.0.abs_diff(west.0)).unwrap();
     outage.running = vec![west, east];
@@ -446,7 +451,7 @@ fn and_one_that_has_the_bus_only_for_the_sake_of_the_crate_keeps_no_old_state_of
 fn a_player_that_loses_the_layer_of_the_bus_drops_it_and_the_crate() {
     const ROOM: Layer = Layer(7);
     let edit = |patch: ExtrasPatch| Edit::Update(patch.into());
-    let mut outage = Outage::new();
+    let mut outage = Outage::unnoticed();
     let (depot, (mut writer, bus)) = (outage.running[0], crate_in_doubt(&outage, 0));
     let [cargo, avatar] = [2, 3].map(|nth| outage.scenario.ids_of(depot).nth(nth).unwrap());
     writer.submit(
