@@ -14,7 +14,7 @@ use meridian_world::{Moment, timing};
 /// A commit that needs such a write misses its step. It also waits for the write that is under way.
 const SLOW_WRITE: Duration = Duration::from_millis(25);
 /// A peer's disk is better if its writes take no more than one part in so many.
-const FAR_QUICKER: u32 = 3;
+const FAR_QUICKER: u32 = 4;
 /// For so long, less any time in between, the disk must have been slow and the others better.
 const TIME_TO_CONFIRM: Duration = Duration::from_millis(2200);
 /// While any disk is slow, one that has been idle for this long is given an empty write.
@@ -109,7 +109,7 @@ mod tests {
         assert!(crawls(&[1500, 0].repeat(3), &[0; 3]), "every other write is quick");
         assert!(crawls(&[60_000], &[0; 3]), "it hangs");
         assert!(!crawls(&[2000, 20].into_iter().chain([20; 100]).collect::<Vec<_>>(), &[0; 3]));
-        assert!(crawls(&[30; 200], &[8; 3]), "beside a crash, it would miss deadlines");
+        assert!(crawls(&[30; 200], &[7; 3]), "beside a crash, it would miss deadlines");
         assert!(!crawls(&[20; 200], &[0; 3]), "it fits in a step");
         assert!(!crawls(&[1500; 20], &[500; 3]), "all are slow");
         assert!(!crawls(&[1500; 20], &[0, 0, 1500, 1500]), "half are");
