@@ -11,12 +11,11 @@
 use meridian_region::{Absentee, Command};
 use meridian_world::{ObjectId, RegionId};
 
+/// One track's searches for absent children, until it has no operations left.
 #[derive(Debug)]
 pub(crate) struct Inquiry {
     /// The child that is sought, or last was.
     absentee: Absentee,
-    /// The region that has the track's own object.
-    pub origin: RegionId,
     dead_ends: Vec<DeadEnd>,
 }
 
@@ -31,10 +30,10 @@ struct DeadEnd {
 
 impl Inquiry {
     /// It remembers the dead ends of the track's `last` inquiry.
-    pub fn new(absentee: Absentee, origin: RegionId, last: Option<Self>) -> Self {
+    pub fn new(absentee: Absentee, last: Option<Box<Self>>) -> Self {
         let mut dead_ends = last.map(|it| it.dead_ends).unwrap_or_default();
         dead_ends.retain(|it| it.absentee != absentee);
-        Self { absentee, origin, dead_ends }
+        Self { absentee, dead_ends }
     }
 
     pub fn child(&self) -> ObjectId {

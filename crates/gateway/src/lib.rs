@@ -4,10 +4,13 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod connection_id;
-mod detour;
 mod flights;
 mod gateway;
 mod inquiry;
+mod locator;
+mod outages;
+mod paged_slab;
+mod search;
 mod surveys;
 #[cfg(test)]
 mod tests;

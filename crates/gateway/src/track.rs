@@ -6,16 +6,18 @@
 
 use std::time::Duration;
 
-use meridian_region::{Answer, Batch, Lead, Operation, Replaced, Request, Trace};
-use meridian_world::{
-    Edit, Land, Moment, ObjectId, Place, Refusal, RegionId, Stamp, Version, timing,
+use meridian_region::{
+    Absentee, Answer, Batch, Command, Lead, Operation, Replaced, Request, Trace,
 };
+use meridian_world::{Edit, Land, Moment, ObjectId, Place, Refusal, RegionId, Stamp, timing};
 use smallvec::SmallVec;
 
 use crate::{
-    detour::{Detour, Outlook, Stop},
-    gateway::{Clients, Sighting},
-    writers::{Handoff, Writer},
+    gateway::Clients,
+    inquiry::Inquiry,
+    locator::{Hint, Locator, Target},
+    search::{Outlook, Step},
+    writers::Writer,
 };
 
 /// Each look takes a commit, and a visit takes about this many.
@@ -160,6 +162,11 @@ impl Pending {
         patch.place
     }
 
+    fn parent_id(&self) -> Option<ObjectId> {
+        let Operation::Change(it) = &self.operation else { return None };
+        it.change.edit.parent()
+    }
+
     /// The parent that it names, and what is known of where that is.
     #[inline]
     pub(crate) fn parent(&mut self) -> Option<(ObjectId, &mut Lead)> {
@@ -168,30 +175,27 @@ impl Pending {
     }
 }
 
-/// A question that a track asks of its own accord, while it keeps its operations back.
+/// What a track sends next. Unless it is carrying, that is one lookup, and its operations wait.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Errand {
-    /// Where its first change's parent is, before any region has asked for that.
-    FirstSearch,
-    /// Where its own object is.
-    Probe,
-    /// Where [an absent child](crate::inquiry) is, of which its first change needs word.
-    Inquiry,
+enum State {
+    /// Its operations.
+    Carrying,
+    /// A read of its own object, to a region that is only a guess. A change that was lost there could not be refused.
+    SeekingItself,
+    /// A search for the parent that its first change names. It then returns to its own object at the `origin`.
+    /// It is only a short cut if no region has asked for it.
+    SeekingParent { origin: Hint, is_short_cut: bool },
+    /// A read of [an absent child](crate::inquiry), of which its first change needs word at the `origin`.
+    SeekingChild { origin: RegionId },
 }
 
 #[derive(Debug)]
 pub(crate) struct Track {
     pub subject: Subject,
-    /// Where to try next.
-    pub region: RegionId,
-    /// Whether a region said so, as against a guess.
-    pub is_told: bool,
-    /// The same for the region that it goes back to after a search.
-    pub was_told: bool,
-    pub errand: Option<Errand>,
-    /// Whether another writer moves the object too, and the newest version that it was followed to.
-    pub is_contested: bool,
-    pub chased: Version,
+    state: State,
+    /// For whichever object that state needs.
+    pub locator: Locator,
+    inquiry: Option<Box<Inquiry>>,
     pub queue: SmallVec<[Pending; 1]>,
     /// Answered changes that the client may still retry: the answer's ordinal, and the sequence.
     /// Both rise. An answer is left out once a later one is to an earlier change.
@@ -203,127 +207,37 @@ impl Track {
     pub fn new(now: Moment, subject: Subject, guess: RegionId) -> Self {
         Self {
             subject,
-            region: guess,
-            is_told: false,
-            was_told: false,
-            errand: None,
-            is_contested: false,
-            chased: Version(0),
+            state: State::Carrying,
+            locator: Locator::new(guess),
+            inquiry: None,
             queue: SmallVec::new(),
             unread: SmallVec::new(),
             used_at: now,
         }
     }
 
-    /// Pointers lead through every place where a contested object has been, a round trip each.
-    /// The mirror is a short cut. Each version is tried once, since the mirror may be old.
-    pub fn chase(&mut self, sighting: Option<Sighting>) {
-        if let Some((region, version)) =
-            sighting.filter(|(_, version)| !self.is_contested || *version > self.chased)
-        {
-            (self.region, self.is_contested, self.chased) = (region, true, version);
-        }
+    /// Where to try next.
+    #[inline]
+    pub fn region(&self) -> RegionId {
+        self.locator.hint().region
     }
 
-    /// A change that gets to a region ahead of its record is sent on to the id's home. If that has no
-    /// owner, it goes back to where the record is due, for as long as any handoff may take. Every other
-    /// time it asks where the record was, since another writer may have kept it there, or sent it elsewhere.
-    pub fn turn_back(
-        &mut self,
-        now: Moment,
-        writer: &mut Writer,
-        clients: &impl Clients,
-    ) -> Option<RegionId> {
-        let handoff = writer.handoff(self.subject).filter(|_| !self.seeks_another())?;
-        let Handoff { source, target, .. } = *handoff;
-        clients.owner(target).filter(|_| now - handoff.since < timing::RECOVERY)?;
-        let asks_source = handoff.is_sources_turn && clients.owner(source).is_some();
-        handoff.is_sources_turn = !asks_source;
-        self.region = if asks_source { source } else { target };
-        Some(self.region)
+    #[inline]
+    pub fn is_carrying(&self) -> bool {
+        self.state == State::Carrying
     }
 
-    /// Its region has no owner. If that was only a stop on a search, it goes on without it.
-    pub fn skip_stop(&mut self, writer: &mut Writer, clients: &impl Clients) -> bool {
-        let detour = writer.detours.get_mut(&self.subject).filter(|_| !self.is_told);
-        let origin = detour.and_then(|it| it.skip(self.region, clients));
-        self.region = origin.unwrap_or(self.region);
-        origin.is_some()
+    /// Its last operation has been answered or dropped.
+    #[inline]
+    pub fn rest(&mut self) {
+        (self.state, self.inquiry) = (State::Carrying, None);
+        // Or one slow commit would cost this track an extra cache miss for ever.
+        self.queue.shrink_to_fit();
     }
 
-    /// Whether what it needs may be in another region than the one that it waits for.
-    pub fn may_be_anywhere(&mut self, land: &Land, clients: &impl Clients) -> bool {
-        let Subject::Object(id) = self.subject else { return false };
-        // A new creation expects to find nothing, and only the id's home can confirm that.
-        // But if the home runs and has sent it on, the id is in use.
-        let is_new = self.queue.first().is_some_and(|it| it.is_creation() && !it.is_in_doubt);
-        self.seeks_another() || !is_new || clients.owner(land.home_of(id)).is_some()
-    }
-
-    /// Where else to look for its object, or for the parent that it seeks, since its region has no owner.
-    pub fn look_elsewhere(
-        &mut self,
-        writer: &mut Writer,
-        outlook: Outlook,
-        land: &Land,
-        clients: &impl Clients,
-    ) -> Stop {
-        let may_be_anywhere = self.may_be_anywhere(land, clients);
-        let Some(detour) = self.detour(writer, land) else { return Stop::Nowhere };
-        let stop = detour.next(outlook, may_be_anywhere, clients);
-        if let Stop::Likely(region) = stop {
-            self.try_region(region);
-        }
-        stop
-    }
-
-    /// Its search, which begins now if it has none. A scan has nothing to search for.
-    fn detour<'a>(&mut self, writer: &'a mut Writer, land: &Land) -> Option<&'a mut Detour> {
-        let Subject::Object(own) = self.subject else { return None };
-        let id = self.sought_child(writer).or(self.sought()).unwrap_or(own);
-        let fresh = || Detour::new(self.region, id, land);
-        let detour = writer.detours.entry(self.subject).or_insert_with(fresh);
-        if !detour.is_for(id) {
-            *detour = fresh();
-        }
-        Some(detour)
-    }
-
-    fn try_region(&mut self, region: RegionId) {
-        (self.region, self.is_told) = (region, false);
-        if !self.seeks_another() {
-            let needs_probe = self.queue.iter().any(Pending::is_refusable_change);
-            self.errand = needs_probe.then_some(Errand::Probe);
-        }
-    }
-
-    /// Takes the newest `trace` that a survey has found of what it seeks.
-    pub fn follow(&mut self, writer: &mut Writer, trace: Option<Trace>, clients: &impl Clients) {
-        if let Some(Trace::Held(region)) = trace
-            && clients.owner(region).is_some()
-        {
-            (self.region, self.is_told) = (region, true);
-            self.errand.take_if(|it| *it == Errand::Probe);
-            writer.end_detour(self.subject);
-        } else if let Some(detour) = writer.detours.get_mut(&self.subject)
-            && let Some(region) = detour.follow(trace, clients)
-        {
-            self.try_region(region);
-        }
-    }
-
-    /// Whether the gateway can refuse any of its operations, or give up the search for a parent.
-    pub fn has_refusable(&mut self) -> bool {
-        self.seeks_another() || !self.queue.iter().rev().all(Pending::may_have_happened)
-    }
-
-    pub fn is_probing(&self) -> bool {
-        self.errand == Some(Errand::Probe)
-    }
-
-    /// Whether no region has told it of any version of its object.
-    pub fn is_guessing(&self) -> bool {
-        self.chased == Version(0)
+    /// Panics unless it has what its state needs.
+    pub fn check_invariants(&self) {
+        assert!(self.is_carrying() || self.sought().is_some(), "{self:?} seeks nothing");
     }
 
     /// Queues an operation under the timestamp that its client last named, be it new or resent.
@@ -354,19 +268,8 @@ impl Track {
         writer: &Writer,
         clock: Stamp,
     ) -> usize {
-        if let Some(child) = self.sought_child(writer) {
-            requests.push(Request::new(writer.id, Operation::Read(child)));
-            return 1;
-        } else if let Some(id) = self.sought() {
-            let search =
-                match (timing::STEP * self.queue[0].summons_steps.into()).as_millis() as u32 {
-                    0 => Operation::Locate(id),
-                    for_ms => Operation::Summon { id, for_ms },
-                };
-            requests.push(Request::new(writer.id, search));
-            return 1;
-        } else if let (true, Subject::Object(id)) = (self.is_probing(), self.subject) {
-            requests.push(Request::new(writer.id, Operation::Read(id)));
+        if !self.is_carrying() {
+            requests.push(Request::new(writer.id, self.lookup()));
             return 1;
         }
         self.unread.drain(..self.unread.partition_point(|it| it.0 < writer.answers_read));
@@ -394,90 +297,9 @@ impl Track {
         }
     }
 
-    pub fn is_inquiring(&self) -> bool {
-        self.errand == Some(Errand::Inquiry)
-    }
-
-    /// The absent child that its first change waits for. Meanwhile it carries only a read of that.
-    fn sought_child(&self, writer: &Writer) -> Option<ObjectId> {
-        self.is_inquiring().then(|| writer.inquiries[&self.subject].child())
-    }
-
-    /// Ends the search for that child, and goes back to its own object in the region `origin`.
-    pub fn end_inquiry(&mut self, writer: &mut Writer, origin: RegionId) {
-        (self.region, self.is_told, self.errand) = (origin, true, None);
-        writer.end_detour(self.subject);
-    }
-
-    /// Ends it in vain, since the region that it has led to has stopped.
-    pub fn give_up_inquiry(&mut self, writer: &mut Writer) {
-        let Some(inquiry) = writer.inquiries.get_mut(&self.subject) else { return };
-        let last = self.queue.iter().rfind(|it| matches!(it.operation, Operation::Change(_)));
-        inquiry.give_up(self.region, last.map_or(0, |it| it.number));
-        let origin = inquiry.origin;
-        self.end_inquiry(writer, origin);
-    }
-
-    /// Whether it looks for another object than its own.
-    fn seeks_another(&mut self) -> bool {
-        self.is_inquiring() || self.sought().is_some()
-    }
-
-    /// The parent that its first change waits for. Meanwhile it carries only a read of that.
-    #[inline]
-    pub fn sought(&mut self) -> Option<ObjectId> {
-        let (parent, lead) = self.queue.first_mut()?.parent()?;
-        matches!(lead, Lead::SoughtFor(_)).then_some(parent)
-    }
-
-    /// Has its first change look for its parent, beginning in the region `first`.
-    pub fn begin_first_search(&mut self, first: RegionId) {
-        let Some((_, lead)) = self.queue.first_mut().and_then(Pending::parent) else { return };
-        *lead = Lead::SoughtFor(std::mem::replace(&mut self.region, first));
-        self.was_told = std::mem::take(&mut self.is_told);
-        self.errand = Some(Errand::FirstSearch);
-    }
-
-    /// Ends such a search, if it is on one. The child's region may well have the parent.
-    pub fn give_up_first_search(&mut self, writer: &mut Writer) -> bool {
-        let is_given_up = self.errand == Some(Errand::FirstSearch);
-        if is_given_up {
-            self.end_search(writer, Lead::Unknown);
-        }
-        is_given_up
-    }
-
-    /// Whether its first change should look for its parent once more, before it goes to the parent's `region`.
-    ///
-    /// Groups that are each sent to the next one's region can pass on the way, and do so again for as
-    /// long as they keep in step. But in every such ring some group is sent to a region with a higher
-    /// number, and some to one with a lower. So after a visit in vain the first kind waits, and longer each time.
-    ///
-    /// A parent that is in another region by now was not away on a visit. It is travelling, and
-    /// waiting would only let it get away again.
-    pub fn gives_way(&mut self, region: RegionId) -> bool {
-        let Some(first) = self.queue.first_mut() else { return false };
-        let goes_up = matches!(first.parent(), Some((_, Lead::SoughtFor(own))) if *own < region);
-        let waits = goes_up
-            && first.visited == region.0 as u16
-            && first.looks < LOOKS_PER_VISIT.saturating_mul(first.visits);
-        first.looks = if waits { first.looks + 1 } else { 0 };
-        waits
-    }
-
-    /// Takes what has been found out about that parent back to the child's region.
-    pub fn end_search(&mut self, writer: &mut Writer, found: Lead) {
-        self.errand = None;
-        let Some((_, lead)) = self.queue.first_mut().and_then(Pending::parent) else { return };
-        if let Lead::SoughtFor(region) = std::mem::replace(lead, found) {
-            (self.region, self.is_told) = (region, self.was_told);
-            writer.end_detour(self.subject);
-        }
-    }
-
     /// A copy of the first `count` operations may take effect without the gateway hearing of it.
     pub fn doubt(&mut self, count: usize) {
-        let count = if self.seeks_another() || self.is_probing() { 0 } else { count };
+        let count = if self.is_carrying() { count } else { 0 };
         self.queue[..count].iter_mut().for_each(|pending| pending.is_in_doubt = true);
     }
 
@@ -517,13 +339,200 @@ impl Track {
     }
 }
 
+/// Finding its own object, a parent or a child.
+impl Track {
+    /// The object that it must reach next. A scan has none.
+    fn sought(&self) -> Option<ObjectId> {
+        match (self.state, self.subject) {
+            (State::SeekingParent { .. }, _) => self.queue.first()?.parent_id(),
+            (State::SeekingChild { .. }, _) => self.inquiry.as_ref().map(|it| it.child()),
+            (_, Subject::Object(own)) => Some(own),
+            (_, Subject::Region(_)) => None,
+        }
+    }
+
+    fn seeks_another(&self) -> bool {
+        matches!(self.state, State::SeekingParent { .. } | State::SeekingChild { .. })
+    }
+
+    fn lookup(&self) -> Operation {
+        let id = self.sought().expect("a track that isn't carrying seeks an object");
+        let for_ms = (timing::STEP * self.queue[0].summons_steps.into()).as_millis() as u32;
+        match (self.state, for_ms) {
+            (State::SeekingParent { .. }, 0) => Operation::Locate(id),
+            (State::SeekingParent { .. }, _) => Operation::Summon { id, for_ms },
+            _ => Operation::Read(id),
+        }
+    }
+
+    /// Looks for its first change's parent, beginning in the region `first`.
+    pub fn seek_parent(&mut self, first: RegionId, is_short_cut: bool) {
+        self.state = State::SeekingParent { origin: self.locator.hint(), is_short_cut };
+        self.locator.go(Hint::guess(first));
+    }
+
+    /// Looks for one of the `absentees` that its first change waits for, or vetoes that change if each search has
+    /// just ended at a region that `has_stopped`.
+    pub fn seek_child(&mut self, absentees: &[Absentee], has_stopped: impl Fn(RegionId) -> bool) {
+        let (first, inquiry) = (&mut self.queue[0], self.inquiry.as_ref());
+        let obstacle = |absentee| inquiry?.obstacle(absentee, first.number);
+        match absentees.iter().find(|&&it| !obstacle(it).is_some_and(&has_stopped)) {
+            Some(&absentee) => {
+                self.inquiry = Some(Box::new(Inquiry::new(absentee, self.inquiry.take())));
+                self.state = State::SeekingChild { origin: self.region() };
+            }
+            None => first.veto(),
+        }
+    }
+
+    /// Takes the answer to its lookup. If it has found an absent child, returns the word for that one's old parent.
+    pub fn land_lookup(
+        &mut self,
+        asked: RegionId,
+        answer: Answer,
+        land: &Land,
+    ) -> Option<(RegionId, Command)> {
+        // "Ask the home" is what any region says that knows nothing.
+        let home = self.sought().map(|id| land.home_of(id));
+        let own = |region| Hint { region, is_told: Some(region) != home };
+        match (self.state, answer) {
+            (State::SeekingItself, Answer::Elsewhere(next)) => self.locator.go(own(next)),
+            (State::SeekingItself, _) => {
+                self.locator.go(own(asked));
+                self.state = State::Carrying;
+            }
+            (_, Answer::Elsewhere(next)) => self.locator.go(Hint::told(next)),
+            (State::SeekingChild { .. }, Answer::Read(_)) => {
+                self.come_back(Lead::Unknown);
+                return self.inquiry.take().map(|it| it.word());
+            }
+            (State::SeekingParent { .. }, Answer::Read(None)) => {
+                self.come_back(Lead::Refused(Refusal::UnknownParent));
+            }
+            (State::SeekingParent { origin, .. }, Answer::Read(Some(found))) => {
+                self.find_parent(origin.region, land.region_at(found.bounds.place));
+            }
+            (State::SeekingParent { origin, .. }, Answer::Located(region)) => {
+                self.find_parent(origin.region, region);
+            }
+            _ => {}
+        }
+        None
+    }
+
+    /// Takes its first change from its `own` region to the parent's `region`, unless it should look once more.
+    ///
+    /// Groups that are each sent to the next one's region can pass on the way, and do so again for as
+    /// long as they keep in step. But in every such ring some group is sent to a region with a higher
+    /// number, and some to one with a lower. So after a visit in vain the first kind waits, and longer each time.
+    ///
+    /// A parent that is in another region by now was not away on a visit. It is travelling, and
+    /// waiting would only let it get away again.
+    fn find_parent(&mut self, own: RegionId, region: RegionId) {
+        let first = &mut self.queue[0];
+        let gives_way = own < region
+            && first.visited == region.0 as u16
+            && first.looks < LOOKS_PER_VISIT.saturating_mul(first.visits);
+        first.looks = if gives_way { first.looks + 1 } else { 0 };
+        if !gives_way {
+            self.come_back(Lead::In(region));
+        }
+    }
+
+    /// Returns to its own object. If it has sought a parent, this is what it has `found`.
+    fn come_back(&mut self, found: Lead) {
+        match std::mem::replace(&mut self.state, State::Carrying) {
+            State::SeekingParent { origin, .. } => {
+                *self.queue[0].parent().expect("the first change names what was sought").1 = found;
+                self.locator.arrive(origin);
+            }
+            State::SeekingChild { origin } => self.locator.arrive(Hint::told(origin)),
+            State::Carrying | State::SeekingItself => {}
+        }
+    }
+
+    /// Ends a search for a parent that was only a short cut. The child's region may well have the parent.
+    pub fn give_up_short_cut(&mut self) -> bool {
+        let is_short_cut = matches!(self.state, State::SeekingParent { is_short_cut: true, .. });
+        if is_short_cut {
+            self.come_back(Lead::Unknown);
+        }
+        is_short_cut
+    }
+
+    /// Whether what it needs may be in another region than its home.
+    pub fn may_be_anywhere(&self, land: &Land, clients: &impl Clients) -> bool {
+        let Subject::Object(id) = self.subject else { return false };
+        // A new creation expects to find nothing, and only the id's home can confirm that.
+        // But if the home runs and has sent it on, the id is in use.
+        let is_new = self.queue.first().is_some_and(|it| it.is_creation() && !it.is_in_doubt);
+        self.seeks_another() || !is_new || clients.owner(land.home_of(id)).is_some()
+    }
+
+    /// Its region has no owner, so it turns to another if what it needs may be there.
+    pub fn reroute(&mut self, outlook: Outlook, land: &Land, clients: &impl Clients) -> Step {
+        if self.give_up_short_cut() {
+            return Step::Return;
+        }
+        let Some(id) = self.sought() else { return Step::GiveUp };
+        let may_be_anywhere = self.may_be_anywhere(land, clients);
+        let target = Target { id, is_own: !self.seeks_another(), may_be_anywhere };
+        let step = self.locator.reroute(target, outlook, land, clients);
+        self.take(step)
+    }
+
+    /// Takes the newest `trace` that a survey has found of what it seeks.
+    pub fn follow(&mut self, trace: Option<Trace>, clients: &impl Clients) {
+        let step = self.locator.follow(trace, clients);
+        self.take(step);
+    }
+
+    fn take(&mut self, step: Step) -> Step {
+        self.state = match step {
+            _ if self.seeks_another() => self.state,
+            Step::Try(_) if self.queue.iter().any(Pending::is_refusable_change) => {
+                State::SeekingItself
+            }
+            Step::Try(_) | Step::Found => State::Carrying,
+            _ => self.state,
+        };
+        step
+    }
+
+    /// Whether all that it would send are reads.
+    pub fn only_reads(&self) -> bool {
+        matches!(self.state, State::SeekingChild { .. }) || self.queue.iter().all(Pending::is_read)
+    }
+
+    /// Whether [`Track::give_up`] would do anything.
+    pub fn can_give_up(&self) -> bool {
+        self.seeks_another() || !self.queue.iter().rev().all(Pending::may_have_happened)
+    }
+
+    /// The region that it was led to has stopped. It gives up a search for another object, or else returns all the
+    /// operations that surely have had no effect.
+    pub fn give_up(&mut self) -> Vec<Pending> {
+        if !self.seeks_another() {
+            let (kept, refused) = self.queue.drain(..).partition(Pending::may_have_happened);
+            (self.queue, self.state) = (Vec::into(kept), State::Carrying);
+            return refused;
+        }
+        if let (State::SeekingChild { .. }, Some(inquiry)) = (self.state, &mut self.inquiry) {
+            let last = self.queue.iter().rfind(|it| matches!(it.operation, Operation::Change(_)));
+            inquiry.give_up(self.locator.hint().region, last.map_or(0, |it| it.number));
+        }
+        self.come_back(Lead::Refused(Refusal::Unavailable));
+        Vec::new()
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use meridian_region::{Submission, WriterId};
     use meridian_world::{Change, Edit, ServerId};
 
     use super::*;
-    use crate::{ConnectionId, writers::Writers};
+    use crate::{ConnectionId, Sighting, writers::Writers};
 
     /// Counts its answers.
     struct Client(u64);

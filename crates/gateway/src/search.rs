@@ -3,8 +3,8 @@
 //! Whatever a gateway knows of an object's place may be old: its own last answer, the mirror, and even
 //! a region's forwarding pointer. So before a request waits for a stopped region, or is refused for
 //! it, it tries the running regions that might have the object. A region that lacks the object does
-//! nothing with the request, so a detour is always safe. But a change that was lost on one would be in
-//! doubt, and could never be refused. So it sends a *probe* ahead, which only asks where the object is.
+//! nothing with the request, so a search is always safe. But a change that was lost on one would be in
+//! doubt, and could never be refused. So it sends a read ahead, which only asks where the object is.
 //!
 //! A search goes in rounds. Each tries where the object was last seen, then [surveys](crate::surveys) all the
 //! running regions, and last asks the id's home. A request is refused only as a round ends in vain, and a
@@ -31,25 +31,31 @@ pub(crate) struct Outlook {
     pub now: Moment,
     /// Rises whenever a region that had no owner has one again.
     pub comebacks: u64,
+    /// Whether the region has had no owner for longer than most failovers take.
+    pub is_overdue: bool,
     /// Whether a refusal waits for nothing but the end of a round.
     pub is_urgent: bool,
 }
 
 /// What a request should do next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Stop {
-    /// Try this region.
-    Likely(RegionId),
+pub(crate) enum Step {
+    /// Go back to a region that it knew of.
+    Return,
+    /// Try this region, which is a guess.
+    Try(RegionId),
+    /// Go to the region that has said that it has the object.
+    Found,
     /// Wait for a survey. It is a repeat if the last one brought no news.
     Survey { id: ObjectId, is_repeat: bool },
-    /// Wait for the next round.
-    Later,
-    /// A round has just ended in vain.
-    Nowhere,
+    /// Wait for the region, or for the next round.
+    Wait,
+    /// Be refused if it can be, since a round has just ended in vain.
+    GiveUp,
 }
 
 #[derive(Debug)]
-pub(crate) struct Detour {
+pub(crate) struct Search {
     /// The region that had no owner when the search began.
     origin: RegionId,
     /// The object that is sought, and its home.
@@ -76,7 +82,7 @@ struct Round {
     is_surveyed: bool,
 }
 
-impl Detour {
+impl Search {
     pub fn new(origin: RegionId, id: ObjectId, land: &Land) -> Self {
         Self {
             origin,
@@ -132,27 +138,27 @@ impl Detour {
         outlook: Outlook,
         may_be_anywhere: bool,
         clients: &impl Clients,
-    ) -> Stop {
-        let Outlook { now, comebacks, is_urgent } = outlook;
+    ) -> Step {
+        let Outlook { now, comebacks, is_urgent, .. } = outlook;
         if self.round.comebacks != comebacks {
             self.round = Round { comebacks, ..Round::default() };
         }
         self.round.not_before.take_if(|then| is_urgent || now >= *then);
         if self.round.not_before.is_some() {
-            return Stop::Later;
+            return Step::Wait;
         }
         let seen = clients.locate(self.id).map(|(region, _)| region);
         let mut clues = [self.origin].into_iter().chain(seen);
         if let Some(region) = clues.find(|&it| self.takes_turn(it, clients)) {
-            return Stop::Likely(region);
+            return Step::Try(region);
         } else if may_be_anywhere && !self.round.is_surveyed {
-            return Stop::Survey { id: self.id, is_repeat: self.is_repeating };
+            return Step::Survey { id: self.id, is_repeat: self.is_repeating };
         } else if self.takes_turn(self.home, clients) {
-            return Stop::Likely(self.home);
+            return Step::Try(self.home);
         }
         self.round = Round { comebacks, not_before: Some(now + self.pause), ..Round::default() };
         self.pause = LONGEST_PAUSE.min(2 * self.pause);
-        Stop::Nowhere
+        Step::GiveUp
     }
 
     /// Whether its last round has ended in vain, and there have been no more `comebacks` since.
@@ -193,9 +199,9 @@ mod tests {
         let (region, at) = (RegionId(1), |seconds| Moment(0) + Duration::from_secs(seconds));
         let land = Land { columns: 3, rows: 3, region_side_mm: 1000 };
         for (origin, since, awaits) in [(1, 4, true), (0, 4, false), (1, 5, false)] {
-            let mut detour = Detour::new(RegionId(origin), ObjectId(1), &land);
-            assert!(detour.awaits_election(at(0), &[(region, at(0))]));
-            assert_eq!(detour.awaits_election(at(6), &[(region, at(since))]), awaits);
+            let mut search = Search::new(RegionId(origin), ObjectId(1), &land);
+            assert!(search.awaits_election(at(0), &[(region, at(0))]));
+            assert_eq!(search.awaits_election(at(6), &[(region, at(since))]), awaits);
         }
     }
 }
