@@ -233,6 +233,11 @@ impl<K: Copy> Merge<K> {
         }
     }
 
+    /// The region that last told of an object, unless it has given the object up.
+    pub fn teller(&self, id: ObjectId) -> Option<RegionId> {
+        self.objects.get(id).filter(|it| it.follows(it.teller)).map(|it| it.teller)
+    }
+
     pub fn len(&self) -> usize {
         self.objects.count()
     }

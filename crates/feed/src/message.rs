@@ -55,16 +55,24 @@ pub struct Ask {
     pub sources: Vec<RegionId>,
     /// The mirror can't carry on from where the region's new owner has begun.
     pub needs_snapshot: bool,
+    /// Objects that can't wait for their slices of a snapshot.
+    pub urgent: Vec<ObjectId>,
 }
 
 impl Ask {
     pub(crate) fn include(&mut self, other: Self) {
         self.past = self.past.max(other.past);
         self.needs_snapshot |= other.needs_snapshot;
+        self.urgent.extend(other.urgent);
         self.sources.extend(other.sources);
         self.sources.sort_unstable();
         self.sources.dedup();
     }
+}
+
+/// The first name of a process's subscriptions or streams. Every delivery carries both, so they are kept short.
+pub(crate) fn short_name(seed: u64) -> u64 {
+    (seed ^ seed >> 32) & u64::from(u32::MAX)
 }
 
 /// From a publisher to a mirror: the next pages of its regions. An empty one shows that none was lost.

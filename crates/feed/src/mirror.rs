@@ -12,7 +12,7 @@ use crate::{
     Ask, Delivery, Interest, Move, Orphan, Scene, Takeover, ToPublisher,
     leases::Leases,
     merge::Merge,
-    message::{Page, PageKind},
+    message::{Page, PageKind, short_name},
     stream::{Arrival, Stream},
 };
 
@@ -23,6 +23,9 @@ const SILENCE_A_PUBLISHER: Duration = Duration::from_millis(100);
 /// The same while a region has stopped. It then matters that the others have nothing to tell.
 const LEAST_SILENCE_BESIDE_A_STOP: Duration = Duration::from_millis(300);
 const SILENCE_A_PUBLISHER_BESIDE_A_STOP: Duration = Duration::from_millis(5);
+
+/// So many objects of one region may skip the line of its slices at a time.
+const MAX_URGENT: usize = 256;
 
 /// One server's copy of all that can be seen from its interest.
 #[derive(Debug)]
@@ -91,7 +94,7 @@ impl<K: Copy> Mirror<K> {
         Self {
             land: world.land,
             revision: 0,
-            next_subscription: seed,
+            next_subscription: short_name(seed),
             streams: BTreeMap::new(),
             feeds: vec![Feed::default(); world.land.region_count()],
             has_overdue_regions: false,
@@ -326,7 +329,7 @@ impl<K: Copy> Mirror<K> {
         }
     }
 
-    /// Whether either has been called since the last [`Mirror::poll_requests`].
+    /// Whether any viewer has come to wait for a region since the last [`Mirror::poll_requests`].
     pub fn has_awaited_stamps(&self) -> bool {
         !self.awaited.is_empty()
     }
@@ -357,7 +360,8 @@ impl<K: Copy> Mirror<K> {
             }
         }
         let mut questions = std::mem::take(&mut self.awaited);
-        questions.retain(|&region, ask| ask.past > self.merge.passed(region));
+        questions
+            .retain(|&region, ask| ask.past > self.merge.passed(region) || !ask.urgent.is_empty());
         for (region, ask) in self.merge.questions(now) {
             questions.entry(region).or_default().include(ask);
         }
@@ -412,6 +416,13 @@ impl<K: Copy> Mirror<K> {
     /// [`timing::FEED_LEASE`]. That takes a lease on the object's region, which is kept up from now on.
     pub fn require_lease(&mut self, now: Moment, id: ObjectId) -> bool {
         let region = self.merge.next_teller(id).filter(|it| !self.feeds[it.index()].needs_snapshot);
+        if region.is_none()
+            && let Some(teller) = self.merge.teller(id)
+        {
+            // It is known only from before a snapshot, and its viewer gets no frames meanwhile.
+            let urgent = &mut self.awaited.entry(teller).or_default().urgent;
+            urgent.extend((urgent.len() < MAX_URGENT).then_some(id));
+        }
         region.is_some_and(|region| self.leases.require(now, region))
     }
 

@@ -7,8 +7,12 @@ use meridian_region::{Entry, Region};
 use meridian_world::{HashMap, Land, Moment, RegionId, ServerId, World};
 
 use crate::{
-    Ask, Bundle, Config, Delivery, Edition, Interest, Takeover, edition::Audience, interest::Ruler,
-    message::PageKind, snapshots::Snapshots, subscriber::Subscriber,
+    Ask, Bundle, Config, Delivery, Edition, Interest, Takeover,
+    edition::Audience,
+    interest::Ruler,
+    message::{PageKind, short_name},
+    snapshots::Snapshots,
+    subscriber::Subscriber,
 };
 
 /// So many slices take up to half of a tick, which leaves the rest for commits and heartbeats.
@@ -45,7 +49,7 @@ impl Publisher {
             config,
             land,
             ruler,
-            next_stream: seed,
+            next_stream: short_name(seed),
             subscribers: Vec::new(),
             audiences: HashMap::default(),
             asks: BTreeMap::new(),
@@ -200,13 +204,16 @@ impl Publisher {
 
     /// Takes `server`'s question to an open region. Returns whether the region must first commit
     /// an entry stamped [`Ask::past`] or higher.
-    pub fn ask(&mut self, server: ServerId, region: &Region, ask: Ask) -> bool {
+    pub fn ask(&mut self, server: ServerId, region: &Region, mut ask: Ask) -> bool {
         // The mirror asks until it has the snapshot, and must get only one.
         let them = find(&mut self.subscribers, server).filter(|it| it.is_continued(region.id()));
         if let Some(them) = them.filter(|_| ask.needs_snapshot && self.snapshots.can_afford_more())
         {
             them.send_snapshot(region, &mut self.snapshots);
             self.audiences.remove(&region.id());
+        }
+        if let Some(them) = find(&mut self.subscribers, server) {
+            them.send_urgent(region, self.ruler, &std::mem::take(&mut ask.urgent));
         }
         let must_commit = ask.past > region.stamp();
         self.asks.entry(region.id()).or_default().entry(server).or_default().include(ask);

@@ -12,7 +12,7 @@ use crate::{
     cohort::Remainder,
     history::History,
     interest::Ruler,
-    message::{Page, PageKind},
+    message::{Event, Page, PageKind},
     snapshots::Snapshots,
 };
 
@@ -185,6 +185,21 @@ impl Subscriber {
             self.send_slice(page, Remainder::Own(backfill));
         }
         Some(sent_bytes).filter(|_| has_own)
+    }
+
+    /// Tells of these objects' groups ahead of their slices, which will tell of them again.
+    pub fn send_urgent(&mut self, region: &Region, ruler: Ruler, ids: &[ObjectId]) {
+        if ids.is_empty() || !self.is_backfilling(region.id()) {
+            return;
+        }
+        let mut told = BTreeSet::new();
+        for object in ids.iter().flat_map(|&id| region.group_of(id)).filter(|it| told.insert(it.id))
+        {
+            let reaches =
+                self.interest.is_reached_by(object.bounds_after().map(|it| ruler.reach(it)));
+            Event::restate(&object, reaches, &mut self.events);
+        }
+        self.send_events(region, PageKind::Changes);
     }
 
     fn send_slice(&mut self, page: Page, rest: Remainder) {

@@ -87,11 +87,15 @@ struct Stage {
 impl Stage {
     /// The mirror has had the old owner's entries with these stamps.
     fn after(stamps: &[u64]) -> Self {
+        Self::with(Config::default(), stamps)
+    }
+
+    fn with(feed: Config, stamps: &[u64]) -> Self {
         let config = "name = 'one'\nregions = [1, 1]\nregion_side_m = 1\nthreshold = 0.5";
         let world = World::from_toml(config).unwrap();
         let servers = [OLD, NEW].map(|id| Server {
             region: Region::new(REGION, world.land),
-            publisher: Publisher::new(&world, Config::default(), id.0.into()),
+            publisher: Publisher::new(&world, feed, id.0.into()),
             is_owner: id == OLD,
         });
         let (mirror, told) = (Mirror::new(&world, 0), Told::default());
@@ -172,6 +176,20 @@ fn one_that_is_further_behind_gets_a_snapshot_of_that_region() {
     let mut stage = Stage::after(&[1]);
     stage.take_over(0, &[1, 2], &[3], 4);
     assert_eq!((stage.snapshots(), stage.mirror.object_count()), (1, 4));
+}
+
+/// The mirror grants no slice here, and a snapshot's first page has one object.
+#[test]
+fn an_object_that_needs_a_lease_does_not_wait_for_its_slice_of_that_snapshot() {
+    let stamps = Vec::from_iter(1..=9);
+    let mut stage = Stage::with(Config { slice_bytes: 4, ..Config::default() }, &stamps[..8]);
+    stage.take_over(0, &stamps, &[], 10);
+    let untold = (1..=8).find(|id| !stage.told.0[8..].contains(id)).unwrap();
+    assert!(!stage.mirror.require_lease(stage.now, ObjectId(untold)));
+    stage.talk(&[NEW]);
+    assert!(stage.told.0[8..].contains(&untold));
+    stage.mirror.require_lease(stage.now, ObjectId(untold));
+    assert_eq!(stage.mirror.poll_renewals(stage.now).len(), 1);
 }
 
 #[test]

@@ -335,6 +335,12 @@ impl Region {
         loose.into_iter().chain(group.into_iter().flatten())
     }
 
+    /// All of the group that an owned object is in, from its root down.
+    pub fn group_of(&self, id: ObjectId) -> impl Iterator<Item = Transition<'_>> {
+        let root = (self.has_object(id) == Some(true)).then(|| self.forest.root_of(id).id);
+        root.into_iter().flat_map(|root| self.owned_under(root))
+    }
+
     /// Every object in the outbox, as it was when it departed.
     pub fn departed(&self) -> impl Iterator<Item = Transition<'_>> {
         self.exchange.outbox().objects(self.land)
