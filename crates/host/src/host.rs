@@ -100,7 +100,6 @@ pub struct Host {
     handoff_window: Window,
     successions: Successions,
     router: Router,
-    channels: crate::channels::Channels,
     publisher: Publisher,
     tree: Tree,
     presence: Presence,
@@ -194,7 +193,6 @@ impl Host {
             out_of_step_since: None,
             handoff_window: Window::default(),
             successions: Successions::default(),
-            channels: crate::channels::Channels::new(settings.incarnation),
             router: Router::new(settings.me, settings.incarnation, &map.world.land, now),
             publisher: Publisher::new(&map.world, settings.feed, settings.incarnation),
             tree: Tree::new(settings.feed.fan_out),
@@ -385,7 +383,6 @@ impl Host {
     /// The next packet to send.
     pub fn poll_packet(&mut self) -> Option<(ServerId, Bytes)> {
         self.catch_up();
-        self.channels.poll(false, |to, it| self.mesh.send(to, Message::Host(ForHost::Segment(it))));
         self.mesh.poll_packet(self.clock)
     }
 
@@ -591,7 +588,6 @@ impl Host {
         let is_behind = |it: &Presence| it.load >= Load::BEHIND || it.health < Health::Healthy;
         self.tree.set_forwarders(linked.map(|(id, _, said)| (*id, is_behind(said))));
         self.invite_mirrors();
-        self.channels.poll(true, |to, it| self.mesh.send(to, Message::Host(ForHost::Segment(it))));
         self.tell_front_of(peers);
         self.mesh.lossy().collect::<Vec<_>>().into_iter().for_each(|server| self.mend_loss(server));
     }
@@ -685,12 +681,7 @@ impl Host {
         if to == self.settings.me {
             self.receive(to, self.clock, message)
         } else if self.may_exchange(to, &message) && !self.is_spared(to, &message) {
-            match message {
-                Message::Host(ForHost::Replication(_)) => self.mesh.send(to, message),
-                _ => self
-                    .channels
-                    .send(to, postcard::to_stdvec(&message).expect("it is plain data").into()),
-            }
+            self.mesh.send(to, message)
         }
     }
 
@@ -711,13 +702,6 @@ impl Host {
             }
             Message::Host(ForHost::Rush(region, command, quarry)) => {
                 self.rush(region, command, quarry)
-            }
-            Message::Host(ForHost::Segment(segment)) => {
-                let message = self.channels.receive(from, segment);
-                let message = message.and_then(|it| postcard::from_bytes::<Message>(&it).ok());
-                if let Some(message) = message.filter(|it| it.is_sound(&self.map.world.land)) {
-                    self.receive(from, sent, message);
-                }
             }
             Message::Host(ForHost::Claims(claims)) => {
                 self.router.handle_claims(self.now, from, &claims);

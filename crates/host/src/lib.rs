@@ -7,7 +7,6 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod ceding;
-mod channels;
 mod courier;
 mod cuts;
 mod disk_watch;

@@ -12,14 +12,17 @@ impl Host {
         for &lost in self.reachable.iter().filter(|old| reachable.binary_search(old).is_err()) {
             tracing::warn!(server = %lost, "lost touch with a server");
             self.publisher.unsubscribe(lost);
-            self.channels.handle_death(lost);
         }
         self.router.set_reachable(self.now, reachable);
     }
 
     /// Something that was sent to `server`, or by it, may have been lost. All that has had no answer goes again.
     pub(super) fn mend_loss(&mut self, server: ServerId) {
-        self.channels.handle_loss(server);
+        self.router.handle_loss(server);
+        self.publisher.handle_loss(server);
+        let is_there = |region| self.router.table().last_owner(region) == Some(server);
+        self.owned.values_mut().for_each(|owned| owned.courier.handle_loss(is_there));
+        self.to_front.push_back(ToFront { clock: self.clock, news: News::Loss(server) });
     }
 
     /// Tells all that this server owns `region`, whose first entry it has just applied.
