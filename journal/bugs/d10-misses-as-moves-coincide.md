@@ -1,6 +1,6 @@
 # D10. A viewer can be late when several moves coincide
 
-State: partly fixed.
+State: fixed.
 
 A few seeds missed a deadline by 10 or 20 ms, though nothing had failed and no attachment was slow. We traced them to five causes.
 
@@ -42,7 +42,7 @@ The tests are `and_so_does_a_rider_whose_van_jumps_to_another_region_at_every_st
 **Fix.** It now comes at the next step. The test is `a_rider_that_changes_hidden_vans_across_a_border_loses_no_tick`, in `distance.rs`.
 At first a view that waited for any feed tried again at every step too. That lengthened a pause in an overload to 5.1 s, so those still wait for their tick.
 
-## A region that changes owner in a drain: open
+## A region that changes owner in a drain: fixed
 
 **How it shows.** In `9244227 --hostile`, a server is drained, and a player who sees private layers gets no frame for 340 ms. It is up to 110 ms late. That seed comes and goes as other changes alter its course.
 
@@ -50,7 +50,10 @@ At first a view that waited for any feed tried again at every step too. That len
 A player with private layers [is shown nothing](s2-revoked-layer-in-a-split.md) until the snapshot has told of its avatar, since a revocation might have been missed. Its avatar was in the last slice, 260 ms after the first.
 That seed has slices of 446 bytes, so that its few objects take as many slices as a far larger region's would.
 
-**Why it is open.** No fix has been built. The avatars that have private layers could be told first, but a region may have thousands, and mirrors that join at different times share one order of slices. Or a new owner could carry on with its predecessor's slices, which it would have to be told of.
+**Fix.** A mirror that needs a lease for an avatar, and knows it only from before the snapshot, asks the owner for that avatar by id. The owner tells of its group at once, to that mirror alone, and again in its slice.
+So the wait is one question and its answer, however large the region. A mirror asks for at most 256 avatars of one region at a time.
 
-**Test.** That seed has a line in [the known failures](../../proof/simulator/tests/known-failures.txt), so it is expected to fail. No scripted story shows it: `distant_players_keep_their_deadlines_while_regions_change_owner` drains five servers, and is in time.
+Telling all avatars with private layers first would not do: a region may have thousands, and mirrors that join at different times share one order of slices.
+
+**Test.** `an_object_that_needs_a_lease_does_not_wait_for_its_slice_of_that_snapshot`, in `feed/tests/handover.rs`. That seed had stopped failing before the fix, so no whole run has shown the gain.
 `28000461 --hostile --links internet` was late in a drain at d16b4db too, and was not traced.

@@ -15,7 +15,7 @@ The server looks in all its regions, with no commit, and says which has each rec
 A refusal does, in part. It needs all of these:
 
 - Every region that has an owner has answered the survey. An owner answers only while it is sure to be the only one. No time limit stands in for an answer.
-- The newest pointer that any region has doesn't lead to a running region, or has been shown to be out of date. So an object that is between two regions is not missed. The argument is at the top of `gateway/src/detour.rs`.
+- The newest pointer that any region has doesn't lead to a running region, or has been shown to be out of date. So an object that is between two regions is not missed. The argument is at the top of `gateway/src/search.rs`.
 - After that the id's home, if it runs, has been asked through its log.
 - No region has come back meanwhile, and [none that was missed may only be electing](w16-short-silence-counts-as-a-stop.md).
 

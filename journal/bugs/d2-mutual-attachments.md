@@ -6,7 +6,7 @@ State: partly fixed.
 
 **Cause.** Each group is sent to its parent's region, so they all pass each other and go back. Only the toss of a coin broke the tie.
 
-**Fix.** An order breaks it now. In any ring, some group is sent to a region with a higher number, and some to one with a lower. After a visit in vain the first kind waits, and longer each time (`Track::gives_way`).
+**Fix.** An order breaks it now. In any ring, some group is sent to a region with a higher number, and some to one with a lower. After a visit in vain the first kind waits, and longer each time (`Track::find_parent`).
 For that, a region's answer now says which region gave it. The gateway had taken it for the region that it asked, which is wrong for a request that was passed on.
 
 **Failed attempt.** At first the child with the lower id waited, and it stopped waiting if its parent seemed to be in its own region. With the wrong region, two groups then passed each other for ever. Ids are also the wrong order, since a parent need not be a root.

@@ -7,7 +7,7 @@ State: fixed.
 **Causes and fixes.** There were four, all in the gateway.
 
 1. A change [searches the running regions](w4-stale-route-refuses-healthy-object.md) before it is refused. It went to each of them itself, so one that met the paused server was in doubt, and could never be refused.
-   Now only a read of the object goes, and the change follows once that has found it (`gateway/src/detour.rs`).
+   Now only a read of the object goes, and the change follows once that has found it (`gateway/src/search.rs`).
 2. A search that met a region which had just lost its owner waited there, and met the next pause when it went on. Now it skips that region, and tries it again later.
 3. Nothing was refused [while any region was electing](w16-short-silence-counts-as-a-stop.md), and one nearly always was. Now a refusal waits only for the elections that were under way when it was first put off, and [a few later ones](w24-refused-for-a-region-that-is-not-needed.md).
 4. At each pause the gateway's own server was in a minority. Whenever it was back in touch, it began to count every region's 5 s afresh. After an absence of 5 s or more it still does.

@@ -46,7 +46,7 @@ These were traced from their records and logs, at b03d9c58 or on the first serve
 | A player boarded something that it didn't see, just as its connection moved. The old server got no answer from the view, so the later changes waited until they were sent again ([D15](d15-claim-waits-for-a-moving-connection.md), fixed). | 263007097 |
 | A near and a distant writer moved one object in and out of an area by turns ([D5](d5-edge-of-sight.md), open). | 400042753 |
 | A viewer with a low budget waited its turn for the changes of a writer that had stalled ([D19](d19-low-budget-after-a-stalled-writer.md), open). | `400000964 --hostile` |
-| A region changed owner while a mirror was being sent it in slices ([D10](d10-misses-as-moves-coincide.md#a-region-that-changes-owner-in-a-drain-open), open). | `9244227 --hostile` |
+| A region changed owner while a mirror was being sent it in slices ([D10](d10-misses-as-moves-coincide.md#a-region-that-changes-owner-in-a-drain-fixed), open). | `9244227 --hostile` |
 
 The rest are tied only by their look.
 

@@ -6,7 +6,7 @@ State: fixed.
 
 **Cause.** The gateway believed its last answer about where the object was, however old.
 
-**Fix.** Nothing that a gateway knows of an object's place is now a reason to refuse. Once a region has had no owner for 1.5 s, a request that was led there tries the running regions instead (`gateway/src/detour.rs`).
+**Fix.** Nothing that a gateway knows of an object's place is now a reason to refuse. Once a region has had no owner for 1.5 s, a request that was led there tries the running regions instead (`gateway/src/search.rs`).
 It is refused only as such a search ends. At first a search followed its clues and then toured the other regions one at a time. [A survey of all at once](d14-search-for-an-object-is-slow.md) has replaced that tour.
 
 **Failed attempt.** The first version believed a running home's pointer, and refused on the strength of a search up to a second old. The simulator's new [check of this refusal](t3-excuses-too-wide.md) caught both, in 29 of 1,200 hostile seeds.

@@ -113,7 +113,7 @@ impl Page<'_> {
         self.counter("resumes", "Viewers that reconnected with their sets", sessions.resumes)?;
         self.counter("holdbacks", "Times a region was held back from a viewer, for order", views.holdbacks)?;
         self.counter("lookups", "Objects read by id, since no feed accounted for them", views.lookups)?;
-        self.counter("batches_retried", "Batches sent again, for want of an answer", gateway.retried_batches)?;
+        self.counter("batches_retried", "Batches sent again, after a loss or to a new owner", gateway.retried_batches)?;
         self.counter("requests_missed", "Requests sent to a region that lacked the object", gateway.misses)?;
         self.counter("feed_gaps", "Feeds that lost something, and started again", mirror.feed_gaps)?;
         self.counter("feed_snapshots", "Snapshots of a region that its mirror was sent", mirror.feed_snapshots)?;
