@@ -12,7 +12,32 @@ A gateway sent a batch again after 400 ms without an answer, and a handoff went 
    A batch goes again at once to a new owner, or over a link that has reported a loss. So does a handoff, with one timer of 1.5 s as a backstop, and [a feed](routing-table.md) shows its mirror the gap.
 3. **One reliable channel to each peer, with credit**, which Raft's messages pass. It numbers all other messages, keeps them until they are acknowledged, and sends them again after a loss. No layer hears of a loss. Built in 0c8c4226.
 
-RESULTS
+## Measurements
+
+    simulate 7400000 --count 700
+    simulate 7500000 --count 24 --overload
+
+| | timers (23b1e360) | **each layer, on evidence** | one channel |
+| --- | --- | --- | --- |
+| pause after one machine's failure, median and longest | 764 and 1,785 ms | 776 and 1,785 ms | 779 and 1,824 ms |
+| batches sent again | 21,757 | 16,512 | 4,097 |
+| feeds' rewinds | 10,434 | 5,469 | 41 |
+| handoffs that came twice | 4,250 | 5,467 | 1,797 |
+| seeds that failed | 0 | 0 | 1 |
+| in overload: batches sent again | 466 | 274 | 271 |
+| in overload: pause of near objects, median and longest | 1.6 and 4.6 s | 1.9 and 3.6 s | 1.9 and 3.5 s |
+| in overload: longest recovery | 1.3 s | 1.6 s | 1.6 s |
+
+The last two columns also have the routing table, so their difference from the first is of both changes. What the channel itself sent again is not counted. With 24 seeds, the overloads show no difference in pauses that we can claim.
+
+In seed 7400128 one server never came to rest with the channel, after a one-way partition. We didn't trace that. The channel has no timer, so a gap that is not reported would stop everything behind it.
+
+## Choice
+
+The second. The channel shortened no pause, and it let no repair go: a new owner has none of what its predecessor acknowledged, and a queue beyond the channel can still be full. It also encodes each message twice, and a feed waits behind a lost batch.
+Real links are TCP, which is such a channel already.
+
+**Wrong guess:** that handoffs would come twice less often. They do so more often. We think that is because a link that has lost anything now has all its unconfirmed handoffs sent again after 90 ms, and not after 150.
 
 ## What is still repeated by a timer
 

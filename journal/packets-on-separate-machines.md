@@ -84,3 +84,31 @@ A machine that loses that much CPU also delays its tunnel, so its network is cal
 
 No valid run has had a fresh seed, or a whole minute. That wants machines with cores of their own, since which ones lose CPU changes within minutes. For uneven seeds, use larger machines, or deal a crowded server's bots out to quiet ones.
 Plans of faults have run only in network namespaces: a kill, a restart, a cut and its healing on six servers broke no promise.
+
+## What the packets are
+
+We counted what each host sent, by kind, in `city --side 16 --servers 64 --scale 0.1 --wobble 20 --slow-time 6` on four busy cores. Both runs were overloaded and invalid, so only the counts that don't depend on load can be compared.
+
+| messages a second, from one server | before | after | |
+| --- | --- | --- | --- |
+| empty deliveries | 607 | 1 | [Quiet feeds are silent](routing-table.md). They had ridden with the heartbeats. |
+| reports of what players have used | 54 | 8 | Eight servers add those up, where all did. At full size each of the eight gets 37,500 entries of 22 bytes a second, which we estimate at 1% of a core. |
+| bundles for the tree | 1 to 4 | 0 | A delivery under 4 kB goes straight to its server. |
+| Raft | 780 to 1,110 | the same | |
+| other deliveries | 180 to 400 | the same | |
+| batches, and their answers | 55 to 105 each | the same | |
+
+**The floor with direct links** is about 1,300 packets sent by a server in a second, at full density on 256 servers, or 2,600 in and out before TCP's acknowledgements. That is an estimate: 400 for the feeds of eight neighbours, up to 400 for batches to them, 310 for ships, and 200 for Raft.
+So 1,800 in all needs more than silence.
+
+| not built | would save | why not |
+| --- | --- | --- |
+| Small messages go through one server of each group, which sends one packet to each member at each half of a step | Most of the 1,100 that aren't Raft's | That server would handle thousands, its pause would make the whole group late, and each change would take two more hops. A server's own viewers make 35,000 packets a second. |
+| A service's batch for a neighbour waits for that neighbour's next delivery | Up to 400 | Those changes would be made and answered 20 ms later. |
+| A feed's move is a difference from the last pose | About 6 of its 19 bytes, or 4 for each change in a city | A mirror that had any other pose would invent a state, where today it would only be old. |
+| Packed answers | Under 1 byte for each change | |
+
+## The fleet's cost since 0.1.0
+
+`fleet --servers 6` had risen from 11.9 to 13.5 cores, and we suspected the lists of children in feeds. One profile of each release, of `fleet --side 2 --scale 0.6 --servers 3 --seed 5`, had 25,900 and 27,300 samples.
+Of the 1,400 more, the index's kernels and groups had 520, the rest of the view 160, and feeds 160. Feeds were 2.5% of the whole, and the index and the view 30%. So the rise is spread thin, and the fleet's cost is in its frames and not in its mirrors.

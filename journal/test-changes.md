@@ -814,6 +814,18 @@ In `400040975 --hostile --links internet`, the simulator complained of a right r
 | Eleven seeds that are new to the lists have lines, and ten more must pass | Stricter, since none was run before. Three of the eleven are tied to their bugs [only by their look](bugs/t1-failing-seeds-were-swapped.md#later-seeds). Two of those follow slow disks, and it isn't known whether the fix of H22 has a share in them. |
 | `30 --overload` has lost its line | Stricter, since it must now pass. |
 
+## Routing, and retries on evidence
+
+These have had no second reading.
+
+| change | why |
+| --- | --- |
+| The stories of lost words vary the moment of the kill, and not that of the change. They try the odd milliseconds too if no even one loses the word | A front reads its clients once a step, so the old sweep had only two or three distinct cases, and met the moment by luck. What they demand is the same. |
+| The stories of forwarders, two in three of the seeds with small trees, and the tests of cohorts set `tree_bytes` to 0 | Their deliveries are small, and would no longer go by the tree. |
+| The gateway's test of a backlog answers the light writer's batch in its turn | It never did, which now means that the batch was lost. |
+| The courier's test of a census waits for the backstop before the second round | That is now 1.5 s, and was 150 ms. |
+| A mirror's test no longer checks its list of new owners | The list is gone. `routing` has tests of its own. |
+
 ## Since 0.1.0
 
 Most changes were read with the attempts to break [the identity](identity-check.md), [logs and exports](breaking-logs-upgrades-and-exports.md), and [views and leases](breaking-views-and-leases.md). These are the rest, and the ones that ask less. Each verdict is from reading the change.
