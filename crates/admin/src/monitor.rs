@@ -94,7 +94,6 @@ impl Monitor {
             (views.counters(), Vec::from_iter(views.server().mirror().stopped_regions()))
         })?;
 
-        let owned = self.owned(&replicas, work, &conditions);
         let is_placed_here = |region| map.servers_of(region).contains(&self.me);
         let votes =
             replicas.iter().filter(|it| it.role != Role::Learner && is_placed_here(it.region));
@@ -123,12 +122,11 @@ impl Monitor {
             viewers: views.views.views,
             copies: held.len(),
             lacking: placed().filter(|region| !held.contains(region)).collect(),
-            owned,
+            owned: self.owned(&replicas, work, &conditions),
             stopped: replicas.iter().filter_map(recovery::stopped).collect(),
             kept,
             affected: Vec::new(),
         };
-        let unsettled = replicas.iter().filter(|it| it.role == Role::Leader && !it.is_settled);
         Some(Vitals {
             health,
             affected,
@@ -141,7 +139,7 @@ impl Monitor {
             tracer: server.probe().tracer().clone(),
             handoffs_in_flight,
             regions_unheard,
-            regions_under_replicated: unsettled.count(),
+            regions_under_replicated: replicas.iter().filter(is_unsettled).count(),
         })
     }
 
@@ -195,4 +193,8 @@ fn conditions(host: &meridian_node::Host) -> HashMap<RegionId, Condition> {
         let (epoch, duplicates) = (region.epoch(), region.duplicates().count());
         (region.id(), Condition { epoch, is_reconciling, duplicates })
     }))
+}
+
+fn is_unsettled(replica: &&Status) -> bool {
+    replica.role == Role::Leader && !replica.is_settled
 }
