@@ -6,6 +6,7 @@
 mod moves;
 mod replay;
 mod server;
+mod truth;
 mod witness;
 
 use std::{num::NonZeroUsize, time::Duration};
@@ -13,12 +14,13 @@ use std::{num::NonZeroUsize, time::Duration};
 use anyhow::{Context, Result, ensure};
 use meridian_server::Pool;
 use meridian_view::Config;
-use meridian_workloads::{Kind, Recipe, Schedule, Script};
-use meridian_world::{Area, Change, Edit, HashMap, Object, ObjectId, Place, Version};
+use meridian_workloads::{Kind, Recipe, Schedule, Script, Wobble};
+use meridian_world::{Area, HashMap, ObjectId, Place};
 
 use self::{
     replay::Recording,
     server::{Server, Tally},
+    truth::Truth,
 };
 
 #[derive(clap::Args)]
@@ -28,6 +30,12 @@ pub struct Args {
     /// How many view servers share the viewers.
     #[arg(long, default_value_t = 16)]
     servers: usize,
+    /// Add noise of up to so many millimetres to each coordinate of each move.
+    #[arg(long, value_name = "MM", default_value_t = 0)]
+    wobble: u16,
+    /// Send plain frames, as to clients that read no others.
+    #[arg(long)]
+    plain: bool,
     /// Run only this one of them, counted from 0, for a quicker answer.
     #[arg(long, value_name = "N")]
     only: Option<usize>,
@@ -62,9 +70,6 @@ pub struct Args {
 
 /// Shorter than a script's own warm-up, since there is nothing to wait for but the logins.
 const WARMUP_MS: u32 = 4_000;
-
-/// Every live object's newest state.
-type Truth = HashMap<ObjectId, Object>;
 
 pub fn run(args: &Args) -> Result<()> {
     ensure!(args.replay_to.is_empty() || args.servers == 1, "--replay-to needs --servers 1");
@@ -111,10 +116,12 @@ fn play(args: &Args, script: &Script, pool: &Pool, viewers: Option<usize>) -> Re
     if let Some(only) = args.only {
         areas = vec![*areas.get(only).context("--only must be less than --servers")?];
     }
-    let mut servers: Vec<_> =
-        areas.into_iter().map(|area| Server::new(&script.world, config, area)).collect();
+    let mut servers: Vec<_> = areas
+        .into_iter()
+        .map(|area| Server::new(&script.world, config, area, !args.plain))
+        .collect();
     let mut schedule = Schedule::new(script, |_| true);
-    let (mut truth, mut versions) = (Truth::default(), HashMap::default());
+    let (mut truth, wobble) = (Truth::new(&script.world), Wobble { mm: args.wobble, seed: 1 });
     let (mut tally, mut homeless) = (Tally::default(), Vec::new());
     let mut recordings = HashMap::<ObjectId, Recording>::default();
     let timed_ms = script.duration_ms - script.warmup_ms;
@@ -123,16 +130,19 @@ fn play(args: &Args, script: &Script, pool: &Pool, viewers: Option<usize>) -> Re
             tally = Tally::default();
             servers.iter_mut().for_each(Server::start_counting);
         }
-        while let Some((track, timed)) = schedule.pop_due(t_ms) {
+        while let Some((track, mut timed)) = schedule.pop_due(t_ms) {
+            wobble.disturb(&mut timed, &script.world.land);
             let id = timed.change.id;
-            let is_login = script.tracks[track].kind == Kind::Avatar && !truth.contains_key(&id);
-            let version = versions.entry(id).or_insert(Version(0));
-            *version = version.next();
-            let object = apply(&mut truth, &timed.change, *version);
+            let is_login = script.tracks[track].kind == Kind::Avatar && truth.get(id).is_none();
+            let regrouped = truth.apply(&timed.change);
             homeless.extend((is_login && is_served(track)).then_some(id));
-            servers.iter_mut().for_each(|server| server.hear(id, object));
+            let reach = truth.get(id).and_then(|it| truth.reach_of(it));
+            for server in &mut servers {
+                regrouped.into_iter().for_each(|root| server.hear(root, reach, &truth));
+                server.hear(id, reach, &truth);
+            }
         }
-        for avatar in std::mem::take(&mut homeless).iter().filter_map(|id| truth.get(id)) {
+        for avatar in std::mem::take(&mut homeless).into_iter().filter_map(|id| truth.get(id)) {
             let owners =
                 servers.iter_mut().filter(|server| server.area.contains(avatar.pose.place));
             if let Some(server) = owners.min_by_key(|server| server.viewers()) {
@@ -155,27 +165,6 @@ fn play(args: &Args, script: &Script, pool: &Pool, viewers: Option<usize>) -> Re
     let fullest = recordings.into_iter().max_by_key(|(_, recording)| recording.mean_set());
     fullest.map_or(Ok(()), |(avatar, it)| it.replay(avatar, &script.world, &args.replay_to))?;
     Ok(tally)
-}
-
-fn apply<'a>(truth: &'a mut Truth, change: &Change, version: Version) -> Option<&'a Object> {
-    let id = change.id;
-    match &change.edit {
-        Edit::Create(pose, data) | Edit::Login(pose, data) => {
-            let mut data = data.clone();
-            data.edit_extras(|extras| extras.is_avatar = matches!(change.edit, Edit::Login(..)));
-            truth.insert(id, Object { id, version, pose: *pose, data });
-        }
-        Edit::Update(patch) => {
-            let object = truth.get_mut(&id)?;
-            (object.version, object.pose) = (version, patch.applied_to(object.pose));
-            patch.apply_to_data(&mut object.data).ok()?;
-        }
-        Edit::Emit(_) => {}
-        Edit::Delete | Edit::DeleteWithChildren | Edit::DeleteInTerm { .. } => {
-            drop(truth.remove(&id))
-        }
-    }
-    truth.get(&id)
 }
 
 fn avatar_places(script: &Script) -> Vec<Place> {

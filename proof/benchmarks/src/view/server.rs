@@ -7,11 +7,13 @@ use std::{
 
 use anyhow::Result;
 use cpu_time::{ProcessTime, ThreadTime};
-use meridian_feed::Scene;
+use meridian_feed::{Hanging, Scene};
 use meridian_view::{
     Config, DigestKey, HeldSet, Key, Observation, Scratch, Source, View, Viewer, Written,
 };
-use meridian_world::{Area, HashMap, Land, Object, ObjectId, Stamp, Threshold, Workers, World};
+use meridian_world::{
+    Area, HashMap, Land, Object, ObjectId, Place, Stamp, Threshold, Version, Workers, World,
+};
 
 use super::{Truth, moves::Moves, witness::Witness};
 
@@ -76,6 +78,7 @@ pub struct Server {
     pub area: Area,
     land: Land,
     threshold: Threshold,
+    packs: bool,
     view: View,
     keys: HashMap<ObjectId, Key>,
     /// Changes to mirrored objects, with their keys looked up so that doing so isn't timed.
@@ -87,12 +90,13 @@ pub struct Server {
 }
 
 impl Server {
-    pub fn new(world: &World, config: Config, area: Area) -> Self {
+    pub fn new(world: &World, config: Config, area: Area, packs: bool) -> Self {
         let (threshold, view) = (world.threshold, View::new(world, config, DigestKey::default()));
         Self {
             area,
             land: world.land,
             threshold,
+            packs,
             view,
             keys: HashMap::default(),
             news: Vec::new(),
@@ -116,7 +120,9 @@ impl Server {
     }
 
     pub fn add_viewer(&mut self, avatar: ObjectId) {
-        self.viewers.push(self.view.add_viewer(avatar, &HeldSet::default()));
+        let mut viewer = self.view.add_viewer(avatar, &HeldSet::default());
+        viewer.set_packs(self.packs);
+        self.viewers.push(viewer);
         if self.witnesses.len() < self.viewers.len().div_ceil(100) {
             self.witnesses.insert(avatar, Witness::new(avatar, self.threshold));
         }
@@ -126,10 +132,11 @@ impl Server {
     pub fn move_view(&mut self, turn: usize, is_login: bool, moves: &mut Moves) -> Result<()> {
         let Some(at) = turn.checked_rem(self.viewers.len()) else { return Ok(()) };
         let avatar = self.viewers[at].avatar();
-        let next = match is_login {
+        let mut next = match is_login {
             true => self.view.add_viewer(avatar, &HeldSet::default()),
             false => moves.reopen(&mut self.view, &self.viewers[at], self.land)?,
         };
+        next.set_packs(self.packs);
         self.view.remove_viewer(mem::replace(&mut self.viewers[at], next));
         match self.witnesses.get_mut(&avatar) {
             Some(witness) if is_login => *witness = Witness::new(avatar, self.threshold),
@@ -139,26 +146,43 @@ impl Server {
         Ok(())
     }
 
-    /// Takes an object's new state, or its deletion, if it matters here.
-    pub fn hear(&mut self, id: ObjectId, object: Option<&Object>) {
-        let reaches = |object: &&Object| {
-            let gap = self.area.widened(MARGIN_MM).gap_squared(Area::under(object.pose.place));
-            self.threshold.sight(object.pose.size_mm).reaches(gap)
-        };
-        match (self.keys.get(&id), object.filter(reaches)) {
+    /// Takes an object's new state, or its deletion, if its group's `reach` comes here.
+    pub fn hear(&mut self, id: ObjectId, reach: Option<(Place, u32)>, truth: &Truth) {
+        let reaches = reach.is_some_and(|(place, radius_mm)| {
+            let gap = self.area.widened(MARGIN_MM).gap_squared(Area::under(place));
+            gap <= (u64::from(radius_mm) + 1).pow(2)
+        });
+        match (self.keys.get(&id), truth.get(id).filter(|_| reaches)) {
             (Some(&key), Some(object)) => {
-                let has_data = self.view.get(id).is_some_and(|old| old.data != object.data);
-                self.news.push((key, object.clone(), has_data));
+                let old = self.view.get(id).expect("it has a key");
+                if old.version < object.version {
+                    self.news.push((key, object.clone(), old.data != object.data));
+                }
             }
-            (None, Some(object)) => {
-                self.keys.insert(id, self.view.insert(object.clone(), SOURCE));
-            }
-            (Some(&key), None) => {
-                self.news.retain(|news| news.0 != key);
-                self.view.remove(key, Observation::of(None), Stamp(0));
-                self.keys.remove(&id);
-            }
+            (None, Some(object)) => self.insert(object, truth),
+            (Some(_), None) => self.remove(id),
             (None, None) => {}
+        }
+    }
+
+    /// Mirrors an object, and all that hangs from it.
+    fn insert(&mut self, object: &Object, truth: &Truth) {
+        let key = self.view.insert(object.clone(), SOURCE);
+        self.keys.insert(object.id, key);
+        self.view.set_details(key, Version(0), truth.children_of(object.id));
+        if let Some(parent) = object.data.parent() {
+            self.view.set_details(self.keys[&parent], Version(0), truth.children_of(parent));
+            self.view.set_hanging(key, Hanging::default());
+        }
+        let children = truth.children_of(object.id).iter().filter_map(|&id| truth.get(id));
+        children.for_each(|child| self.insert(child, truth));
+    }
+
+    fn remove(&mut self, id: ObjectId) {
+        self.view.children_of(id).into_iter().for_each(|child| self.remove(child));
+        if let Some(key) = self.keys.remove(&id) {
+            self.news.retain(|news| news.0 != key);
+            self.view.remove(key, Observation::of(None), Stamp(0));
         }
     }
 

@@ -1,8 +1,8 @@
 //! A viewer whose frames are decoded and checked.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use meridian_protocol::frame::{Event, Set};
-use meridian_world::{Object, ObjectId, Threshold, Viewpoint};
+use meridian_world::{HashSet, Object, ObjectId, Threshold, Viewpoint};
 
 use super::{Truth, server::Tally};
 
@@ -37,7 +37,7 @@ impl Witness {
         for frame in frames {
             self.set.apply(frame, |event| {
                 if let Event::Enter(object) | Event::Update(object) = event {
-                    let shown = truth.get(&object.id).cloned().map(|mut it| {
+                    let shown = truth.get(object.id).cloned().map(|mut it| {
                         it.data.edit_extras(|extras| extras.redact_for(avatar));
                         it
                     });
@@ -50,18 +50,22 @@ impl Witness {
         if !self.frames.is_multiple_of(FRAMES_PER_CHECK) {
             return Ok(());
         }
-        let from = Viewpoint::of(&truth[&avatar], truth[&avatar].pose.place, self.threshold);
-        let is_visible =
-            |it: &&Object| it.id == avatar || from.sees(&it.pose, it.data.extras().layer);
-        let mut visible = 0;
-        for object in truth.values().filter(is_visible) {
+        let own = truth.get(avatar).context("a viewer has no avatar")?;
+        let from = Viewpoint::of(own, own.pose.place, self.threshold);
+        let is_visible = |it: &&Object| {
+            let layer = || truth.upward(it).last().unwrap_or(it).data.extras().layer;
+            let is_reached = truth.world_pose(it).is_some_and(|pose| from.reaches(&pose));
+            it.id == avatar || is_reached && from.allows(layer())
+        };
+        let lines = truth.objects().filter(is_visible).flat_map(|it| truth.upward(it));
+        let visible = HashSet::from_iter(lines.map(|it| it.id));
+        for object in visible.iter().filter_map(|&id| truth.get(id)) {
             let behind = self.set.get(object.id).map(|held| object.version.0 - held.version.0);
             let is_fresh_enough = behind.is_some_and(|behind| behind == 0 || is_throttled);
             ensure!(is_fresh_enough, "viewer {avatar} lacks the newest of object {}", object.id);
             tally.most_behind = tally.most_behind.max(behind.unwrap_or(0));
-            visible += 1;
         }
-        ensure!(self.set.len() == visible, "viewer {avatar} holds objects that it can't see");
+        ensure!(self.set.len() == visible.len(), "viewer {avatar} holds objects that it can't see");
         tally.checks += 1;
         Ok(())
     }
