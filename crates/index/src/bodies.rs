@@ -2,7 +2,7 @@
 
 use meridian_world::{Layer, Place, Threshold};
 
-use crate::{Key, Mask, Round, Square, columns::NO_SIGHT, grid::Reach, groups::Link, prefetch};
+use crate::{Key, Mask, Round, Square, columns::NO_SIGHT, grid::Reach, groups::{Link, shelters}, prefetch};
 
 /// An object, in half a cache line.
 #[derive(Clone, Copy, Debug)]
@@ -41,6 +41,8 @@ pub(crate) struct Bodies {
     changed: Vec<u32>,
     /// By key, as far as the last that has been in a group.
     links: Vec<Link>,
+    /// For each of those, the low bits of the round in which it last changed: all that is read of one that is carried.
+    touched: Vec<u32>,
     /// By key, as far as the last that has been on a private layer.
     layers: Vec<Layer>,
     /// The keys that are on one now. Few are, and this stays in the cache where the layers would not.
@@ -53,8 +55,8 @@ pub(crate) struct Bodies {
 
 impl Bodies {
     pub fn new(threshold: Threshold) -> Self {
-        let (bodies, changed, links, layers, private) = Default::default();
-        Self { threshold, bodies, changed, links, layers, private, relayered: 0, round: 0 }
+        let (bodies, changed, links, touched, layers, private) = Default::default();
+        Self { threshold, bodies, changed, links, touched, layers, private, relayered: 0, round: 0 }
     }
 
     pub fn threshold(&self) -> Threshold {
@@ -83,7 +85,7 @@ impl Bodies {
     }
 
     pub fn clear(&mut self) {
-        (self.bodies, self.changed, self.links, self.layers, self.private) = Default::default();
+        (self.bodies, self.changed, self.links, self.touched, self.layers, self.private) = Default::default();
     }
 
     pub fn len(&self) -> usize {
@@ -131,19 +133,38 @@ impl Bodies {
     }
 
     #[inline]
-    pub fn link_mut(&mut self, key: Key) -> &mut Link {
+    pub fn touched(&self, key: Key) -> Option<u32> {
+        self.touched.get(key as usize).copied()
+    }
+
+    /// The link to change, which cells will then read again.
+    #[inline]
+    pub fn touch(&mut self, key: Key) -> &mut Link {
         while self.links.len() <= key as usize {
-            self.links.push(Link::alone(self.changed.get(self.links.len()).copied().unwrap_or(0)));
+            let edited = self.changed.get(self.links.len()).copied().unwrap_or(0);
+            self.links.push(Link::alone(edited));
+            self.touched.push(edited);
         }
+        self.touched[key as usize] = self.coming_round();
         &mut self.links[key as usize]
+    }
+
+    /// Hangs an object that is in its place from `parent`, or from nothing.
+    #[inline(always)]
+    pub fn hang(&mut self, key: Key, parent: Option<Key>) {
+        let above = parent.and_then(|it| self.bodies.get(it as usize));
+        let is_exposed = !above.is_some_and(|above| shelters(above, self.get(key)));
+        if self.links.get_mut(key as usize).is_none_or(|link| link.set_parent(parent, is_exposed)) {
+            self.touch(key).set_parent(parent, is_exposed);
+        }
     }
 
     /// The object is on its own from now on, and has changed.
     #[inline]
     pub fn unlink(&mut self, key: Key) {
-        let edited = self.coming_round();
-        if let Some(link) = self.links.get_mut(key as usize) {
-            link.set_parent(None);
+        if (key as usize) < self.links.len() {
+            let (edited, link) = (self.coming_round(), self.touch(key));
+            link.set_parent(None, false);
             (link.cover_mm, link.edited) = (0, edited);
         }
     }
@@ -162,7 +183,7 @@ impl Bodies {
 
     /// Gives `key` a place and a size, and leaves its reach to the caller.
     #[inline(always)]
-    pub fn set(&mut self, key: Key, place: Place, size_mm: u32) -> &mut Body {
+    pub fn set(&mut self, key: Key, place: Place, size_mm: u32) {
         let threshold = self.threshold;
         let body = self.change(key);
         body.place = place;
@@ -171,7 +192,6 @@ impl Bodies {
             (body.size_mm, body.radius_mm, body.sight) =
                 (size_mm, sight.radius_mm(), sight.0 as f32);
         }
-        body
     }
 
     /// A test of whether some low bits are of a round after `round`. Comparing ages lets them wrap.
@@ -193,18 +213,5 @@ impl Bodies {
     pub fn edited_after(&self, round: Round) -> impl Fn(Key) -> bool {
         let is_recent = self.is_after(round);
         move |key| is_recent(self.link(key).map_or(self.changed[key as usize], |it| it.edited))
-    }
-
-    /// The rule itself, for the pairs that are too close to call in floating point.
-    #[cold]
-    pub fn is_visible(&self, key: Key, from: Place) -> bool {
-        self.is_visible_by(self.threshold, key, from)
-    }
-
-    /// The same for a viewer's own threshold.
-    #[cold]
-    pub fn is_visible_by(&self, threshold: Threshold, key: Key, from: Place) -> bool {
-        let body = self.get(key);
-        threshold.sight(body.size_mm).reaches(body.place.distance_squared(from))
     }
 }

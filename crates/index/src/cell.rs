@@ -8,12 +8,12 @@ use std::{collections::VecDeque, sync::Arc};
 use meridian_world::Place;
 
 use crate::{
-    Key, Mask, Round, Slot, Square,
+    Key, LOTS, Mask, Round, Slot, Square,
     bodies::Bodies,
     columns::{Columns, NO_SIGHT, offset},
-    filter::SlotLayers,
     groups::CellGroups,
-    lanes::{prefetch, with_lanes},
+    lanes::{Lanes, prefetch, with_lanes},
+    layers::SlotLayers,
     mask::{WORD, slots},
 };
 
@@ -30,8 +30,8 @@ pub(crate) struct Cell {
     pub columns: Columns,
     pub groups: CellGroups,
     pub layers: SlotLayers,
-    /// The low byte of each key.
-    pub tags: Vec<[u8; WORD]>,
+    /// The lot of each key.
+    tags: Vec<[u8; WORD]>,
     /// The slots in use.
     taken: Mask,
     /// Those whose object no longer reaches this cell, and those for which that was so at the last
@@ -92,6 +92,17 @@ impl Cell {
             let unwanted = slots(at, *word).filter(|&slot| !wanted(self.keys[slot]));
             *word &= !unwanted.fold(0, |bits, slot| bits | 1 << (slot % WORD));
         }
+    }
+
+    /// Puts the slots of one lot in `slots`.
+    pub fn lot(&self, lot: u8, slots: &mut Mask) {
+        slots.words.resize(self.tags.len(), 0);
+        with_lanes!(lanes => for (word, &(mut tags)) in slots.words.iter_mut().zip(&self.tags) {
+            for tag in &mut tags {
+                *tag = (*tag ^ lot).wrapping_sub(1);
+            }
+            *word = lanes.top_bits(tags);
+        });
     }
 
     /// Adds the slots that have changed after `round`, which must be no earlier than `fits_since`.
@@ -207,7 +218,7 @@ impl Cell {
             self.groups.set(slot, key, bodies.link(key));
             self.layers.set(slot, bodies.layer(key));
             self.taken.insert(slot);
-            (keys[slot], self.tags[at][slot % WORD]) = (key, key as u8);
+            (keys[slot], self.tags[at][slot % WORD]) = (key, key as u8 % LOTS);
         }
     }
 }

@@ -4,7 +4,7 @@ use bytemuck::{Pod, Zeroable, cast_slice_mut};
 use meridian_world::Place;
 
 use crate::{
-    Mask, Slot,
+    Slot,
     lanes::{Floats, Lanes, prefetch},
     mask::WORD,
 };
@@ -21,8 +21,8 @@ pub(crate) fn offset(place: Place, origin: Place) -> Offset {
 /// A bound, with room to spare, on the relative error of a squared distance and a sight together.
 ///
 /// An offset is rounded only beyond 2^24 mm, four cells away at least, so a distance along one
-/// axis is out by under 4 × 2^-24. Squaring doubles that, and the seven other roundings add 2^-24
-/// each at worst: under 10^-6 in all.
+/// axis is out by under 4 × 2^-24. Squaring doubles that, and the ten other roundings add 2^-24
+/// each at worst: under 1.1 × 10^-6 in all.
 pub(crate) const DOUBT: f32 = 2e-6;
 
 /// Nothing is near enough for this sight.
@@ -57,6 +57,13 @@ impl Block<'_> {
         let [x, y, z, sight] = self.0;
         let place = [lanes.load(&x.0, at), lanes.load(&y.0, at), lanes.load(&z.0, at)];
         Row { place, sight: lanes.load(&sight.0, at) }
+    }
+
+    /// One candidate's place and sight.
+    #[inline(always)]
+    pub fn candidate(self, bit: usize) -> (Offset, f32) {
+        let ([x, y, z, sight], bit) = (self.0, bit % WORD);
+        ([x.0[bit], y.0[bit], z.0[bit]], sight.0[bit])
     }
 }
 
@@ -135,63 +142,4 @@ impl Columns {
         BlockMut([&mut x[word], &mut y[word], &mut z[word], &mut sight[word]])
     }
 
-    /// Whether one candidate is within a squared distance of a place.
-    pub fn is_within(&self, slot: Slot, from: Offset, cutoff: f32) -> bool {
-        let block = Block(self.columns.each_ref().map(|column| &column[slot / WORD]));
-        let distance = block.row(pulp::Scalar, slot % WORD).distances_squared(pulp::Scalar, from);
-        distance.at_most(pulp::Scalar.splat(cutoff)) != 0
-    }
-
-    /// Finds what is visible `from` a place, asking `is_visible` where floating point can't tell.
-    ///
-    /// Given a squared distance, it also finds which of those are as `close` as that.
-    /// It waits for no memory itself, so it has the `upcoming` masks fetched, a line at a time.
-    #[inline(always)]
-    pub fn see<L: Lanes>(
-        &self,
-        lanes: L,
-        from: Offset,
-        is_visible: impl Fn(usize) -> bool,
-        seen: &mut Mask,
-        close: Option<(f32, &mut Mask)>,
-        upcoming: [&Mask; 2],
-    ) {
-        seen.words.resize(self.words, 0);
-        let (cutoff, close) = close.map_or((0.0, &mut [][..]), |(cutoff, close)| {
-            close.words.resize(self.words, 0);
-            (cutoff, &mut close.words[..])
-        });
-        for (at, (block, word)) in self.blocks().zip(&mut seen.words).enumerate() {
-            upcoming.iter().for_each(|mask| mask.prefetch_line(at));
-            let (mut visible, mut within, mut least_margin) = (0, 0, lanes.splat(f32::MAX));
-            for lane in (0..WORD).step_by(L::F32_LANES) {
-                let row = block.row(lanes, lane);
-                let distances = row.distances_squared(lanes, from);
-                visible |= distances.at_most(row.sight) << lane;
-                within |= distances.at_most(lanes.splat(cutoff)) << lane;
-                let gap = (distances - row.sight).abs();
-                least_margin = least_margin.min(row.sight.mul_add(lanes.splat(-DOUBT), gap));
-            }
-            *word = visible;
-            if least_margin.at_most(lanes.splat(0.0)) != 0 {
-                *word = block.settle(from, visible, &|bit| is_visible(at * WORD + bit));
-            }
-            close.get_mut(at).into_iter().for_each(|close| *close = within & *word);
-        }
-    }
-}
-
-impl Block<'_> {
-    /// Corrects the bits of the candidates that are too close to call.
-    #[cold]
-    fn settle(self, from: Offset, mut visible: u64, is_visible: &dyn Fn(usize) -> bool) -> u64 {
-        for bit in 0..WORD {
-            let row = self.row(pulp::Scalar, bit);
-            let gap = (row.distances_squared(pulp::Scalar, from) - row.sight).abs();
-            if gap.at_most(row.sight * pulp::Scalar.splat(2.0 * DOUBT)) != 0 {
-                visible = visible & !(1 << bit) | u64::from(is_visible(bit)) << bit;
-            }
-        }
-        visible
-    }
 }

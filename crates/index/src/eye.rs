@@ -1,75 +1,62 @@
 //! One viewer's set, and how it changes from look to look.
 
-use std::{ops::RangeInclusive, sync::Arc};
+use std::sync::Arc;
 
-use meridian_world::{Area, Layer, Place, ViewSettings};
+use meridian_world::{Area, Layers, Place, Threshold, ViewSettings};
 
 use crate::{
-    Key, Mask, Round, Slot, Square,
+    Candidates, Key, Mask, Masks, Round, Seat, Slot, Square,
     bodies::Bodies,
     cell::Cell,
-    columns::{Strip, offset},
-    filter::Filter,
     grid::Grid,
-    lanes::with_lanes,
-    listing::Listing,
-    lots::Lots,
+    lanes::prefetch,
     mask::{WORD, slots},
-    party::{Lineage, Plan},
-    rank::{self, Order},
+    party::Flips,
+    rank::Ranking,
+    sight::Sight,
 };
 
 /// What one viewer saw when it last looked. It owns all of that, so it may skip any number of
 /// rounds, or be dropped, without telling the index.
 #[derive(Clone, Debug, Default)]
 pub struct Eye {
-    /// Where it is aimed from.
+    /// Where it is aimed from, and the cell that it would rather look from.
     pub(crate) place: Place,
+    home: Option<Square>,
     /// If it watches an area, it sees all that is there, and the rest counts for nothing.
     pub(crate) area: Option<Area>,
-    filter: Filter,
-    /// Its party in the last preparation, and where it came in that preparation's order.
-    pub(crate) party: Option<Arc<Plan>>,
-    pub(crate) order: usize,
+    pub(crate) threshold: Option<Threshold>,
+    pub(crate) layers: Layers,
+    /// It is seen on any layer.
+    pub(crate) own: Option<Key>,
     /// The cell, the list and the round of the last look.
     square: Option<Square>,
     keys: Arc<Vec<Key>>,
     looked: Round,
     seen: Mask,
-    /// For each [`Order`], the score that last parted the best from the rest.
-    cutoffs: [f32; 2],
-    /// Whether its nearest were asked for after its last look, and so are likely to be again.
-    wants_nearest: bool,
+    count: usize,
+    /// For each [`Order`](crate::Order), the score that is likely to part the best from the rest.
+    pub(crate) cutoffs: [f32; 2],
 }
 
-/// What changed between an eye's last two looks. One serves any number of eyes in turn.
+/// What changed between a party's last two looks, and for the eye that last caught up. One serves any number in turn.
 #[derive(Debug, Default)]
 pub struct Look {
-    entered: Vec<(Slot, Key)>,
-    left: Vec<Key>,
-    /// The round of the look before.
+    pub(crate) sight: Sight,
+    pub(crate) flips: Flips,
+    pub(crate) ranking: Ranking,
+    pub(crate) spare: Masks,
+    pub(crate) seat: Seat,
+    pub(crate) entered: Vec<(Slot, Key)>,
+    /// Each with its old slot.
+    pub(crate) left: Vec<(Slot, Key)>,
+    /// The round of the eye's look before.
     since: Round,
-    /// Whether the eye's filter hid anything, which `passed` and `close` then still have.
-    is_filtered: bool,
     /// If the eye has a new list: the old and the new slot of each object that stayed.
     moves: Option<Vec<(Slot, Slot)>>,
     seen: Mask,
-    /// Those of `seen` that are in view only for what hangs from them.
-    supporting: Mask,
-    lineage: Lineage,
-    /// What was seen within the cut-off for the nearest.
-    close: Mask,
-    /// By position among the candidates that were tested: what was seen, what was close, and what
-    /// was picked.
-    passed: Mask,
-    passed_close: Mask,
-    picked: Mask,
     /// By key, one more than its old slot. All zero between looks.
     old_slots: Vec<u32>,
-    scores: Vec<Strip>,
-    listing: Listing,
-    /// The last two choices of lots. Most eyes of a round make one of them.
-    lots: [Lots; 2],
 }
 
 impl Eye {
@@ -78,12 +65,17 @@ impl Eye {
         self.place = place;
     }
 
+    /// Has it look from this cell whenever that [serves](crate::Index::serves) its place.
+    pub fn set_home(&mut self, home: Option<Square>) {
+        self.home = home;
+    }
+
     /// Gives it a threshold and layers of its own. It sees the object `own` on whatever layer.
     #[inline]
     pub fn set_filter(&mut self, settings: &ViewSettings, own: Option<Key>) {
-        (self.filter.threshold, self.filter.own) = (settings.threshold, own);
-        if self.filter.layers != settings.layers {
-            self.filter.layers = settings.layers.clone();
+        (self.threshold, self.own) = (settings.threshold, own);
+        if self.layers != settings.layers {
+            self.layers = settings.layers.clone();
         }
     }
 
@@ -94,19 +86,19 @@ impl Eye {
         self.area = area;
     }
 
-    /// Its turn in the last preparation. Eyes that look in this order find their data in cache.
-    pub fn order(&self) -> usize {
-        self.order
-    }
-
-    /// Whether the two last looked from one cell. If so one thread should look for both.
-    pub fn is_with(&self, other: &Self) -> bool {
-        self.square == other.square
+    /// Where it is aimed from.
+    pub fn place(&self) -> Place {
+        self.place
     }
 
     /// The objects in view.
     pub fn seen(&self) -> &Mask {
         &self.seen
+    }
+
+    /// How many there are.
+    pub fn count(&self) -> usize {
+        self.count
     }
 
     /// The object in a slot that is in view.
@@ -120,94 +112,109 @@ impl Eye {
         self.seen.iter().any(|slot| self.key(slot) == key)
     }
 
-    /// Replaces `keys` with the objects in `mask`, which is a part of the set, in no particular order.
-    pub fn list(&self, mask: &Mask, look: &mut Look, keys: &mut Vec<Key>) {
-        with_lanes!(lanes => look.listing.list(lanes, mask, &self.keys, keys));
-    }
-
     /// Takes an object out of the set, so that it enters again at the next look that sees it.
     pub fn forget(&mut self, slot: Slot) {
+        self.count -= usize::from(self.seen.contains(slot));
         self.seen.remove(slot);
     }
 
     /// The cell that it is aimed from, unless it watches an area.
     #[inline]
     pub(crate) fn square_in(&self, grid: &Grid) -> Option<Square> {
-        self.area.is_none().then(|| grid.square_at(self.place))
+        let home = self.home.filter(|&home| grid.serves(home, self.place));
+        self.area.is_none().then(|| home.unwrap_or_else(|| grid.square_at(self.place)))
     }
 
-    /// A squared distance that is likely to take in all the nearest that it will ask for.
-    pub(crate) fn near(&self) -> f32 {
-        if self.wants_nearest { self.cutoffs[Order::Nearest as usize] * 1.5 } else { -1.0 }
+    /// The rule itself, for the pairs that are too close to call in floating point.
+    #[cold]
+    pub(crate) fn sees(&self, key: Key, bodies: &Bodies) -> bool {
+        let threshold = self.threshold.into_iter().fold(bodies.threshold(), Ord::max);
+        let body = bodies.get(key);
+        threshold.sight(body.size_mm).reaches(body.place.distance_squared(self.place))
     }
 
-    pub(crate) fn look(&mut self, cell: &Cell, bodies: &Bodies, look: &mut Look, part: &Mask) {
-        self.seen.prefetch();
-        match self.area {
-            None => self.see_by_rule(cell, bodies, look, part),
-            Some(area) => self.see_area(area, cell, bodies, look),
-        }
-        cell.groups.add_ancestors(&mut look.seen, &mut look.supporting);
-        if !look.supporting.is_empty() {
-            self.add_close_ancestors(cell, look);
-        }
+    #[inline]
+    pub(crate) fn last_look(&self) -> (Option<Square>, Round) {
+        (self.square, self.looked)
+    }
+
+    /// Whether the slots of its set are still the cell's.
+    #[inline]
+    pub(crate) fn fits(&self, cell: &Cell) -> bool {
+        cell.square == self.square && self.looked >= cell.fits_since
+    }
+
+    /// A hint that it is about to catch up.
+    #[inline]
+    pub(crate) fn expect(&self, flips: &[(Slot, Key)]) {
+        flips.iter().filter_map(|(slot, _)| self.seen.words.get(slot / WORD)).for_each(prefetch);
+    }
+
+    /// Takes the enters and leaves that its party has found.
+    #[inline]
+    pub(crate) fn flip(&mut self, look: &mut Look) {
+        look.entered.iter().for_each(|&(slot, _)| self.seen.insert(slot));
+        look.left.iter().for_each(|&(slot, _)| self.seen.remove(slot));
+        look.moves = None;
+    }
+
+    /// Finds its enters and leaves by itself.
+    pub(crate) fn compare(&mut self, Candidates { cell, bodies }: Candidates, look: &mut Look) {
+        look.sight.seen.extract(look.seat, &mut look.seen);
         look.entered.clear();
         look.left.clear();
-        if cell.square == self.square && self.looked >= cell.fits_since {
-            with_lanes!(_lanes => self.compare_by_slot(cell, look));
+        if self.fits(cell) {
+            self.compare_by_slot(cell, look);
         } else {
             self.compare_by_key(cell, bodies, look);
-            self.seen.copy(&look.seen);
         }
+        self.seen.copy(&look.seen);
+    }
+
+    #[inline]
+    pub(crate) fn end_look(&mut self, Candidates { cell, bodies }: Candidates, look: &mut Look) {
+        self.count = self.count + look.entered.len() - look.left.len();
         look.since = std::mem::replace(&mut self.looked, bodies.round);
-        (self.square, self.wants_nearest) = (cell.square, false);
+        self.square = cell.square;
         if !Arc::ptr_eq(&self.keys, &cell.keys) {
             self.keys = Arc::clone(&cell.keys);
         }
     }
 
-    #[inline]
-    fn see_by_rule(&self, cell: &Cell, bodies: &Bodies, look: &mut Look, part: &Mask) {
-        let from = offset(self.place, cell.origin);
-        let is_visible = |slot: Slot| bodies.is_visible(cell.keys[slot], self.place);
-        let Look { lineage, seen, passed, passed_close, close, .. } = look;
-        let cutoff = self.wants_nearest.then_some(self.cutoffs[Order::Nearest as usize]);
-        let upcoming = [&self.seen, part];
-        close.clear();
-        if let Some(plan) = &self.party {
-            let party = lineage.party(cell, plan);
-            let is_visible = |position| is_visible(party.slot(position));
-            let near = cutoff.map(|cutoff| (cutoff, &mut *passed_close));
-            with_lanes!(lanes => party.columns.see(lanes, from, is_visible, passed, near, upcoming));
-            if self.wants_nearest {
-                party.spread_with_covering([passed, passed_close], [seen, close]);
-            } else {
-                party.spread(passed, seen);
-                seen.unite(&party.covering);
+    fn compare_by_slot(&self, cell: &Cell, look: &mut Look) {
+        for at in 0..self.seen.words.len().max(look.seen.words.len()) {
+            let (old, new) = (self.seen.word(at), look.seen.word(at));
+            for slot in slots(at, old ^ new) {
+                let has_entered = new >> (slot % WORD) & 1 == 1;
+                let list = if has_entered { &mut look.entered } else { &mut look.left };
+                list.push((slot, cell.keys[slot]));
             }
-        } else {
-            let near = cutoff.map(|cutoff| (cutoff, close));
-            with_lanes!(lanes => cell.columns.see(lanes, from, is_visible, seen, near, upcoming));
         }
-        look.is_filtered = self.filter.apply((cell, bodies), self.place, &mut look.seen);
+        look.moves = None;
     }
 
-    /// What is in view only as an ancestor has failed the rule's test, which also finds what is close.
-    fn add_close_ancestors(&self, cell: &Cell, look: &mut Look) {
-        if self.wants_nearest && self.area.is_none() {
-            let (from, cutoff) =
-                (offset(self.place, cell.origin), self.cutoffs[Order::Nearest as usize]);
-            let is_close = |&slot: &Slot| cell.columns.is_within(slot, from, cutoff);
-            look.supporting.iter().filter(is_close).for_each(|slot| look.close.insert(slot));
+    /// For an eye that has changed cell, or slept through a tidying.
+    fn compare_by_key(&self, cell: &Cell, bodies: &Bodies, look: &mut Look) {
+        if self.seen.is_empty() {
+            look.seen.iter().for_each(|slot| look.entered.push((slot, cell.keys[slot])));
+            return look.moves = Some(Vec::new());
         }
-    }
-
-    fn see_area(&self, area: Area, cell: &Cell, bodies: &Bodies, look: &mut Look) {
-        let is_inside =
-            |key| area.contains(bodies.get(key).place) && bodies.layer(key) != Layer::CAMERA;
-        cell.select(|key| is_inside(key) || Some(key) == self.filter.own, &mut look.seen);
-        look.is_filtered = true;
-        look.close.clear();
+        look.old_slots.resize(bodies.len(), 0);
+        for slot in self.seen.iter() {
+            look.old_slots[self.key(slot) as usize] = slot as u32 + 1;
+        }
+        let mut moves = Vec::with_capacity(self.seen.len());
+        for slot in look.seen.iter() {
+            let key = cell.keys[slot];
+            let Some(old) = std::mem::take(&mut look.old_slots[key as usize]).checked_sub(1) else {
+                look.entered.push((slot, key));
+                continue;
+            };
+            moves.push((old as Slot, slot));
+        }
+        let held = self.seen.iter().map(|slot| (slot, self.key(slot)));
+        look.left.extend(held.filter(|it| std::mem::take(&mut look.old_slots[it.1 as usize]) > 0));
+        look.moves = Some(moves);
     }
 
     pub(crate) fn changed(&self, cell: &Cell, bodies: &Bodies, look: &Look, changed: &mut Mask) {
@@ -240,101 +247,19 @@ impl Eye {
     pub(crate) fn withdraw(&mut self, cell: &Cell, look: &mut Look) -> Vec<Key> {
         let before = self.seen.clone();
         cell.groups.remove_orphans(&mut self.seen);
-        self.seen.subtract(&look.supporting);
-        cell.groups.add_ancestors(&mut self.seen, &mut look.supporting);
+        look.sight.supporting.extract(look.seat, &mut look.seen);
+        self.seen.subtract(&look.seen);
+        look.spare.clear();
+        look.spare.add_to_all(&self.seen);
+        cell.groups.support(cell.groups.attached(), &mut look.spare, &mut Masks::default());
+        look.spare.extract(look.seat, &mut self.seen);
+        self.count = self.seen.len();
         look.moves.iter_mut().for_each(|moves| moves.retain(|&(_, to)| self.seen.contains(to)));
         before.iter().filter(|&slot| !self.seen.contains(slot)).map(|slot| self.key(slot)).collect()
-    }
-
-    pub(crate) fn best(
-        &mut self,
-        cell: &Cell,
-        order: Order,
-        wanted: RangeInclusive<usize>,
-        look: &mut Look,
-        best: &mut Mask,
-    ) {
-        let (from, cutoff) = (offset(self.place, cell.origin), &mut self.cutoffs[order as usize]);
-        let Look { lineage, scores, passed, close, picked, is_filtered, supporting, .. } = look;
-        let party = self.party.as_ref().map(|plan| lineage.party(cell, plan));
-        self.wants_nearest |= order == Order::Nearest;
-        if order == Order::Nearest {
-            // What is hidden must not take the place of anything that is seen.
-            best.copy(close);
-            best.intersect(&self.seen);
-            if wanted.contains(&best.len()) {
-                return;
-            }
-        }
-        // A party's tests know nothing of what is hidden, or in view only as an ancestor.
-        let party = party.filter(|_| !*is_filtered && supporting.is_empty());
-        let mut pick = |columns, among, cutoff: &mut f32, picked: &mut Mask| {
-            with_lanes!(lanes => {
-                rank::score(lanes, order, columns, from, scores);
-                rank::pick(lanes, (scores, among), wanted.clone(), cutoff, picked);
-            })
-        };
-        if let Some(party) = party.filter(|party| order == Order::Nearest && *cutoff <= party.near)
-        {
-            pick(&party.columns, passed, cutoff, picked);
-            if *cutoff <= party.near && passed.len() >= *wanted.start() {
-                party.spread(picked, best);
-                return best.intersect(&self.seen);
-            }
-        }
-        pick(&cell.columns, &self.seen, cutoff, best);
-    }
-
-    #[inline(always)]
-    fn compare_by_slot(&mut self, cell: &Cell, look: &mut Look) {
-        self.seen.grow(look.seen.words.len());
-        for (at, (old, &new)) in self.seen.words.iter_mut().zip(&look.seen.words).enumerate() {
-            for slot in slots(at, *old ^ new) {
-                if new >> (slot % WORD) & 1 == 1 {
-                    look.entered.push((slot, cell.keys[slot]));
-                } else {
-                    look.left.push(cell.keys[slot]);
-                }
-                *old = new;
-            }
-        }
-        look.moves = None;
-    }
-
-    /// For an eye that has changed cell, or slept through a tidying.
-    fn compare_by_key(&self, cell: &Cell, bodies: &Bodies, look: &mut Look) {
-        if self.seen.is_empty() {
-            look.seen.iter().for_each(|slot| look.entered.push((slot, cell.keys[slot])));
-            return look.moves = Some(Vec::new());
-        }
-        look.old_slots.resize(bodies.len(), 0);
-        for slot in self.seen.iter() {
-            look.old_slots[self.key(slot) as usize] = slot as u32 + 1;
-        }
-        let mut moves = Vec::with_capacity(self.seen.len());
-        for slot in look.seen.iter() {
-            let key = cell.keys[slot];
-            let Some(old) = std::mem::take(&mut look.old_slots[key as usize]).checked_sub(1) else {
-                look.entered.push((slot, key));
-                continue;
-            };
-            moves.push((old as Slot, slot));
-        }
-        let old_keys = self.seen.iter().map(|slot| self.key(slot));
-        look.left
-            .extend(old_keys.filter(|&key| std::mem::take(&mut look.old_slots[key as usize]) > 0));
-        look.moves = Some(moves);
     }
 }
 
 impl Look {
-    pub(crate) fn lots(&mut self, cell: &Cell, first: u8, count: u8) -> &Mask {
-        if !self.lots[0].is_for(cell, first, count) {
-            self.lots.swap(0, 1);
-        }
-        self.lots[0].choose(cell, first, count)
-    }
-
     /// The objects that came into view.
     pub fn entered(&self) -> impl ExactSizeIterator<Item = Key> {
         self.entered.iter().map(|&(_, key)| key)
@@ -347,12 +272,7 @@ impl Look {
 
     /// The objects that went out of view.
     pub fn left(&self) -> impl ExactSizeIterator<Item = Key> {
-        self.left.iter().copied()
-    }
-
-    /// Whether the objects that stayed in view have other slots than before.
-    pub fn has_new_slots(&self) -> bool {
-        self.moves.is_some()
+        self.left.iter().map(|&(_, key)| key)
     }
 
     /// Makes a part of the eye's old set into the same part of its new one, less what has left.

@@ -10,7 +10,8 @@ pub type Square = [u16; 2];
 pub struct Tuning {
     /// A cell's side. It is rounded up to a power of two, from 0.25 m to 4 km.
     pub cell_mm: u32,
-    /// How far an object may move before it might have to be registered again.
+    /// How far an object may move before it might have to be registered again. It is also a cell's
+    /// *margin*: how far outside it an eye may stand and still use its list.
     pub padding_mm: u32,
     /// A boundary that is more cells across than this is registered in a coarser grid.
     pub max_span: u16,
@@ -69,6 +70,8 @@ pub(crate) struct Grid {
     cell_bits: u32,
     last_mm: [u32; 2],
     padding_mm: u32,
+    /// An object's registration is looked at only when it leaves a tile, whose side is this power of two.
+    tile_bits: u32,
     pub max_span: u16,
 }
 
@@ -81,10 +84,12 @@ impl Grid {
         let last_mm = world.land.area().max;
         let least_mm = (last_mm[0].max(last_mm[1]) >> u16::BITS) + 1;
         let cell_mm = tuning.cell_mm.max(least_mm).clamp(Self::MIN_CELL_MM, Self::MAX_CELL_MM);
+        let padding_mm = tuning.padding_mm.min(Self::MAX_CELL_MM);
         Self {
             cell_bits: cell_mm.next_power_of_two().ilog2(),
             last_mm,
-            padding_mm: tuning.padding_mm.min(Self::MAX_CELL_MM),
+            padding_mm,
+            tile_bits: padding_mm.max(1).ilog2(),
             max_span: tuning.max_span.max(2),
         }
     }
@@ -92,6 +97,31 @@ impl Grid {
     #[inline]
     pub fn square_at(&self, place: Place) -> Square {
         [place.x, place.y].map(|length_mm| (length_mm >> self.cell_bits) as u16)
+    }
+
+    /// Whether the list of a cell has all that is seen from `place`.
+    #[inline]
+    pub fn serves(&self, square: Square, place: Place) -> bool {
+        self.distance_outside(square, place) <= self.padding_mm
+    }
+
+    /// Whether `place` is so near the cell that the next stride is likely to end within the margin too.
+    #[inline]
+    pub fn keeps(&self, square: Square, place: Place) -> bool {
+        self.distance_outside(square, place) <= self.padding_mm / 3
+    }
+
+    #[inline]
+    fn distance_outside(&self, square: Square, place: Place) -> u32 {
+        let (origin, last) = (self.origin_of(square), (1 << self.cell_bits) - 1);
+        let along = |at: u32, start: u32| start.saturating_sub(at).max(at.saturating_sub(start + last));
+        along(place.x, origin.x).max(along(place.y, origin.y))
+    }
+
+    /// Whether an object that moves from one place to the other can stay registered as it is.
+    #[inline]
+    pub fn share_a_tile(&self, from: Place, to: Place) -> bool {
+        (from.x ^ to.x | from.y ^ to.y) >> self.tile_bits == 0
     }
 
     /// The corner from which a cell measures its candidates.
@@ -112,6 +142,7 @@ impl Grid {
     /// Where an object should be registered: where it is already, if that will still do.
     #[inline]
     pub fn reach(&self, place: Place, radius_mm: u32, registered: Reach) -> Reach {
+        let radius_mm = radius_mm.saturating_add(self.padding_mm + (1 << self.tile_bits) - 1);
         let padded =
             |times: u32| self.around(place, radius_mm.saturating_add(times * self.padding_mm));
         if registered.contains(padded(0)) && self.snapped(padded(2)).contains(registered) {

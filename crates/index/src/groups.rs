@@ -1,18 +1,34 @@
 //! Objects that hang from others. An eye that sees one has its ancestors in view too, and one that
 //! is only carried along by its parent has not changed.
 //!
+//! Most children are small and close to their parents, as what an avatar wears is. Such a child is *sheltered*: it can
+//! be seen only from where its parent is seen anyway, so a look need not add its ancestors. Any other is *exposed*.
+//!
 //! An index with no such objects keeps nothing here, and its eyes skip all of it.
 
 use std::collections::VecDeque;
 
 use meridian_world::HashMap;
 
-use crate::{Key, Mask, Round, Slot, bodies::Bodies, mask::slots, prefetch};
+use crate::{Key, Mask, Masks, Round, Slot, bodies::{Bodies, Body}, mask::{WORD, slots}, prefetch};
+
+/// A child is sheltered for any eye whose threshold is under so many times the world's.
+pub(crate) const SHELTER: u64 = 8;
+
+/// Whether that is so of a child at its place.
+#[inline(always)]
+pub(crate) fn shelters(parent: &Body, child: &Body) -> bool {
+    // Radii are rounded down. A coarser threshold shrinks them, and not the gap between the two.
+    let spare_mm = u64::from(parent.radius_mm).checked_sub(u64::from(child.radius_mm) + 1);
+    let gap_squared = parent.place.distance_squared(child.place);
+    spare_mm.is_some_and(|it| gap_squared.saturating_mul(SHELTER.pow(2)) <= it * it)
+}
 
 /// What the index knows of an object once any has a parent. Rounds are their low bits.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Link {
-    parent: Key,
+    /// The parent's key, with the top bit set if the object is exposed.
+    parent: u32,
     /// From how far away a descendant may be seen, or 0 if it has none.
     pub cover_mm: u32,
     /// When it was last set, as against carried.
@@ -22,7 +38,8 @@ pub(crate) struct Link {
 }
 
 impl Link {
-    const NO_PARENT: Key = Key::MAX;
+    const EXPOSED: u32 = 1 << 31;
+    const NO_PARENT: u32 = Self::EXPOSED - 1;
 
     pub fn alone(edited: u32) -> Self {
         Self { parent: Self::NO_PARENT, cover_mm: 0, edited, reparented: 0 }
@@ -30,12 +47,14 @@ impl Link {
 
     #[inline]
     pub fn parent(&self) -> Option<Key> {
-        Some(self.parent).filter(|&it| it != Self::NO_PARENT)
+        Some(self.parent & !Self::EXPOSED).filter(|&it| it != Self::NO_PARENT)
     }
 
+    /// Returns whether either is other than it was.
     #[inline]
-    pub fn set_parent(&mut self, parent: Option<Key>) {
-        self.parent = parent.unwrap_or(Self::NO_PARENT);
+    pub fn set_parent(&mut self, parent: Option<Key>, is_exposed: bool) -> bool {
+        let new = parent.map_or(Self::NO_PARENT, |key| key | (Self::EXPOSED * u32::from(is_exposed)));
+        std::mem::replace(&mut self.parent, new) != new
     }
 }
 
@@ -50,6 +69,7 @@ struct Parent {
 #[derive(Debug, Default)]
 pub(crate) struct CellGroups {
     attached: Mask,
+    exposed: Mask,
     /// By slot, the parent of each that is attached.
     parents: Vec<Parent>,
     /// The slot of each candidate that has children, and of some that had.
@@ -74,6 +94,10 @@ impl CellGroups {
         } else {
             self.attached.remove(slot);
         }
+        match link.is_some_and(|link| link.parent & Link::EXPOSED != 0) {
+            true => self.exposed.insert(slot),
+            false => self.exposed.remove(slot),
+        }
         if link.is_some_and(|link| link.cover_mm > 0) && !self.listed.contains(slot) {
             self.slots.insert(key, slot);
             self.listed.insert(slot);
@@ -84,12 +108,16 @@ impl CellGroups {
     /// that were only carried.
     pub fn refresh(&mut self, keys: &[Key], changed: &mut Mask, since: Round, bodies: &Bodies) {
         let is_recent = bodies.is_after(since);
-        changed.iter().filter_map(|slot| bodies.link(keys[slot])).for_each(prefetch);
+        for (at, word) in changed.words.iter_mut().enumerate() {
+            let is_touched = |slot: Slot| bodies.touched(keys[slot]).is_none_or(&is_recent);
+            *word = slots(at, *word).fold(0, |bits, it| bits | u64::from(is_touched(it)) << (it % WORD));
+            slots(at, *word).filter_map(|slot| bodies.link(keys[slot])).for_each(prefetch);
+        }
         for (at, word) in changed.words.iter_mut().enumerate() {
             for slot in slots(at, *word) {
                 let Some(link) = bodies.link(keys[slot]) else { continue };
                 self.set(slot, keys[slot], Some(link));
-                *word &= !(u64::from(!is_recent(link.edited)) << (slot % u64::BITS as usize));
+                *word &= !(u64::from(!is_recent(link.edited)) << (slot % WORD));
                 if is_recent(link.reparented) {
                     self.reparented.push_back((bodies.round, slot));
                 }
@@ -100,6 +128,7 @@ impl CellGroups {
     /// Forgets the slots that have been `freed`, and all news up to round `since`.
     pub fn tidy(&mut self, freed: &Mask, since: Round) {
         self.attached.subtract(freed);
+        self.exposed.subtract(freed);
         self.listed.subtract(freed);
         for parent in &mut self.parents {
             parent.slot = parent.slot.filter(|&slot| !freed.contains(slot as Slot));
@@ -119,20 +148,26 @@ impl CellGroups {
         parent.slot.map(|slot| slot as Slot).or_else(|| self.slots.get(&parent.key).copied())
     }
 
-    /// Adds to `mask` the ancestors of what it has, and puts those that it lacked in `added`.
-    #[inline]
-    pub fn add_ancestors(&self, mask: &mut Mask, added: &mut Mask) {
-        added.clear();
-        // Children of one parent mostly have slots in a row.
-        let mut last_parent = None;
-        for at in 0..self.attached.words.len().min(mask.words.len()) {
-            for mut slot in slots(at, self.attached.words[at] & mask.words[at]) {
-                if last_parent.replace(self.parents[slot].key) == Some(self.parents[slot].key) {
-                    continue;
-                }
-                while let Some(parent) = self.parent_of(slot).filter(|&it| !mask.contains(it)) {
-                    mask.insert(parent);
-                    added.insert(parent);
+    pub fn attached(&self) -> &Mask {
+        &self.attached
+    }
+
+    pub fn exposed(&self) -> &Mask {
+        &self.exposed
+    }
+
+    /// Gives each seat the ancestors of the `children` that it has in `masks`, and adds those that it lacked to `added`.
+    pub fn support(&self, children: &Mask, masks: &mut Masks, added: &mut Masks) {
+        for (at, &word) in children.words.iter().enumerate() {
+            for mut slot in slots(at, word & masks.block(at).head.any()) {
+                let mut lacking = masks.get(slot);
+                while let Some(parent) = self.parent_of(slot) {
+                    lacking &= !masks.get(parent);
+                    if lacking == 0 {
+                        break;
+                    }
+                    masks.add(parent, lacking);
+                    added.add(parent, lacking);
                     slot = parent;
                 }
             }

@@ -1,24 +1,20 @@
 //! The index as a whole: objects on edges, and the cells that viewers stand in.
 
-use std::{
-    ops::RangeInclusive,
-    sync::atomic::{AtomicUsize, Ordering::Relaxed},
-};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use meridian_world::{Area, HashMap, Layer, Place, World};
 
 use crate::{
-    Edge, Eye, Key, Look, Mask, Order, Square, Tuning,
+    Candidates, Edge, Eye, Key, Look, Mask, Party, Square, Tuning,
     bodies::{Bodies, Body},
     cell::{Cell, PATIENCE},
     edges::{Edges, Side},
     grid::{Grid, Reach},
-    party::{self, Member},
     shared_cell::SharedCell,
 };
 
-/// How many lots [`Index::lots`] deals objects into.
-pub const LOTS: u8 = 64;
+/// How many lots [`Candidates::lot`] deals objects into.
+pub const LOTS: u8 = 32;
 
 /// Objects, indexed by where they can be seen from. All places must be on the world's land.
 #[derive(Debug)]
@@ -55,25 +51,26 @@ impl Index {
     #[inline]
     pub fn set(&mut self, key: Key, place: Place, size_mm: u32) {
         self.bodies.unlink(key);
-        self.put(key, place, size_mm, 0);
+        self.put(key, place, size_mm);
     }
 
     /// Puts an object of a group where it is in the world. That doesn't count as a change to it.
     ///
     /// Before the next round its parent must be in the index too, with a [cover](Index::set_cover).
+    /// Whenever the parent has moved or has another size, the object must be carried again.
     #[inline(always)]
     pub fn carry(&mut self, key: Key, parent: Option<Key>, place: Place, size_mm: u32) {
-        let link = self.bodies.link_mut(key);
-        link.set_parent(parent);
-        let cover_mm = link.cover_mm;
-        self.put(key, place, size_mm, cover_mm);
+        self.put(key, place, size_mm);
+        self.bodies.hang(key, parent);
     }
 
     /// Says from how far away anything that hangs from an object may be seen: 0 if nothing does.
     pub fn set_cover(&mut self, key: Key, cover_mm: u32) {
-        let old_mm = std::mem::replace(&mut self.bodies.link_mut(key).cover_mm, cover_mm);
-        if let Some(place) = self.place_of(key).filter(|_| cover_mm != old_mm) {
-            self.put(key, place, self.bodies.get(key).size_mm, cover_mm);
+        if self.bodies.link(key).is_none_or(|link| link.cover_mm != cover_mm) {
+            self.bodies.touch(key).cover_mm = cover_mm;
+            if self.place_of(key).is_some() {
+                self.register(key);
+            }
         }
     }
 
@@ -85,12 +82,12 @@ impl Index {
 
     /// An object of a group has changed. It must then be carried or removed.
     pub fn note_edit(&mut self, key: Key) {
-        self.bodies.link_mut(key).edited = self.bodies.coming_round();
+        self.bodies.touch(key).edited = self.bodies.coming_round();
     }
 
     /// An object that is being changed has another parent than before, or none.
     pub fn note_new_parent(&mut self, key: Key) {
-        self.bodies.link_mut(key).reparented = self.bodies.coming_round();
+        self.bodies.touch(key).reparented = self.bodies.coming_round();
     }
 
     /// Whether any object has been in a group.
@@ -111,10 +108,21 @@ impl Index {
     }
 
     #[inline(always)]
-    fn put(&mut self, key: Key, place: Place, size_mm: u32, cover_mm: u32) {
-        let body = self.bodies.set(key, place, size_mm);
+    fn put(&mut self, key: Key, place: Place, size_mm: u32) {
+        let body = self.bodies.change(key);
+        let is_registered = body.size_mm == size_mm && self.grid.share_a_tile(body.place, place);
+        self.bodies.set(key, place, size_mm);
+        if !is_registered {
+            self.register(key);
+        }
+    }
+
+    #[inline(never)]
+    fn register(&mut self, key: Key) {
+        let cover_mm = self.bodies.link(key).map_or(0, |link| link.cover_mm);
+        let body = self.bodies.change(key);
         let radius_mm = body.radius_mm.max(cover_mm);
-        let (old, new) = (body.reach, self.grid.reach(place, radius_mm, body.reach));
+        let (old, new) = (body.reach, self.grid.reach(body.place, radius_mm, body.reach));
         if new != old {
             body.reach = new;
             self.edges.register(&self.grid, key, old, new);
@@ -153,9 +161,22 @@ impl Index {
         (self.edges, self.cells, self.squares) = Default::default();
     }
 
-    /// The cell that `place` is in. Eyes in one cell share work if they look in the same round.
-    pub fn square_at(&self, place: Place) -> Square {
-        self.grid.square_at(place)
+    /// The cell for an eye at `place` to look from in future: its old `home` if that is near enough.
+    #[inline]
+    pub fn home_for(&self, place: Place, home: Option<Square>) -> Square {
+        home.filter(|&it| self.grid.keeps(it, place)).unwrap_or_else(|| self.grid.square_at(place))
+    }
+
+    /// Whether an eye at `place` can look from this cell.
+    #[inline]
+    pub fn serves(&self, square: Square, place: Place) -> bool {
+        self.grid.serves(square, place)
+    }
+
+    /// The cell that an eye is aimed from, unless it watches an area. Eyes look fastest in the order of these.
+    #[inline]
+    pub fn square_of(&self, eye: &Eye) -> Option<Square> {
+        eye.square_in(&self.grid)
     }
 
     /// The land under the cell that `place` is in.
@@ -182,31 +203,28 @@ impl Index {
         }
     }
 
-    /// Does the work that these eyes can share, and gives each its [`Eye::order`].
+    /// Gets the cells of these eyes ready.
     ///
     /// A round may have several preparations. Each ends the turn of the eyes of the one before.
-    pub fn prepare(&mut self, eyes: &mut [&mut Eye]) {
-        let member = |(at, eye): (usize, &&mut Eye)| Member::new(at, eye, &self.grid);
-        let mut members = Vec::from_iter(eyes.iter().enumerate().map(member));
-        members.sort_unstable_by_key(|member| member.square);
-        self.squares.clear();
-        *self.refreshed_early.get_mut() = 0;
-        for members in members.chunk_by_mut(|one, next| one.square == next.square) {
-            self.watch(members[0].square);
-            self.squares.push(members[0].square);
-            party::plan(members, eyes);
-        }
-        members.iter().enumerate().for_each(|(order, member)| eyes[member.at].order = order);
+    pub fn prepare<'a>(&mut self, eyes: impl IntoIterator<Item = &'a Eye>) {
+        let mut squares = Vec::from_iter(eyes.into_iter().map(|eye| self.square_of(eye)));
+        squares.sort_unstable();
+        squares.dedup();
+        squares.iter().for_each(|&square| self.watch(square));
+        (self.squares, self.refreshed_early) = (squares, AtomicUsize::new(0));
     }
 
-    /// Brings the set of an eye of the last preparation up to date, and says how it has changed.
+    /// What an eye of the last preparation may see. So may all that are aimed from its cell.
+    #[inline]
+    pub fn candidates(&self, eye: &Eye) -> Candidates<'_> {
+        Candidates { cell: self.prepared(eye), bodies: &self.bodies }
+    }
+
+    /// Has such an eye look as a party of one. That brings its set up to date, and `look` says how it has changed.
     pub fn look(&self, eye: &mut Eye, look: &mut Look) {
-        self.look_and_fetch(eye, look, &Mask::default());
-    }
-
-    /// The same, for a caller that is about to use `part` of the set. That comes into the cache meanwhile.
-    pub fn look_and_fetch(&self, eye: &mut Eye, look: &mut Look, part: &Mask) {
-        eye.look(self.prepared(eye), &self.bodies, look, part);
+        let candidates = self.candidates(eye);
+        candidates.look(&mut Party::default(), &[(0, eye)], 0, look);
+        candidates.catch_up(0, eye, look);
     }
 
     /// After a look: puts in `changed` the objects that stayed in view, and were set meanwhile.
@@ -219,36 +237,10 @@ impl Index {
         eye.reparented(self.prepared(eye), &self.bodies, look, changed);
     }
 
-    /// After a look: adds to a part of the set all that its objects hang from.
-    pub fn add_ancestors(&self, eye: &Eye, part: &mut Mask) {
-        self.prepared(eye).groups.add_ancestors(part, &mut Mask::default());
-    }
-
     /// After a look and [`Eye::forget`]: also takes out whatever hangs from an object that was
     /// forgotten, or is in view only for the sake of one. Returns those.
     pub fn withdraw(&self, eye: &mut Eye, look: &mut Look) -> Vec<Key> {
         eye.withdraw(self.prepared(eye), look)
-    }
-
-    /// After a look: puts in `best` a `wanted` number of the objects in view, the first in `order`.
-    ///
-    /// There are fewer if there are no more, or if the rest begin with a tie too large to take.
-    /// Ranks are as exact as an `f32`.
-    pub fn best(
-        &self,
-        eye: &mut Eye,
-        order: Order,
-        wanted: RangeInclusive<usize>,
-        look: &mut Look,
-        best: &mut Mask,
-    ) {
-        eye.best(self.prepared(eye), order, wanted, look, best);
-    }
-
-    /// After a look: puts in `lots` the slots whose key's remainder by [`LOTS`] is one of `count`
-    /// numbers from `first`, going round. An object's lot is the same in every cell.
-    pub fn lots(&self, eye: &Eye, first: u8, count: u8, look: &mut Look, lots: &mut Mask) {
-        lots.copy(look.lots(self.prepared(eye), first, count));
     }
 
     #[inline]
@@ -283,7 +275,7 @@ impl Index {
             }
         } else {
             let keys = match square {
-                Some(square) => self.candidates(square),
+                Some(square) => self.keys_for(square),
                 None => (0..self.bodies.len() as Key)
                     .filter(|&key| self.place_of(key).is_some())
                     .collect(),
@@ -295,7 +287,7 @@ impl Index {
     }
 
     /// A viewer that walks into a new cell reads one edge. One that arrives from nowhere sweeps.
-    fn candidates(&mut self, square: Square) -> Vec<Key> {
+    fn keys_for(&mut self, square: Square) -> Vec<Key> {
         for side in Side::ALL {
             if let Some(neighbour) =
                 side.beyond(square).and_then(|next| self.cells.get_mut(&Some(next)))

@@ -8,10 +8,9 @@
 //!   enough that this takes a few entries even for a giant.
 //! - A cell in which a viewer stands has a list of candidates, which it gets from its neighbour's
 //!   list and the edge between them, or else from a sweep.
-//! - Viewers that stand close together sift that list once, and each tests only what is left.
-//! - A viewer's set is a bit mask over that list, so its enters and leaves are an exclusive or.
-//! - An object may hang from another, which is then in every set that it is in.
-//! - A viewer with a coarser threshold, or near objects on private layers, narrows its mask first.
+//! - Up to 64 viewers of a cell look together, as a [`Party`]. It keeps one word for each candidate, with a
+//!   bit for each viewer. So enters and leaves are an exclusive or, and a private layer is an and.
+//! - An object may hang from another, which is then in every set that it is in. That is an or.
 //!
 //! ```
 //! use meridian_index::{Eye, Index, Look};
@@ -25,13 +24,13 @@
 //! index.set(7, Place::new(100_000, 0, 0), 1_800);
 //! index.advance();
 //! eye.aim(Place::new(10_001, 0, 0));
-//! index.prepare(&mut [&mut eye]);
+//! index.prepare([&eye]);
 //! index.look(&mut eye, &mut look);
 //! assert!(look.entered().eq([7]));
 //!
 //! index.advance();
 //! eye.aim(Place::new(10_000, 0, 0));
-//! index.prepare(&mut [&mut eye]);
+//! index.prepare([&eye]);
 //! index.look(&mut eye, &mut look);
 //! assert!(look.left().eq([7]));
 //! # Ok::<(), meridian_world::ConfigError>(())
@@ -44,28 +43,31 @@ mod cell;
 mod columns;
 mod edges;
 mod eye;
-mod filter;
 mod grid;
 mod groups;
 mod index;
 mod key_set;
 mod lanes;
-mod listing;
-mod lots;
+mod layers;
 mod mask;
 mod party;
 mod rank;
+mod seats;
 mod shared_cell;
+mod sight;
+mod stance;
 
 pub use edges::Edge;
 pub use eye::{Eye, Look};
 pub use grid::{Square, Tuning};
 pub use index::{Index, LOTS};
-pub use lanes::{prefetch, prefetch_at};
+pub use lanes::{Instructions, prefetch, prefetch_at};
 pub use mask::{Mask, Slot};
-pub use rank::Order;
+pub use party::{Candidates, Party};
+pub use rank::{Order, Wish};
+pub use seats::{Counter, Exchange, Masks, SEATS, Seat, Seats, each_seat, select};
 
-/// The caller's name for an object. Tables are indexed by it, so keep the numbers dense.
+/// The caller's name for an object. Tables are indexed by it, so keep the numbers dense, and under 2^31 − 1.
 pub type Key = u32;
 
 /// Counts calls of [`Index::advance`]. A change belongs to the round that comes after it.

@@ -1,15 +1,12 @@
 //! Sets of a cell's candidates, one bit each.
 
-use crate::lanes::{prefetch, with_lanes};
+use crate::lanes::with_lanes;
 
 /// A candidate's position in its cell's list.
 pub type Slot = usize;
 
 /// Slots to a word of a mask, and to a block of columns.
 pub(crate) const WORD: usize = u64::BITS as usize;
-
-const LINE_WORDS: usize = 8;
-const FIRST_LINES: usize = 8;
 
 /// A set of slots.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -71,19 +68,6 @@ impl Mask {
         self.combine(other, |mine, theirs| mine & !theirs);
     }
 
-    /// A hint that it is about to be used. Only the start of a long one is fetched, since the processor
-    /// would stall if it were asked for more at once.
-    #[inline]
-    pub fn prefetch(&self) {
-        prefetch(&self.words[..self.words.len().min(FIRST_LINES * LINE_WORDS)]);
-    }
-
-    /// Fetches one more cache line, counted from where [`Mask::prefetch`] stops.
-    #[inline(always)]
-    pub(crate) fn prefetch_line(&self, line: usize) {
-        self.words.get((FIRST_LINES + line) * LINE_WORDS).into_iter().for_each(prefetch);
-    }
-
     /// How many slots there are.
     pub fn len(&self) -> usize {
         with_lanes!(_lanes => self.words.iter().map(|word| word.count_ones() as usize).sum())
@@ -95,19 +79,20 @@ impl Mask {
     }
 
     /// The slots, in rising order.
+    #[inline(always)]
     pub fn iter(&self) -> impl Iterator<Item = Slot> {
         self.words.iter().enumerate().flat_map(|(at, &word)| slots(at, word))
     }
 
-    /// The slot with `position` others before it.
-    pub(crate) fn nth(&self, mut position: usize) -> Option<Slot> {
-        self.words.iter().enumerate().find_map(|(at, &word)| {
-            let Some(rest) = position.checked_sub(word.count_ones() as usize) else {
-                return slots(at, word).nth(position);
-            };
-            position = rest;
-            None
-        })
+    #[inline(always)]
+    pub(crate) fn word(&self, at: usize) -> u64 {
+        self.words.get(at).copied().unwrap_or(0)
+    }
+
+    /// Drops the empty words at its end.
+    #[inline]
+    pub(crate) fn trim(&mut self) {
+        self.words.truncate(self.words.iter().rposition(|&word| word != 0).map_or(0, |at| at + 1));
     }
 
     #[inline]
@@ -122,31 +107,6 @@ impl Mask {
         with_lanes!(_lanes => for (mine, &theirs) in self.words.iter_mut().zip(&other.words) {
             *mine = combine(*mine, theirs);
         });
-    }
-}
-
-/// A mask, to be read from any bit on.
-#[derive(Clone, Copy)]
-pub(crate) struct Bits<'a>(&'a [u64]);
-
-impl<'a> Bits<'a> {
-    #[inline(always)]
-    pub fn of(mask: &'a Mask) -> Self {
-        Self(&mask.words)
-    }
-
-    /// A word that begins with the `count` bits from `at` on. Those past the mask's end are 0.
-    #[inline(always)]
-    pub fn read(self, at: usize, count: usize) -> u64 {
-        match bytemuck::cast_slice(self.0).get(at / 8..at / 8 + 8) {
-            Some(bytes) if count <= WORD - 8 && cfg!(target_endian = "little") => {
-                bytemuck::pod_read_unaligned::<u64>(bytes) >> (at % 8)
-            }
-            _ => {
-                let word = |at| u128::from(self.0.get(at).copied().unwrap_or(0));
-                ((word(at / WORD + 1) << WORD | word(at / WORD)) >> (at % WORD)) as u64
-            }
-        }
     }
 }
 

@@ -1,17 +1,20 @@
 //! Picks the objects that matter most to a viewer, without sorting.
 //!
-//! A viewer's neighbourhood changes slowly, so last time's cut-off is nearly always right again,
-//! and checking it takes one SIMD pass.
+//! A viewer's surroundings change slowly, so last time's cut-off is nearly always right again, and
+//! one pass checks that for a whole party. An eye whose cut-off has gone wrong searches for one alone.
 
 use std::ops::RangeInclusive;
 
 use bytemuck::Zeroable;
 
 use crate::{
-    Mask,
-    columns::{Columns, Offset, Strip},
-    lanes::Lanes,
-    mask::WORD,
+    Counter, Eye, Mask, Masks, Seat, Seats,
+    cell::Cell,
+    columns::{Columns, Offset, Strip, offset},
+    lanes::{Lanes, with_lanes},
+    mask::{WORD, slots},
+    seats::Head,
+    stance::{Stance, with_width},
 };
 
 /// What makes one object matter more than another.
@@ -23,9 +26,106 @@ pub enum Order {
     Largest,
 }
 
+/// How many of its best objects one eye of a party wants.
+#[derive(Debug)]
+pub struct Wish<'a> {
+    /// Its seat.
+    pub seat: Seat,
+    /// It remembers what made an object good enough.
+    pub eye: &'a mut Eye,
+    /// Any number in this range will do. The wider it is, the cheaper.
+    pub count: RangeInclusive<usize>,
+}
+
+/// Working memory.
+#[derive(Debug, Default)]
+pub(crate) struct Ranking {
+    scores: Vec<Strip>,
+    picked: Mask,
+}
+
+impl Ranking {
+    pub fn pick(
+        &mut self,
+        cell: &Cell,
+        seen: &Masks,
+        (order, wishes): (Order, &mut [Wish]),
+        best: &mut Masks,
+    ) {
+        if wishes.is_empty() {
+            return best.clear();
+        }
+        let stance = Stance::new(wishes.iter().map(|it| (it.seat, it.eye.place)), cell.origin);
+        let mut cutoffs = Strip([-1.0; _]);
+        wishes.iter().for_each(|it| cutoffs.0[it.seat] = it.eye.cutoffs[order as usize]);
+        let counts = with_lanes!(lanes => with_width!(stance, WIDTH => {
+            pass_together::<_, WIDTH>(lanes, (&cell.columns, seen), &stance, (order, &cutoffs), best)
+        }))
+        .counts();
+        for Wish { seat, eye, count: wanted } in wishes {
+            let (count, all) = (counts[*seat] as usize, eye.count());
+            let (from, mut cutoff) = (offset(eye.place, cell.origin), cutoffs.0[*seat]);
+            if wanted.contains(&count) {
+                cutoff = steered(cutoff, count, wanted);
+            } else if count < all.min(*wanted.start()) || count > *wanted.end() {
+                with_lanes!(lanes => {
+                    score(lanes, order, &cell.columns, from, &mut self.scores);
+                    let among = (self.scores.as_slice(), eye.seen());
+                    search(lanes, among, wanted.clone(), &mut cutoff, &mut self.picked);
+                });
+                best.assign(*seat, &self.picked);
+            }
+            eye.cutoffs[order as usize] = cutoff;
+        }
+    }
+}
+
+/// A cut-off that has let so many through, moved a little if that was nearly too many or too few.
+fn steered(cutoff: f32, count: usize, wanted: &RangeInclusive<usize>) -> f32 {
+    let (ideal, width) = (wanted.start().midpoint(*wanted.end()), wanted.end() - wanted.start());
+    let is_off = count.abs_diff(ideal) > width / 4;
+    if is_off { cutoff * ((ideal + 1) as f32 / (count + 1) as f32).sqrt() } else { cutoff }
+}
+
+/// Picks for each seat what it has `seen` and is within its cut-off, and counts those.
+#[inline(always)]
+fn pass_together<L: Lanes, const WIDTH: usize>(
+    lanes: L,
+    (columns, seen): (&Columns, &Masks),
+    stance: &Stance,
+    (order, cutoffs): (Order, &Strip),
+    best: &mut Masks,
+) -> Counter {
+    // A score is a squared distance over this: one more than the sight, or 1.
+    let per_sight = f32::from(order == Order::Largest);
+    let (widest, mut counter) = (cutoffs.0.into_iter().fold(0.0, f32::max), Counter::default());
+    for (at, (block, (head, words))) in columns.blocks().zip(best.open(columns.words())).enumerate() {
+        let (seen, mut close) = (seen.block(at), 0);
+        for lane in (0..WORD).step_by(L::F32_LANES) {
+            let row = block.row(lanes, lane);
+            let [least, _] = stance.bounds_squared(lanes, row.place);
+            let reach = row.sight.mul_add(lanes.splat(per_sight * widest), lanes.splat(widest));
+            close |= least.at_most(reach) << lane;
+        }
+        *head = Head::default();
+        for bit in slots(0, close & seen.head.any()) {
+            let ((place, sight), mut within) = (block.candidate(bit), 0 as Seats);
+            let scale = lanes.splat(sight * per_sight + 1.0);
+            for first in (0..WIDTH).step_by(L::F32_LANES) {
+                let distances = stance.distances_squared(lanes, first, place);
+                within |= distances.at_most(lanes.load(&cutoffs.0, first) * scale) << first;
+            }
+            within &= seen.get(bit);
+            (words[bit % WORD], head.some) = (within, head.some | u64::from(within != 0) << bit);
+            counter.add(within);
+        }
+    }
+    counter
+}
+
 /// Gives each candidate a score. Lower is better, and none in view is negative.
 #[inline(always)]
-pub(crate) fn score<L: Lanes>(
+fn score<L: Lanes>(
     lanes: L,
     order: Order,
     columns: &Columns,
@@ -50,7 +150,7 @@ pub(crate) fn score<L: Lanes>(
 ///
 /// If too many are tied for that, it picks only those ahead of the tie.
 #[inline(always)]
-pub(crate) fn pick(
+fn search(
     lanes: impl Lanes,
     (scores, among): (&[Strip], &Mask),
     wanted: RangeInclusive<usize>,

@@ -2,10 +2,40 @@
 //!
 //! Left to vectorise plain loops, the compiler spent most of its time shuffling lanes.
 
-use std::ops::{Add, Div, Mul, Sub};
+use std::{
+    ops::{Add, Div, Mul, Sub},
+    sync::atomic::{AtomicU8, Ordering::Relaxed},
+};
 
 use bytemuck::{bytes_of, cast_slice, cast_slice_mut, pod_read_unaligned};
 use pulp::Simd;
+
+/// The instructions that the index can work with. All give the same sets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Instructions {
+    /// Those of any processor.
+    Portable,
+    /// With eight lanes.
+    Avx2,
+    /// With sixteen.
+    Avx512,
+}
+
+static LIMIT: AtomicU8 = AtomicU8::new(Instructions::Avx512 as u8);
+
+impl Instructions {
+    /// Has this process use nothing better from now on. It is for tests and benchmarks, since the best that
+    /// the processor has is always the fastest.
+    pub fn set_as_limit(self) {
+        LIMIT.store(self as u8, Relaxed);
+    }
+
+    #[inline(always)]
+    #[cfg(target_arch = "x86_64")]
+    fn are_allowed(self) -> bool {
+        self as u8 <= LIMIT.load(Relaxed)
+    }
+}
 
 /// Compiles `body` once for each instruction set, and runs the best that this processor has.
 ///
@@ -14,12 +44,12 @@ macro_rules! with_lanes {
     ($lanes:ident => $body:expr) => {
         'done: {
             #[cfg(target_arch = "x86_64")]
-            if let Some($lanes) = pulp::x86::V4::try_new() {
+            if let Some($lanes) = $crate::lanes::x86::avx512() {
                 break 'done $lanes.vectorize(
                     #[inline(always)]
                     || $body,
                 );
-            } else if let Some($lanes) = pulp::x86::V3::try_new() {
+            } else if let Some($lanes) = $crate::lanes::x86::avx2() {
                 break 'done $lanes.vectorize(
                     #[inline(always)]
                     || $body,
@@ -66,15 +96,13 @@ pub(crate) trait Lanes: Simd {
         pairs.rfold(0, |bits, (left, right)| bits << 1 | u64::from(left <= right))
     }
 
-    /// Moves the lanes that have a bit in `keep` to the front. The rest is then of no use.
+    /// Copies to the front of `to` those `items` whose `masks` have any of `bits`. Returns how many.
     #[inline(always)]
-    fn compress(self, floats: Self::f32s, keep: u64) -> Self::f32s {
-        let mut floats = [floats];
-        let lanes: &mut [f32] = cast_slice_mut(&mut floats);
-        for (to, from) in crate::mask::slots(0, keep).enumerate() {
-            lanes[to] = lanes[from];
-        }
-        floats[0]
+    fn select(self, bits: u64, masks: &[u64], items: &[u64], to: &mut [u64]) -> usize {
+        masks.iter().zip(items).fold(0, |count, (mask, &item)| {
+            to[count] = item;
+            count + usize::from(mask & bits != 0)
+        })
     }
 
     /// Spreads the low bits of `bits` over the places that are set in `places`.
@@ -90,10 +118,11 @@ pub(crate) trait Lanes: Simd {
         bytes.iter().rfold(0, |bits, byte| bits << 1 | u64::from(byte >> 7))
     }
 
-    /// One bit for each lane that is not zero.
+    /// Gathers the bits of `word` at the places that are set in `places`.
     #[inline(always)]
-    fn nonzero(self, numbers: Self::u32s) -> u64 {
-        cast_slice::<_, u32>(&[numbers]).iter().rfold(0, |bits, &it| bits << 1 | u64::from(it != 0))
+    fn extract(self, word: u64, places: u64) -> u64 {
+        let places = crate::mask::slots(0, places).enumerate();
+        places.fold(0, |bits, (to, from)| bits | (word >> from & 1) << to)
     }
 
     #[inline(always)]
@@ -137,18 +166,8 @@ impl<L: Lanes> Floats<L> {
     }
 
     #[inline(always)]
-    pub fn min(self, other: Self) -> Self {
-        Self(self.0, self.0.min_f32s(self.1, other.1))
-    }
-
-    #[inline(always)]
     pub fn at_most(self, other: Self) -> u64 {
         self.0.at_most(self.1, other.1)
-    }
-
-    #[inline(always)]
-    pub fn compress(self, keep: u64) -> Self {
-        Self(self.0, self.0.compress(self.1, keep))
     }
 }
 
@@ -168,4 +187,4 @@ macro_rules! operators {
 operators!(Add::add => add_f32s, Sub::sub => sub_f32s, Mul::mul => mul_f32s, Div::div => div_f32s);
 
 #[cfg(target_arch = "x86_64")]
-mod x86;
+pub(crate) mod x86;

@@ -1,14 +1,25 @@
 //! The operations of [`Lanes`] in AVX2 and AVX-512.
 
-use std::arch::x86_64::{__m256i, _CMP_LE_OQ, _MM_HINT_T1, _pdep_u64};
+use std::arch::x86_64::{__m256i, _CMP_LE_OQ, _MM_HINT_T1, _pdep_u64, _pext_u64};
 
 use bytemuck::cast;
 use pulp::{
+    Scalar,
     core_arch::x86::Sse,
     x86::{V3, V4},
 };
 
-use super::Lanes;
+use super::{Instructions, Lanes};
+
+#[inline(always)]
+pub(crate) fn avx512() -> Option<V4> {
+    V4::try_new().filter(|_| Instructions::Avx512.are_allowed())
+}
+
+#[inline(always)]
+pub(crate) fn avx2() -> Option<V3> {
+    V3::try_new().filter(|_| Instructions::Avx2.are_allowed())
+}
 
 #[inline(always)]
 pub(super) fn prefetch(line: *const i8) {
@@ -24,9 +35,17 @@ impl Lanes for V4 {
     }
 
     #[inline(always)]
-    fn compress(self, floats: Self::f32s, keep: u64) -> Self::f32s {
-        // The form that zeroes the rest waits for the register's old value on some processors.
-        cast(self.avx512f._mm512_mask_compress_ps(cast(floats), keep as u16, cast(floats)))
+    fn select(self, bits: u64, masks: &[u64], items: &[u64], to: &mut [u64]) -> usize {
+        let ((masks, last_masks), (items, last_items)) = (masks.as_chunks::<8>(), items.as_chunks::<8>());
+        let mut count = 0;
+        for (&masks, &items) in masks.iter().zip(items) {
+            let keep = self.avx512f._mm512_test_epi64_mask(cast(masks), cast([bits; 8]));
+            // The form that zeroes the rest waits for the register's old value on some processors.
+            let kept = self.avx512f._mm512_mask_compress_epi64(cast(items), keep, cast(items));
+            to[count..count + 8].copy_from_slice(&cast::<_, [u64; 8]>(kept));
+            count += keep.count_ones() as usize;
+        }
+        count + Scalar.select(bits, last_masks, last_items, &mut to[count..])
     }
 
     #[inline(always)]
@@ -40,8 +59,8 @@ impl Lanes for V4 {
     }
 
     #[inline(always)]
-    fn nonzero(self, numbers: Self::u32s) -> u64 {
-        self.avx512f._mm512_test_epi32_mask(cast(numbers), cast(numbers)).into()
+    fn extract(self, word: u64, places: u64) -> u64 {
+        V3::extract(*self, word, places)
     }
 }
 
@@ -53,9 +72,18 @@ impl Lanes for V3 {
     }
 
     #[inline(always)]
-    fn compress(self, floats: Self::f32s, keep: u64) -> Self::f32s {
-        let order = cast(KEPT_LANES[usize::from(keep as u8)]);
-        cast(self.avx2._mm256_permutevar8x32_ps(cast(floats), order))
+    fn select(self, bits: u64, masks: &[u64], items: &[u64], to: &mut [u64]) -> usize {
+        let ((masks, last_masks), (items, last_items)) = (masks.as_chunks::<4>(), items.as_chunks::<4>());
+        let mut count = 0;
+        for (&masks, &items) in masks.iter().zip(items) {
+            let common = self.avx2._mm256_and_si256(cast(masks), cast([bits; 4]));
+            let lacking = self.avx2._mm256_cmpeq_epi64(common, cast([0_u64; 4]));
+            let keep = !self.avx._mm256_movemask_pd(cast(lacking)) as usize % KEPT_HALVES.len();
+            let kept = self.avx2._mm256_permutevar8x32_epi32(cast(items), cast(KEPT_HALVES[keep]));
+            to[count..count + 4].copy_from_slice(&cast::<_, [u64; 4]>(kept));
+            count += keep.count_ones() as usize;
+        }
+        count + Scalar.select(bits, last_masks, last_items, &mut to[count..])
     }
 
     #[inline(always)]
@@ -72,23 +100,25 @@ impl Lanes for V3 {
     }
 
     #[inline(always)]
-    fn nonzero(self, numbers: Self::u32s) -> u64 {
-        let zeros = self.avx2._mm256_cmpeq_epi32(cast(numbers), cast([0_u32; 8]));
-        u64::from(!self.avx._mm256_movemask_ps(cast(zeros)) as u8)
+    #[allow(unsafe_code, reason = "as for `deposit`")]
+    fn extract(self, word: u64, places: u64) -> u64 {
+        // SAFETY: it needs only BMI2, and a `V3` can't be made on a processor without that.
+        unsafe { _pext_u64(word, places) }
     }
 }
 
-/// For each byte, the positions of its set bits.
-static KEPT_LANES: [[u32; 8]; 256] = {
-    let mut table = [[0; 8]; 256];
-    let mut byte = 0;
-    while byte < table.len() {
-        let (mut rest, mut to) = (byte, 0);
+/// For each set of four words, the positions of their halves.
+static KEPT_HALVES: [[u32; 8]; 16] = {
+    let mut table = [[0; 8]; 16];
+    let mut set = 0;
+    while set < table.len() {
+        let (mut rest, mut to) = (set, 0);
         while rest != 0 {
-            table[byte][to] = rest.trailing_zeros();
-            (rest, to) = (rest & (rest - 1), to + 1);
+            let low = 2 * rest.trailing_zeros();
+            (table[set][to], table[set][to + 1]) = (low, low + 1);
+            (rest, to) = (rest & (rest - 1), to + 2);
         }
-        byte += 1;
+        set += 1;
     }
     table
 };
@@ -96,28 +126,26 @@ static KEPT_LANES: [[u32; 8]; 256] = {
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
-    use pulp::Scalar;
 
     use super::*;
 
-    fn check<L: Lanes>(lanes: Option<L>, [left, right]: [[f32; 16]; 2], [bits, places]: [u64; 2]) {
+    fn check<L: Lanes>(lanes: Option<L>, [left, right]: [[f32; 16]; 2], words: [[u64; 21]; 2]) {
         let Some(lanes) = lanes else { return };
-        let kept: Vec<usize> = (0..L::F32_LANES).filter(|&i| left[i] <= right[i]).collect();
+        let kept = (0..L::F32_LANES).filter(|&i| left[i] <= right[i]);
         let keep = lanes.load(&left, 0).at_most(lanes.load(&right, 0));
-        assert_eq!(keep, kept.iter().map(|lane| 1 << lane).sum());
-        let mut compressed = [0.0; 16];
-        lanes.load(&left, 0).compress(keep).store(&mut compressed, 0);
-        assert!(kept.iter().zip(compressed).all(|(&lane, number)| left[lane] == number));
-        let bits_of_left = lanes.transmute_u32s_f32s(lanes.load(&left, 0).1);
-        let nonzero = (0..L::F32_LANES).map(|lane| u64::from(left[lane] != 0.0) << lane);
-        assert_eq!(lanes.nonzero(bits_of_left), nonzero.sum());
-        assert_eq!(lanes.deposit(bits, places), Scalar.deposit(bits, places));
+        assert_eq!(keep, kept.map(|lane| 1 << lane).sum());
+        let ([masks, items], mut to) = (words, [0; 21]);
+        let count = lanes.select(1 << 40, &masks, &items, &mut to);
+        let selected = masks.iter().zip(&items).filter(|(mask, _)| *mask >> 40 & 1 == 1);
+        assert!(to[..count].iter().eq(selected.map(|(_, item)| item)));
+        assert_eq!(lanes.deposit(items[0], masks[0]), Scalar.deposit(items[0], masks[0]));
+        assert_eq!(lanes.extract(items[0], masks[0]), Scalar.extract(items[0], masks[0]));
         assert_eq!(lanes.top_bits(cast(left)), Scalar.top_bits(cast(left)));
     }
 
     proptest! {
         #[test]
-        fn every_instruction_set_gives_the_same_answers(rows: [[i8; 16]; 2], words: [u64; 2]) {
+        fn every_instruction_set_gives_the_same_answers(rows: [[i8; 16]; 2], words: [[u64; 21]; 2]) {
             let rows = rows.map(|row| row.map(|n| f32::from(n / 16)));
             check(Some(Scalar), rows, words);
             check(V3::try_new(), rows, words);

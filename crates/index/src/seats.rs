@@ -1,0 +1,348 @@
+//! The masks of a party's eyes, turned on their side: one word for each slot, with a bit for each seat.
+//!
+//! So one operation on a word serves 64 eyes.
+
+use bytemuck::Pod;
+
+use crate::{
+    Mask, Slot,
+    lanes::{Lanes, with_lanes},
+    mask::{WORD, slots},
+};
+
+/// An eye's number in its party.
+pub type Seat = usize;
+/// A set of seats, one bit each.
+pub type Seats = u64;
+/// How many seats a party has.
+pub const SEATS: usize = Seats::BITS as usize;
+
+/// The seats in a set, in rising order.
+#[inline(always)]
+pub fn each_seat(seats: Seats) -> impl Iterator<Item = Seat> {
+    slots(0, seats)
+}
+
+/// One mask for each seat. A slot that is in all of them, or in none, needs no word.
+///
+/// The bits of seats that are not in use mean nothing.
+#[derive(Debug, Default)]
+pub struct Masks {
+    heads: Vec<Head>,
+    /// Only those that a head has among `some` mean anything.
+    words: Vec<[Seats; WORD]>,
+}
+
+/// Which of 64 slots are in all the masks, and which have a word that says.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Head {
+    pub all: u64,
+    pub some: u64,
+}
+
+/// The seats of 64 slots.
+#[derive(Clone, Copy)]
+pub(crate) struct Block<'a> {
+    pub head: Head,
+    pub words: &'a [Seats; WORD],
+}
+
+impl Head {
+    #[inline(always)]
+    pub fn any(self) -> u64 {
+        self.all | self.some
+    }
+
+    #[inline(always)]
+    pub fn seats(self, bit: usize, word: Seats) -> Seats {
+        let fill = |bits: u64| (bits >> (bit % WORD) & 1).wrapping_neg();
+        fill(self.all) | fill(self.some) & word
+    }
+}
+
+impl Block<'_> {
+    #[inline(always)]
+    pub fn get(self, bit: usize) -> Seats {
+        self.head.seats(bit, self.words[bit % WORD])
+    }
+}
+
+impl Masks {
+    /// The seats that have `slot`.
+    #[inline(always)]
+    pub fn get(&self, slot: Slot) -> Seats {
+        self.block(slot / WORD).get(slot)
+    }
+
+    /// Gives `slot` to just these `seats`.
+    #[inline(always)]
+    pub fn set(&mut self, slot: Slot, seats: Seats) {
+        let (at, bit) = (slot / WORD, 1 << (slot % WORD));
+        if self.words.len() <= at {
+            self.grow(at + 1);
+        }
+        let head = &mut self.heads[at];
+        (head.all, head.some) = (head.all & !bit, head.some & !bit | (bit * u64::from(seats != 0)));
+        self.words[at][slot % WORD] = seats;
+    }
+
+    /// Gives `slot` to these `seats` too.
+    #[inline(always)]
+    pub fn add(&mut self, slot: Slot, seats: Seats) {
+        self.set(slot, self.get(slot) | seats);
+    }
+
+    /// Takes `slot` from these `seats`.
+    #[inline(always)]
+    pub fn remove(&mut self, slot: Slot, seats: Seats) {
+        let old = self.get(slot);
+        if old & seats != 0 {
+            self.set(slot, old & !seats);
+        }
+    }
+
+    /// Empties all the masks.
+    pub fn clear(&mut self) {
+        self.heads.fill(Head::default());
+    }
+
+    /// Becomes the same as `other`.
+    pub fn copy(&mut self, other: &Self) {
+        self.clear();
+        self.grow_heads(other.heads.len());
+        self.heads[..other.heads.len()].copy_from_slice(&other.heads);
+        for (at, head) in other.heads.iter().enumerate().filter(|(_, head)| head.some != 0) {
+            self.grow(at + 1);
+            let (to, from) = (&mut self.words[at], &other.words[at]);
+            slots(0, head.some).for_each(|bit| to[bit % WORD] = from[bit % WORD]);
+        }
+    }
+
+    /// Gives the slots of `mask` to every seat.
+    pub fn add_to_all(&mut self, mask: &Mask) {
+        self.grow_heads(mask.words.len());
+        for (head, &word) in self.heads.iter_mut().zip(&mask.words) {
+            *head = Head { all: head.all | word, some: head.some & !word };
+        }
+    }
+
+    /// Takes from every seat the slots that `mask` lacks.
+    pub fn intersect(&mut self, mask: &Mask) {
+        for (at, head) in self.heads.iter_mut().enumerate() {
+            *head = Head { all: head.all & mask.word(at), some: head.some & mask.word(at) };
+        }
+    }
+
+    /// Puts in `mask` the slots that any seat may have.
+    pub fn any(&self, mask: &mut Mask) {
+        mask.clear();
+        mask.words.extend(self.heads.iter().map(|head| head.any()));
+        mask.trim();
+    }
+
+    /// One seat's mask.
+    pub fn extract(&self, seat: Seat, mask: &mut Mask) {
+        mask.clear();
+        mask.words.extend((0..self.heads.len()).map(|at| {
+            let Block { head, words } = self.block(at);
+            slots(0, head.some).fold(head.all, |own, bit| own | (words[bit] >> seat & 1) << bit)
+        }));
+        mask.trim();
+    }
+
+    /// Replaces one seat's mask.
+    pub fn assign(&mut self, seat: Seat, mask: &Mask) {
+        for at in 0..self.heads.len().max(mask.words.len()) {
+            let (Head { all, some }, own) = (self.block(at).head, mask.word(at));
+            for slot in slots(at, some | all ^ own) {
+                self.set(slot, self.get(slot) & !(1 << seat) | (own >> (slot % WORD) & 1) << seat);
+            }
+        }
+    }
+
+    /// Swaps the masks of some seats with those of as many in `other`.
+    pub fn exchange(&mut self, other: &mut Self, exchange: Exchange) {
+        with_lanes!(lanes => for at in 0..self.heads.len().max(other.heads.len()) {
+            let (mine, theirs) = (self.block(at).head, other.block(at).head);
+            for slot in slots(at, mine.some | theirs.some | mine.all ^ theirs.all) {
+                let [mine, theirs] = exchange.of(lanes, [self.get(slot), other.get(slot)]);
+                self.set(slot, mine);
+                other.set(slot, theirs);
+            }
+        });
+    }
+
+    /// For each seat, how many slots of `among` it has, here and in any `other` masks too.
+    pub fn count(&self, among: &Mask, other: Option<&Self>) -> [u32; SEATS] {
+        let (mut counter, mut common) = (Counter::default(), 0);
+        let everything = Block { head: Head { all: u64::MAX, some: 0 }, words: &[0; WORD] };
+        with_lanes!(_lanes => for (at, &among) in among.words.iter().enumerate() {
+            let (mine, theirs) = (self.block(at), other.map_or(everything, |it| it.block(at)));
+            let all = mine.head.all & theirs.head.all;
+            common += (among & all).count_ones();
+            for bit in slots(0, among & mine.head.any() & theirs.head.any() & !all) {
+                counter.add(mine.get(bit) & theirs.get(bit));
+            }
+        });
+        counter.counts().map(|count| count + common)
+    }
+
+    #[inline(always)]
+    pub(crate) fn block(&self, at: usize) -> Block<'_> {
+        let head = self.heads.get(at).copied().unwrap_or_default();
+        Block { head, words: self.words.get(at).unwrap_or(&[0; WORD]) }
+    }
+
+    /// The first so many `blocks`, to be written. The rest are emptied.
+    pub(crate) fn open(
+        &mut self,
+        blocks: usize,
+    ) -> impl Iterator<Item = (&mut Head, &mut [Seats; WORD])> {
+        self.grow(blocks);
+        self.heads[blocks..].fill(Head::default());
+        self.heads[..blocks].iter_mut().zip(&mut self.words)
+    }
+
+    #[inline(never)]
+    fn grow(&mut self, blocks: usize) {
+        self.grow_heads(blocks);
+        if self.words.capacity() < blocks {
+            self.words.reserve_exact(self.heads.len() + blocks / 16 - self.words.len());
+        }
+        self.words.resize(self.words.len().max(blocks), [0; WORD]);
+    }
+
+    fn grow_heads(&mut self, blocks: usize) {
+        self.heads.resize(self.heads.len().max(blocks), Head::default());
+    }
+}
+
+/// Equally many seats of two parties, which swap places in rising order.
+#[derive(Clone, Copy, Debug)]
+pub struct Exchange([Seats; 2]);
+
+impl Exchange {
+    /// Of these seats of the first party, and those of the second.
+    pub fn new(seats: [Seats; 2]) -> Self {
+        assert_eq!(seats[0].count_ones(), seats[1].count_ones(), "each seat has a partner");
+        Self(seats)
+    }
+
+    /// Swaps those bits between each pair of words.
+    pub fn apply<'a>(self, pairs: impl Iterator<Item = &'a mut [Seats; 2]>) {
+        with_lanes!(lanes => for pair in pairs {
+            *pair = self.of(lanes, *pair);
+        });
+    }
+
+    #[inline(always)]
+    fn of(self, lanes: impl Lanes, words: [Seats; 2]) -> [Seats; 2] {
+        let Self([first, second]) = self;
+        [
+            words[0] & !first | lanes.deposit(lanes.extract(words[1], second), first),
+            words[1] & !second | lanes.deposit(lanes.extract(words[0], first), second),
+        ]
+    }
+}
+
+/// Counts, for each seat, the sets that have it.
+#[derive(Debug)]
+pub struct Counter {
+    /// Byte `b` of number `n` counts for seat `8b + n`, until it could overflow.
+    recent: [u64; 8],
+    added: u8,
+    counts: [u32; SEATS],
+}
+
+impl Default for Counter {
+    fn default() -> Self {
+        Self { recent: [0; _], added: 0, counts: [0; _] }
+    }
+}
+
+impl Counter {
+    /// Counts one for each of `seats`.
+    #[inline(always)]
+    pub fn add(&mut self, seats: Seats) {
+        for (shift, bytes) in self.recent.iter_mut().enumerate() {
+            *bytes += seats >> shift & 0x0101_0101_0101_0101;
+        }
+        self.added += 1;
+        if self.added == u8::MAX {
+            self.carry_over();
+        }
+    }
+
+    /// By seat.
+    pub fn counts(mut self) -> [u32; SEATS] {
+        self.carry_over();
+        self.counts
+    }
+
+    #[inline(always)]
+    fn carry_over(&mut self) {
+        let recent = std::mem::take(&mut self.recent).map(u64::to_le_bytes);
+        for (seat, count) in self.counts.iter_mut().enumerate() {
+            *count += u32::from(recent[seat % 8][seat / 8]);
+        }
+        self.added = 0;
+    }
+}
+
+/// Those of `items` whose `seats` have `seat`. They are copied into `room`. An item has eight bytes.
+pub fn select<'a, T: Pod>(
+    seat: Seat,
+    (seats, items): (&[Seats], &[T]),
+    room: &'a mut Vec<T>,
+) -> &'a [T] {
+    room.resize(room.len().max(items.len()), T::zeroed());
+    let (items, to) = (bytemuck::cast_slice(items), bytemuck::cast_slice_mut(room));
+    let count = with_lanes!(lanes => lanes.select(1 << seat, seats, items, to));
+    &room[..count]
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::{collection::vec, prelude::*};
+
+    use super::*;
+
+    fn words() -> impl Strategy<Value = Vec<Seats>> {
+        vec(prop_oneof![Just(0), Just(Seats::MAX), any::<Seats>()], 700)
+    }
+
+    fn mask_of(words: &[Seats], is_in: impl Fn(Seats) -> bool) -> Mask {
+        let mut mask = Mask::default();
+        (0..words.len()).filter(|&slot| is_in(words[slot])).for_each(|slot| mask.insert(slot));
+        mask
+    }
+
+    fn masks_of(words: &[Seats]) -> Masks {
+        let mut masks = Masks::default();
+        words.iter().enumerate().for_each(|(slot, &seats)| masks.set(slot, seats));
+        masks.add_to_all(&mask_of(words, |seats| seats == Seats::MAX));
+        masks
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(24))]
+
+        #[test]
+        fn a_seats_mask_goes_where_the_seat_does(first in words(), second in words(), seats: Seats) {
+            let (mut masks, mut own) = ([masks_of(&first), masks_of(&second)], Mask::default());
+            let counts = masks[0].count(&mask_of(&first, |_| true), Some(&masks[1]));
+            for (seat, count) in counts.into_iter().enumerate() {
+                let both = first.iter().zip(&second).filter(|&(a, b)| (a & b) >> seat & 1 == 1);
+                assert_eq!(count as usize, both.count());
+            }
+            let [left, right] = &mut masks;
+            left.exchange(right, Exchange::new([seats, seats.reverse_bits()]));
+            for (from, to) in each_seat(seats).zip(each_seat(seats.reverse_bits())) {
+                right.extract(to, &mut own);
+                assert_eq!(own, mask_of(&first, |it| it >> from & 1 == 1));
+                left.assign(from, &own);
+            }
+            assert!((0..first.len()).all(|slot| left.get(slot) == first[slot]));
+        }
+    }
+}
