@@ -2,7 +2,13 @@
 
 use meridian_world::{Layer, Place, Threshold};
 
-use crate::{Key, Mask, Round, Square, columns::NO_SIGHT, grid::Reach, groups::{Link, shelters}, prefetch};
+use crate::{
+    Key, Mask, Round, Square,
+    columns::NO_SIGHT,
+    grid::Reach,
+    groups::{Link, shelters},
+    prefetch,
+};
 
 /// An object, in half a cache line.
 #[derive(Clone, Copy, Debug)]
@@ -85,7 +91,8 @@ impl Bodies {
     }
 
     pub fn clear(&mut self) {
-        (self.bodies, self.changed, self.links, self.touched, self.layers, self.private) = Default::default();
+        (self.bodies, self.changed, self.links, self.touched, self.layers, self.private) =
+            Default::default();
     }
 
     pub fn len(&self) -> usize {

@@ -141,5 +141,4 @@ impl Columns {
         let [x, y, z, sight] = &mut self.columns;
         BlockMut([&mut x[word], &mut y[word], &mut z[word], &mut sight[word]])
     }
-
 }

@@ -251,7 +251,7 @@ impl Eye {
         self.seen.subtract(&look.seen);
         look.spare.clear();
         look.spare.add_to_all(&self.seen);
-        cell.groups.support(cell.groups.attached(), &mut look.spare, &mut Masks::default());
+        cell.groups.support(cell.groups.attached(), &mut look.spare, None);
         look.spare.extract(look.seat, &mut self.seen);
         self.count = self.seen.len();
         look.moves.iter_mut().for_each(|moves| moves.retain(|&(_, to)| self.seen.contains(to)));

@@ -114,7 +114,8 @@ impl Grid {
     #[inline]
     fn distance_outside(&self, square: Square, place: Place) -> u32 {
         let (origin, last) = (self.origin_of(square), (1 << self.cell_bits) - 1);
-        let along = |at: u32, start: u32| start.saturating_sub(at).max(at.saturating_sub(start + last));
+        let along =
+            |at: u32, start: u32| start.saturating_sub(at).max(at.saturating_sub(start + last));
         along(place.x, origin.x).max(along(place.y, origin.y))
     }
 

@@ -10,7 +10,12 @@ use std::collections::VecDeque;
 
 use meridian_world::HashMap;
 
-use crate::{Key, Mask, Masks, Round, Slot, bodies::{Bodies, Body}, mask::{WORD, slots}, prefetch};
+use crate::{
+    Key, Mask, Masks, Round, Slot,
+    bodies::{Bodies, Body},
+    mask::{WORD, slots},
+    prefetch,
+};
 
 /// A child is sheltered for any eye whose threshold is under so many times the world's.
 pub(crate) const SHELTER: u64 = 8;
@@ -53,7 +58,8 @@ impl Link {
     /// Returns whether either is other than it was.
     #[inline]
     pub fn set_parent(&mut self, parent: Option<Key>, is_exposed: bool) -> bool {
-        let new = parent.map_or(Self::NO_PARENT, |key| key | (Self::EXPOSED * u32::from(is_exposed)));
+        let new =
+            parent.map_or(Self::NO_PARENT, |key| key | (Self::EXPOSED * u32::from(is_exposed)));
         std::mem::replace(&mut self.parent, new) != new
     }
 }
@@ -110,7 +116,8 @@ impl CellGroups {
         let is_recent = bodies.is_after(since);
         for (at, word) in changed.words.iter_mut().enumerate() {
             let is_touched = |slot: Slot| bodies.touched(keys[slot]).is_none_or(&is_recent);
-            *word = slots(at, *word).fold(0, |bits, it| bits | u64::from(is_touched(it)) << (it % WORD));
+            *word = slots(at, *word)
+                .fold(0, |bits, it| bits | u64::from(is_touched(it)) << (it % WORD));
             slots(at, *word).filter_map(|slot| bodies.link(keys[slot])).for_each(prefetch);
         }
         for (at, word) in changed.words.iter_mut().enumerate() {
@@ -157,7 +164,7 @@ impl CellGroups {
     }
 
     /// Gives each seat the ancestors of the `children` that it has in `masks`, and adds those that it lacked to `added`.
-    pub fn support(&self, children: &Mask, masks: &mut Masks, added: &mut Masks) {
+    pub fn support(&self, children: &Mask, masks: &mut Masks, mut added: Option<&mut Masks>) {
         for (at, &word) in children.words.iter().enumerate() {
             for mut slot in slots(at, word & masks.block(at).head.any()) {
                 let mut lacking = masks.get(slot);
@@ -167,7 +174,9 @@ impl CellGroups {
                         break;
                     }
                     masks.add(parent, lacking);
-                    added.add(parent, lacking);
+                    if let Some(added) = &mut added {
+                        added.add(parent, lacking);
+                    }
                     slot = parent;
                 }
             }

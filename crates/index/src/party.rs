@@ -88,7 +88,8 @@ impl Flips {
             }
             for &Flip { slot, now, before } in &flips[..count] {
                 for seat in each_seat((now ^ before) & self.settled) {
-                    let lists = if now >> seat & 1 == 1 { &mut self.entered } else { &mut self.left };
+                    let lists =
+                        if now >> seat & 1 == 1 { &mut self.entered } else { &mut self.left };
                     lists[seat].push((slot, cell.keys[slot]));
                 }
             }
@@ -172,8 +173,8 @@ impl Candidates<'_> {
     }
 
     /// Adds to each seat's part of its set all that those objects hang from.
-    pub fn add_ancestors(self, parts: &mut Masks, look: &mut Look) {
-        self.cell.groups.support(self.cell.groups.attached(), parts, &mut look.spare);
+    pub fn add_ancestors(self, parts: &mut Masks) {
+        self.cell.groups.support(self.cell.groups.attached(), parts, None);
     }
 
     /// After all have caught up: puts in `best` as many of each eye's objects as it wishes, the first in `order`.

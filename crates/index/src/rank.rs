@@ -99,7 +99,8 @@ fn pass_together<L: Lanes, const WIDTH: usize>(
     // A score is a squared distance over this: one more than the sight, or 1.
     let per_sight = f32::from(order == Order::Largest);
     let (widest, mut counter) = (cutoffs.0.into_iter().fold(0.0, f32::max), Counter::default());
-    for (at, (block, (head, words))) in columns.blocks().zip(best.open(columns.words())).enumerate() {
+    for (at, (block, (head, words))) in columns.blocks().zip(best.open(columns.words())).enumerate()
+    {
         let (seen, mut close) = (seen.block(at), 0);
         for lane in (0..WORD).step_by(L::F32_LANES) {
             let row = block.row(lanes, lane);

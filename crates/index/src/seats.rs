@@ -78,12 +78,18 @@ impl Masks {
     #[inline(always)]
     pub fn set(&mut self, slot: Slot, seats: Seats) {
         let (at, bit) = (slot / WORD, 1 << (slot % WORD));
-        if self.words.len() <= at {
-            self.grow(at + 1);
+        if seats != 0 {
+            if self.words.len() <= at {
+                self.grow(at + 1);
+            }
+            self.words[at][slot % WORD] = seats;
         }
-        let head = &mut self.heads[at];
-        (head.all, head.some) = (head.all & !bit, head.some & !bit | (bit * u64::from(seats != 0)));
-        self.words[at][slot % WORD] = seats;
+        if let Some(head) = self.heads.get_mut(at) {
+            *head = Head {
+                all: head.all & !bit,
+                some: head.some & !bit | (bit * u64::from(seats != 0)),
+            };
+        }
     }
 
     /// Gives `slot` to these `seats` too.
@@ -228,8 +234,13 @@ impl Exchange {
         Self(seats)
     }
 
-    /// Swaps those bits between each pair of words.
-    pub fn apply<'a>(self, pairs: impl Iterator<Item = &'a mut [Seats; 2]>) {
+    /// A word of each party, with those bits swapped.
+    pub fn swapped(self, words: [Seats; 2]) -> [Seats; 2] {
+        with_lanes!(lanes => self.of(lanes, words))
+    }
+
+    /// Does the same to many pairs.
+    pub fn swap_all<'a>(self, pairs: impl Iterator<Item = &'a mut [Seats; 2]>) {
         with_lanes!(lanes => for pair in pairs {
             *pair = self.of(lanes, *pair);
         });

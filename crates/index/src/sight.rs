@@ -59,7 +59,11 @@ impl Sight {
         self.seen.clear();
         if cell.square.is_none() {
             eyes.iter().for_each(|&(seat, eye)| self.add_area((cell, bodies), seat, eye));
-            return cell.groups.support(cell.groups.attached(), &mut self.seen, &mut self.supporting);
+            return cell.groups.support(
+                cell.groups.attached(),
+                &mut self.seen,
+                Some(&mut self.supporting),
+            );
         }
         let stance = Stance::new(eyes.iter().map(|&(seat, eye)| (seat, eye.place)), cell.origin);
         let coarseness = Coarseness::of(eyes, bodies);
@@ -69,7 +73,8 @@ impl Sight {
         let mut by_seat = [None; SEATS];
         eyes.iter().for_each(|&(seat, eye)| by_seat[seat] = Some(eye));
         for (slot, seats) in self.doubts.drain(..) {
-            let sees = |&seat: &Seat| by_seat[seat].is_some_and(|it| it.sees(cell.keys[slot], bodies));
+            let sees =
+                |&seat: &Seat| by_seat[seat].is_some_and(|it| it.sees(cell.keys[slot], bodies));
             self.seen.add(slot, each_seat(seats).filter(sees).fold(0, |all, seat| all | 1 << seat));
         }
         self.hide_layers(cell, eyes);
@@ -135,7 +140,8 @@ impl Sight {
         if self.scratch.is_empty() {
             return;
         }
-        let grants = eyes.iter().flat_map(|&(seat, eye)| eye.layers.iter().map(move |it| (it, seat)));
+        let grants =
+            eyes.iter().flat_map(|&(seat, eye)| eye.layers.iter().map(move |it| (it, seat)));
         let owners = eyes.iter().filter_map(|&(seat, eye)| Some((eye.own?, seat)));
         let (grants, owners) = (SeatsBy::from_iter(grants), SeatsBy::from_iter(owners));
         for slot in self.scratch.iter() {
@@ -149,8 +155,12 @@ impl Sight {
     fn add_ancestors(&mut self, cell: &Cell, coarseness: f32) {
         self.scratch.intersect(cell.groups.attached());
         let is_sheltering = coarseness < SHELTER.pow(2) as f32;
-        self.scratch.unite(if is_sheltering { cell.groups.exposed() } else { cell.groups.attached() });
-        cell.groups.support(&self.scratch, &mut self.seen, &mut self.supporting);
+        self.scratch.unite(if is_sheltering {
+            cell.groups.exposed()
+        } else {
+            cell.groups.attached()
+        });
+        cell.groups.support(&self.scratch, &mut self.seen, Some(&mut self.supporting));
     }
 }
 

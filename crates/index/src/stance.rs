@@ -13,10 +13,22 @@ use crate::{
 macro_rules! with_width {
     ($stance:expr, $width:ident => $body:expr) => {
         match (Seats::BITS - $stance.seats.leading_zeros()).div_ceil(16) {
-            ..=1 => { const $width: usize = 16; $body }
-            2 => { const $width: usize = 32; $body }
-            3 => { const $width: usize = 48; $body }
-            _ => { const $width: usize = 64; $body }
+            ..=1 => {
+                const $width: usize = 16;
+                $body
+            }
+            2 => {
+                const $width: usize = 32;
+                $body
+            }
+            3 => {
+                const $width: usize = 48;
+                $body
+            }
+            _ => {
+                const $width: usize = 64;
+                $body
+            }
         }
     };
 }

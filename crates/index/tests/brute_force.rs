@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use meridian_index::{Eye, Index, Key, Look, Mask, Order, Tuning};
+use meridian_index::{
+    Eye, Index, Instructions, Key, Look, Mask, Masks, Order, Party, Seat, Square, Tuning, Wish,
+};
 use meridian_world::{
     Land, Layer, MAX_HEIGHT_MM, MAX_SIZE_MM, Place, Pose, Threshold, ViewSettings, World,
 };
@@ -19,13 +21,18 @@ struct Scene {
     index: Index,
     objects: BTreeMap<Key, Pose>,
     layers: BTreeMap<Key, Layer>,
+    /// Each child's parent, which has a lower key.
+    parents: BTreeMap<Key, Key>,
     viewers: Vec<Viewer>,
+    /// Those of a cell look together, each in the seat of its number.
+    parties: BTreeMap<Option<Square>, Party>,
 }
 
 #[derive(Default)]
 struct Viewer {
     eye: Eye,
     place: Place,
+    home: Option<Square>,
     settings: ViewSettings,
     own: Option<Key>,
     held: BTreeSet<Key>,
@@ -36,56 +43,123 @@ impl Scene {
     fn new(world: World, tuning: Option<Tuning>, viewers: usize) -> Self {
         let index = Index::with_tuning(&world, tuning.unwrap_or(Tuning::for_world(&world)));
         let viewers = (0..viewers).map(|_| Viewer::default()).collect();
-        Self { world, index, objects: BTreeMap::new(), layers: BTreeMap::new(), viewers }
+        let (objects, layers, parents, parties) = Default::default();
+        Self { world, index, objects, layers, parents, viewers, parties }
     }
 
     fn set(&mut self, key: Key, place: Place, size_mm: u32) {
-        self.index.set(key, place, size_mm);
         self.objects.insert(key, Pose { place, size_mm, ..Pose::default() });
         self.viewers.iter_mut().for_each(|viewer| viewer.changed.extend([key]));
+        if self.parents.is_empty() {
+            return self.index.set(key, place, size_mm);
+        }
+        self.index.note_edit(key);
+        let children = self.parents.iter().filter(|(_, parent)| **parent == key);
+        for key in [key].into_iter().chain(children.map(|(child, _)| *child)) {
+            let Pose { place, size_mm, .. } = self.objects[&key];
+            self.index.carry(key, self.parents.get(&key).copied(), place, size_mm);
+        }
+    }
+
+    /// Hangs an object from another, where it is.
+    fn hang(&mut self, key: Key, parent: Key) {
+        if let Some(&pose) = self.objects.get(&key).filter(|_| self.objects.contains_key(&parent)) {
+            self.parents.insert(key, parent);
+            self.index.set_cover(parent, u32::MAX);
+            self.set(key, pose.place, pose.size_mm);
+            self.hide(parent, self.layers.get(&parent).copied().unwrap_or_default());
+        }
     }
 
     fn remove(&mut self, key: Key) {
-        self.index.remove(key);
-        self.objects.remove(&key);
+        if self.parents.iter().all(|(&child, &parent)| child != key && parent != key) {
+            self.index.remove(key);
+            self.objects.remove(&key);
+        }
+    }
+
+    /// Puts an object on a layer, and so all of its group.
+    fn hide(&mut self, key: Key, layer: Layer) {
+        let root = |key| upward(&self.parents, key).last();
+        for key in Vec::from_iter(
+            self.parents.keys().copied().chain(root(key)).filter(|&it| root(it) == root(key)),
+        ) {
+            self.index.set_layer(key, layer);
+            self.layers.insert(key, layer);
+        }
     }
 
     /// Ends a round in which the viewers that `is_due` picks look, and checks all that they are told.
     fn check(&mut self, is_due: impl Fn(usize) -> bool) {
-        let due = self.viewers.iter_mut().enumerate().filter(|(number, _)| is_due(*number));
-        let mut due: Vec<_> = due.map(|(_, viewer)| viewer).collect();
-        for viewer in &mut due {
+        let mut viewers = std::mem::take(&mut self.viewers);
+        let mut due = Vec::from_iter(viewers.iter_mut().enumerate().filter(|it| is_due(it.0)));
+        for (_, viewer) in &mut due {
             viewer.eye.aim(viewer.place);
+            viewer.eye.set_home(viewer.home);
             viewer.eye.set_filter(&viewer.settings, viewer.own);
+            viewer.home = Some(self.index.home_for(viewer.place, viewer.home));
         }
         self.index.advance();
-        self.index.prepare(&mut Vec::from_iter(due.iter_mut().map(|viewer| &mut viewer.eye)));
-        let (mut look, mut mask) = (Look::default(), Mask::default());
-        for Viewer { eye, place, settings, own, held, changed } in due {
+        self.index.prepare(due.iter().map(|(_, viewer)| &viewer.eye));
+        due.sort_by_key(|(_, viewer)| self.index.square_of(&viewer.eye));
+        let square = |(_, viewer): &(_, &mut Viewer)| self.index.square_of(&viewer.eye);
+        let mut parties = std::mem::take(&mut self.parties);
+        for members in due.chunk_by_mut(|one, next| square(one) == square(next)) {
+            self.check_party(parties.entry(square(&members[0])).or_default(), members);
+        }
+        (self.viewers, self.parties) = (viewers, parties);
+    }
+
+    fn check_party(&self, party: &mut Party, members: &mut [(Seat, &mut Viewer)]) {
+        let (mut look, mut mask, mut nearest) =
+            (Look::default(), Mask::default(), Masks::default());
+        let candidates = self.index.candidates(&members[0].1.eye);
+        let eyes = Vec::from_iter(members.iter().map(|(seat, viewer)| (*seat, &viewer.eye)));
+        let settled = eyes.iter().filter(|(_, eye)| candidates.carries_on(party, eye));
+        candidates.look(party, &eyes, settled.fold(0, |all, (seat, _)| all | 1 << seat), &mut look);
+        for (seat, viewer) in &mut *members {
+            let visible = self.visible_to(viewer);
+            let Viewer { eye, held, changed, .. } = viewer;
             let mut carried = eye.seen().clone();
-            self.index.look(eye, &mut look);
+            candidates.catch_up(*seat, eye, &mut look);
             look.carry(eye, &mut carried);
 
-            let threshold = in_force(&self.world, settings);
-            let visible = self.objects.iter().filter(|&(key, pose)| {
-                let layer = self.layers.get(key).copied().unwrap_or_default();
-                threshold.is_visible(pose, *place)
-                    && (settings.layers.allow(layer) || *own == Some(*key))
-            });
-            let visible: BTreeSet<Key> = visible.map(|(&key, _)| key).collect();
             let kept = &visible & held;
+            assert_eq!(eye.count(), visible.len());
             assert_same(eye.seen().iter().map(|slot| eye.key(slot)), &visible);
             assert_same(look.entered(), &(&visible - held));
             assert_same(look.left(), &(&*held - &visible));
             assert_same(carried.iter().map(|slot| eye.key(slot)), &kept);
             self.index.changed(eye, &look, &mut mask);
             assert_same(mask.iter().map(|slot| eye.key(slot)), &(&kept & changed));
-
-            self.index.best(eye, Order::Nearest, 5..=7, &mut look, &mut mask);
-            let distance = |key: &Key| self.objects[key].place.distance_squared(*place);
-            assert_nearest(mask.iter().map(|slot| eye.key(slot)).collect(), &visible, distance);
             (*held, *changed) = (visible, BTreeSet::new());
         }
+        let wishes = members.iter_mut().map(|(seat, it)| Wish {
+            seat: *seat,
+            eye: &mut it.eye,
+            count: 5..=7,
+        });
+        candidates.best(
+            party,
+            (Order::Nearest, &mut Vec::from_iter(wishes)),
+            &mut look,
+            &mut nearest,
+        );
+        for (seat, Viewer { eye, place, held, .. }) in members {
+            nearest.extract(*seat, &mut mask);
+            let distance = |key: &Key| self.objects[key].place.distance_squared(*place);
+            assert_nearest(mask.iter().map(|slot| eye.key(slot)).collect(), held, distance);
+        }
+    }
+
+    fn visible_to(&self, Viewer { place, settings, own, .. }: &Viewer) -> BTreeSet<Key> {
+        let threshold = in_force(&self.world, settings);
+        let visible = self.objects.iter().filter(|&(key, pose)| {
+            let layer = self.layers.get(key).copied().unwrap_or_default();
+            threshold.is_visible(pose, *place)
+                && (settings.layers.allow(layer) || *own == Some(*key))
+        });
+        visible.flat_map(|(&key, _)| upward(&self.parents, key)).collect()
     }
 
     /// The nearest legal place to `from` moved by `by`.
@@ -99,6 +173,10 @@ impl Scene {
             along(from.z, by[2], MAX_HEIGHT_MM),
         )
     }
+}
+
+fn upward(parents: &BTreeMap<Key, Key>, key: Key) -> impl Iterator<Item = Key> {
+    std::iter::successors(Some(key), |key| parents.get(key).copied())
 }
 
 fn in_force(world: &World, settings: &ViewSettings) -> Threshold {
@@ -189,25 +267,49 @@ fn an_object_that_is_in_view_only_as_an_ancestor_is_among_the_nearest_like_any_o
     const MAST: Key = 101;
     let east = |mm: u32| Place::new(500_000 + mm, 500_000, 0);
     for eyes in [1, CROWD] {
-        let mut index = Index::new(&world("0.02", 1_000_000));
-        let mut eyes = Vec::from_iter((0..eyes).map(|_| Eye::default()));
-        let (mut look, mut nearest) = (Look::default(), Mask::default());
-        index.set(ROOT, east(2_500), 10);
-        index.set_cover(ROOT, 200_000);
-        index.carry(MAST, Some(ROOT), east(60_000), 2_000);
+        let mut scene = Scene::new(world("0.02", 1_000_000), None, eyes);
+        scene.viewers.iter_mut().for_each(|viewer| viewer.place = east(0));
+        scene.set(ROOT, east(2_500), 10);
+        scene.set(MAST, east(60_000), 2_000);
+        scene.hang(MAST, ROOT);
         // The last cut-off is right again while the others stand still, and wrong when they close in.
         for gap_mm in [2_000, 2_000, 2_000, 1_000, 1_000] {
-            (0..20).for_each(|key| index.set(key, east((key + 1) * gap_mm), 2_000));
-            eyes.iter_mut().for_each(|eye| eye.aim(east(0)));
-            index.advance();
-            index.prepare(&mut Vec::from_iter(&mut eyes));
-            for eye in &mut eyes {
-                index.look(eye, &mut look);
-                index.best(eye, Order::Nearest, 5..=7, &mut look, &mut nearest);
-                let picked = BTreeSet::from_iter(nearest.iter().map(|slot| eye.key(slot)));
-                assert!(picked.contains(&ROOT) && (5..=7).contains(&picked.len()), "{picked:?}");
-            }
+            (0..20).for_each(|key| scene.set(key, east((key + 1) * gap_mm), 2_000));
+            scene.check(|_| true);
+            assert!(scene.viewers.iter().all(|viewer| viewer.held.contains(&ROOT)));
         }
+    }
+}
+
+#[test]
+fn a_small_child_near_its_parent_brings_the_parent_at_any_threshold() {
+    let east = |mm: u32| Place::new(500_000 + mm, 500_000, 0);
+    for (threshold, step_mm) in [("0.02", 1_500), ("0.15", 200), ("0.17", 200), ("1", 30)] {
+        let mut scene = Scene::new(world("0.02", 1_000_000), None, CROWD);
+        for (viewer, number) in scene.viewers.iter_mut().zip(0..) {
+            (viewer.place, viewer.settings.threshold) =
+                (east(number * step_mm + 2_500), threshold.parse().ok());
+        }
+        scene.set(0, east(0), 1_800);
+        scene.set(1, east(0), 1_200);
+        scene.hang(1, 0);
+        for gap_mm in (0..45_000).step_by(350) {
+            scene.set(1, east(gap_mm), 1_200);
+            scene.check(|_| true);
+        }
+    }
+}
+
+#[test]
+fn an_eye_in_its_cells_margin_sees_what_is_beyond_it() {
+    let mut scene = Scene::new(world("0.02", 1_000_000), None, 1);
+    for out_mm in (0..4_000).step_by(250) {
+        let place = Place::new((3 << 16) - 1 + out_mm, 200_000, 0);
+        for key in 0..200 {
+            scene.set(key, scene.moved(place, [49_999 + 40 * i64::from(key), 0, 0]), 1_000 + key);
+        }
+        (scene.viewers[0].place, scene.viewers[0].home) = (place, Some([2, 3]));
+        scene.check(|_| true);
     }
 }
 
@@ -231,6 +333,12 @@ enum Act {
     },
     Remove {
         key: Key,
+    },
+    /// Hangs an object from an earlier one, and moves it to some way from that.
+    Hang {
+        key: Key,
+        parent: Key,
+        by: [i64; 3],
     },
     Hide {
         key: Key,
@@ -258,7 +366,7 @@ enum Act {
 }
 
 const VIEWERS: usize = 4;
-/// Enough for parties within parties.
+/// Enough to fill a party.
 const CROWD: usize = 60;
 
 /// A stride of any length from a millimetre to the whole land, most often along the ground.
@@ -291,6 +399,9 @@ fn act() -> impl Strategy<Value = Act> {
         1 => (viewer.clone(), settings(), proptest::option::of(key.clone())).prop_map(
             |(viewer, settings, own)| Act::Configure { viewer, settings, own }
         ),
+        1 => (key.clone(), key.clone(), stride()).prop_map(
+            |(one, other, by)| Act::Hang { key: one.max(other) + 1, parent: one.min(other), by }
+        ),
         1 => key.prop_map(|key| Act::Remove { key }),
         1 => (viewer.clone(), stride()).prop_map(|(viewer, within)| Act::Gather { viewer, within }),
         2 => (viewer, stride()).prop_map(|(viewer, by)| Act::Walk { viewer, by }),
@@ -316,10 +427,13 @@ fn play(scene: &mut Scene, act: Act) {
             scene.set(key, scene.objects.get(&key).copied().unwrap_or_default().place, size_mm);
         }
         Act::Remove { key } => scene.remove(key),
-        Act::Hide { key, layer } => {
-            scene.index.set_layer(key, layer);
-            scene.layers.insert(key, layer);
+        Act::Hang { key, parent, by } => {
+            if let Some((child, above)) = scene.objects.get(&key).zip(scene.objects.get(&parent)) {
+                scene.set(key, scene.moved(above.place, by), child.size_mm);
+                scene.hang(key, parent);
+            }
         }
+        Act::Hide { key, layer } => scene.hide(key, layer),
         Act::Configure { viewer, settings, own } => {
             for viewer in scene.viewers.iter_mut().skip(viewer).step_by(VIEWERS) {
                 (viewer.settings, viewer.own) = (settings.clone(), own);
@@ -348,13 +462,20 @@ proptest! {
         tuning in proptest::option::of((8..24u32, 0..20u32, 2..12u16)),
         crowd in select(vec![0, 0, 0, CROWD]),
         is_filtered: bool,
+        has_groups: bool,
+        instructions in select(vec![Instructions::Portable, Instructions::Avx2, Instructions::Avx512]),
         acts in vec(act(), 400),
     ) {
+        instructions.set_as_limit();
         let tuning = tuning.map(|(cell, padding, max_span)| {
             Tuning { cell_mm: 1 << cell, padding_mm: (1 << padding) - 1, max_span }
         });
         let mut scene = Scene::new(world(threshold, side_mm), tuning, VIEWERS + crowd);
-        let is_played = |act: &Act| is_filtered || !matches!(act, Act::Hide { .. } | Act::Configure { .. });
+        let is_played = |act: &Act| match act {
+            Act::Hide { .. } | Act::Configure { .. } => is_filtered,
+            Act::Hang { .. } => has_groups,
+            _ => true,
+        };
         acts.into_iter().filter(is_played).for_each(|act| play(&mut scene, act));
     }
 }

@@ -1,10 +1,8 @@
 //! Writing frames, on as many threads as they are worth.
 
-use std::ops::RangeInclusive;
-
 use bytes::Bytes;
 use meridian_relay::{FromView, ViewId};
-use meridian_view::{Scratch, prefetch};
+use meridian_view::{Scratch, Viewer};
 use meridian_world::{ObjectId, ServerId, Workers};
 
 use crate::{
@@ -13,8 +11,8 @@ use crate::{
     view_table::name_of,
 };
 
-/// Few enough that threads finish together, and enough that neighbours share a thread's cache.
-const VIEWERS_AT_A_TIME: RangeInclusive<usize> = 16..=64;
+/// A thread takes at least so many viewers at a time, and always whole neighbourhoods.
+const FEWEST_AT_A_TIME: usize = 16;
 
 /// A message, after the session that it is for.
 pub(crate) type Letter = ((ServerId, ViewId), FromView);
@@ -24,6 +22,12 @@ pub(crate) struct Due<'a> {
     pub view: &'a mut HostedView,
     /// Whether every feed has delivered what is seen from its place. Until then much may be missing.
     pub is_fed: bool,
+}
+
+impl AsMut<Viewer> for Due<'_> {
+    fn as_mut(&mut self) -> &mut Viewer {
+        self.view.viewer_mut()
+    }
 }
 
 /// The working memory of each thread, kept from step to step.
@@ -80,31 +84,35 @@ impl FrameWriter {
     }
 }
 
-/// How many of the first viewers to take together, without parting neighbours if that can be helped.
+/// How many of the first viewers to take together, without parting neighbours.
 pub(crate) fn neighbours(due: &[Due]) -> usize {
     let is_cut = |&at: &usize| {
         let [last, next] = [at - 1, at].map(|at| due.get(at).map(|it| it.view.viewer()));
         !last.zip(next).is_some_and(|(last, next)| last.is_with(next))
     };
-    let (least, most) = VIEWERS_AT_A_TIME.into_inner();
-    (least..most).find(is_cut).unwrap_or(most)
+    (FEWEST_AT_A_TIME..due.len()).find(is_cut).unwrap_or(due.len().max(1))
 }
 
 impl Job {
     fn write(&mut self, mirror: Mirrored, due: &mut [Due]) {
-        for at in 0..due.len() {
-            // In two stages, since a view must be read to find the rest of its memory.
-            due.get(at + 2).into_iter().for_each(|later| prefetch::<HostedView>(later.view));
-            due.get(at + 1).into_iter().for_each(|next| next.view.viewer().prefetch());
-            let Due { view, is_fed } = &mut due[at];
-            let (session, memory) = (view.session(), (&mut self.scratch, &mut self.frame));
-            view.write_frames(mirror, memory, |header, frame| {
-                self.frames.push((session, FromView::Frame(header, Bytes::copy_from_slice(frame))));
-            });
-            self.frames
-                .extend(view.take_earlier().map(|it| (it, FromView::Reopened(name_of(session)))));
-            let missing = Vec::from_iter(self.scratch.drain_missing().filter(|_| *is_fed));
-            self.missing.extend(Some(missing).filter(|it| !it.is_empty()));
-        }
+        let memory = (&mut self.scratch, &mut self.frame);
+        mirror.view.write_frames(
+            due,
+            memory,
+            |due: &mut Due, _, scratch: &mut Scratch, out: &mut Vec<u8>| {
+                let Due { view, is_fed } = due;
+                let session = view.session();
+                view.send_frames(mirror, (scratch, out), |header, frame| {
+                    self.frames
+                        .push((session, FromView::Frame(header, Bytes::copy_from_slice(frame))));
+                });
+                out.clear();
+                self.frames.extend(
+                    view.take_earlier().map(|it| (it, FromView::Reopened(name_of(session)))),
+                );
+                let missing = Vec::from_iter(scratch.drain_missing().filter(|_| *is_fed));
+                self.missing.extend(Some(missing).filter(|it| !it.is_empty()));
+            },
+        );
     }
 }

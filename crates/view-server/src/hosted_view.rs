@@ -250,17 +250,15 @@ impl HostedView {
         if self.frames > 0 || has_passed_by() { Footing::Lost } else { Footing::Waiting }
     }
 
-    /// Writes the next frames in `out`, and has each sent. There is seldom more than one, and none
+    /// It has had its turn. Has each frame in `out` sent. There is seldom more than one, and none
     /// if there is nothing to say.
-    pub fn write_frames(
+    pub fn send_frames(
         &mut self,
-        Mirrored { view, horizon, first_bookmark }: Mirrored,
-        (scratch, out): (&mut Scratch, &mut Vec<u8>),
+        Mirrored { horizon, first_bookmark, .. }: Mirrored,
+        (scratch, out): (&Scratch, &[u8]),
         mut send: impl FnMut(FrameHeader, &[u8]),
     ) {
-        out.clear();
         self.is_in_line = false;
-        view.write_frame(&mut self.viewer, scratch, out);
         for (frame, digest) in scratch.frames() {
             self.floor = self.floor.max(self.viewer.floor()).max(horizon);
             let (number, floor, is_throttled) = (self.frames, self.floor, self.is_throttled());

@@ -50,6 +50,21 @@ pub(crate) struct Awaited {
     pub missing: Vec<ObjectId>,
 }
 
+impl Awaited {
+    /// Does `work` for one viewer, and adds what that finds to be missing to the viewer's own list instead.
+    #[inline]
+    pub fn noting<T>(
+        &mut self,
+        missing: &mut Vec<ObjectId>,
+        work: impl FnOnce(&mut Self) -> T,
+    ) -> T {
+        std::mem::swap(&mut self.missing, missing);
+        let result = work(self);
+        std::mem::swap(&mut self.missing, missing);
+        result
+    }
+}
+
 /// The changes to one viewer's set in one frame.
 #[derive(Debug, Default)]
 pub(crate) struct Moves {

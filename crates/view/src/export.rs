@@ -10,8 +10,9 @@ impl View {
     ///
     /// Returns `None` if that can no longer be told: see [`View::is_overdue`].
     pub fn export(&self, viewer: &Viewer, floor: Stamp) -> Option<HeldSet> {
-        let Viewer { eye, owed, admission, looked, .. } = viewer;
-        let mut keys = Vec::with_capacity(eye.seen().len());
+        let (Viewer { eye, admission, looked, .. }, owed) =
+            (viewer, self.neighbourhoods.owed_to(viewer));
+        let mut keys = Vec::with_capacity(eye.count());
         eye.seen().iter().for_each(|slot| keys.push(eye.key(slot)));
         if keys.iter().fold(0, |born, &key| self.objects.born(key).max(born)) > *looked {
             return None;

@@ -1,17 +1,16 @@
-//! One viewer's frame: look, admit, ration, write.
+//! One viewer's part in a turn: whether it can have a frame, what may enter, and the writing.
 
 use std::{
     cell::{Cell, OnceCell},
     iter,
-    ops::Range,
 };
 
-use meridian_index::{Eye, Key, Look, Mask, Order, prefetch};
-use meridian_protocol::frame::{Rebind, Writer};
-use meridian_world::{HashSet, ObjectId, Place, Pose, RegionId, Stamp, ViewSettings, Viewpoint};
+use meridian_index::{Candidates, Eye, Key, Look, Seat, prefetch};
+use meridian_protocol::frame::{Packing, Rebind, Writer};
+use meridian_world::{HashSet, Object, Place, Pose, ViewSettings, Viewpoint};
 
 use crate::{
-    Bug, Standpoint, Step, View, Viewer,
+    Bug, Scratch, Standpoint, Step, View, Viewer,
     admission::{Awaited, Claims, Gate, Moves},
     digest::SentParents,
     earshot::{Earshot, mask_of},
@@ -19,8 +18,8 @@ use crate::{
     filling::Filling,
     hearing::Audible,
     last_states::Prelude,
+    lists::Script,
     objects::Entry,
-    ration::{LARGEST, NEAREST, Share},
     records::Age,
     resumption::MAX_UNNAMED,
     sent_versions::SentVersions,
@@ -32,41 +31,26 @@ use crate::{
 /// With little data on each object, the first fits the 14 kB that a new connection may send at once.
 const FIRST_ENTERS: usize = 200;
 
-/// Working memory for [`View::write_frame`]. Keep one for each thread.
-#[derive(Debug, Default)]
-pub struct Scratch {
-    look: Look,
-    claims: Claims,
-    moves: Moves,
-    awaited: Awaited,
-    /// The updates to send, by whether the client was up to date at its last frame.
-    fresh: Mask,
-    aged: Mask,
-    chosen: Mask,
-    nearest: Mask,
-    reparented: Mask,
-    /// The objects of `fresh` and of `aged`.
-    keys: [Vec<Key>; 2],
-    missed: Vec<Key>,
-    frames: Vec<(Range<usize>, u64)>,
-    audible: Audible,
+/// A packed frame with fewer plain updates than this doesn't make the view keep shared records for them.
+const WORTH_SHARING: usize = 64;
+
+/// What a viewer's frame is to say.
+pub(crate) struct Draft<'a> {
+    pub avatar: Key,
+    pub from: &'a Viewpoint,
+    pub moves: &'a mut Moves,
+    /// The objects for plain updates, and the steps at which those of each list were last all current.
+    pub plain: &'a mut [Vec<Key>; 2],
+    pub since: [Step; 2],
+    /// Its row's turns of lists, its seat there, and how many updates those alone bring it.
+    pub scripts: &'a [Script],
+    pub seat: Seat,
+    pub news: usize,
 }
 
-impl Scratch {
-    /// The frames that were last written: where each is in the buffer, and the digest of the set
-    /// that the client holds once it has applied it.
-    pub fn frames(&self) -> impl ExactSizeIterator<Item = (Range<usize>, u64)> {
-        self.frames.iter().cloned()
-    }
-
-    /// The regions that have held something back, each with the floor that it has yet to pass.
-    pub fn drain_awaited(&mut self) -> impl Iterator<Item = (RegionId, Stamp)> {
-        self.awaited.floors.drain()
-    }
-
-    /// Held objects that the mirror can't account for. Read each by id, for [`View::handle_reading`].
-    pub fn drain_missing(&mut self) -> impl Iterator<Item = ObjectId> {
-        self.awaited.missing.drain(..)
+impl Draft<'_> {
+    fn has_turns(&self) -> bool {
+        self.scripts.iter().any(|script| script.is_for(self.seat))
     }
 }
 
@@ -86,35 +70,17 @@ pub struct Written {
 }
 
 impl View {
-    /// Appends the viewer's frame to `out`, if it was in the last step and has anything to be told.
-    /// A large set is filled by several frames, so find them with [`Scratch::frames`].
-    ///
-    /// Nothing may have changed since that step. The client must get every frame that is written.
-    pub fn write_frame(
+    /// The viewer's avatar and what that sees from, if it was in the last step and can have a frame.
+    pub(crate) fn stand(
         &self,
         viewer: &mut Viewer,
-        scratch: &mut Scratch,
-        out: &mut Vec<u8>,
-    ) -> Written {
-        scratch.frames.clear();
-        let is_aimed = viewer.aimed == self.now && viewer.looked < self.now;
-        let Some(avatar) = viewer.avatar_key.filter(|_| is_aimed) else {
-            return Written::default();
-        };
-        let Some(Pose { place: from, .. }) = self.objects.placed(avatar, &self.index) else {
-            return Written::default();
-        };
-        let mut gate = Gate {
-            objects: &self.objects,
-            index: &self.index,
-            feeds: &self.feeds,
-            readings: &self.readings,
-            is_cut_off: self.is_cut_off(),
-            avatar,
-            now: self.now,
-            from: Viewpoint::of(&self.objects.entry(avatar).object, from, self.threshold),
-            awaited: &mut scratch.awaited,
-        };
+        awaited: &mut Awaited,
+    ) -> Option<(Key, Viewpoint)> {
+        let avatar =
+            viewer.avatar_key.filter(|_| viewer.aimed == self.now && viewer.looked < self.now)?;
+        let Pose { place, .. } = self.objects.placed(avatar, &self.index)?;
+        let from = Viewpoint::of(&self.objects.entry(avatar).object, place, self.threshold);
+        let mut gate = self.gate((avatar, from), awaited);
         #[cfg(feature = "planted-bugs")]
         if self.config.bug == Some(crate::Bug::KeepBroughtByWorldThreshold) {
             gate.from.threshold = self.threshold;
@@ -123,7 +89,7 @@ impl View {
         let is_riding = self.objects.entry(avatar).object.data.parent().is_some();
         viewer.admission.prepare(&viewer.eye, &mut gate);
         if (is_newcomer || is_riding) && !viewer.admission.allows(avatar, &viewer.eye, &mut gate) {
-            return Written::default();
+            return None;
         }
         // Only an object that has no handle can wait for its new parent, so the view must start again.
         if viewer.must_reopen
@@ -131,53 +97,78 @@ impl View {
             || self.has_respawned_a_pinned_parent(viewer)
         {
             viewer.reopen();
-            return Written::default();
+            return None;
         }
-        let eye_before = viewer.admission.has_unnamed_children().then(|| viewer.eye.clone());
-        scratch.moves.clear();
-        self.index.look_and_fetch(&mut viewer.eye, &mut scratch.look, &viewer.owed);
-        scratch.moves.leaves.extend(scratch.look.left());
-        let notes = (&mut scratch.claims, &mut scratch.moves);
-        if viewer.admission.admit(&mut scratch.look, &mut viewer.eye, &mut gate, notes).is_err() {
-            eye_before.into_iter().for_each(|eye| viewer.eye = eye);
-            viewer.reopen();
-            return Written::default();
-        }
-        let Gate { from: viewpoint, .. } = gate;
-
-        self.write_changes(viewer, (avatar, &viewpoint), scratch, out)
+        Some((avatar, gate.from))
     }
 
-    /// Writes the frames of a viewer whose enters and leaves are decided.
-    fn write_changes(
+    /// Brings the eye of a viewer whose row has looked up to date, and decides its enters and leaves.
+    /// Returns its `stand`, unless it turns out that it can have no frame.
+    pub(crate) fn admit(
         &self,
         viewer: &mut Viewer,
-        (avatar, from): (Key, &Viewpoint),
+        stand: (Key, Viewpoint),
+        (candidates, seat, look): (Candidates, Seat, &mut Look),
+        (claims, moves, awaited): (&mut Claims, &mut Moves, &mut Awaited),
+    ) -> Option<(Key, Viewpoint)> {
+        let mut gate = self.gate(stand, awaited);
+        let eye_before = viewer.admission.has_unnamed_children().then(|| viewer.eye.clone());
+        candidates.catch_up(seat, &mut viewer.eye, look);
+        moves.clear();
+        moves.leaves.extend(look.left());
+        if viewer.admission.admit(look, &mut viewer.eye, &mut gate, (claims, moves)).is_err() {
+            eye_before.into_iter().for_each(|eye| viewer.eye = eye);
+            viewer.reopen();
+            return None;
+        }
+        Some((gate.avatar, gate.from))
+    }
+
+    #[inline]
+    fn gate<'a>(&'a self, (avatar, from): (Key, Viewpoint), awaited: &'a mut Awaited) -> Gate<'a> {
+        let Self { objects, index, feeds, readings, now, .. } = self;
+        Gate {
+            objects,
+            index,
+            feeds,
+            readings,
+            is_cut_off: self.is_cut_off(),
+            avatar,
+            now: *now,
+            from,
+            awaited,
+        }
+    }
+
+    /// Writes the frames of a viewer whose enters, leaves and updates are decided.
+    pub(crate) fn write_changes(
+        &self,
+        viewer: &mut Viewer,
+        mut draft: Draft,
         scratch: &mut Scratch,
         out: &mut Vec<u8>,
     ) -> Written {
-        let since = [viewer.looked, viewer.ration.oldest()];
-        self.choose_updates(viewer, avatar, scratch);
-        self.list_updates(viewer, since, scratch);
-        self.choose_events(viewer, from, scratch);
+        self.expect_records(viewer, &draft);
+        self.choose_events(viewer, &draft, &mut scratch.audible);
         let (start, sent) = (out.len(), SentParents::new(self, viewer.looked));
-        let has_drops = !scratch.moves.dropped_ids.is_empty();
-        let mut digest = viewer.digest.wrapping_add(self.digest_of_moves(&scratch.moves, &sent));
-        match from.area {
+        let has_drops = !draft.moves.dropped_ids.is_empty();
+        let mut digest = viewer.digest.wrapping_add(self.digest_of_moves(draft.moves, &sent));
+        match draft.from.area {
             Some(_) => {
-                digest = digest.wrapping_add(self.write_prelude(viewer, from, &sent, scratch, out))
+                digest =
+                    digest.wrapping_add(self.write_prelude(viewer, &mut draft, &sent, scratch, out))
             }
             None => viewer.sent_versions = SentVersions::default(),
         }
-        if !scratch.moves.respawned.is_empty() {
-            digest = digest.wrapping_sub(self.end_earlier_lives(&mut scratch.moves));
+        if !draft.moves.respawned.is_empty() {
+            digest = digest.wrapping_sub(self.end_earlier_lives(draft.moves));
         }
         (viewer.looked, viewer.digest) = (self.now, digest);
         viewer.hearing.listened = viewer.hearing.listened.max(self.horizon);
         if has_drops {
             viewer.hearing.shown = viewer.hearing.shown.max(viewer.admission.floor());
         }
-        let written = self.write(viewer, (avatar, from.place), since, scratch, out);
+        let written = self.write(viewer, draft, scratch, out);
         if out.len() > start {
             let is_mirrored = viewer.admission.unnamed_count() <= MAX_UNNAMED;
             viewer.bookmark = is_mirrored.then_some(self.now);
@@ -191,9 +182,9 @@ impl View {
     fn write_prelude(
         &self,
         viewer: &mut Viewer,
-        from: &Viewpoint,
+        Draft { from, moves, plain: keys, .. }: &mut Draft,
         parents: &SentParents,
-        Scratch { moves, keys, frames, audible, .. }: &mut Scratch,
+        Scratch { frames, audible, .. }: &mut Scratch,
         out: &mut Vec<u8>,
     ) -> u64 {
         let changes = self.version_changes(viewer, moves, keys);
@@ -233,104 +224,27 @@ impl View {
         !candidates.is_empty() && held.any(|key| candidates.contains(&key) && must_wait(key, eye))
     }
 
-    fn choose_updates(&self, viewer: &mut Viewer, avatar: Key, scratch: &mut Scratch) {
-        scratch.look.carry(&viewer.eye, &mut viewer.owed);
-        // It may name what has left, since only what is owed is sent. So it is seldom touched.
-        if scratch.look.has_new_slots() {
-            scratch.look.carry(&viewer.eye, &mut viewer.largest);
-        }
-        scratch.aged.copy(&viewer.owed);
-        self.index.changed(&viewer.eye, &scratch.look, &mut scratch.fresh);
-        if self.came_back_unchanged > viewer.looked {
-            // The index takes that for a change, but no version is sent twice.
-            for slot in scratch.fresh.clone().iter() {
-                if self.objects.entry(viewer.eye.key(slot)).history.changed <= viewer.looked {
-                    scratch.fresh.remove(slot);
-                }
-            }
-        }
-        let changed = scratch.fresh.len();
-        if self.index.has_groups() {
-            self.restate_reparented(viewer, scratch);
-        }
-        scratch.fresh.subtract(&scratch.aged);
-        viewer.owed.unite(&scratch.fresh);
-        match viewer.ration.plan(self.now, changed, viewer.owed.len(), self.delays) {
-            None => viewer.owed.clear(),
-            Some(share) => {
-                self.choose_share(viewer, avatar, share, scratch);
-                if self.index.has_groups() {
-                    self.choose_ancestors(viewer, share, scratch);
-                }
-                scratch.fresh.intersect(&scratch.chosen);
-                scratch.aged.intersect(&scratch.chosen);
-                viewer.owed.subtract(&scratch.chosen);
-            }
-        }
+    /// Whether so many of a viewer's plain updates are copied from the records that all share.
+    fn shares_records(viewer: &Viewer, keys: &[Key]) -> bool {
+        !viewer.packs || keys.len() >= WORTH_SHARING
     }
 
-    /// Lists the chosen updates, and sends for their records, which come while other work is done.
-    fn list_updates(&self, viewer: &Viewer, since: [Step; 2], scratch: &mut Scratch) {
-        let Scratch { look, fresh, aged, keys, .. } = scratch;
-        for ((mask, keys), since) in [fresh, aged].into_iter().zip(keys).zip(since) {
-            viewer.eye.list(mask, look, keys);
+    /// Sends for those records, which come while other work is done.
+    fn expect_records(&self, viewer: &Viewer, Draft { plain, since, .. }: &Draft) {
+        for (keys, since) in plain.iter().zip(since).filter(|it| Self::shares_records(viewer, it.0))
+        {
             let records = self.records.table(self.records.age(self.now - since), keys);
             keys.iter().for_each(|&key| prefetch(&records[key as usize]));
         }
     }
 
-    fn choose_share(&self, viewer: &mut Viewer, avatar: Key, share: Share, scratch: &mut Scratch) {
-        let Viewer { eye, largest, avatar_slot, .. } = viewer;
-        let Scratch { look, chosen, nearest, .. } = scratch;
-        self.index.lots(eye, share.first_lot, share.lots, look, chosen);
-        if share.nearest {
-            self.index.best(eye, Order::Nearest, NEAREST, look, nearest);
-            chosen.unite(nearest);
-        }
-        if share.pick_largest {
-            self.index.best(eye, Order::Largest, LARGEST, look, largest);
-        }
-        if share.largest {
-            chosen.unite(largest);
-        }
-        // The frame is seen from the avatar's newest version, however many share its very place.
-        let is_avatar = |&slot: &usize| eye.seen().contains(slot) && eye.key(slot) == avatar;
-        if let Some(slot) = [*avatar_slot].into_iter().chain(eye.seen().iter()).find(is_avatar) {
-            *avatar_slot = slot;
-            chosen.insert(slot);
-        }
-    }
-
-    /// A new parent can't wait its turn, since the old one may be leaving in this very frame. Nor can a new life.
-    fn restate_reparented(&self, viewer: &mut Viewer, scratch: &mut Scratch) {
-        let Scratch { look, fresh, aged, reparented, moves, .. } = scratch;
-        reparented.copy(fresh);
-        self.index.keep_reparented(&viewer.eye, look, reparented);
-        moves.restated.extend(reparented.iter().map(|slot| viewer.eye.key(slot)));
-        let is_respawned = |key: &&Key| self.objects.respawned(**key) > viewer.looked;
-        moves.respawned.extend(moves.restated.iter().filter(is_respawned));
-        [fresh, aged, &mut viewer.owed].into_iter().for_each(|mask| mask.subtract(reparented));
-    }
-
-    /// An object is only as fresh as its ancestors. So theirs is the turn of whatever is near, and
-    /// of whatever this frame says anything about.
-    fn choose_ancestors(&self, viewer: &Viewer, share: Share, scratch: &mut Scratch) {
-        let Scratch { look, chosen, nearest, reparented: below, .. } = scratch;
-        chosen.intersect(&viewer.owed);
-        below.unite(chosen);
-        if share.nearest {
-            below.unite(nearest);
-        }
-        below.insert(viewer.avatar_slot);
-        look.entered_slots().iter().for_each(|&(slot, _)| below.insert(slot));
-        below.intersect(viewer.eye.seen());
-        self.index.add_ancestors(&viewer.eye, below);
-        chosen.unite(below);
-    }
-
-    fn choose_events(&self, viewer: &mut Viewer, from: &Viewpoint, scratch: &mut Scratch) {
+    fn choose_events(
+        &self,
+        viewer: &mut Viewer,
+        Draft { from, moves, .. }: &Draft,
+        audible: &mut Audible,
+    ) {
         let Viewer { avatar, hearing, eye, admission, ration, trail, .. } = viewer;
-        let Scratch { moves, audible, .. } = scratch;
         let here = Standpoint { place: from.place, threshold: from.threshold };
         let earshot = Earshot {
             threshold: self.threshold,
@@ -385,41 +299,85 @@ impl View {
         }
     }
 
-    /// `since` has the steps at which the client's fresh and aged objects were last all current.
+    /// Starts a frame that is seen from `avatar` at its `place`.
+    fn begin_frame<'a>(
+        &self,
+        viewer: &mut Viewer,
+        (avatar, place): (&Object, Place),
+        out: &'a mut Vec<u8>,
+    ) -> Writer<'a> {
+        if !viewer.packs {
+            return Writer::new(out, avatar.version).for_viewer(avatar.id);
+        }
+        let steps = self.now - std::mem::replace(&mut viewer.last_packed, self.now);
+        let packing = Packing { elapsed_ms: steps * u64::from(self.config.step_ms), origin: place };
+        Writer::packed(out, avatar.version, packing).for_viewer(avatar.id)
+    }
+
+    /// Writes the plain updates, and the turns of lists.
+    fn write_updates<'a>(
+        &self,
+        writer: Writer<'a>,
+        viewer: &Viewer,
+        draft: &Draft,
+        scratch: &mut Scratch,
+    ) -> Writer<'a> {
+        let mut writer = writer.updates(draft.plain.iter().map(Vec::len).sum());
+        for (keys, since) in draft.plain.iter().zip(draft.since) {
+            let (age, mut own) = (self.records.age(self.now - since), keys);
+            if Self::shares_records(viewer, keys) {
+                scratch.missed.clear();
+                writer.shared(self.records.table(age, keys), keys, &mut scratch.missed);
+                own = &scratch.missed;
+            }
+            own.iter().for_each(|&key| self.write_update(&mut writer, key, (age, since)));
+        }
+        if !draft.has_turns() {
+            return writer;
+        }
+        let mut turns = writer.turns();
+        draft.scripts.iter().for_each(|it| it.write(draft.seat, &mut turns, &mut scratch.pieces));
+        turns.finish(draft.news)
+    }
+
     fn write(
         &self,
         viewer: &mut Viewer,
-        viewpoint: (Key, Place),
-        since: [Step; 2],
+        draft: Draft,
         scratch: &mut Scratch,
         out: &mut Vec<u8>,
     ) -> Written {
-        let Scratch { moves, keys, missed, frames, audible, .. } = scratch;
-        let avatar = &self.objects.entry(viewpoint.0).object;
-        let (start, updates) = (out.len(), keys.iter().map(Vec::len).sum());
+        let (start, avatar) = (out.len(), &self.objects.entry(draft.avatar).object);
+        let (viewpoint, updates) =
+            ((draft.avatar, draft.from.place), draft.plain.iter().map(Vec::len));
+        let moves = &mut *draft.moves;
         let written = Written {
             bytes: 0,
             enters: moves.enters.len() + moves.respawned.len(),
-            updates: updates + moves.rebinds.len() + moves.restated.len(),
+            updates: updates.sum::<usize>()
+                + draft.news
+                + moves.rebinds.len()
+                + moves.restated.len(),
             leaves: moves.drops.len() + moves.leaves.len(),
-            events: audible.len(),
+            events: scratch.audible.len(),
         };
-        if written == Written::default() {
+        if written == Written::default() && !draft.has_turns() {
             return written;
         }
+        let moves = &mut *draft.moves;
         let filling = Filling { objects: &self.objects, index: &self.index };
         let mut count = moves.enters.len();
         let is_large =
             || count > FIRST_ENTERS && filling.count_to_fill(&moves.enters, count) < count;
-        if (count > 1 && 2 * count > viewer.eye.seen().len()) || is_large() {
+        if (count > 1 && 2 * count > viewer.eye.count()) || is_large() {
             let urgent = filling.sort(moves, viewpoint);
             count = filling.cut(&moves.enters, urgent + FIRST_ENTERS);
         }
         // What hangs from these may be in the set already, so they enter in the frame in which they leave.
         count += moves.respawned.len();
         moves.enters.splice(..0, moves.respawned.iter().copied());
-        let (first, mut rest) = moves.enters.split_at(count);
-        let digest = Cell::from_mut(&mut viewer.digest);
+        let moves = &*draft.moves;
+        let ((first, mut rest), digest) = (moves.enters.split_at(count), Cell::new(viewer.digest));
         let enters = |keys| {
             let entries = <[Key]>::iter(keys).zip(self.objects.entries_with_data(keys));
             entries.map(|(&key, Entry { object, .. })| {
@@ -428,35 +386,31 @@ impl View {
             })
         };
         let restated = moves.restated.iter().map(|&key| (key, &self.objects.entry(key).object));
-        let mut writer = Writer::new(out, avatar.version)
-            .for_viewer(avatar.id)
+        let writer = (self.begin_frame(viewer, (avatar, viewpoint.1), out))
             .drops(&moves.drops)
             .leaves(&moves.leaves)
             .rebinds_and_restatements(self.rebinds(moves), restated)
-            .enters(enters(first))
-            .updates(updates);
-        for (keys, since) in keys.iter().zip(since) {
-            let age = self.records.age(self.now - since);
-            writer.shared(self.records.table(age, keys), keys, missed);
-            missed.drain(..).for_each(|key| self.write_update(&mut writer, key, (age, since)));
-        }
-        if self.may_have_new_settings(viewpoint.0, since[0]) {
+            .enters(enters(first));
+        let mut writer = self.write_updates(writer, viewer, &draft, scratch);
+        if self.may_have_new_settings(draft.avatar, draft.since[0]) {
             viewer.has_layers = !avatar.data.extras().settings.layers.is_empty();
             writer.settings(&avatar.data.extras().settings);
         }
+        let Scratch { frames, audible, .. } = scratch;
         let last_events = (!rest.is_empty()).then(|| self.split_off_events(rest, audible));
         audible.append_to(&self.events, out);
         frames.push((start..out.len(), digest.get()));
         while !rest.is_empty() {
             count = filling.cut(rest, filling.count_to_fill(rest, 2 * count));
             let (start, next) = (out.len(), rest.split_off(..count).unwrap_or_default());
-            let writer = Writer::new(out, avatar.version).for_viewer(avatar.id);
+            let writer = self.begin_frame(viewer, (avatar, viewpoint.1), out);
             writer.drops(&[]).leaves(&[]).rebinds(iter::empty()).enters(enters(next)).updates(0);
             if let Some(events) = last_events.as_ref().filter(|_| rest.is_empty()) {
                 events.append_to(&self.events, out);
             }
             frames.push((start..out.len(), digest.get()));
         }
+        viewer.digest = digest.get();
         written
     }
 

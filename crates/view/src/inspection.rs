@@ -53,7 +53,7 @@ impl View {
             is_allowed: id == viewer.avatar
                 || key.is_none_or(|key| from.layers.allow(self.index.layer(key))),
             cell: self.index.cell_at(from.place),
-            set_size: viewer.eye.seen().len(),
+            set_size: viewer.eye.count(),
             is_candidate: key.is_some_and(|key| self.index.is_candidate(key, from.place)),
             is_held: self.is_held(viewer, id),
             from,

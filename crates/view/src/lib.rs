@@ -1,16 +1,20 @@
 //! Viewers, their budgets, and the frames that keep their sets exact.
 //!
 //! A mirror puts objects into a [`View`] as its [`Scene`](meridian_feed::Scene). Then at each
-//! [`View::step`] some viewers are due, and [`View::write_frame`] tells each how its set has changed.
+//! [`View::step`] some viewers are due, and [`View::write_frames`] tells each how its set has changed.
 //!
-//! Enters and leaves always go at once. An update is encoded when the change comes in, and from
+//! Enters and leaves always go at once. An update is encoded once for a whole neighbourhood, and from
 //! there on is only copied. A viewer that can't be sent every update is owed them: one bit an
 //! object, so a slow client costs no more memory than a quick one.
+//!
+//! `turn.rs` has the order of the work. `neighbourhoods.rs` says who shares it, and `lists.rs` how updates are predicted.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod admission;
+mod choice;
 mod config;
+mod debts;
 mod digest;
 mod earshot;
 mod event_log;
@@ -23,6 +27,8 @@ mod hearing;
 mod held;
 mod inspection;
 mod last_states;
+mod lists;
+mod neighbourhoods;
 mod objects;
 mod property_changes;
 mod radix;
@@ -31,14 +37,17 @@ mod readings;
 mod records;
 mod respawns;
 mod resumption;
+mod rota;
+mod row;
 mod sent_versions;
 mod stagger;
+mod turn;
 mod view;
 mod viewer;
 
 pub use config::{Bug, Config};
 pub use digest::DigestKey;
-pub use frame::{Scratch, Written};
+pub use frame::Written;
 pub use hearing::Heard;
 pub use held::{HeldObjects, HeldSet, Known, Standpoint};
 pub use inspection::Prospect;
@@ -46,6 +55,7 @@ pub use meridian_feed::{Observation, Source};
 pub use meridian_index::{Edge, Key, prefetch};
 pub use readings::Reading;
 pub use resumption::Bookmark;
+pub use turn::{Done, Scratch};
 pub use view::View;
 pub use viewer::Viewer;
 

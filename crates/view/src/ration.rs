@@ -10,10 +10,17 @@ use std::{collections::VecDeque, ops::RangeInclusive};
 
 use meridian_index::{LOTS, prefetch};
 
-use crate::{Config, Step};
+use crate::{
+    Config, Step,
+    rota::{LAP_MS, Lots, Offer, Rota},
+};
 
 /// The promise is for 200. The rest is slack, and room for the search to stop early.
-pub(crate) const NEAREST: RangeInclusive<usize> = 208..=272;
+const NEAREST: RangeInclusive<usize> = 208..=272;
+/// However little a link carries, a game is playable while the twenty nearest are fresh.
+const FEWEST_NEAREST: usize = 24;
+/// A budget below this can't have those in every frame.
+const BYTES_PER_S_FOR_FEWEST: f32 = 3_000.0;
 pub(crate) const LARGEST: RangeInclusive<usize> = 192..=320;
 
 /// The promise allows rationing from this rate in any one second, and for 5 s after.
@@ -25,11 +32,12 @@ const CALM_MS: u32 = 2_000;
 /// A client stays told that it is throttled for this long, so that the news doesn't flap.
 const THROTTLED_MS: u32 = 1_000;
 
-/// The promise is 2 s, or 1 s for each 7,500 changing objects. The rest is for their way here.
-const LAP_MS: f32 = 1_600.0;
+/// A crowd in which more objects change has longer laps.
 const CHANGING_PER_LAP: f32 = 15_000.0;
 /// How much faster the hand goes while changes may have spent their time on the way.
 const HASTE: f32 = 2.5;
+/// A viewer that is in debt keeps step with its neighbours if they go no more than so much faster than it must.
+const MOST_EXTRA_PACE: f32 = 2.0;
 
 /// On an overloaded server a crowd's hand goes this many times as slowly.
 const OVERLOADED_LAPS: f32 = 5.0;
@@ -40,8 +48,6 @@ const WORTH_CHOOSING: usize = 2 * *NEAREST.end();
 
 /// Of the 250 ms that a lower budget stretches, the part that an update may spend waiting.
 const WAIT_MS: f32 = 150.0;
-const LARGEST_EVERY_MS: u32 = 400;
-const PICK_LARGEST_EVERY_MS: u32 = 1_600;
 
 const LEAST_BUDGET_BYTES_PER_S: u32 = 1_000;
 /// What a frame costs beyond its own bytes: a notice with its floor and answers, and framing.
@@ -54,14 +60,27 @@ const CREDIT_S: RangeInclusive<f32> = -10.0..=0.5;
 /// and the rest makes up for an error.
 const SHARE_TO_SPEND: f32 = 0.5;
 
+/// With a low budget, a frame spends at most this many times what was earned since the last. A larger
+/// one would keep a narrow link busy while the nearest objects wait.
+const LARGEST_BURST: f32 = 1.5;
+
 /// Which owed updates to send, if not all.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Share {
-    pub first_lot: u8,
-    pub lots: u8,
-    pub nearest: bool,
+    pub lots: Lots,
+    /// At least so many of the nearest.
+    pub nearest: usize,
     pub largest: bool,
-    pub pick_largest: bool,
+    /// Whether it takes the turns that its neighbourhood has offered, and how long a lap it would have offered next.
+    pub is_in_step: bool,
+    pub wished_lap_ms: Option<f32>,
+}
+
+impl Share {
+    /// How many of the nearest a search may stop at, if any are wanted.
+    pub fn nearest_range(&self) -> Option<RangeInclusive<usize>> {
+        (self.nearest > 0).then(|| self.nearest..=self.nearest * NEAREST.end() / NEAREST.start())
+    }
 }
 
 /// What trouble means for rations. After a failure, changes that were held up have less time left.
@@ -93,17 +112,6 @@ pub(crate) struct Ration {
     paid: Step,
     /// Made when first needed, since most viewers never need one.
     rota: Option<Box<Rota>>,
-}
-
-/// When each kind of object last had its turn.
-#[derive(Debug)]
-struct Rota {
-    /// Where the hand is, in lots.
-    hand: f32,
-    lots: [Step; LOTS as usize],
-    nearest: Step,
-    largest: Step,
-    picked_largest: Step,
 }
 
 impl Ration {
@@ -164,7 +172,7 @@ impl Ration {
 
     /// A step at which, or since which, the client has had the newest state of every object.
     pub fn oldest(&self) -> Step {
-        self.rota.as_ref().map_or(0, |rota| rota.lots[rota.hand as usize]).max(self.paid)
+        self.rota.as_ref().map_or(0, |rota| rota.oldest()).max(self.paid)
     }
 
     /// Plans the frame of step `now`, given how many objects in view have `changed` since the last
@@ -172,18 +180,19 @@ impl Ration {
     pub fn plan(
         &mut self,
         now: Step,
-        changed: usize,
-        owed: usize,
+        [changed, owed]: [usize; 2],
         delays: Delays,
+        offer: Option<&Offer>,
     ) -> Option<Share> {
         let since = std::mem::replace(&mut self.now, now);
         let elapsed_ms = (now - since) as f32 * self.config.step_ms as f32;
-        self.earn(self.budget_bytes_per_s * elapsed_ms / 1000.0);
+        let earned_bytes = self.budget_bytes_per_s * elapsed_ms / 1000.0;
+        self.earn(earned_bytes);
+        let affordable = self.credit_bytes.min(LARGEST_BURST * earned_bytes) / TYPICAL_UPDATE_BYTES;
         let stretch = Config::FULL_BUDGET_BYTES_PER_S as f32 / self.budget_bytes_per_s;
         let is_crowded = self.is_crowded(since, changed, stretch);
         let is_eased = delays.overload.is_some() && owed > WORTH_CHOOSING;
-        let is_affordable =
-            stretch <= 1.0 || self.credit_bytes >= owed as f32 * TYPICAL_UPDATE_BYTES;
+        let is_affordable = stretch <= 1.0 || affordable >= owed as f32;
         if owed == 0 || self.is_unlimited || (is_affordable && !is_crowded && !is_eased) {
             self.paid = now;
             return None;
@@ -207,21 +216,34 @@ impl Ration {
         let is_spending = self.spends_budget && delays.overload.is_none();
         let spare_bytes = if is_spending { SHARE_TO_SPEND * self.credit_bytes } else { 0.0 };
         let affordable_laps = spare_bytes / (owed as f32 * TYPICAL_UPDATE_BYTES);
-        let rota =
-            self.rota.get_or_insert_with(|| Box::new(Rota::new(now * Step::from(config.step_ms))));
-        let pace = if now < delays.haste_until && has_credit { HASTE } else { 1.0 };
-        let laps = (pace * elapsed_ms / lap_ms).max(affordable_laps);
-        let (first_lot, lots) = rota.turn(laps, overdue.unwrap_or(0), now);
+        let rota = self.rota.get_or_insert_with(|| Box::new(Rota::new(now, &config)));
+        let lap_ms = if now < delays.haste_until && has_credit { lap_ms / HASTE } else { lap_ms };
+        let wished_lap_ms = (is_crowded && stretch <= 1.0 && !is_spending).then_some(lap_ms);
+        // A faster pace than its own costs bytes.
+        let is_taken = |it: &&Offer| has_credit || it.lap_ms * MOST_EXTRA_PACE >= lap_ms;
+        let offer = wished_lap_ms.and(offer).filter(is_taken);
+        let laps = (elapsed_ms / lap_ms).max(affordable_laps);
+        let lots = rota.turn(laps, offer, [overdue.unwrap_or(0), now]);
         let every = |span_ms: u32, last: &mut Step| {
             let is_time = now - *last >= config.steps_in(span_ms);
             *last = if is_time { now } else { *last };
             is_time
         };
-        let is_stinted = stretch > 1.0 && !has_credit;
-        let nearest = every(if is_stinted { wait_ms as u32 } else { 0 }, &mut rota.nearest);
-        let largest = has_credit && !is_eased && every(LARGEST_EVERY_MS, &mut rota.largest);
-        let pick_largest = largest && every(PICK_LARGEST_EVERY_MS, &mut rota.picked_largest);
-        Some(Share { first_lot, lots, nearest, largest, pick_largest })
+        let spare = affordable - (owed * lots.count_ones() as usize) as f32 / f32::from(LOTS);
+        let spare = if stretch > 1.0 { spare as usize } else { usize::MAX };
+        // Unless it is crowded, the hand alone keeps the promise for the nearest.
+        let nearest =
+            if spare >= *NEAREST.end() || is_crowded && every(wait_ms as u32, &mut rota.nearest) {
+                rota.nearest = now;
+                *NEAREST.start()
+            } else if self.budget_bytes_per_s >= BYTES_PER_S_FOR_FEWEST {
+                FEWEST_NEAREST.max(spare * NEAREST.start() / NEAREST.end())
+            } else {
+                spare / 2
+            };
+        let has_room = has_credit && spare >= NEAREST.end() + LARGEST.start();
+        let largest = has_room && !is_eased && rota.turn_to_largest(offer, now, &config);
+        Some(Share { lots, nearest, largest, is_in_step: offer.is_some(), wished_lap_ms })
     }
 
     /// Counts a frame against the budget.
@@ -254,27 +276,5 @@ impl Ration {
             }
         }
         self.now < self.crowded_until
-    }
-}
-
-impl Rota {
-    /// All hands start in step, so that one step's frames copy the same few records, from cache.
-    fn new(now_ms: u64) -> Self {
-        let hand = (now_ms % LAP_MS as u64) as f32 / LAP_MS * f32::from(LOTS);
-        Self { hand, lots: [0; _], nearest: 0, largest: 0, picked_largest: 0 }
-    }
-
-    /// Moves the hand on by some `laps`. Returns the first lot that it passes, and how many.
-    ///
-    /// When a crowd thins, the promise tightens at once. So the hand also passes every lot whose
-    /// last turn was before `overdue`.
-    fn turn(&mut self, laps: f32, overdue: Step, now: Step) -> (u8, u8) {
-        let (first, end) = (self.hand as u8, self.hand + laps.min(1.0) * f32::from(LOTS));
-        let ahead = (first..first + LOTS).map(|lot| self.lots[usize::from(lot % LOTS)]);
-        let late = ahead.take_while(|&last| last < overdue).count();
-        let count = (end as u8 - first).max(late as u8).min(LOTS);
-        (first..first + count).for_each(|lot| self.lots[usize::from(lot % LOTS)] = now);
-        self.hand = f32::from((first + count) % LOTS) + end.fract().min(0.999);
-        (first, count)
     }
 }

@@ -12,7 +12,7 @@ use meridian_index::prefetch;
 use meridian_protocol::frame::{Drift, Record};
 use meridian_world::Object;
 
-use crate::{Config, Key, Step, objects::Entry};
+use crate::{Config, Key, Step, lists::IDLE_STEPS, objects::Entry};
 
 /// How old a client's state of an object may be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,10 +33,12 @@ pub(crate) enum Age {
 pub(crate) struct History {
     /// When it last changed, or 0.
     pub changed: Step,
-    /// When its data last changed, or 0.
+    /// When its data last changed, or its version went back, or 0.
     pub data_changed: Step,
     epochs: [[Drift; 2]; 2],
     ever: Drift,
+    /// Whether its last change of pose alone came soon after another change.
+    pub is_moving: bool,
 }
 
 impl History {
@@ -172,7 +174,9 @@ impl Records {
         let seconds = advance(history.epochs[1], self.epochs[1]);
         let ever = history.ever.and(drift);
         let data_changed = if has_data { now } else { history.data_changed };
-        *history = History { changed: now, data_changed, epochs: [tick, seconds], ever };
+        let is_soon = history.changed > 0 && now - history.changed <= IDLE_STEPS;
+        let is_moving = is_soon && (history.is_moving || !has_data);
+        *history = History { changed: now, data_changed, epochs: [tick, seconds], ever, is_moving };
         // Only a viewer itself knows whether it has had the new data.
         let shared =
             |drift, covered_from: Step| (data_changed < covered_from.max(1)).then_some(drift);

@@ -1,7 +1,7 @@
 //! Which step of the tick each viewer is served in.
 //!
 //! A cell is brought up to date for every step in which one of its viewers is due, so neighbours
-//! go together. The more of them do, the smaller the boxes of their parties are too. But steps should
+//! go together. The more of them do, the more work their neighbourhood shares. But steps should
 //! be even, so a crowd is spread over as many as that takes.
 
 use std::cmp::Reverse;
@@ -17,7 +17,7 @@ const BATCH: u32 = 128;
 const UNEVENNESS: u32 = 16;
 
 /// A viewer's cell, the length of its tick, and its step of that tick.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Turn {
     pub square: Square,
     pub tick: Step,

@@ -14,6 +14,7 @@ use crate::{
     event_log::{EventLog, Logged},
     groups::Groups,
     hearing::Hearing,
+    neighbourhoods::Neighbourhoods,
     objects::{LINGER, Objects},
     property_changes::PropertyChanges,
     ration::{Delays, Ration},
@@ -26,9 +27,10 @@ use crate::{
 
 /// An arrival that takes longer is waiting for a stalled feed, and haste won't help it.
 const HURRY_MS: u32 = 1_000;
-/// An avatar that moves this far between two frames is riding, and counts as such for a while.
+/// An avatar that moves this far in one change is riding. It counts as such for a while, since each
+/// change of tick is a change of neighbourhood.
 const RIDING_MM: u64 = 600;
-const RIDING_MS: u32 = 300;
+const RIDING_MS: u32 = 2_000;
 /// By then the clients of a failed server have found another, and their changes have gone round.
 const LATE_CHANGES_MS: u32 = 2_400;
 /// An avatar that moves this far in one change may have left the land that is mirrored.
@@ -62,6 +64,7 @@ pub struct View {
     cut_off_since: Option<Step>,
     /// One for each length of tick, from 1 step up.
     staggers: Vec<Stagger>,
+    pub(crate) neighbourhoods: Neighbourhoods,
     has_an_avatar_jumped: bool,
     /// The last step for which an object came back at the very version that it had left at.
     pub(crate) came_back_unchanged: Step,
@@ -91,6 +94,7 @@ impl View {
             frame_notes: FrameNotes::default(),
             cut_off_since: None,
             staggers: (1..=config.tick()).map(Stagger::new).collect(),
+            neighbourhoods: Neighbourhoods::default(),
             has_an_avatar_jumped: false,
             came_back_unchanged: 0,
             now: 0,
@@ -207,8 +211,9 @@ impl View {
         self.cut_off_since.is_some_and(|since| self.now >= since + READ_STEPS)
     }
 
-    /// Panics unless the index has each object just where the mirror's states put it.
+    /// Panics unless the index has each object just where the mirror's states put it, and the neighbourhoods are sound.
     pub fn check_invariants(&self) {
+        self.neighbourhoods.check_invariants();
         self.groups.check_invariants(&self.objects, &self.index);
     }
 
@@ -239,7 +244,11 @@ impl View {
             digest: self.digest_key.digest(held),
             eye: Eye::default(),
             owed: Mask::default(),
-            largest: Mask::default(),
+            seating: None,
+            is_guest: true,
+            order: 0,
+            probation_until: 0,
+            last_packed: 0,
             turn: None,
             due: 0,
             hurried_until: self.now + self.config.steps_in(HURRY_MS),
@@ -266,8 +275,9 @@ impl View {
         }
     }
 
-    /// Gives up a viewer's turn in the tick.
-    pub fn remove_viewer(&mut self, viewer: Viewer) {
+    /// Gives up a viewer's turn in the tick, and its seat.
+    pub fn remove_viewer(&mut self, mut viewer: Viewer) {
+        self.neighbourhoods.leave(&mut viewer);
         self.viewer_count -= 1;
         viewer.turn.into_iter().for_each(|turn| self.stagger(turn.tick).leave(turn));
     }
@@ -317,9 +327,9 @@ impl View {
         self.prepare_eyes(late);
     }
 
-    fn prepare_eyes(&mut self, viewers: &mut [&mut Viewer]) {
-        let aimed = viewers.iter_mut().filter(|viewer| viewer.aimed == self.now);
-        self.index.prepare(&mut Vec::from_iter(aimed.map(|viewer| &mut viewer.eye)));
+    fn prepare_eyes(&mut self, viewers: &[&mut Viewer]) {
+        let aimed = viewers.iter().filter(|viewer| viewer.aimed == self.now);
+        self.index.prepare(aimed.map(|viewer| &viewer.eye));
     }
 
     /// Keys are used again, so the tables are as large as the mirror has ever been. Viewers know
@@ -336,8 +346,7 @@ impl View {
     fn aim(&mut self, viewer: &mut Viewer) {
         viewer.avatar_key = self.objects.find(viewer.avatar, viewer.avatar_key);
         viewer.avatar_key.into_iter().for_each(|key| self.objects.mark_avatar(key));
-        let tick = viewer.ration.tick();
-        viewer.due = self.now + tick;
+        (viewer.due, viewer.is_guest) = (self.now + viewer.ration.tick(), true);
         let Some(place) = self.place_of(viewer) else { return };
         viewer.eye.aim(place);
         if let Some(key) = viewer.avatar_key {
@@ -350,15 +359,36 @@ impl View {
                 .set_filter(settings, (self.index.layer(key) != Layer::PUBLIC).then_some(key));
         }
         viewer.aimed = self.now;
-        let square = self.index.square_at(place);
+        self.seat(viewer);
+        self.choose_turn(viewer, place);
+    }
+
+    /// Has a viewer that has been aimed sit with those that have its turn, unless it must be a guest.
+    fn seat(&mut self, viewer: &mut Viewer) {
+        viewer.eye.set_home(viewer.turn.map(|turn| turn.square));
+        let square = self.index.square_of(&viewer.eye);
+        let is_arriving = self.now <= viewer.hurried_until && !viewer.has_arrived()
+            || viewer.admission.has_unnamed_children();
+        match viewer.turn.filter(|turn| Some(turn.square) == square && !is_arriving) {
+            Some(turn) => viewer.is_guest = !self.neighbourhoods.attend(viewer, turn, self.now),
+            None => self.neighbourhoods.leave(viewer),
+        }
+        let [column, row] = square.unwrap_or_default().map(u64::from);
+        let seating = viewer.seating.filter(|_| !viewer.is_guest);
+        viewer.order = column << 48 | row << 32 | seating.map_or(0, |it| it.order().into());
+    }
+
+    /// Decides when, and from which cell, the viewer has its next frame.
+    fn choose_turn(&mut self, viewer: &mut Viewer, place: Place) {
+        let square = self.index.home_for(place, viewer.turn.map(|turn| turn.square));
+        let tick = viewer.ration.tick();
+        let is_hastened = self.is_riding(viewer, place) && tick == self.config.tick();
+        let tick = (tick - Step::from(is_hastened)).max(1);
         if let Some(old) = viewer.turn.take_if(|turn| (turn.square, turn.tick) != (square, tick)) {
             self.stagger(old.tick).leave(old);
         }
         let turn = *viewer.turn.get_or_insert_with(|| self.stagger(tick).take_turn(square));
         viewer.due = turn.next_step(self.now);
-        if self.is_riding(viewer, place) && tick == self.config.tick() {
-            viewer.due = self.now + tick - 1;
-        }
     }
 
     fn index_layer(&mut self, key: Key) {
@@ -386,8 +416,14 @@ impl View {
     /// or two apart. Frames that kept the changes' own beat could fall between them for seconds on
     /// end, and a cup would be a whole stride from its holder in each. So riders' ticks are shorter.
     fn is_riding(&self, viewer: &mut Viewer, place: Place) -> bool {
-        let stride_squared = viewer.stood.replace(place).map(|old| old.distance_squared(place));
-        if stride_squared >= Some(RIDING_MM.pow(2)) {
+        let version =
+            viewer.avatar_key.map(|key| self.objects.entry(key).object.version).unwrap_or_default();
+        // A walker's changes may come in a bunch.
+        let is_long = |(old, then): (Place, Version)| {
+            let changes = version.0.saturating_sub(then.0).clamp(1, u32::MAX.into());
+            old.distance_squared(place) >= (RIDING_MM * changes).saturating_pow(2)
+        };
+        if viewer.stood.replace((place, version)).is_some_and(is_long) {
             viewer.riding_until = self.now + self.config.steps_in(RIDING_MS);
         }
         self.now < viewer.riding_until
@@ -481,8 +517,10 @@ impl Scene for View {
                 let steps = [entry.history.data_changed, self.now + 1];
                 self.property_changes.note(key, [&entry.object.data, new], steps);
             }
+            let goes_back = to <= entry.object.version;
             let change = entry.change(to, pose, data);
-            self.records.change(key, entry, change, self.now + 1);
+            // A client takes no older version from a list, so that needs a record as new data does.
+            self.records.change(key, entry, (change.0, change.1 || goes_back), self.now + 1);
             #[cfg(feature = "planted-bugs")]
             let change =
                 (change.0, change.1 && self.config.bug != Some(crate::Bug::IgnoreNewLayers));

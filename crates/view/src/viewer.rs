@@ -1,11 +1,11 @@
 //! What is kept for one viewer.
 
 use meridian_index::{Eye, Mask, Slot};
-use meridian_world::{ObjectId, Place, Stamp};
+use meridian_world::{ObjectId, Place, Stamp, Version};
 
 use crate::{
-    Key, Standpoint, Step, admission::Admission, hearing::Hearing, ration::Ration,
-    sent_versions::SentVersions, stagger::Turn,
+    Key, Standpoint, Step, admission::Admission, hearing::Hearing, neighbourhoods::Seating,
+    ration::Ration, sent_versions::SentVersions, stagger::Turn,
 };
 
 /// One client's set. Made by [`View::add_viewer`](crate::View::add_viewer).
@@ -25,16 +25,23 @@ pub struct Viewer {
     pub(crate) digest: u64,
     /// What it sees is what the client holds under handles.
     pub(crate) eye: Eye,
-    /// The objects of which the client has an old version.
+    /// The objects of which the client has an old version, unless its row [has those](crate::debts).
     pub(crate) owed: Mask,
-    /// The objects that looked largest, when they were last picked.
-    pub(crate) largest: Mask,
+    pub(crate) seating: Option<Seating>,
+    /// Whether it is served apart from any neighbourhood in the step that last aimed it, and its place in that step's order.
+    pub(crate) is_guest: bool,
+    pub(crate) order: u64,
+    /// Until this step it starts on no list.
+    pub(crate) probation_until: Step,
+    /// The step of its last packed frame, or 0.
+    pub(crate) last_packed: Step,
+    /// That of its next frame.
     pub(crate) turn: Option<Turn>,
     pub(crate) due: Step,
     /// Until this step, it is due at every one if its arrival isn't complete.
     pub(crate) hurried_until: Step,
-    /// Where its last frame was seen from, and until which step it counts as riding.
-    pub(crate) stood: Option<Place>,
+    /// Where its last frame was seen from and at which version of its avatar, and until which step it counts as riding.
+    pub(crate) stood: Option<(Place, Version)>,
     pub(crate) riding_until: Step,
     /// Where it was at its last two looks, in this view or an earlier one.
     pub(crate) trail: [Option<Standpoint>; 2],
@@ -49,27 +56,41 @@ pub struct Viewer {
     pub(crate) packs: bool,
 }
 
+impl AsMut<Self> for Viewer {
+    fn as_mut(&mut self) -> &mut Self {
+        self
+    }
+}
+
 impl Viewer {
     /// The avatar that it sees from.
     pub fn avatar(&self) -> ObjectId {
         self.avatar
     }
 
-    /// Viewers of one step that are close in this read the same memory, so serve them in its order.
-    pub fn neighbourhood(&self) -> usize {
-        self.eye.order()
+    /// Viewers of one step are served in the order of this.
+    pub fn neighbourhood(&self) -> u64 {
+        self.order
     }
 
     /// Whether the two share so much work that one thread should write both their frames.
     pub fn is_with(&self, other: &Self) -> bool {
-        self.eye.is_with(&other.eye)
+        let company =
+            |it: &Self| it.seating.filter(|_| !it.is_guest).map(|at| (at.neighbourhood, it.aimed));
+        company(self).is_some() && company(self) == company(other)
     }
 
-    /// A hint that its frame is about to be written.
-    #[inline]
-    pub fn prefetch(&self) {
-        [self.eye.seen(), &self.owed].into_iter().for_each(Mask::prefetch);
-        self.ration.prefetch();
+    /// Its row in its neighbourhood.
+    pub(crate) fn row(&self) -> usize {
+        self.seating.map_or(0, |it| it.row)
+    }
+
+    /// The slot of its avatar, which has this key.
+    pub(crate) fn find_avatar(&mut self, key: Key) -> Option<Slot> {
+        let (eye, seen) = (&self.eye, self.eye.seen());
+        let is_avatar = |&slot: &Slot| seen.contains(slot) && eye.key(slot) == key;
+        self.avatar_slot = [self.avatar_slot].into_iter().chain(seen.iter()).find(is_avatar)?;
+        Some(self.avatar_slot)
     }
 
     /// Says whether its client reads packed frames.
@@ -115,7 +136,7 @@ impl Viewer {
 
     /// How many of those this view has found in sight.
     pub fn seen_count(&self) -> usize {
-        self.eye.seen().len()
+        self.eye.count()
     }
 
     /// Makes it due in the coming step, whenever its turn is.

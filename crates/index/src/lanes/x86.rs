@@ -36,7 +36,8 @@ impl Lanes for V4 {
 
     #[inline(always)]
     fn select(self, bits: u64, masks: &[u64], items: &[u64], to: &mut [u64]) -> usize {
-        let ((masks, last_masks), (items, last_items)) = (masks.as_chunks::<8>(), items.as_chunks::<8>());
+        let ((masks, last_masks), (items, last_items)) =
+            (masks.as_chunks::<8>(), items.as_chunks::<8>());
         let mut count = 0;
         for (&masks, &items) in masks.iter().zip(items) {
             let keep = self.avx512f._mm512_test_epi64_mask(cast(masks), cast([bits; 8]));
@@ -73,7 +74,8 @@ impl Lanes for V3 {
 
     #[inline(always)]
     fn select(self, bits: u64, masks: &[u64], items: &[u64], to: &mut [u64]) -> usize {
-        let ((masks, last_masks), (items, last_items)) = (masks.as_chunks::<4>(), items.as_chunks::<4>());
+        let ((masks, last_masks), (items, last_items)) =
+            (masks.as_chunks::<4>(), items.as_chunks::<4>());
         let mut count = 0;
         for (&masks, &items) in masks.iter().zip(items) {
             let common = self.avx2._mm256_and_si256(cast(masks), cast([bits; 4]));

@@ -5,7 +5,7 @@ use super::bytes::Problem;
 /// A part of a symbol: up to 56 bits, and their count in the low byte.
 ///
 /// A symbol is encoded once for a group of viewers, and its pieces are then only joined to frames.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, bytemuck::Pod, bytemuck::Zeroable)]
 #[repr(transparent)]
 pub struct Piece(u64);
 

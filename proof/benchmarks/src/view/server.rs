@@ -277,22 +277,24 @@ struct Turn {
 
 impl Job {
     fn write(&mut self, view: &View, due: &mut [&mut Viewer], is_kept: impl Fn(ObjectId) -> bool) {
-        for at in 0..due.len() {
-            due.get(at + 1).into_iter().for_each(|next| next.prefetch());
-            self.frame.clear();
-            let began = due[at].looked().is_none().then(ThreadTime::now);
-            let written = view.write_frame(due[at], &mut self.scratch, &mut self.frame);
-            let first_time = began.map(|it| it.elapsed());
-            let (avatar, is_throttled) = (due[at].avatar(), due[at].is_throttled());
-            let kept = self.scratch.frames().filter(|_| is_kept(avatar));
-            let frames = kept.map(|(range, _)| self.frame[range].to_vec()).collect();
-            self.turns.push(Turn { avatar, written, is_throttled, first_time, frames });
+        let Self { scratch, frame, turns } = self;
+        for due in due.chunk_by_mut(|one, next| one.is_with(next)) {
+            let began = due[0].looked().is_none().then(ThreadTime::now);
+            let done =
+                |viewer: &mut &mut Viewer, written, scratch: &mut Scratch, out: &mut Vec<u8>| {
+                    let first_time = began.map(|it| it.elapsed());
+                    let (avatar, is_throttled) = (viewer.avatar(), viewer.is_throttled());
+                    let kept = scratch.frames().filter(|_| is_kept(avatar));
+                    let frames = kept.map(|(range, _)| out[range].to_vec()).collect();
+                    turns.push(Turn { avatar, written, is_throttled, first_time, frames });
+                    out.clear();
+                };
+            view.write_frames(due, (scratch, frame), done);
         }
     }
 }
 
 /// How many of the first viewers one thread takes together. A real view server cuts them likewise.
 fn neighbours(due: &[&mut Viewer]) -> usize {
-    let is_cut = |&at: &usize| due.get(at).is_none_or(|next| !due[at - 1].is_with(next));
-    (16..64).find(is_cut).unwrap_or(64)
+    (16..due.len()).find(|&at| !due[at - 1].is_with(due[at])).unwrap_or(due.len())
 }

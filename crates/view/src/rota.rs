@@ -1,0 +1,123 @@
+//! When a rationed viewer's distant objects have their turns.
+//!
+//! Objects are dealt into lots by their keys, and a hand goes round the lots. Each rationed viewer has a hand of its
+//! own. But neighbours can share a list's predictors only if they take its turns together, so a neighbourhood
+//! has a hand too, and offers its turns to all whose promises that keeps. All hands start by one clock, so a
+//! viewer that walks into another neighbourhood finds its hand in the same place.
+
+use meridian_index::LOTS;
+
+use crate::{Config, Step};
+
+/// The promise is 2 s, or 1 s for each 7,500 changing objects. The rest is for their way here.
+pub(crate) const LAP_MS: f32 = 1_600.0;
+const LARGEST_EVERY_MS: u32 = 400;
+
+/// A set of lots, one bit each.
+pub(crate) type Lots = u32;
+const _: () = assert!(Lots::BITS == LOTS as u32);
+
+/// Where a hand is, in lots.
+#[derive(Clone, Copy, Debug)]
+struct Hand(f32);
+
+impl Hand {
+    fn at(now: Step, config: &Config) -> Self {
+        Self((now * Step::from(config.step_ms) % LAP_MS as u64) as f32 / LAP_MS * f32::from(LOTS))
+    }
+
+    /// Moves on by some `laps`, and by at least so many `lots`. Returns the lots that it passes.
+    fn turn(&mut self, laps: f32, lots: u8) -> Lots {
+        let (first, end) = (self.0 as u8, self.0 + laps.min(1.0) * f32::from(LOTS));
+        let count = (end as u8 - first).max(lots).min(LOTS);
+        self.0 = f32::from((first + count) % LOTS) + end.fract().min(0.999);
+        (!Lots::MAX.unbounded_shl(count.into())).rotate_left(first.into())
+    }
+}
+
+/// When each kind of object last had its turn with one viewer.
+#[derive(Debug)]
+pub(crate) struct Rota {
+    hand: Hand,
+    lots: [Step; LOTS as usize],
+    pub nearest: Step,
+    largest: Step,
+}
+
+impl Rota {
+    pub fn new(now: Step, config: &Config) -> Self {
+        Self { hand: Hand::at(now, config), lots: [0; _], nearest: 0, largest: 0 }
+    }
+
+    /// The step since which every lot has had a turn.
+    pub fn oldest(&self) -> Step {
+        self.lots.into_iter().fold(Step::MAX, Step::min)
+    }
+
+    /// Moves the hand on by some `laps`, or else as far as an `offer` says. Returns the lots whose turn it is.
+    ///
+    /// When a crowd thins, the promise tightens at once. So that is also every lot whose last turn was before `overdue`.
+    pub fn turn(&mut self, laps: f32, offer: Option<&Offer>, [overdue, now]: [Step; 2]) -> Lots {
+        let late = self.lots.iter().rfold(0, |all, &last| all << 1 | Lots::from(last < overdue));
+        let lots = match offer {
+            Some(offer) => {
+                self.hand = offer.hand;
+                late | offer.lots
+            }
+            None => {
+                let late_ahead = late.rotate_right(self.hand.0 as u32).trailing_ones();
+                late | self.hand.turn(laps, late_ahead as u8)
+            }
+        };
+        each_lot(lots).for_each(|lot| self.lots[usize::from(lot)] = now);
+        lots
+    }
+
+    /// Whether it is the turn of the objects that look largest.
+    pub fn turn_to_largest(&mut self, offer: Option<&Offer>, now: Step, config: &Config) -> bool {
+        let is_time =
+            offer.map_or(now - self.largest >= config.steps_in(LARGEST_EVERY_MS), |it| it.largest);
+        self.largest = if is_time { now } else { self.largest };
+        is_time
+    }
+}
+
+pub(crate) fn each_lot(lots: Lots) -> impl Iterator<Item = u8> {
+    meridian_index::each_seat(lots.into()).map(|lot| lot as u8)
+}
+
+/// The turns that a neighbourhood's lists take in one step.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Offer {
+    pub lots: Lots,
+    pub largest: bool,
+    /// How long a lap takes at this pace.
+    pub lap_ms: f32,
+    hand: Hand,
+}
+
+/// A neighbourhood's hand. It goes as fast as any of its viewers wished at the turn before.
+#[derive(Debug, Default)]
+pub(crate) struct Beat {
+    rota: Option<Box<Rota>>,
+    wished_lap_ms: Option<f32>,
+}
+
+impl Beat {
+    pub fn wish(&mut self, lap_ms: f32) {
+        self.wished_lap_ms = Some(self.wished_lap_ms.map_or(lap_ms, |it| it.min(lap_ms)));
+    }
+
+    /// For a turn in step `now`, after one in step `since`. There is none unless a viewer has wished for it.
+    pub fn offer(&mut self, [since, now]: [Step; 2], config: &Config) -> Option<Offer> {
+        let Some(lap_ms) = self.wished_lap_ms.take() else {
+            self.rota = None;
+            return None;
+        };
+        let rota = self.rota.get_or_insert_with(|| Box::new(Rota::new(now, config)));
+        let laps = (now - since) as f32 * config.step_ms as f32 / lap_ms;
+        let (lots, largest) =
+            (rota.turn(laps, None, [0, now]), rota.turn_to_largest(None, now, config));
+        Some(Offer { lots, largest, lap_ms, hand: rota.hand })
+    }
+}

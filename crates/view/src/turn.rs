@@ -1,0 +1,497 @@
+//! A neighbourhood's turn, row by row: look, admit, ration, choose, write.
+
+use std::ops::Range;
+
+use meridian_index::{
+    Candidates, Counter, Key, Look, Mask, Order, SEATS, Seat, Seats, Wish, prefetch,
+};
+use meridian_protocol::frame::Piece;
+use meridian_world::{ObjectId, RegionId, Stamp, Viewpoint};
+
+use crate::{
+    Step, View, Viewer, Written,
+    admission::{Awaited, Claims, Moves},
+    choice::{Choice, Favourites, Listing, Plans, Updates},
+    frame::Draft,
+    hearing::Audible,
+    lists::{Encoder, NEAR},
+    neighbourhoods::Neighbourhood,
+    ration::{LARGEST, Share},
+    rota::{Beat, Offer},
+    row::Row,
+};
+
+/// A viewer that misses a turn gets plain records for so many ticks, since it is likely to miss more, and
+/// each miss empties its lists.
+const PROBATION_TICKS: Step = 3;
+
+/// Working memory for [`View::write_frames`]. Keep one for each thread.
+#[derive(Debug, Default)]
+pub struct Scratch {
+    pub(crate) frames: Vec<(Range<usize>, u64)>,
+    pub(crate) awaited: Awaited,
+    pub(crate) audible: Audible,
+    pub(crate) missed: Vec<Key>,
+    pub(crate) pieces: Vec<Piece>,
+    /// It is taken out while it is in use.
+    desk: Option<Box<Desk>>,
+    encoders: Vec<Encoder>,
+    guests_row: Row,
+}
+
+impl Scratch {
+    /// The frames that were last written: where each is in the buffer, and the digest of the set
+    /// that the client holds once it has applied it.
+    pub fn frames(&self) -> impl ExactSizeIterator<Item = (Range<usize>, u64)> {
+        self.frames.iter().cloned()
+    }
+
+    /// The regions that have held something back, each with the floor that it has yet to pass.
+    pub fn drain_awaited(&mut self) -> impl Iterator<Item = (RegionId, Stamp)> {
+        self.awaited.floors.drain()
+    }
+
+    /// Held objects that the mirror can't account for. Read each by id, for [`View::handle_reading`].
+    pub fn drain_missing(&mut self) -> impl Iterator<Item = ObjectId> {
+        self.awaited.missing.drain(..)
+    }
+}
+
+/// What is worked out for one row.
+#[derive(Debug, Default)]
+struct Desk {
+    look: Look,
+    claims: Claims,
+    /// In the order of the row's viewers.
+    sheets: Vec<Sheet>,
+    favourites: Favourites,
+    updates: Updates,
+    /// What has changed since the row's last turn, and what any seat sees.
+    changed: Mask,
+    in_view: Mask,
+    spare: [Mask; 2],
+}
+
+/// What is worked out for one viewer.
+#[derive(Debug, Default)]
+struct Sheet {
+    seat: Seat,
+    /// Its avatar and what that sees from, unless it has no frame in this turn.
+    stand: Option<(Key, Viewpoint)>,
+    moves: Moves,
+    missing: Vec<ObjectId>,
+    /// The steps at which its fresh and its aged objects were last all current.
+    since: [Step; 2],
+    tally: Tally,
+    share: Option<Share>,
+}
+
+/// How to count the objects that have stayed in a viewer's set and changed, and those that it is owed.
+#[derive(Clone, Copy, Debug)]
+enum Tally {
+    /// With its row, less so many changed objects that have only just entered.
+    Together { entered: usize },
+    /// It has done so itself.
+    Own { changed: usize, owed: usize },
+}
+
+impl Default for Tally {
+    fn default() -> Self {
+        Self::Together { entered: 0 }
+    }
+}
+
+/// What is called with each viewer once its frames are in the buffer.
+pub trait Done<T>: FnMut(&mut T, Written, &mut Scratch, &mut Vec<u8>) {}
+impl<T, F: FnMut(&mut T, Written, &mut Scratch, &mut Vec<u8>)> Done<T> for F {}
+
+impl View {
+    /// Appends the frame of each viewer to `out`, if it was in the last step and has anything to be told, and
+    /// then calls `done`. A large set is filled by several frames, so find them with [`Scratch::frames`].
+    ///
+    /// The viewers must be in [order](Viewer::neighbourhood). [Neighbours](Viewer::is_with) cost least in one call.
+    /// Nothing may have changed since the step. A client must get every frame that is written.
+    pub fn write_frames<T: AsMut<Viewer>>(
+        &self,
+        mut viewers: &mut [T],
+        (scratch, out): (&mut Scratch, &mut Vec<u8>),
+        mut done: impl Done<T>,
+    ) {
+        let mut desk = scratch.desk.take().unwrap_or_default();
+        while let Some(neighbours) = split_off_run(&mut viewers, Viewer::is_with) {
+            let mut turn = Turn { view: self, desk: &mut desk, scratch, out };
+            let first = neighbours[0].as_mut();
+            let seating = first.seating.filter(|_| !first.is_guest && first.aimed == self.now);
+            match seating.map(|it| self.neighbourhoods.lock(it)).filter(|it| it.served < self.now) {
+                Some(mut neighbourhood) => turn.serve(&mut neighbourhood, neighbours, &mut done),
+                None => neighbours.iter_mut().for_each(|it| turn.serve_guest(it, &mut done)),
+            }
+        }
+        scratch.desk = Some(desk);
+    }
+
+    /// The same for one viewer.
+    pub fn write_frame(
+        &self,
+        viewer: &mut Viewer,
+        scratch: &mut Scratch,
+        out: &mut Vec<u8>,
+    ) -> Written {
+        let mut written = Written::default();
+        self.write_frames(&mut [viewer], (scratch, out), |_: &mut _, it, _: &mut _, _: &mut _| {
+            written = it
+        });
+        written
+    }
+}
+
+/// Takes from the front of `viewers` as many as go together.
+fn split_off_run<'a, T: AsMut<Viewer>>(
+    viewers: &mut &'a mut [T],
+    go_together: impl Fn(&Viewer, &Viewer) -> bool,
+) -> Option<&'a mut [T]> {
+    let (first, rest) = viewers.split_first_mut()?;
+    let first = first.as_mut();
+    let count = rest.iter_mut().map(T::as_mut).take_while(|it| go_together(first, it)).count();
+    viewers.split_off_mut(..=count)
+}
+
+struct Turn<'a> {
+    view: &'a View,
+    desk: &'a mut Desk,
+    scratch: &'a mut Scratch,
+    out: &'a mut Vec<u8>,
+}
+
+/// What a row shares with the rest of its neighbourhood.
+struct Shared<'a, 'b> {
+    listing: &'a mut Listing<'b>,
+    beat: &'a mut Beat,
+}
+
+impl Turn<'_> {
+    fn serve<T: AsMut<Viewer>>(
+        &mut self,
+        neighbourhood: &mut Neighbourhood,
+        neighbours: &mut [T],
+        done: &mut impl Done<T>,
+    ) {
+        let Neighbourhood { rows, tracks, beat, served, .. } = neighbourhood;
+        let offer = beat
+            .offer([std::mem::replace(served, self.view.now), self.view.now], &self.view.config);
+        if offer.is_none() {
+            tracks.truncate(usize::from(NEAR) + 1);
+            rows.iter_mut().for_each(|row| row.lists.truncate(usize::from(NEAR) + 1));
+        }
+        let mut encoders = std::mem::take(&mut self.scratch.encoders);
+        let mut listing = Listing { tracks, offer, encoders: &mut encoders, open: Vec::new() };
+        let (mut rest, mut last_row) = (&mut *neighbours, None);
+        while let Some(viewers) = split_off_run(&mut rest, |one, other| one.row() == other.row()) {
+            let row = viewers[0].as_mut().row();
+            assert!(last_row.replace(row) < Some(row), "viewers are given in order");
+            let row = &mut rows[row];
+            self.serve_row(row, Some(Shared { listing: &mut listing, beat }), viewers, done);
+        }
+        listing.close();
+        self.scratch.encoders = encoders;
+        neighbourhood.rearrange(neighbours.iter_mut().map(T::as_mut), self.view.now);
+    }
+
+    fn serve_guest<T: AsMut<Viewer>>(&mut self, guest: &mut T, done: &mut impl Done<T>) {
+        let viewer = guest.as_mut();
+        // It is served after its neighbours.
+        if let Some(it) = viewer.seating.filter(|_| !viewer.is_guest) {
+            self.view.neighbourhoods.lock(it).rows[it.row].debts.hand_back(it.seat, viewer);
+        }
+        let mut row = std::mem::take(&mut self.scratch.guests_row);
+        self.serve_row(&mut row, None, std::slice::from_mut(guest), done);
+        self.scratch.guests_row = row;
+    }
+
+    fn serve_row<T: AsMut<Viewer>>(
+        &mut self,
+        row: &mut Row,
+        shared: Option<Shared>,
+        items: &mut [T],
+        done: &mut impl Done<T>,
+    ) {
+        let mut viewers = Vec::from_iter(items.iter_mut().map(T::as_mut));
+        let is_guest = shared.is_none();
+        if let Some(candidates) = self.look(row, &mut viewers, is_guest) {
+            self.admit(candidates, row, &mut viewers);
+            self.choose(candidates, row, &mut viewers, shared);
+            if is_guest {
+                row.debts.hand_back(0, viewers[0]);
+            }
+        }
+        let Self { view, desk, scratch, out } = self;
+        for (item, sheet) in items.iter_mut().zip(&mut desk.sheets) {
+            let Sheet { seat, ref mut moves, since, .. } = *sheet;
+            scratch.frames.clear();
+            let written = sheet.stand.take().map(|(avatar, from)| {
+                let mut plain = std::mem::take(&mut desk.updates.plain[seat]);
+                let (scripts, news) = (desk.updates.scripts(), desk.updates.news[seat] as usize);
+                let draft = Draft {
+                    avatar,
+                    from: &from,
+                    moves,
+                    plain: &mut plain,
+                    since,
+                    scripts,
+                    seat,
+                    news,
+                };
+                let written = view.write_changes(item.as_mut(), draft, scratch, out);
+                desk.updates.plain[seat] = plain;
+                written
+            });
+            scratch.awaited.missing.append(&mut sheet.missing);
+            done(item, written.unwrap_or_default(), scratch, out);
+        }
+    }
+}
+
+impl<'a> Turn<'a> {
+    /// Has those that can have a frame look together, if there are any.
+    fn look(
+        &mut self,
+        row: &mut Row,
+        viewers: &mut [&mut Viewer],
+        is_guest: bool,
+    ) -> Option<Candidates<'a>> {
+        let (view, Desk { sheets, look, changed, in_view, updates, .. }) =
+            (self.view, &mut *self.desk);
+        sheets.resize_with(sheets.len().max(viewers.len()), Sheet::default);
+        for viewer in &*viewers {
+            prefetch::<Viewer>(viewer);
+            view.expect_place_of(viewer);
+        }
+        let (mut candidates, mut settled) = (None, 0);
+        for (viewer, sheet) in viewers.iter_mut().zip(sheets.iter_mut()) {
+            sheet.seat = viewer.seating.filter(|_| !is_guest).map_or(0, |it| it.seat);
+            sheet.stand =
+                self.scratch.awaited.noting(&mut sheet.missing, |it| view.stand(viewer, it));
+            if sheet.stand.is_some() {
+                let candidates =
+                    candidates.get_or_insert_with(|| view.index.candidates(&viewer.eye));
+                settled |=
+                    Seats::from(candidates.carries_on(&row.party, &viewer.eye)) << sheet.seat;
+                viewer.ration.prefetch();
+            }
+        }
+        let (candidates, settled) = (candidates?, settled & row.debts.holders());
+        row.debts.keep_only(settled);
+        let present = viewers.iter().zip(&*sheets).filter(|(_, sheet)| sheet.stand.is_some());
+        let eyes = Vec::from_iter(present.map(|(viewer, sheet)| (sheet.seat, &viewer.eye)));
+        candidates.look(&mut row.party, &eyes, settled, look);
+
+        row.party.seen().any(in_view);
+        candidates.changed(look, changed);
+        changed.intersect(in_view);
+        if let Some(first) =
+            sheets.iter().zip(&*viewers).find(|(it, _)| settled >> it.seat & 1 == 1)
+        {
+            view.drop_unchanged(changed, first.1.looked, |slot| candidates.key(slot));
+        } else {
+            row.debts.owed.clear();
+        }
+        row.debts.owed.intersect(in_view);
+        updates.aged.copy(&row.debts.owed);
+        updates.urgent.clear();
+        row.debts.owed.add_to_all(changed);
+        Some(candidates)
+    }
+
+    /// Decides each viewer's enters and leaves, and brings its debts up to date.
+    fn admit(&mut self, candidates: Candidates, row: &mut Row, viewers: &mut [&mut Viewer]) {
+        let (view, Desk { sheets, look, claims, changed, updates, spare, .. }) =
+            (self.view, &mut *self.desk);
+        let (settled, mut holders) = (row.debts.holders(), 0);
+        let reparented =
+            Vec::from_iter(candidates.reparented(look).filter(|&it| changed.contains(it)));
+        for (viewer, sheet) in viewers.iter_mut().zip(sheets) {
+            let Sheet { seat, ref mut moves, ref mut missing, .. } = *sheet;
+            let (Some(stand), bit) = (sheet.stand.take(), 1 << seat) else { continue };
+            if settled & bit == 0 {
+                row.debts.hand_back(seat, viewer);
+            }
+            sheet.stand = self.scratch.awaited.noting(missing, |awaited| {
+                view.admit(viewer, stand, (candidates, seat, look), (claims, moves, awaited))
+            });
+            if sheet.stand.is_none() {
+                assert_eq!(settled & bit, 0, "only a guest has brought children");
+                continue;
+            } else if !viewer.admission.is_complete() {
+                row.party.correct(seat, &viewer.eye);
+            }
+            let (owed, mut entered) = (&mut row.debts.owed, 0);
+            if settled & bit != 0 {
+                for &(slot, _) in look.entered_slots() {
+                    owed.remove(slot, bit);
+                    entered +=
+                        usize::from(changed.contains(slot) && viewer.eye.seen().contains(slot));
+                }
+                spare[0].clear();
+                let stayed = |&&slot: &&_| owed.get(slot) & row.party.seen().get(slot) & bit != 0;
+                reparented.iter().filter(stayed).for_each(|&slot| spare[0].insert(slot));
+                spare[0].iter().for_each(|slot| owed.remove(slot, bit));
+                sheet.tally = Tally::Together { entered };
+            } else {
+                sheet.tally = view.own_debts(viewer, look, spare);
+                let (aged, own) = (&spare[1], std::mem::take(&mut viewer.owed));
+                for (masks, mask) in [(&mut updates.aged, aged), (owed, &own)] {
+                    if settled | holders == 0 {
+                        masks.add_to_all(mask)
+                    } else {
+                        masks.assign(seat, mask)
+                    }
+                }
+                if viewer.seating.is_some_and(|it| it.since < view.now) {
+                    viewer.probation_until = view.now + PROBATION_TICKS * viewer.ration.tick();
+                }
+            }
+            view.restate(viewer, &spare[0], moves);
+            if view.index.has_groups() {
+                let named =
+                    look.entered_slots().iter().map(|&(slot, _)| slot).chain(spare[0].iter());
+                let parents = named
+                    .filter(|&it| viewer.eye.seen().contains(it))
+                    .filter_map(|it| candidates.parent_of(it));
+                parents.for_each(|parent| updates.urgent.add(parent, bit));
+            }
+            holders |= bit;
+        }
+        row.debts.set_holders(holders);
+    }
+
+    /// Asks each viewer's ration what it may have, and chooses the updates.
+    fn choose(
+        &mut self,
+        candidates: Candidates,
+        row: &mut Row,
+        viewers: &mut [&mut Viewer],
+        shared: Option<Shared>,
+    ) {
+        let (listing, beat) = shared.map(|it| (it.listing, it.beat)).unzip();
+        let (plans, since) = self.plan(row, viewers, listing.as_ref().and_then(|it| it.offer));
+        let Desk { sheets, look, favourites, updates, .. } = &mut *self.desk;
+        let sheets = &sheets[..viewers.len()];
+        if let Some(beat) = beat {
+            sheets.iter().filter_map(|it| it.share?.wished_lap_ms).for_each(|it| beat.wish(it));
+        }
+        for (order, best) in
+            [(Order::Nearest, &mut favourites.nearest), (Order::Largest, &mut favourites.largest)]
+        {
+            let count = |share: Share| match order {
+                Order::Nearest => share.nearest_range(),
+                Order::Largest => share.largest.then_some(LARGEST),
+            };
+            let wishes = viewers.iter_mut().zip(sheets).filter_map(|(viewer, sheet)| {
+                Some(Wish { seat: sheet.seat, count: count(sheet.share?)?, eye: &mut viewer.eye })
+            });
+            candidates.best(&row.party, (order, &mut Vec::from_iter(wishes)), look, best);
+        }
+        candidates.add_ancestors(&mut favourites.nearest);
+        let (view, seen, owed) = (self.view, row.party.seen(), &mut row.debts.owed);
+        let choice = Choice {
+            view,
+            candidates,
+            seen,
+            owed,
+            plans: &plans,
+            since,
+            updates,
+            news: Counter::default(),
+        };
+        choice.make(favourites, listing.map(|it| (it, &mut row.lists)));
+    }
+
+    /// Returns the plans, and the earliest steps at which any packing seat's fresh and aged objects were all current.
+    fn plan(
+        &mut self,
+        row: &Row,
+        viewers: &mut [&mut Viewer],
+        offer: Option<Offer>,
+    ) -> (Plans, [Step; 2]) {
+        let (view, Desk { sheets, changed, updates, spare: [older, _], .. }) =
+            (self.view, &mut *self.desk);
+        let (seen, owed) = (row.party.seen(), &row.debts.owed);
+        let (mut plans, mut since) = (Plans::default(), [view.now; 2]);
+        let mut counts = [[0; SEATS]; 2];
+        if sheets[..viewers.len()].iter().any(|it| matches!(it.tally, Tally::Together { .. })) {
+            owed.any(older);
+            older.subtract(changed);
+            counts = [seen.count(changed, None), seen.count(older, Some(owed))];
+        }
+        for (viewer, sheet) in viewers.iter_mut().zip(sheets) {
+            sheet.share = None;
+            let Some((avatar, _)) = sheet.stand else { continue };
+            let (changed, owed) =
+                match (sheet.tally, counts.each_ref().map(|it| it[sheet.seat] as usize)) {
+                    (Tally::Together { entered }, [changed, older]) => {
+                        (changed - entered, changed - entered + older)
+                    }
+                    (Tally::Own { changed, owed }, _) => (changed, owed),
+                };
+            sheet.since = [viewer.looked, viewer.ration.oldest().min(viewer.looked)];
+            sheet.share =
+                viewer.ration.plan(view.now, [changed, owed], view.delays, offer.as_ref());
+            plans.add(sheet.seat, sheet.share.as_ref());
+            if let Some(share) = sheet.share {
+                // The frame is seen from the avatar's newest version, however many share its very place.
+                viewer
+                    .find_avatar(avatar)
+                    .into_iter()
+                    .for_each(|it| updates.urgent.add(it, 1 << sheet.seat));
+                if share.nearest == 0 {
+                    viewer.probation_until = view.now + PROBATION_TICKS * viewer.ration.tick();
+                }
+            }
+            if viewer.packs {
+                plans.packing |= 1 << sheet.seat;
+                plans.punctual |= Seats::from(viewer.probation_until <= view.now) << sheet.seat;
+                since = [0, 1].map(|age| since[age].min(sheet.since[age]));
+            }
+        }
+        (plans, since)
+    }
+}
+
+impl View {
+    /// For a viewer that was not in its row's last turn: brings its own debts up to date. Leaves in `reparented`
+    /// what must be restated instead, and in `aged` what it was owed already.
+    fn own_debts(
+        &self,
+        viewer: &mut Viewer,
+        look: &Look,
+        [reparented, aged]: &mut [Mask; 2],
+    ) -> Tally {
+        look.carry(&viewer.eye, &mut viewer.owed);
+        aged.copy(&viewer.owed);
+        self.index.changed(&viewer.eye, look, reparented);
+        self.drop_unchanged(reparented, viewer.looked, |slot| viewer.eye.key(slot));
+        let changed = reparented.len();
+        viewer.owed.unite(reparented);
+        self.index.keep_reparented(&viewer.eye, look, reparented);
+        viewer.owed.subtract(reparented);
+        Tally::Own { changed, owed: viewer.owed.len() }
+    }
+
+    /// The index takes an object that comes back as it was for a change, but no version is sent twice.
+    fn drop_unchanged(&self, changed: &mut Mask, looked: Step, key: impl Fn(usize) -> Key) {
+        if self.came_back_unchanged > looked {
+            for slot in changed.clone().iter() {
+                if self.objects.entry(key(slot)).history.changed <= looked {
+                    changed.remove(slot);
+                }
+            }
+        }
+    }
+
+    /// A new parent can't wait its turn, since the old one may be leaving in this very frame. Nor can a new life.
+    fn restate(&self, viewer: &Viewer, reparented: &Mask, moves: &mut Moves) {
+        moves.restated.extend(reparented.iter().map(|slot| viewer.eye.key(slot)));
+        let is_respawned = |key: &&Key| self.objects.respawned(**key) > viewer.looked;
+        moves.respawned.extend(moves.restated.iter().filter(is_respawned));
+    }
+}
