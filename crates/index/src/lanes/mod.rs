@@ -45,15 +45,15 @@ macro_rules! with_lanes {
         'done: {
             #[cfg(target_arch = "x86_64")]
             if let Some($lanes) = $crate::lanes::x86::avx512() {
-                break 'done $lanes.vectorize(
+                break 'done $lanes.vectorize($crate::lanes::x86::once(
                     #[inline(always)]
                     || $body,
-                );
+                ));
             } else if let Some($lanes) = $crate::lanes::x86::avx2() {
-                break 'done $lanes.vectorize(
+                break 'done $lanes.vectorize($crate::lanes::x86::once(
                     #[inline(always)]
                     || $body,
-                );
+                ));
             }
             let $lanes = pulp::Scalar;
             $body

@@ -11,6 +11,13 @@ use pulp::{
 
 use super::{Instructions, Lanes};
 
+/// Makes a closure one that can be called only once. Any other is called through a shim, which the compiler
+/// may not inline, and then every SIMD instruction in it becomes a call.
+#[inline(always)]
+pub(crate) fn once<R, F: FnOnce() -> R>(closure: F) -> F {
+    closure
+}
+
 #[inline(always)]
 pub(crate) fn avx512() -> Option<V4> {
     V4::try_new().filter(|_| Instructions::Avx512.are_allowed())

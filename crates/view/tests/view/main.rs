@@ -6,6 +6,7 @@ mod exactness;
 mod late_children;
 mod lost_children;
 mod moves;
+mod neighbours;
 mod properties;
 mod rationing;
 mod respawns;

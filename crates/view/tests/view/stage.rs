@@ -257,11 +257,17 @@ impl Stage {
         self.view.handle_reading(id, self.reading(id, self.view.steps()));
     }
 
+    /// One avatar in four has a client that reads only plain frames, and [`AVATAR`] is among those.
+    fn add_viewer(&mut self, avatar: ObjectId, held: &HeldSet) -> Viewer {
+        let mut viewer = self.view.add_viewer(avatar, held);
+        viewer.set_packs(avatar.0 % 4 != AVATAR);
+        viewer
+    }
+
     /// Connects a client that holds `set`.
     pub fn connect(&mut self, avatar: u64, floor: u64, mut set: Set) -> Client {
         let floor = Stamp(floor);
-        let viewer =
-            self.view.add_viewer(ObjectId(avatar), &HeldSet::claimed(floor, set.renumber()));
+        let viewer = self.add_viewer(ObjectId(avatar), &HeldSet::claimed(floor, set.renumber()));
         let (reached, written) = Default::default();
         Client {
             viewer,
@@ -285,26 +291,31 @@ impl Stage {
     pub fn open(&mut self, client: &mut Client, held: &HeldSet) -> Viewer {
         let (ids, _) = client.set.renumber();
         assert!(held.objects.iter().map(|(id, _)| id.0).eq(ids), "{held:?}");
-        let viewer = self.view.add_viewer(client.viewer.avatar(), held);
+        let viewer = self.add_viewer(client.viewer.avatar(), held);
         std::mem::replace(&mut client.viewer, viewer)
     }
 
     /// Takes one step, in which each of `clients` gets a frame, due or not.
     pub fn step<'a>(&mut self, clients: impl IntoIterator<Item = &'a mut Client>) {
         let mut clients: Vec<_> = clients.into_iter().collect();
-        let mut due: Vec<_> = clients.iter_mut().map(|client| &mut client.viewer).collect();
-        self.view.step(&mut due);
-        for client in clients {
-            let mut frame = Vec::new();
-            client.written =
-                self.view.write_frame(&mut client.viewer, &mut self.scratch, &mut frame);
-            assert_eq!(client.written.bytes, frame.len());
+        self.view.step(&mut Vec::from_iter(clients.iter_mut().map(|client| &mut client.viewer)));
+        clients.sort_by_key(|client| client.viewer.neighbourhood());
+        let mut scratch = std::mem::take(&mut self.scratch);
+        let read = |client: &mut &mut Client,
+                    written: Written,
+                    scratch: &mut Scratch,
+                    out: &mut Vec<u8>| {
+            assert_eq!(written.bytes, out.len());
+            client.written = written;
             client.entered.clear();
             client.left.clear();
-            for (range, digest) in self.scratch.frames() {
-                self.read(client, &frame[range], digest);
+            for (range, digest) in scratch.frames() {
+                self.read(client, &out[range], digest);
             }
-        }
+            out.clear();
+        };
+        self.view.write_frames(&mut clients, (&mut scratch, &mut Vec::new()), read);
+        self.scratch = scratch;
     }
 
     /// Checks what holds for every frame: all that it sends is current, in view and in order, each
@@ -372,6 +383,12 @@ impl Stage {
         let visible = self.visible(client);
         assert_eq!(client.ids(), Vec::from_iter(visible.iter().map(|object| object.id.0)));
         visible.into_iter().for_each(|object| assert_eq!(client.set.get(object.id), Some(object)));
+    }
+}
+
+impl AsMut<Viewer> for Client {
+    fn as_mut(&mut self) -> &mut Viewer {
+        &mut self.viewer
     }
 }
 
