@@ -12,6 +12,7 @@ mod witness;
 use std::{num::NonZeroUsize, time::Duration};
 
 use anyhow::{Context, Result, ensure};
+use meridian_index::Instructions;
 use meridian_server::Pool;
 use meridian_view::Config;
 use meridian_workloads::{Kind, Recipe, Schedule, Script, Wobble};
@@ -36,6 +37,9 @@ pub struct Args {
     /// Send plain frames, as to clients that read no others.
     #[arg(long)]
     plain: bool,
+    /// Use no better instructions than these.
+    #[arg(long, value_enum)]
+    lanes: Option<Lanes>,
     /// Run only this one of them, counted from 0, for a quicker answer.
     #[arg(long, value_name = "N")]
     only: Option<usize>,
@@ -68,11 +72,22 @@ pub struct Args {
     replay_to: Vec<String>,
 }
 
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Lanes {
+    Portable,
+    Avx2,
+}
+
 /// Shorter than a script's own warm-up, since there is nothing to wait for but the logins.
 const WARMUP_MS: u32 = 4_000;
 
 pub fn run(args: &Args) -> Result<()> {
     ensure!(args.replay_to.is_empty() || args.servers == 1, "--replay-to needs --servers 1");
+    match args.lanes {
+        Some(Lanes::Portable) => Instructions::Portable.set_as_limit(),
+        Some(Lanes::Avx2) => Instructions::Avx2.set_as_limit(),
+        None => {}
+    }
     let script = args.recipe.generate()?;
     let pool = Pool::around(args.threads.get())?;
     if args.most_on_time {

@@ -3,7 +3,8 @@
 use std::iter::successors;
 
 use meridian_world::{
-    Change, Edit, HashMap, Object, ObjectId, Offset, Place, Pose, Version, World, world_pose,
+    Change, Edit, HashMap, Object, ObjectId, Offset, Place, Pose, Transform, Version, Viewpoint,
+    World,
 };
 
 pub struct Truth {
@@ -27,8 +28,25 @@ impl Truth {
         self.objects.get(&id)
     }
 
-    pub fn objects(&self) -> impl Iterator<Item = &Object> {
-        self.objects.values()
+    /// The objects that `from` sees for their own sakes, by brute force over every group that reaches there.
+    pub fn visible(&self, from: &Viewpoint) -> Vec<&Object> {
+        let is_near = |root: &&Object| {
+            let reach = |&cover_mm| u64::from(cover_mm).pow(2);
+            let is_covered = |it| root.pose.place.distance_squared(from.place) <= reach(it);
+            from.reaches(&root.pose) || self.covers_mm.get(&root.id).is_some_and(is_covered)
+        };
+        let roots = self.objects.values().filter(|it| it.data.parent().is_none()).filter(is_near);
+        let mut open = Vec::from_iter(roots.filter(|it| from.allows(it.data.extras().layer)));
+        let mut visible = Vec::new();
+        while let Some(object) = open.pop() {
+            open.extend(self.children_of(object.id).iter().filter_map(|&id| self.get(id)));
+            visible.extend(
+                self.place_of(object)
+                    .is_some_and(|place| from.reaches(&Pose { place, ..object.pose }))
+                    .then_some(object),
+            );
+        }
+        visible
     }
 
     pub fn children_of(&self, id: ObjectId) -> &[ObjectId] {
@@ -40,8 +58,17 @@ impl Truth {
         successors(Some(object), |below| self.get(below.data.parent()?))
     }
 
-    pub fn world_pose(&self, object: &Object) -> Option<Pose> {
-        world_pose(object, &self.world.land, |id| self.get(id))
+    fn place_of(&self, object: &Object) -> Option<Place> {
+        let Some(parent) = object.data.parent() else { return Some(object.pose.place) };
+        let above = self.transform_of(self.get(parent)?)?;
+        Some(above.place_at(object.pose.place.into(), &self.world.land))
+    }
+
+    fn transform_of(&self, object: &Object) -> Option<Transform> {
+        match object.data.parent() {
+            None => Some(Transform::of_root(&object.pose)),
+            Some(parent) => Some(self.transform_of(self.get(parent)?)?.of_child(&object.pose)),
+        }
     }
 
     /// Where an object's root is, and from how far from there any of its group may be seen.

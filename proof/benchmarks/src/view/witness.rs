@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use meridian_protocol::frame::{Event, Set};
-use meridian_world::{HashSet, Object, ObjectId, Threshold, Viewpoint};
+use meridian_world::{HashSet, ObjectId, Threshold, Viewpoint};
 
 use super::{Truth, server::Tally};
 
@@ -52,12 +52,7 @@ impl Witness {
         }
         let own = truth.get(avatar).context("a viewer has no avatar")?;
         let from = Viewpoint::of(own, own.pose.place, self.threshold);
-        let is_visible = |it: &&Object| {
-            let layer = || truth.upward(it).last().unwrap_or(it).data.extras().layer;
-            let is_reached = truth.world_pose(it).is_some_and(|pose| from.reaches(&pose));
-            it.id == avatar || is_reached && from.allows(layer())
-        };
-        let lines = truth.objects().filter(is_visible).flat_map(|it| truth.upward(it));
+        let lines = truth.visible(&from).into_iter().chain([own]).flat_map(|it| truth.upward(it));
         let visible = HashSet::from_iter(lines.map(|it| it.id));
         for object in visible.iter().filter_map(|&id| truth.get(id)) {
             let behind = self.set.get(object.id).map(|held| object.version.0 - held.version.0);
