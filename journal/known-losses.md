@@ -42,4 +42,6 @@ Real links are TCP, which is such a channel already.
 ## What is still repeated by a timer
 
 - A request that follows an object from region to region may be lost where its gateway can't hear of it. It goes again once it is overdue *and* its first region has answered a later batch.
-- A mirror's subscriptions, rewinds and questions are repeated until they are answered. They are a few bytes, and a repeat causes no work.
+- A mirror's rewinds and questions are repeated until they are answered. They are a few bytes, and go only to the owners that it needs.
+- So are subscriptions, invitations and requests for claims. At first those went every 100 ms, to any server that had not answered. As 256 servers started on four cores, each then sent about 1,000 a second to peers that were too busy to read them.
+  The pause is now half the time for which a question has gone unanswered, up to a second.

@@ -131,7 +131,7 @@ impl<K: Copy> Mirror<K> {
 
     /// `server` has no subscription from this mirror, though it would take one.
     pub fn handle_invitation(&mut self, server: ServerId) {
-        self.streams.get_mut(&server).into_iter().for_each(Stream::request_again);
+        self.streams.get_mut(&server).into_iter().for_each(Stream::handle_invitation);
     }
 
     /// For how long a publisher may be silent before it is asked whether anything was lost.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use meridian_region::{Entry, Region};
-use meridian_world::{HashMap, Land, Moment, RegionId, ServerId, World};
+use meridian_world::{Backoff, HashMap, Land, Moment, RegionId, ServerId, World};
 
 use crate::{
     Ask, Bundle, Config, Delivery, Edition, Interest, Takeover,
@@ -29,6 +29,7 @@ pub struct Publisher {
     ruler: Ruler,
     next_stream: u64,
     subscribers: Vec<Subscriber>,
+    invited: BTreeMap<ServerId, Backoff>,
     audiences: HashMap<RegionId, Audience>,
     asks: BTreeMap<RegionId, BTreeMap<ServerId, Ask>>,
     /// Subscribers that are owed a delivery.
@@ -51,6 +52,7 @@ impl Publisher {
             ruler,
             next_stream: short_name(seed),
             subscribers: Vec::new(),
+            invited: BTreeMap::new(),
             audiences: HashMap::default(),
             asks: BTreeMap::new(),
             owed: BTreeSet::new(),
@@ -109,12 +111,23 @@ impl Publisher {
         }
     }
 
-    /// Whether `server` is being fed.
-    pub fn has_subscriber(&self, server: ServerId) -> bool {
-        self.subscribers.binary_search_by_key(&server, Subscriber::server).is_ok()
+    /// Those of these `servers` that are to be [invited](crate::Mirror::handle_invitation) now. A mirror can't tell a
+    /// publisher that has dropped it from one that has nothing to say.
+    pub fn invitations(
+        &mut self,
+        now: Moment,
+        servers: impl Iterator<Item = ServerId>,
+    ) -> Vec<ServerId> {
+        let (mut old, mut due) = (std::mem::take(&mut self.invited), Vec::new());
+        for server in servers.filter(|&it| find(&mut self.subscribers, it).is_none()) {
+            let mut backoff = old.remove(&server).unwrap_or_default();
+            due.extend(backoff.take_turn(now).then_some(server));
+            self.invited.insert(server, backoff);
+        }
+        due
     }
 
-    /// Stops feeding `server`, which is told nothing. It must be [invited](crate::Mirror::handle_invitation) back.
+    /// Stops feeding `server`, which is told nothing. It must be invited back.
     pub fn unsubscribe(&mut self, server: ServerId) {
         self.subscribers.retain(|subscriber| subscriber.server() != server);
         self.audiences.clear();

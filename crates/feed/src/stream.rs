@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use meridian_world::{Moment, timing};
+use meridian_world::{Backoff, Moment, timing};
 
 use crate::{Delivery, ToPublisher};
 
@@ -19,7 +19,9 @@ pub(crate) struct Stream {
     /// Whether the publisher has slices to send.
     pub is_partial: bool,
     pub heard_at: Moment,
-    /// When the publisher was last sent the subscription, unless that is due now.
+    /// For sending the subscription. It begins afresh whenever the publisher is heard, or there is news for it.
+    backoff: Backoff,
+    /// When it was last sent, unless that is due now.
     requested_at: Option<Moment>,
     /// The publisher may have dropped the subscription, and has not been heard since.
     is_in_doubt: bool,
@@ -48,6 +50,7 @@ impl Stream {
             revision: None,
             is_partial: false,
             heard_at: now,
+            backoff: Backoff::default(),
             requested_at: None,
             is_in_doubt: false,
             missing: None,
@@ -77,6 +80,7 @@ impl Stream {
                 self.revision = Some(delivery.revision);
             }
             (self.heard_at, self.missing, self.is_in_doubt) = (now, None, false);
+            self.backoff = Backoff::default();
             self.early.remove(&number);
             if let Some(rewinds) = self.early.values().map(|it| it.rewinds).max() {
                 self.miss(now, rewinds);
@@ -108,6 +112,11 @@ impl Stream {
     }
 
     pub fn request_again(&mut self) {
+        (self.backoff, self.requested_at, self.is_in_doubt) = (Backoff::default(), None, true);
+    }
+
+    /// The publisher says that it has no subscription.
+    pub fn handle_invitation(&mut self) {
         (self.requested_at, self.is_in_doubt) = (None, true);
     }
 
@@ -116,8 +125,9 @@ impl Stream {
     pub fn take_request(&mut self, now: Moment, revision: u64, silence: Duration) -> bool {
         let is_wanting =
             self.is_in_doubt || self.revision != Some(revision) || now - self.heard_at > silence;
-        let is_due =
-            self.requested_at.is_none_or(|then| is_wanting && now - then >= timing::FEED_RETRY);
+        let may_repeat = |then| is_wanting && now - then >= timing::FEED_RETRY;
+        let is_due = self.requested_at.is_none_or(may_repeat)
+            && (self.backoff.take_turn(now) || self.requested_at.is_none());
         if is_due {
             self.requested_at = Some(now);
         }

@@ -705,8 +705,7 @@ impl Host {
                 self.rush(region, command, quarry)
             }
             Message::Host(ForHost::Claims(claims)) => {
-                self.router.handle_claims(self.now, from, &claims);
-                self.tend_routes();
+                self.router.handle_claims(self.now, from, &claims)
             }
             Message::Host(ForHost::Search(region, search)) => self.search(region, search),
             Message::Host(ForHost::Survey(survey)) => self.answer_survey(from, &survey),
@@ -738,11 +737,10 @@ impl Host {
         !self.replicas.is_relieved(server) && !self.is_giving_regions_away()
     }
 
-    /// A mirror can't tell a publisher that has dropped it from one that has nothing to say.
     fn invite_mirrors(&mut self) {
         let servers = self.reachable.iter().copied().chain([self.settings.me]);
-        let unfed = servers.filter(|&it| !self.publisher.has_subscriber(it) && self.would_feed(it));
-        for server in Vec::from_iter(unfed) {
+        let welcome = Vec::from_iter(servers.filter(|&it| self.would_feed(it)));
+        for server in self.publisher.invitations(self.now, welcome.into_iter()) {
             self.send(server, Message::Front(ForFront::Invitation));
         }
     }

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use meridian_world::{Land, Moment, RegionId, ServerId, timing};
+use meridian_world::{Backoff, Land, Moment, RegionId, ServerId};
 
 use crate::{Claims, RoutingTable, Tenure};
 
@@ -34,8 +34,8 @@ pub struct Router {
 
 #[derive(Debug)]
 enum Peer {
-    /// Its claims were last asked for then.
-    Asked(Moment),
+    /// Its claims are being asked for.
+    Asked(Backoff),
     Known {
         incarnation: u64,
         revision: u64,
@@ -97,7 +97,9 @@ impl Router {
         for &server in servers {
             self.peers.entry(server).or_insert_with(|| {
                 self.owed.insert(server);
-                Peer::Asked(now)
+                let mut backoff = Backoff::default();
+                backoff.take_turn(now);
+                Peer::Asked(backoff)
             });
         }
     }
@@ -143,8 +145,9 @@ impl Router {
             Arc::make_mut(&mut self.table).stop(region);
         }
         for (&server, peer) in &mut self.peers {
-            if matches!(*peer, Peer::Asked(then) if now - then >= timing::FEED_RETRY) {
-                *peer = Peer::Asked(now);
+            if let Peer::Asked(backoff) = peer
+                && backoff.take_turn(now)
+            {
                 self.owed.insert(server);
             }
         }

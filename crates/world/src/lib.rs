@@ -4,6 +4,7 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod backoff;
 mod cause;
 mod change;
 mod config;
@@ -32,6 +33,7 @@ mod transform;
 mod viewpoint;
 mod workers;
 
+pub use backoff::Backoff;
 pub use cause::Cause;
 pub use change::{Change, Edit, Outcome, Patch, Refusal};
 pub use config::{ConfigError, World};

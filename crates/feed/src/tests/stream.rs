@@ -40,6 +40,13 @@ fn a_delivery_that_was_only_overtaken_is_not_asked_for_but_the_next_gap_is() {
 }
 
 #[test]
+fn a_publisher_that_never_answers_is_asked_ever_more_seldom() {
+    let mut stream = Stream::new(1, at(0));
+    let requests = (0..10_000).step_by(20).filter(|&ms| stream.take_request(at(ms), 0, SILENCE));
+    assert!((10..20).contains(&requests.count()));
+}
+
+#[test]
 fn a_subscription_is_repeated_only_while_it_is_unmet_or_its_publisher_is_silent() {
     let mut stream = Stream::new(1, at(0));
     let unmet = [0, 50, 150].map(|ms| stream.take_request(at(ms), 0, SILENCE));

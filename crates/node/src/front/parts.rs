@@ -223,6 +223,7 @@ impl<O: Outlet> Clients for Recipients<'_, O> {
         self.mirror.locate(id)
     }
 
+    #[inline]
     fn owner(&self, region: RegionId) -> Option<ServerId> {
         self.routes.owner(region)
     }
