@@ -42,6 +42,7 @@ pub(crate) struct Cue {
     /// That of the front or of the views, whichever is higher.
     pub load: Load,
     pub is_overloaded: bool,
+    pub is_starved: bool,
     /// How many times as long as usual timeouts take.
     pub stretch: f32,
     /// The share of its views that this server should pass on in each second.
@@ -53,6 +54,19 @@ impl ToViews {
     /// Whether the views should be woken for it. Otherwise it can wait for their next step.
     pub fn is_urgent(&self) -> bool {
         !matches!(self.0, Request::Message(_, ToView::Poll { .. } | ToView::Close))
+    }
+
+    /// Whether it is of use before the views' next step. Otherwise they need to be woken for it
+    /// only if they may be waiting for the front.
+    pub fn has_work(&self) -> bool {
+        self.is_urgent()
+            && !matches!(
+                self.0,
+                Request::Cue(_)
+                    | Request::Assign(_)
+                    | Request::Peers { .. }
+                    | Request::Message(_, ToView::Stop)
+            )
     }
 }
 

@@ -12,6 +12,7 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod cadence;
 mod front;
 #[cfg(test)]
 mod fuzz;
@@ -32,6 +33,7 @@ pub use meridian_gateway::ConnectionId;
 pub use meridian_host::{Host, HostCounters, ToFront, ToHost};
 pub use meridian_mesh::Health;
 pub use meridian_session::Outlet;
+pub use meridian_view::prefetch;
 pub use meridian_view_server::ViewCounters;
 pub use meridian_world::{Inline, Workers};
 pub use settings::Settings;

@@ -15,13 +15,14 @@ use meridian_world::{Land, Moment, ServerId, Stamp, TimeoutClock, Timings, Worke
 
 use crate::{
     FromViews, STEPS_PER_REVIEW, Settings, ToViews,
+    cadence::{Cadence, Stride},
     letters::{Cue, Report, Request},
 };
 
 /// One server's mirror and views.
 ///
-/// A shell takes each step in three parts, and carries the output away after each:
-/// [`Views::take_feeds`], [`Views::step`] and [`Views::admit`].
+/// At each [`Views::next_look`] a shell calls [`Views::take_feeds`]. If a step [`Views::is_due`] then, it calls
+/// [`Views::step`] and [`Views::admit`], and carries the output away after each.
 pub struct Views {
     server: ViewServer,
     land: Land,
@@ -30,19 +31,17 @@ pub struct Views {
     /// The highest stamp heard of.
     clock: Stamp,
     stamp_clock: StampClock,
-    /// When each of the deliveries that wait for [`Views::take_feeds`] left its publisher.
-    deliveries_sent: Vec<Stamp>,
+    /// For each of the deliveries that wait for [`Views::take_feeds`]: its publisher, and when it left there.
+    deliveries_sent: Vec<(ServerId, Stamp)>,
     /// The front's last word.
     cue: Cue,
     peers: Vec<ServerId>,
     members: usize,
-    steps: usize,
-    /// When the last step began, how long after the one before, and when the next one should.
-    began: Moment,
-    stride: Duration,
-    beat: Moment,
-    /// How long after its beat the last step began.
-    lateness: Duration,
+    /// Counts the steps, with those that were made up.
+    turn: usize,
+    cadence: Cadence,
+    /// That of the last step.
+    stride: Stride,
     meters: Meters,
     feed_lag: Timings,
     report: Option<Report>,
@@ -103,17 +102,16 @@ impl Views {
                 health: Health::Unavailable,
                 load: Load(0),
                 is_overloaded: false,
+                is_starved: false,
                 stretch: 1.0,
                 excess_share: 0.0,
                 routes: Arc::new(Routes::none(me, map)),
             },
             peers: Vec::new(),
             members: map.members.len(),
-            steps: 0,
-            began: now,
-            stride: step,
-            beat: now.next_beat(step, Duration::ZERO),
-            lateness: Duration::ZERO,
+            turn: 0,
+            cadence: Cadence::new(now, step),
+            stride: Stride::default(),
             meters: Meters {
                 load: LoadMeter::new(step),
                 overruns: OverrunMeter::new(step),
@@ -131,7 +129,7 @@ impl Views {
     pub fn handle_host(&mut self, ToFront { clock, news }: ToFront) {
         self.clock = self.clock.max(clock);
         if let News::Message(from, sent, ForFront::Feed(delivery)) = news {
-            self.deliveries_sent.push(sent);
+            self.deliveries_sent.push((from, sent));
             self.server.handle_delivery(from, delivery);
         }
     }
@@ -178,31 +176,33 @@ impl Views {
         self.peers = servers;
     }
 
-    /// When to take the next step. That is as soon as the front has passed on what its clients sent,
-    /// so that a teleport loses no step.
-    ///
-    /// A late front is waited for. It has to send every frame, so frames that were written meanwhile
-    /// would only grow old. And if the whole process was paused, the feeds have yet to be read.
-    pub fn next_step(&self) -> Moment {
-        if self.cue.began >= self.beat {
-            self.beat
-        } else {
-            self.began + timing::WAIT_FOR_FRONT.mul_f32(self.cue.stretch)
-        }
+    /// When to look next whether a step is due, unless the front speaks first.
+    pub fn next_look(&self) -> Moment {
+        self.cadence.next_look(self.cue.began, timing::WAIT_FOR_FRONT.mul_f32(self.cue.stretch))
     }
 
-    /// When to begin on the feeds, so as to have taken most of them in by the next step. That will likely
-    /// begin as long after its beat as the last one did, since both wait for the front.
-    pub fn next_feeding(&self) -> Moment {
-        let unfed_percent = Load::FULL.0.saturating_sub(self.meters.feeds.busy().0);
-        self.began + self.config.step_length() * unfed_percent.into() / 100
+    /// When the next step begins at the earliest. Until then the thread has time for other work.
+    pub fn earliest_step(&self) -> Moment {
+        self.cadence.earliest()
+    }
+
+    /// Whether to take a step at this look, once the feeds are taken in. Otherwise another look is planned.
+    pub fn is_due(&mut self, now: Moment) -> bool {
+        self.cadence.is_due(now)
+    }
+
+    /// As in [`Front::is_starved`](crate::Front::is_starved).
+    pub fn is_starved(&self) -> bool {
+        self.cue.is_starved
     }
 
     /// Takes in the deliveries that have come. It may be called at any time between two steps too.
     pub fn take_feeds(&mut self, now: Moment) {
         let taken = self.clock.max(self.stamp_clock.at(now));
-        for sent in self.deliveries_sent.drain(..) {
-            self.feed_lag.record(Duration::from_micros(taken.0.saturating_sub(sent.0)));
+        for (publisher, sent) in self.deliveries_sent.drain(..) {
+            let lag_us = taken.0.saturating_sub(sent.0);
+            self.feed_lag.record(Duration::from_micros(lag_us));
+            self.cadence.note_delivery(publisher, Moment(now.0.saturating_sub(lag_us)));
         }
         let now = self.timeouts.advance(now);
         self.server.take_feeds(now);
@@ -216,9 +216,17 @@ impl Views {
         self.server.note_step(now, self.clock, health);
         let grants = Vec::from_iter(self.server.mirror().grants());
         self.tell_feeds(grants);
-        self.keep_time(real_now);
-        let review = Review::new(&self.cue.routes, STEPS_PER_REVIEW, self.stride, excess_share);
-        self.server.review(now, review, self.steps);
+        self.stride = self.cadence.begin(real_now);
+        // Steps are the view's clock, so everyone whose turn has passed is served in this one.
+        let made_up = self.stride.missed.min(self.config.steps_per_tick - 1) as usize;
+        (0..made_up).for_each(|_| self.server.view_mut().step(&mut []));
+        let turns = self.turn + 1..=self.turn + 1 + made_up;
+        self.turn = *turns.end();
+        let each = self.stride.length / (1 + made_up as u32);
+        for turn in turns {
+            let review = Review::new(&self.cue.routes, STEPS_PER_REVIEW, each, excess_share);
+            self.server.review(now, review, turn, is_overloaded);
+        }
         self.server.write_frames(now, workers, load < Load::FULL);
         self.report = Some(self.make_report());
     }
@@ -237,27 +245,11 @@ impl Views {
         }
     }
 
-    /// Plans the next step.
-    ///
-    /// Steps are the view's clock. After a hiccup, all the viewers who were due meanwhile are served
-    /// at once. A server that is a whole tick late lets the time go, but for half a tick that it
-    /// makes up next if it can. So however short of CPU it is, its steps stay small.
-    fn keep_time(&mut self, now: Moment) {
-        let (step, steps_per_tick) = (self.config.step_length(), self.config.steps_per_tick);
-        self.lateness = now - self.beat;
-        let missed = (self.lateness.as_micros() / step.as_micros()) as u32;
-        let (made_up, put_off) =
-            if missed >= steps_per_tick { (0, 1 + steps_per_tick / 2) } else { (missed, 0) };
-        self.beat = self.beat + step * (1 + missed - put_off);
-        (0..made_up).for_each(|_| self.server.view_mut().step(&mut []));
-        (self.stride, self.began, self.steps) = (now - self.began, now, self.steps + 1);
-    }
-
     /// A step has ended. It `took` so long without its arrivals, which only fill spare time.
     pub fn handle_step_times(&mut self, now: Moment, took: Duration, costs: StepTimes) {
         let (StepTimes { feeds, frames, arrivals }, meters) = (costs, &mut self.meters);
-        meters.load.record(self.stride, took);
-        meters.overruns.record(self.lateness, took);
+        meters.load.record(self.stride.length, took);
+        meters.overruns.record(self.stride.lateness, took);
         meters.feeds.record(now, feeds);
         meters.frames.record(now, frames);
         meters.arrivals.record(now, arrivals);
@@ -362,18 +354,20 @@ mod tests {
         let world = World::from_toml(WORLD).unwrap();
         let map = Map::found(7, world, [(ServerId(0), member)].into(), BTreeMap::new());
         let mut views = Views::new(&Settings::new(ServerId(0), 0, [7; 32]), &map, Moment(0));
-        for ms in 1..=2000 {
+        let mut steps = 0;
+        for ms in 1..2020 {
             let now = Moment(1000 * ms);
             if ms % stride_ms == 0 {
                 let cue = Cue { began: now, ..views.cue.clone() };
                 views.handle_front(now, ToViews(Request::Cue(cue)));
             }
-            if now >= views.next_step() {
+            if now >= views.next_look() && views.is_due(now) {
+                steps += 1;
                 views.step(now, &Inline);
                 views.handle_step_times(now, Duration::ZERO, StepTimes::default());
             }
         }
-        (views.steps, views.meters.load.load())
+        (steps, views.meters.load.load())
     }
 
     #[test]

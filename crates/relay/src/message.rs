@@ -56,7 +56,7 @@ pub enum ToView {
         /// The session.
         writer: WriterId,
     },
-    /// Sent ten times a second. Unless frames are flowing, it is answered by [`FromView::Status`].
+    /// Sent ten times a second, or within one process when it has news. Unless frames are flowing, it is answered by [`FromView::Status`].
     Poll {
         /// The view may write the frames that are numbered below this.
         credit: u64,

@@ -195,8 +195,19 @@ impl Clients {
     }
 
     /// Sends what the front has for its clients, and says goodbye to those that it has finished with.
-    pub fn flush(&mut self, now: Moment, front: &mut Front<Client>, pool: &Pool) {
-        self.sockets.flush(pool).into_iter().for_each(|key| self.report_backlog(front, key));
+    /// It stops once it no longer `has_time`, and the next call carries on.
+    pub fn flush(
+        &mut self,
+        now: Moment,
+        front: &mut Front<Client>,
+        pool: &Pool,
+        has_time: impl Fn() -> bool + Sync,
+    ) {
+        let sent_to = self.sockets.flush(pool, has_time);
+        sent_to.into_iter().for_each(|key| self.report_backlog(front, key));
+        if !self.sockets.outbox.is_empty() {
+            return;
+        }
         while let Some(client) = front.poll_closed() {
             if let Some(socket) = self.sockets.get_mut(client.key) {
                 socket.set_close_code(client.close_code);

@@ -12,17 +12,23 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 /// A step's work is bounded by what one thread can prepare, so more would only idle.
 const MAX_THREADS: usize = 8;
 
-/// Other threads cost a fifth more, in wake-ups and cold caches. So they are woken only for work that
-/// would otherwise take longer than this.
-const SLICE: Duration = Duration::from_millis(3);
-/// Less work than this says little of the rest, and isn't worth waking a thread for.
-const SAMPLE: Duration = Duration::from_micros(750);
+/// Other threads cost a fifth more, in wake-ups and cold caches. So they are woken only for a batch that
+/// would otherwise take longer than this, which leaves the thread time for the rest of its step.
+static SLICE: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| {
+    Duration::from_millis(std::env::var("X_SLICE").map_or(9, |it| it.parse().unwrap()))
+});
+/// The same for a batch that the step's changes wait for. They must be sent before the slot closes.
+const PRESSING_SLICE: Duration = Duration::from_millis(3);
+/// Less work than this part of a slice says little of the rest, and isn't worth waking a thread for.
+const SLICE_OVER_SAMPLE: u32 = 4;
 
 /// A server's worker threads.
 pub struct Pool {
     threads: ThreadPool,
     /// What [`Workers::share`] has taken since the last call of [`Self::cost_of`], and what it has cost.
     shared: Cell<(Duration, Duration)>,
+    slice: Cell<Duration>,
+    is_starved: Cell<bool>,
 }
 
 impl Pool {
@@ -32,7 +38,25 @@ impl Pool {
     /// With 0 `threads`, it has as many as there are cores and work for.
     pub fn around(threads: usize) -> anyhow::Result<Self> {
         let threads = builder(threads).use_current_thread().build()?;
-        Ok(Self { threads, shared: Cell::default() })
+        Ok(Self {
+            threads,
+            shared: Cell::default(),
+            slice: Cell::new(*SLICE),
+            is_starved: Cell::new(false),
+        })
+    }
+
+    /// While the process is kept waiting for its CPU, no thread is woken. They would all wait too.
+    pub fn set_starved(&self, is_starved: bool) {
+        self.is_starved.set(is_starved);
+    }
+
+    /// Does `work` whose batches the step's changes wait for.
+    pub fn pressing<T>(&self, work: impl FnOnce() -> T) -> T {
+        let usual = self.slice.replace(PRESSING_SLICE);
+        let result = work();
+        self.slice.set(usual);
+        result
     }
 
     /// The caller's work since the last call `took` so long. This says how long it would have taken
@@ -85,6 +109,7 @@ impl Workers for Pool {
             return;
         };
         let (began, count, pile) = (Instant::now(), items.len(), Mutex::new(items));
+        let (slice, may_borrow) = (self.slice.get(), !self.is_starved.get());
         let draw = || {
             let mut pile = pile.lock().ok()?;
             take_piece(&mut pile, &piece).map(|taken| (taken, pile.len()))
@@ -93,9 +118,11 @@ impl Workers for Pool {
             let (mut others, mut threads, mut done) = (others.iter_mut(), 1, 0);
             while let Some((taken, left)) = draw() {
                 let spent = began.elapsed();
-                if spent >= SAMPLE && done > 0 {
+                if may_borrow && spent >= slice / SLICE_OVER_SAMPLE && done > 0 {
                     let to_come = spent.mul_f32((taken.len() + left) as f32 / done as f32);
-                    let needed = to_come.div_duration_f32(SLICE.saturating_sub(spent).max(SAMPLE));
+                    let needed = to_come.div_duration_f32(
+                        slice.saturating_sub(spent).max(slice / SLICE_OVER_SAMPLE),
+                    );
                     for job in others
                         .by_ref()
                         .take((needed.ceil() as usize).min(1 + left).saturating_sub(threads))

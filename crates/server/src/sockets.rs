@@ -10,18 +10,23 @@ use std::{
 };
 
 use bytes::Bytes;
+use meridian_node::prefetch;
 use meridian_socket::{Ended, Inbox, Socket};
 use meridian_world::{Workers, limits};
 
 /// Room for a Watch that lists 250,000 objects.
 pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
 const SOCKETS_AT_A_TIME: usize = 8;
+/// Room for an ordinary step's notices is kept from one step to the next.
+const KEPT_NOTICE_BYTES: usize = 256 << 10;
 
 /// The open sockets, by key.
 #[derive(Default)]
 pub struct Sockets {
     all: Vec<Option<Socket>>,
     readers: Vec<Reader>,
+    /// Each thread's room for joining a socket's messages.
+    joined: Vec<Vec<u8>>,
     pub outbox: Outbox,
 }
 
@@ -79,6 +84,10 @@ impl Outbox {
         let Unsent { notices, messages } = &mut *self.0.lock().expect("no holder panics");
         messages.push(Outgoing { key, notice: append(notices, notice), frame });
     }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.lock().expect("no holder panics").messages.is_empty()
+    }
 }
 
 impl Sockets {
@@ -104,6 +113,7 @@ impl Sockets {
             &mut self.readers,
             |_| SOCKETS_AT_A_TIME,
             |reader, sockets| {
+                sockets.iter().for_each(|(socket, _)| prefetch::<Socket>(socket));
                 sockets.iter_mut().for_each(|(socket, key)| reader.read(*key, socket));
             },
         );
@@ -111,22 +121,41 @@ impl Sockets {
         busy.map(|it| mem::take(&mut it.reads)).collect()
     }
 
-    /// Sends all that is in the outbox, and returns the keys of the sockets that it went to.
-    pub fn flush(&mut self, workers: &impl Workers) -> Vec<usize> {
-        let Unsent { notices, mut messages } =
-            mem::take(&mut *self.outbox.0.lock().expect("no holder panics"));
+    /// Sends what is in the outbox while it `has_time`, and returns the keys of the sockets that it went to.
+    pub fn flush(
+        &mut self,
+        workers: &impl Workers,
+        has_time: impl Fn() -> bool + Sync,
+    ) -> Vec<usize> {
+        let Unsent { notices, messages } = &mut *self.outbox.0.lock().expect("no holder panics");
+        if messages.is_empty() {
+            return Vec::new();
+        }
         messages.sort_by_key(|it| it.key);
-        let runs = || messages.chunk_by(|one, next| one.key == next.key);
-        let mut sockets = pick(&mut self.all, runs().map(|run| (run[0].key, run)));
+        let runs = messages.chunk_by(|one, next| one.key == next.key);
+        let mut sockets = pick(&mut self.all, runs.map(|run| (run[0].key, Some(run))));
+        self.joined.resize_with(workers.count(), Vec::new);
         workers.share(
             &mut sockets,
-            &mut vec![(); workers.count()],
-            |_| SOCKETS_AT_A_TIME,
-            |(), sockets| {
-                sockets.iter_mut().for_each(|(socket, run)| send(socket, run, &notices));
+            &mut self.joined,
+            |_| SOCKETS_AT_A_TIME * usize::from(has_time()),
+            |joined, sockets| {
+                sockets.iter().for_each(|(socket, _)| prefetch::<Socket>(socket));
+                for (socket, run) in sockets {
+                    send(socket, run.take().unwrap_or_default(), notices, joined);
+                }
             },
         );
-        runs().map(|run| run[0].key).collect()
+        // Sockets are taken in order, so the rest begins at the first that was left.
+        let first_left = sockets.iter().find_map(|(_, run)| Some(run.as_ref()?[0].key));
+        let sent = messages.partition_point(|it| first_left.is_none_or(|left| it.key < left));
+        let mut keys = Vec::from_iter(messages.drain(..sent).map(|it| it.key));
+        keys.dedup();
+        if messages.is_empty() {
+            notices.clear();
+            notices.shrink_to(KEPT_NOTICE_BYTES);
+        }
+        keys
     }
 }
 
@@ -160,7 +189,7 @@ fn pick<T>(
     work.filter_map(take).collect()
 }
 
-fn send(socket: &mut Socket, messages: &[Outgoing], notices: &[u8]) {
+fn send(socket: &mut Socket, messages: &[Outgoing], notices: &[u8], joined: &mut Vec<u8>) {
     let length: usize = messages.iter().map(|it| it.notice.len() + it.frame.len()).sum();
     // A crowd's first frames would otherwise trickle out over many steps, a buffer at a time.
     // Earlier messages are still in the buffer, so it needs room for them too.
@@ -169,7 +198,7 @@ fn send(socket: &mut Socket, messages: &[Outgoing], notices: &[u8]) {
     if needs_room {
         _ = socket.set_send_buffer((2 * length).min(MAX_MESSAGE_BYTES));
     }
-    messages.iter().for_each(|it| socket.send_parts([&notices[it.notice.clone()], &it.frame]));
+    socket.send_all(messages.iter().map(|it| [&notices[it.notice.clone()], &it.frame]), joined);
     if needs_room {
         _ = socket.set_send_buffer(limits::SEND_BUFFER_BYTES);
     }

@@ -162,19 +162,30 @@ impl<O: Outlet> Connection<O> {
         Ok(())
     }
 
+    /// How many steps may end between two of its frames.
+    fn steps_between_frames(&self, me: ServerId) -> u32 {
+        // A relayed frame may come after the end of the step in which it was written.
+        let is_relayed = self.view().is_some_and(|(server, _)| server != me);
+        let viewing = self.session().and_then(Session::viewing);
+        viewing.map_or(0, |viewing| viewing.steps_per_tick()) + u32::from(is_relayed)
+    }
+
+    /// It has just been sent a frame. [`Self::end_step`] would do nothing for so many steps.
+    pub(crate) fn steps_of_rest(&self, me: ServerId) -> u8 {
+        if self.line.is_watched() { 0 } else { self.steps_between_frames(me) as u8 }
+    }
+
     /// Sends what has waited long enough for a frame, or a sign of life.
     pub(crate) fn end_step(
         &mut self,
         (now, me): (Moment, ServerId),
-        patience: u32,
+        (patience, rested): (u32, u8),
         buffer: &mut Vec<u8>,
     ) {
-        if let Stage::Session(session) = &self.stage {
-            // A relayed frame comes just after the step in which it was written.
-            let is_relayed = self.view().is_some_and(|(server, _)| server != me);
-            let tick = session.viewing().map_or(0, |viewing| viewing.steps_per_tick());
+        if let Stage::Session(_) = &self.stage {
             self.line.ask_for_patience(now, patience);
-            self.line.end_step(now, tick + u32::from(is_relayed), buffer);
+            self.line.note_silent_steps(rested.into());
+            self.line.end_step(now, self.steps_between_frames(me), buffer);
         }
     }
 

@@ -17,6 +17,7 @@ mod held_changes;
 mod line;
 mod long_watch;
 mod padding;
+mod polls;
 mod push_back;
 mod redirects;
 mod relayed_set;

@@ -132,6 +132,16 @@ impl<O: Outlet> Line<O> {
         }
     }
 
+    /// Whether its backlog must be looked at in every step.
+    pub fn is_watched(&self) -> bool {
+        self.is_backed_up() || self.last_read.is_some()
+    }
+
+    /// So many steps have ended without a call of [`Self::end_step`].
+    pub fn note_silent_steps(&mut self, steps: u32) {
+        self.silent_steps += steps;
+    }
+
     /// A step has ended. Sends the notice if the frame that it would have ridden with is overdue, or
     /// a sign of life. A client that gets no frames has 0 `steps_per_tick`.
     pub fn end_step(&mut self, now: Moment, steps_per_tick: u32, buffer: &mut Vec<u8>) {

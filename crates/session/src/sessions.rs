@@ -14,8 +14,8 @@ use crate::{
     line::Line, push_back::Reading, session::Session, table::Table, view_link::ViewLink,
 };
 
-/// So many connections are fetched at a time.
-const LOOKAHEAD: usize = 16;
+/// A connection is fetched so many reviews ahead.
+const LOOKAHEAD: usize = 2;
 
 /// One server's clients.
 pub struct Sessions<O> {
@@ -96,11 +96,15 @@ impl<O: Outlet> Sessions<O> {
             FromView::Reopened(_) => it.witness().is_some_and(|(_, view)| view == from.1),
             _ => it.view() == Some(from),
         };
+        let is_frame = matches!(message, FromView::Frame(..));
         if self.table.get(id).is_some_and(is_heard) {
             self.act_on_session(cx, id, |session, line, cx, shared| {
                 session.hear((from.0, message), line, cx, shared)
             });
-        } else if matches!(message, FromView::Frame(..)) {
+            if is_frame {
+                self.table.rest(id, self.shared.me);
+            }
+        } else if is_frame {
             self.shared.to_views.push_back((from, ToView::Close));
         }
     }
@@ -169,22 +173,31 @@ impl<O: Outlet> Sessions<O> {
                 },
             )
         });
-        for ids in self.table.share(turn, of).chunks(LOOKAHEAD) {
-            self.prefetch(ids);
-            for &id in ids {
-                let reading = match self.wants_input(cx.now, id, cx.gateway, cx.overload) {
-                    true if cx.is_slow_to_read => Reading::Slow,
-                    true => Reading::Prompt,
-                    false => Reading::Stopped,
-                };
-                self.act_on_session(cx, id, |session, line, cx, shared| {
-                    session.review(reading, line, cx, shared)
-                });
+        // A late step makes up the turns that it has missed, so that reviews go by the clock.
+        for turn in (turn + of - missed.min(of - 1))..=turn + of {
+            for slot in self.table.share(turn, of) {
+                if let Some(id) = self.table.id_in(slot, LOOKAHEAD * of) {
+                    self.review(cx, id);
+                }
             }
+        }
+        if missed > 0 {
+            self.table.wake_all();
         }
         // Slow steps must not slow the writers too.
         self.shared.spare_intake =
             limits::CHANGES_PER_STEP * limits::MAX_STEPS_OF_INTAKE.min(1 + missed);
+    }
+
+    fn review(&mut self, cx: &mut Context, id: ConnectionId) {
+        let reading = match self.wants_input(cx.now, id, cx.gateway, cx.overload) {
+            true if cx.is_slow_to_read => Reading::Slow,
+            true => Reading::Prompt,
+            false => Reading::Stopped,
+        };
+        self.act_on_session(cx, id, |session, line, cx, shared| {
+            session.review(reading, line, cx, shared)
+        });
     }
 
     /// The clock for timeouts now runs so many times slower than real time. Signs of life go by
@@ -193,15 +206,18 @@ impl<O: Outlet> Sessions<O> {
         self.shared.accounts.set_stretch(stretch);
         // In few steps, and down only at the end, since each costs a message to every client.
         let needed = (stretch.ceil() as u32).next_power_of_two();
-        self.patience = if needed == 1 { 1 } else { self.patience.max(needed) };
+        let patience = if needed == 1 { 1 } else { self.patience.max(needed) };
+        if mem::replace(&mut self.patience, patience) != patience {
+            self.table.wake_all();
+        }
     }
 
     /// Sends what has waited long enough for a frame, and signs of life.
     pub fn end_step(&mut self, now: Moment) {
-        let mut buffer = Vec::new();
-        self.table.iter_mut().for_each(|connection| {
-            connection.end_step((now, self.shared.me), self.patience, &mut buffer)
-        });
+        let Shared { me, buffer, .. } = &mut self.shared;
+        for (connection, rested) in self.table.awake() {
+            connection.end_step((now, *me), (self.patience, rested), buffer);
+        }
     }
 
     /// Whether to read from this client. Not reading is how writers are pushed back.

@@ -2,25 +2,40 @@
 
 use meridian_gateway::ConnectionId;
 use meridian_view::prefetch;
-use meridian_world::Moment;
+use meridian_world::{Moment, ServerId};
 
 use crate::{Connection, Outlet};
 
 pub(crate) struct Table<O> {
     /// The first is always empty: its index is [`ConnectionId::SERVER`]'s.
     slots: Vec<Option<Connection<O>>>,
+    /// One for each slot. Most connections have nothing to do until their next frames, and their memory is cold.
+    rests: Vec<Rest>,
     vacant: Vec<u32>,
     generation: u32,
 }
 
+/// So many steps may end without a look at a connection, and so many have.
+#[derive(Clone, Copy, Default)]
+struct Rest {
+    steps: u8,
+    taken: u8,
+}
+
 impl<O: Outlet> Table<O> {
     pub fn new() -> Self {
-        Self { slots: Vec::from([None]), vacant: Vec::new(), generation: 0 }
+        Self {
+            slots: Vec::from([None]),
+            rests: vec![Rest::default()],
+            vacant: Vec::new(),
+            generation: 0,
+        }
     }
 
     pub fn insert(&mut self, now: Moment, outlet: O) -> ConnectionId {
         let index = self.vacant.pop().unwrap_or_else(|| {
             self.slots.push(None);
+            self.rests.push(Rest::default());
             self.slots.len() as u32 - 1
         });
         self.generation = self.generation.wrapping_add(1);
@@ -32,6 +47,7 @@ impl<O: Outlet> Table<O> {
     pub fn remove(&mut self, id: ConnectionId) -> Option<Connection<O>> {
         let connection = self.slots.get_mut(id.index())?.take_if(|open| open.id() == id)?;
         self.vacant.push(id.index() as u32);
+        self.rests[id.index()] = Rest::default();
         Some(connection)
     }
 
@@ -59,8 +75,37 @@ impl<O: Outlet> Table<O> {
         self.slots.iter_mut().flatten()
     }
 
-    /// One in every `of` connections: a different share for each `turn`.
-    pub fn share(&self, turn: usize, of: usize) -> Vec<ConnectionId> {
-        self.slots.iter().skip(turn % of).step_by(of).flatten().map(Connection::id).collect()
+    /// Leaves a connection that has just been sent a frame out of [`Self::awake`] until its next is due.
+    pub fn rest(&mut self, id: ConnectionId, me: ServerId) {
+        if let Some(steps) = self.get(id).map(|it| it.steps_of_rest(me)) {
+            self.rests[id.index()] = Rest { steps, taken: 0 };
+        }
+    }
+
+    /// Ends all rests.
+    pub fn wake_all(&mut self) {
+        self.rests.iter_mut().for_each(|rest| rest.steps = 0);
+    }
+
+    /// A step has ended. These are the connections that are not resting, each with the steps that it has just rested.
+    pub fn awake(&mut self) -> impl Iterator<Item = (&mut Connection<O>, u8)> {
+        self.slots.iter_mut().zip(&mut self.rests).filter_map(|(slot, rest)| {
+            if rest.taken < rest.steps {
+                rest.taken += 1;
+                return None;
+            }
+            Some((slot.as_mut()?, std::mem::take(rest).taken))
+        })
+    }
+
+    /// The slots of one in every `of` connections: a different share for each `turn`. Some may be vacant.
+    pub fn share(&self, turn: usize, of: usize) -> impl Iterator<Item = usize> + use<O> {
+        (turn % of..self.slots.len()).step_by(of)
+    }
+
+    /// The connection in a slot. The one that is `ahead` by so many slots is fetched meanwhile.
+    pub fn id_in(&self, slot: usize, ahead: usize) -> Option<ConnectionId> {
+        self.slots.get(slot + ahead).into_iter().for_each(prefetch);
+        self.slots[slot].as_ref().map(Connection::id)
     }
 }

@@ -26,6 +26,8 @@ const CLIENT_LIMIT_BYTES: usize = 1 << 30;
 /// Past this backlog pings go unanswered, or one who pings and never reads would fill the memory.
 const MAX_PONG_BACKLOG_BYTES: usize = 64 << 10;
 const MAX_HEADER_BYTES: usize = 14;
+/// Copying a shorter message takes less time than the kernel does to gather its parts.
+const MOST_COPIED_BYTES: usize = 8 << 10;
 /// Receiving this much takes about as long as serving a short message.
 const BYTES_A_MESSAGE: usize = 8 << 10;
 
@@ -195,16 +197,33 @@ impl Socket {
         self.send_fragment(OpCode::Data(Data::Binary), message);
     }
 
-    /// The same, for a message that is these two parts joined.
-    pub fn send_parts(&mut self, parts: [&[u8]; 2]) {
+    /// The same for several messages, each of which is two parts joined. They go out together, by way of `buffer`.
+    pub fn send_all<'a>(
+        &mut self,
+        messages: impl Iterator<Item = [&'a [u8]; 2]>,
+        buffer: &mut Vec<u8>,
+    ) {
         if !self.decoder.expects_masks || !self.is_open() {
-            return self.send(&parts.concat());
+            return messages.for_each(|parts| self.send(&parts.concat()));
+        } else if self.is_closed {
+            return;
         }
         let header = FrameHeader { opcode: OpCode::Data(Data::Binary), ..Default::default() };
         let mut room = [0; MAX_HEADER_BYTES];
-        let head = encode_header(&header, parts[0].len() + parts[1].len(), &mut room);
-        if !self.is_closed {
-            self.stream.send(&[head, parts[0], parts[1]].map(IoSlice::new));
+        buffer.clear();
+        for [first, second] in messages {
+            let length = first.len() + second.len();
+            buffer.extend_from_slice(encode_header(&header, length, &mut room));
+            if length < MOST_COPIED_BYTES {
+                buffer.extend_from_slice(first);
+                buffer.extend_from_slice(second);
+            } else {
+                self.stream.send(&[buffer, first, second].map(IoSlice::new));
+                buffer.clear();
+            }
+        }
+        if !buffer.is_empty() {
+            self.stream.send(&[IoSlice::new(buffer)]);
         }
     }
 

@@ -202,6 +202,11 @@ impl HostedView {
         std::mem::replace(&mut self.polled, (now, self.frames)).1 == self.frames
     }
 
+    /// Whether its server is slowing every viewer's distant objects.
+    pub fn set_rationed(&mut self, is_rationed: bool) {
+        self.is_rationed = is_rationed;
+    }
+
     /// Has it write one last frame in the coming step.
     pub fn stop(&mut self) {
         self.leaving.get_or_insert(Departure { to: None });

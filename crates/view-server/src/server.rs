@@ -149,9 +149,6 @@ impl ViewServer {
             (_, None) => Some(FromView::Unknown),
             (ToView::Poll { credit, terms }, Some(view)) => {
                 let is_idle = view.handle_poll(now, (credit, terms), config, is_overloaded);
-                if view.sees_other_login(&self.state) {
-                    self.outbox.push_back((session, FromView::OtherLogin));
-                }
                 is_idle.then_some(FromView::Status { frames: view.frames() })
             }
             (ToView::Stop, Some(view)) => return view.stop(),
@@ -229,13 +226,18 @@ impl ViewServer {
     }
 
     /// Looks at some of the views, a different share for each `turn`, and moves on those that should go.
-    pub fn review(&mut self, now: Moment, mut review: Review, turn: usize) {
+    pub fn review(&mut self, now: Moment, mut review: Review, turn: usize, is_overloaded: bool) {
         if turn.is_multiple_of(review.one_in) {
             self.weights = mem::take(&mut self.tally);
         }
         let mut abandoned = Vec::new();
-        for view in self.views.share(turn, review.one_in) {
+        for slot in self.views.share(turn, review.one_in) {
+            let Some(view) = self.views.in_slot(slot) else { continue };
             let (server, _) = view.session();
+            view.set_rationed(is_overloaded);
+            if view.sees_other_login(&self.state) {
+                self.outbox.push_back((view.session(), FromView::OtherLogin));
+            }
             if view.is_abandoned(now) || !review.routes.reaches(server) && !view.has_credit() {
                 abandoned.push(name_of(view.session()));
             } else if let Some(to) =

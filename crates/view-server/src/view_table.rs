@@ -68,8 +68,12 @@ impl ViewTable {
         ranked.into_iter().map(|(_, view)| view).collect()
     }
 
-    /// One in every `of` views: a different share for each `turn`.
-    pub fn share(&mut self, turn: usize, of: usize) -> impl Iterator<Item = &mut HostedView> {
-        self.views.iter_mut().filter(move |(slot, _)| slot % of == turn % of).map(|(_, view)| view)
+    /// The slots of one in every `of` views: a different share for each `turn`. Some may be vacant.
+    pub fn share(&self, turn: usize, of: usize) -> impl Iterator<Item = usize> + use<> {
+        (turn % of..self.views.capacity()).step_by(of)
+    }
+
+    pub fn in_slot(&mut self, slot: usize) -> Option<&mut HostedView> {
+        self.views.get_mut(slot)
     }
 }

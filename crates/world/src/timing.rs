@@ -19,6 +19,10 @@ pub const SLOT: Duration = ms(10);
 pub const SLOT_PHASE: Duration = ms(4);
 /// How long a packet may wait for a host to look at it.
 pub const HOP: Duration = ms(2);
+/// The views look whether a beat's feeds have come this long after the beat, and then after each hop.
+pub const FIRST_LOOK: Duration = ms(11);
+/// By this long after the beat they step, whatever has come.
+pub const LAST_LOOK: Duration = ms(19);
 /// When a region changes owner its writers are already waiting, so for this long nothing is batched.
 pub const HURRY: Duration = ms(150);
 /// The slot meanwhile.
@@ -176,6 +180,8 @@ pub const MAX_TOUCH_INTERVAL: Duration = ms(1700);
 const _: () = {
     // A change makes four hops between its slot and a mirror, and they leave time for an fsync.
     rising(&[SLOT_PHASE, SLOT, SLOT_PHASE.saturating_add(times(4, HOP)), STEP]);
+    // The views step once in each beat, after its slot.
+    rising(&[SLOT_PHASE, FIRST_LOOK, LAST_LOOK, STEP]);
     // The farthest viewer still has a turn that is longer than a step.
     rising(&[TIME_INSIDE.saturating_add(FARTHEST_ROUND_TRIP).saturating_add(STEP), DEADLINE]);
     // A broken link is bypassed before it causes an election. A region has its new owner by the time
