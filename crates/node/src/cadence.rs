@@ -114,7 +114,7 @@ mod tests {
             if deliveries_ms[ms as usize / 20 - 1] == Some(ms % 20) {
                 cadence.note_delivery(ServerId(1), now);
             }
-            if now >= cadence.next_look(now, Duration::MAX) && cadence.is_due(now) {
+            if now >= cadence.next_look(now, timing::WAIT_FOR_FRONT) && cadence.is_due(now) {
                 assert_eq!(cadence.begin(now).missed, 0);
                 phases.push(ms % 20);
             }
