@@ -5,16 +5,17 @@ mod tests;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use meridian_mesh::{Health, Load, Presence};
+use meridian_mesh::{CrowdPart, Health, Load, Presence, Room};
 use meridian_placement::Map;
 use meridian_world::{Moment, Place, RegionId, ServerId, timing};
 
 use crate::{
-    Busy, Routes, TeamCounters, Weight,
+    Busy, Headcount, Routes, TeamCounters,
     assignment::Assignment,
     availability::{Availability, serves},
+    busy::{NOISE, spare_room},
     routes::Heard,
-    teams::Teams,
+    teams::{OwnPart, Teams},
     writers::Writers,
 };
 
@@ -93,8 +94,8 @@ impl Balancer {
     pub fn note_step(&mut self, now: Moment, load: Load, busy: Busy, refuses_logins: bool) {
         let own = self.heard.entry(self.me).or_default();
         (own.load, own.room, own.refuses_logins) = (load, busy.room(), refuses_logins);
-        (own.has_room_after_rush, own.overruns) = (busy.has_room_after_rush(), busy.overruns);
-        (own.front_busy, self.busy) = (busy.front, busy);
+        (own.steady_room, own.overruns) = (busy.steady_room(), busy.overruns);
+        (own.front_busy, own.host_busy, self.busy) = (busy.front, busy.host, busy);
         self.availability.note_step(now);
     }
 
@@ -105,29 +106,45 @@ impl Balancer {
     }
 
     /// Decides again what to mirror, and who helps. The mirror has the regions in `mirrored` in full,
-    /// and `views` weighs the views that run here for each region.
+    /// and `counts` has the views that run here for each region.
     pub fn review(
         &mut self,
         now: Moment,
         mirrored: &[RegionId],
-        views: &BTreeMap<RegionId, Weight>,
+        counts: &BTreeMap<RegionId, Headcount>,
     ) {
         let (me, health, usual) = (self.me, self.health(), self.routes.usual());
         let is_served = |region: RegionId| usual[region.index()].is_some();
         self.assignment.review((&self.map, health), &self.heard, is_served);
-        self.writers.review();
-        let shares = self.busy.by_region(views);
+        let shares = self.busy.by_region(counts, self.writers.review() as usize);
+        let part = |(&region, count): (&RegionId, &Headcount)| {
+            let (views, weight, share) =
+                (count.views as u32, count.weight as u64, shares[&region].steady);
+            Some(CrowdPart { region, views, weight, share, marks: count.marks? })
+        };
+        let own_counts = counts.iter().filter(|(region, _)| usual[region.index()] == Some(me));
+        let own = self.heard.entry(me).or_default();
+        own.own_weight = own_counts.map(|(_, count)| count.weight as u64).sum();
+        own.parts = counts.iter().filter_map(part).collect();
         if health == Health::Healthy {
-            self.teams.decide(now, me, usual, &shares, &self.heard);
+            let own_part = |(region, count): (&RegionId, &Headcount)| {
+                (*region, OwnPart { share: shares[region].coming, weight: count.weight as u64 })
+            };
+            self.teams.decide(now, me, usual, &counts.iter().map(own_part).collect(), &self.heard);
         }
 
         let is_mirrored = |region: &RegionId| mirrored.contains(region);
         let (ready, loading) = self.assignment.regions().partition(is_mirrored);
         let helped = self.helped_regions().filter(is_mirrored);
-        let helping = helped.map(|it| (it, shares.get(&it).copied().unwrap_or_default())).collect();
+        let helping =
+            helped.map(|it| (it, shares.get(&it).map_or(Load(0), |it| it.coming))).collect();
         let teams = self.teams.iter().filter(|(it, _)| self.mirrored_regions().any(|my| my == *it));
         let teams = teams.map(|(region, helpers)| (region, helpers.to_vec())).collect();
-        let own = Presence { health, ready, loading, helping, teams, ..self.presence().clone() };
+        let decided =
+            self.teams.iter().map(|(it, _)| it).filter(|it| usual[it.index()] == Some(me));
+        let patches = decided.map(|it| (it, self.teams.patches(it).to_vec())).collect();
+        let own =
+            Presence { health, ready, loading, helping, teams, patches, ..self.presence().clone() };
         self.heard.insert(me, own);
         self.refresh();
     }
@@ -171,7 +188,7 @@ impl Balancer {
         let healthy = || self.heard.values().filter(|it| it.health == Health::Healthy);
         let overruns: usize = healthy().map(|it| usize::from(it.overruns.0)).sum();
         overruns > MOST_OVERRUNS_PERCENT * healthy().count()
-            && !healthy().any(|it| it.has_room_after_rush)
+            && !healthy().any(|it| spare_room(it.steady_room, it) > Room(NOISE))
     }
 
     /// Whether `server`'s views are running well, as far as this one can tell.
@@ -260,11 +277,6 @@ impl Balancer {
     /// How busy this server's threads are.
     pub fn busy(&self) -> Busy {
         self.busy
-    }
-
-    /// The share of its views that this server should pass to roomier ones in each second.
-    pub fn excess_share(&self) -> f32 {
-        if self.presence().is_starved { 0.0 } else { self.busy.excess_share() }
     }
 
     /// Counts the changes that one client has lately brought. Call it once between two reviews.

@@ -3,16 +3,18 @@
 
 use std::collections::BTreeMap;
 
-use meridian_mesh::{Load, Room};
+use meridian_mesh::{Load, Presence, Room};
 use meridian_world::RegionId;
+
+use crate::Headcount;
 
 /// A server aims to have no thread busier than this, in percent. The other half is slack: for a rush
 /// of logins, for the viewers of a server that fails, and for the time that a new helper needs.
 pub(crate) const TARGET: i16 = 50;
 /// What a helper can be expected to take on, once it has paid for its mirror.
 pub(crate) const HELPERS_ROOM: i16 = TARGET / 2;
-/// Moving a view is work, so a server keeps the views that it has until it is this much over its target.
-const TOLERANCE: i16 = 20;
+/// Moving a view is work, so a server keeps the views of its patches until it is this much over its target.
+pub(crate) const TOLERANCE: i16 = 20;
 /// Measures of time differ by about this much from moment to moment, so less is no reason to act.
 pub(crate) const NOISE: i16 = 5;
 
@@ -20,6 +22,9 @@ pub(crate) const NOISE: i16 = 5;
 /// those have to be sent and often relayed, and then the view has to be served. So a rush shows as a want
 /// of room while there is still time for helpers to load their mirrors.
 const WORK_AFTER_ARRIVAL: u16 = 4;
+
+/// A viewer's socket takes as much of a front's time as so many changes in each tick.
+const CHANGES_FOR_A_VIEWER: usize = 12;
 
 /// The shares of their time that a server's threads need for their work. The front and the views
 /// are each taken to have half of the machine's cores for whatever they can share out.
@@ -42,60 +47,70 @@ pub struct Busy {
     pub overruns: Load,
 }
 
-/// How much of a server's views is there on account of one region, in any unit.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Weight {
-    /// Of all those views.
-    pub all: usize,
-    /// Of those that have only just opened.
-    pub new: usize,
+/// The share of a server's time that one region's viewers take.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Share {
+    /// Once any rush is over.
+    pub steady: Load,
+    /// With the work that a rush is about to bring.
+    pub coming: Load,
 }
 
 impl Busy {
-    /// The share of its views that a server should pass to roomier ones in each second.
-    /// A rush of new views passes by itself, and the host has no part in serving them, so neither counts.
-    pub(crate) fn excess_share(self) -> f32 {
-        let Room(room) = Self { host: Load(0), arrivals: Load(0), ..self }.room();
-        if room < -TOLERANCE { f32::from(-room) / 100.0 } else { 0.0 }
+    /// The room that it would have but for the views that are only just opening.
+    pub(crate) fn steady_room(self) -> Room {
+        Self { arrivals: Load(0), ..self }.room()
     }
 
-    /// Whether it would have room but for the views that are only just opening.
-    pub(crate) fn has_room_after_rush(self) -> bool {
-        Self { arrivals: Load(0), ..self }.room() > Room(NOISE)
-    }
-
-    /// The room that it has for new views.
+    /// The room that it has for new views. No helper could relieve its host, so that is left out.
     pub(crate) fn room(self) -> Room {
-        let [host, front, feeds, views, full] =
-            [self.host, self.front, self.feeds, self.on_views(), Load::FULL].map(|it| it.0 as i16);
+        let [front, feeds, views, full] =
+            [self.front, self.feeds, self.on_views(), Load::FULL].map(|it| it.0 as i16);
         // The feeds cost the same however few views there are, so they can't use up all the room.
         let target = (feeds + HELPERS_ROOM).clamp(TARGET, full - TOLERANCE - NOISE);
         // A server that overruns a quarter of its steps is at its target, however little it seems to do.
         let lateness = (self.load.0 / 2).max(2 * self.overruns.0).min(Load::FULL.0) as i16;
-        let others = host.max(front).max(lateness);
+        let others = front.max(lateness);
         Room((TARGET - others).min(target - feeds - views))
     }
 
-    /// The share of its time that a server is about to need for its views. The front has other work too,
-    /// so it is left out.
+    /// The share of its time that the thread of the views is about to need for them.
     fn on_views(self) -> Load {
         Load(self.frames.0 + WORK_AFTER_ARRIVAL * self.arrivals.0)
     }
 
-    /// Each region's part of that share. A rush is put down to the region that it comes to.
+    /// Each region's share of whichever thread its viewers keep busier. The front also takes so many `changes`
+    /// in a tick. A rush is put down to the region that it comes to.
     pub(crate) fn by_region(
         self,
-        weights: &BTreeMap<RegionId, Weight>,
-    ) -> BTreeMap<RegionId, Load> {
-        let (all, new) = weights.values().fold((0, 0), |sum, it| (sum.0 + it.all, sum.1 + it.new));
+        counts: &BTreeMap<RegionId, Headcount>,
+        changes: usize,
+    ) -> BTreeMap<RegionId, Share> {
+        let sum = |of: fn(&Headcount) -> usize| counts.values().map(of).sum::<usize>();
+        let (weight, new_weight) = (sum(|it| it.weight), sum(|it| it.new_weight));
+        let on_front = CHANGES_FOR_A_VIEWER * sum(|it| it.views) + changes;
         let part = |Load(of): Load, own: usize, sum: usize| {
             (usize::from(of) * own).div_ceil(sum.max(1)) as u16
         };
-        let share = |it: &Weight| {
-            part(self.frames, it.all, all) + WORK_AFTER_ARRIVAL * part(self.arrivals, it.new, new)
+        let share = |it: &Headcount| {
+            let frames = part(self.frames, it.weight, weight).max(1);
+            let sockets = part(self.front, CHANGES_FOR_A_VIEWER * it.views, on_front);
+            let rush = WORK_AFTER_ARRIVAL * part(self.arrivals, it.new_weight, new_weight);
+            Share { steady: Load(frames.max(sockets)), coming: Load((frames + rush).max(sockets)) }
         };
-        weights.iter().map(|(region, weight)| (*region, Load(share(weight).max(1)))).collect()
+        counts.iter().map(|(region, count)| (*region, share(count))).collect()
     }
+}
+
+/// How much of its `room` a server would fill. One whose host is busy keeps its cores for that.
+pub(crate) fn spare_room(room: Room, said: &Presence) -> Room {
+    room.min(Room(TARGET - said.host_busy.min(Load::MAX).0 as i16))
+}
+
+/// The same for a member of a crowd's team. The usual server is also the owner, so it keeps its time
+/// for the changes that all the views wait for.
+pub(crate) fn offer(room: Room, said: &Presence, is_usual: bool) -> i16 {
+    spare_room(room, said).0.saturating_sub(i16::from(is_usual) * HELPERS_ROOM)
 }
 
 #[cfg(test)]
@@ -108,26 +123,37 @@ mod tests {
     }
 
     #[test]
-    fn the_busiest_thread_decides() {
+    fn the_busier_of_the_front_and_the_views_decides() {
         let rooms = [[40, 5, 5, 5], [5, 70, 5, 5], [5, 5, 10, 20]].map(|it| room(it, 0));
-        assert_eq!(rooms, [10, -20, 20]);
+        assert_eq!(rooms, [40, -20, 20]);
         assert_eq!(room([5, 5, 5, 5], 300), -50);
     }
 
     #[test]
-    fn a_server_whose_steps_overrun_sheds_views_though_its_feeds_excuse_how_busy_it_is() {
+    fn a_server_whose_steps_overrun_has_no_room_though_its_feeds_excuse_how_busy_it_is() {
         let slow = Busy { feeds: Load(39), frames: Load(23), load: Load(63), ..Busy::default() };
         let [on_time, late] = [10, 53].map(|it| Busy { overruns: Load(it), ..slow });
-        assert_eq!((on_time.room(), on_time.excess_share()), (Room(2), 0.0));
-        assert_eq!((late.room(), late.excess_share()), (Room(-50), 0.5));
+        assert_eq!([on_time, late].map(Busy::steady_room), [Room(2), Room(-50)]);
     }
 
     #[test]
     fn a_rush_counts_against_the_region_that_it_comes_to() {
         let busy = Busy { frames: Load(20), arrivals: Load(10), ..Busy::default() };
-        let weights = [Weight { all: 900, new: 0 }, Weight { all: 100, new: 100 }];
-        let shares = busy.by_region(&(0..).map(RegionId).zip(weights).collect());
-        assert!(shares.into_values().eq([Load(18), Load(42)]));
+        let counts = [(900, 0), (100, 100)].map(|(weight, new_weight)| Headcount {
+            weight,
+            new_weight,
+            ..Headcount::default()
+        });
+        let shares = busy.by_region(&(0..).map(RegionId).zip(counts).collect(), 0);
+        assert!(shares.into_values().map(|it| it.coming).eq([Load(18), Load(42)]));
+    }
+
+    #[test]
+    fn a_front_counts_as_busy_with_viewers_unless_it_is_busy_with_writers() {
+        let busy = Busy { front: Load(90), frames: Load(10), ..Busy::default() };
+        let count = Headcount { views: 3_000, weight: 1, ..Headcount::default() };
+        let share = |changes| busy.by_region(&[(RegionId(0), count)].into(), changes)[&RegionId(0)];
+        assert_eq!([4_000, 400_000].map(|it| share(it).steady), [Load(81), Load(10)]);
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! Which server computes the views for which land.
 //!
 //! Each region has a usual server for its views, which follows from the map and from heartbeats. If
-//! that server runs short of room, it names helpers. Sessions open views only on servers that have
+//! that server runs short of room, it names helpers, and cuts the crowd into patches for them. Sessions open views only on servers that have
 //! offered to take them. So no client can enlarge a mirror, and no server is anybody's default: a
 //! viewer with nowhere to go waits.
 
@@ -11,14 +11,21 @@ mod assignment;
 mod availability;
 mod balancer;
 mod busy;
+mod crowd;
+mod curve;
+mod headcount;
 mod margins;
+mod need;
 mod overload;
+mod patches;
 mod routes;
 mod teams;
 mod writers;
 
 pub use balancer::Balancer;
-pub use busy::{Busy, Weight};
+pub use busy::Busy;
+pub use crowd::{Crowd, Move};
+pub use headcount::{Counting, Headcount, OWN_WEIGHT};
 pub use margins::Margins;
 pub use overload::{Overload, OverloadLevel};
 pub use routes::{Routes, Verdict};

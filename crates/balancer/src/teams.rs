@@ -2,7 +2,7 @@
 //!
 //! One server decides for each region: its usual server. It adds helpers when the team as a whole has
 //! no room, and lets some go when it has had little to do for a while. It lists the
-//! helpers in its heartbeats, and every other server follows the last list that it heard. So while
+//! helpers and their [patches](crate::patches) in its heartbeats, and every other server follows the last list that it heard. So while
 //! the decider is silent nothing changes, and its successor starts from the same list.
 
 #[cfg(test)]
@@ -10,11 +10,13 @@ mod tests;
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
-use meridian_mesh::{Health, Load, Presence};
+use meridian_mesh::{Health, Load, Patch, Presence};
 use meridian_world::{Moment, RegionId, ServerId, timing};
 
 use crate::{
-    busy::{HELPERS_ROOM, NOISE},
+    busy::{HELPERS_ROOM, NOISE, offer, spare_room},
+    need::Peers,
+    patches::{Holder, Patches},
     routes::Heard,
 };
 
@@ -27,9 +29,19 @@ pub struct TeamCounters {
     pub retired: u64,
 }
 
+/// The decider's own views of one region.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct OwnPart {
+    /// The share of its time that they take, or are about to.
+    pub share: Load,
+    pub weight: u64,
+}
+
 #[derive(Default)]
 pub(crate) struct Teams {
     helpers: BTreeMap<RegionId, Vec<ServerId>>,
+    patches: BTreeMap<RegionId, Patches>,
+    peers: Peers,
     /// For each team that this server decides on and that has a helper to spare, since when.
     spare_since: BTreeMap<RegionId, Moment>,
     pub counters: TeamCounters,
@@ -39,6 +51,11 @@ impl Teams {
     /// Each crowded region, with its helpers.
     pub fn iter(&self) -> impl Iterator<Item = (RegionId, &[ServerId])> {
         self.helpers.iter().map(|(region, helpers)| (*region, &helpers[..]))
+    }
+
+    /// How a crowd is divided. There are no patches while it is dealt by lot.
+    pub fn patches(&self, region: RegionId) -> &[Patch] {
+        self.patches.get(&region).map_or(&[], Patches::list)
     }
 
     /// The regions that `server` is to help with.
@@ -59,48 +76,96 @@ impl Teams {
                     self.helpers.entry(*region).or_insert_with(|| helpers.clone());
                 }
             }
+            for (region, patches) in &said.patches {
+                if usual.get(region.index()) == Some(&Some(server)) {
+                    self.patches.insert(*region, Patches::heard(patches));
+                }
+            }
         }
+        self.patches.retain(|region, _| self.helpers.contains_key(region));
     }
 
-    /// Decides on the teams of the regions whose usual server this is. `own` has the share of this
-    /// server's time that each region's viewers take.
+    /// Decides on the teams of the regions whose usual server this is, and on their patches.
     pub fn decide(
         &mut self,
         now: Moment,
         me: ServerId,
         usual: &[Option<ServerId>],
-        own: &BTreeMap<RegionId, Load>,
+        own: &BTreeMap<RegionId, OwnPart>,
         heard: &Heard,
     ) {
         let is_mine = |region: &RegionId| usual[region.index()] == Some(me);
         self.spare_since.retain(|region, _| is_mine(region));
+        self.peers.review(now, me, heard);
+        let mut parts = BTreeMap::from_iter(
+            self.helpers.keys().map(|it| (*it, own.get(it).copied().unwrap_or_default())),
+        );
         // Only the heaviest region gets a new team. Once its viewers have gone, another is the heaviest.
-        let heaviest = own.iter().max_by_key(|(_, share)| **share).map(|(region, _)| region);
-        let mut regions = Vec::from_iter(self.helpers.keys().copied());
-        regions.extend(heaviest.filter(|it| !self.helpers.contains_key(it)));
-        for region in regions.into_iter().filter(is_mine) {
-            let mut helpers = self.helpers.remove(&region).unwrap_or_default();
-            helpers.retain(|it| *it != me && heard.get(it).is_some_and(is_healthy));
-            let own_share = own.get(&region).copied().unwrap_or_default();
-            let decider = Part::new(&heard[&me], own_share);
-            let part_of = |helper: &ServerId| match heard[helper].help_with(region) {
-                Some(share) => Part::new(&heard[helper], share),
-                None => Part { room: HELPERS_ROOM.into(), work: 0 },
-            };
-            let team = helpers.iter().map(part_of).fold(decider, Part::and);
-            let spare = team.spare(helpers.iter().map(|it| (*it, part_of(it))).collect());
-            let new = self.recruit(region, team.room, (me, &helpers), heard);
-            let retired =
-                if self.has_been_calm(now, region, !spare.is_empty()) { spare } else { Vec::new() };
-            self.counters.added += new.len() as u64;
-            self.counters.retired += retired.len() as u64;
-            helpers.retain(|it| !retired.contains(it));
-            helpers.extend(new);
+        // So a server whose viewers are too many only in sum is helped too.
+        if let Some((region, part)) = own.iter().max_by_key(|(_, part)| part.share) {
+            let share = Load(own.values().map(|it| it.share.0).sum());
+            parts.entry(*region).or_insert(OwnPart { share, ..*part });
+        }
+        for (region, own) in parts.into_iter().filter(|(region, _)| is_mine(region)) {
+            let mut helpers = self.choose_helpers(now, (me, region), own, heard);
             if !helpers.is_empty() {
                 // A standby lists itself, so that it keeps its views when the primary is back.
                 helpers.push(me);
+                self.cut_patches(now, (me, region), &helpers, heard);
                 self.helpers.insert(region, helpers);
             }
+        }
+    }
+
+    fn choose_helpers(
+        &mut self,
+        now: Moment,
+        (me, region): (ServerId, RegionId),
+        own: OwnPart,
+        heard: &Heard,
+    ) -> Vec<ServerId> {
+        let mut helpers = self.helpers.remove(&region).unwrap_or_default();
+        helpers.retain(|it| *it != me && heard.get(it).is_some_and(is_healthy));
+        let part_of = |helper: &ServerId| match heard[helper].help_with(region) {
+            Some(share) => Part::new(&heard[helper], share),
+            None => Part { room: HELPERS_ROOM.into(), work: 0 },
+        };
+        let team = helpers.iter().map(part_of).fold(Part::new(&heard[&me], own.share), Part::and);
+        let spare = team.spare(helpers.iter().map(|it| (*it, part_of(it))).collect());
+        let helped = helpers.iter().filter_map(|it| heard[it].part_of(region));
+        let weight = helped.fold(own.weight, |sum, it| sum.saturating_add(it.weight));
+        let new = match self.peers.would_help(now, weight) {
+            true => self.recruit(region, team.room, (me, &helpers), heard),
+            false => Vec::new(),
+        };
+        let retired =
+            if self.has_been_calm(now, region, !spare.is_empty()) { spare } else { Vec::new() };
+        self.counters.added += new.len() as u64;
+        self.counters.retired += retired.len() as u64;
+        helpers.retain(|it| !retired.contains(it));
+        helpers.extend(new);
+        helpers
+    }
+
+    fn cut_patches(
+        &mut self,
+        now: Moment,
+        (me, region): (ServerId, RegionId),
+        team: &[ServerId],
+        heard: &Heard,
+    ) {
+        let holder = |&server: &ServerId| {
+            let said = &heard[&server];
+            let (part, room) = (said.part_of(region), offer(said.steady_room, said, server == me));
+            (server == me || said.help_with(region).is_some()).then_some(Holder {
+                server,
+                part,
+                room,
+            })
+        };
+        let holders = Vec::from_iter(team.iter().filter_map(holder));
+        if !meridian_world::x("X_LOT") {
+            self.patches.entry(region).or_default().review(now, &holders);
         }
     }
 
@@ -119,7 +184,8 @@ impl Teams {
         let mean = room / (1 + helpers.len() as i32);
         let least = (mean + 3 * i32::from(NOISE)).min(NOISE.into());
         let is_fit = |(server, said): &(&ServerId, &Presence)| {
-            let has_room = i32::from(said.room.0) > least && said.load < Load::FULL;
+            let has_room =
+                i32::from(spare_room(said.room, said).0) > least && said.load < Load::FULL;
             **server != me
                 && !helpers.contains(server)
                 && is_healthy(said)
@@ -131,7 +197,11 @@ impl Teams {
             // Deciders that choose at the same moment should choose different servers.
             let lot = (u64::from(region.0) << 32 | u64::from(server.0))
                 .wrapping_mul(0x9E37_79B9_7F4A_7C15);
-            (self.helped_by(server).count(), Reverse(said.room.0 / (2 * NOISE)), lot)
+            (
+                self.helped_by(server).count(),
+                Reverse(spare_room(said.room, said).0 / (2 * NOISE)),
+                lot,
+            )
         });
         fit.into_iter().take(wanted).map(|(server, _)| *server).collect()
     }
@@ -162,7 +232,9 @@ impl Part {
     fn new(said: &Presence, share: Load) -> Self {
         let work = i32::from(share.0);
         let least = if said.is_starved { 0 } else { -work / 2 };
-        Self { room: i32::from(said.room.0).max(least), work }
+        // A busy host keeps its server from taking views, and is no reason to give any away.
+        let room = spare_room(said.room, said).0.max(said.room.0.min(0));
+        Self { room: i32::from(room).max(least), work }
     }
 
     fn and(self, other: Self) -> Self {
@@ -177,7 +249,7 @@ impl Part {
         helpers.truncate(helpers.len().saturating_sub(needed as usize));
         let mut room = self.room;
         let has_room_without = |(_, part): &(ServerId, Part)| {
-            // Sending the frames takes about twice as long as writing them.
+            // While they move, views cost about twice what they do afterwards.
             room -= part.room + 2 * part.work;
             room > 2 * i32::from(NOISE)
         };

@@ -23,8 +23,10 @@ impl Writers {
         self.tally += changes;
     }
 
-    pub fn review(&mut self) {
+    /// Returns the changes that all clients have brought since the last review.
+    pub fn review(&mut self) -> u64 {
         self.changes = std::mem::take(&mut self.tally);
+        self.changes
     }
 
     /// The server for a writer that brings so many `changes` to this server's `own` front, if it

@@ -32,6 +32,35 @@ pub struct WallClock {
     pub is_wrong: bool,
 }
 
+/// The views that one server has of a crowd.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CrowdPart {
+    /// The crowd's region.
+    pub region: RegionId,
+    /// How many.
+    pub views: u32,
+    /// Their weight.
+    pub weight: u64,
+    /// The share of the server's time that they take, once any rush is over.
+    pub share: Load,
+    /// Where they stand: rising positions on a curve through the region, with equally many views between any two.
+    pub marks: [u32; Self::MARKS],
+}
+
+impl CrowdPart {
+    /// How many marks there are.
+    pub const MARKS: usize = 16;
+}
+
+/// A stretch of the curve through a crowded region. It begins where the one before it ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Patch {
+    /// The first position beyond it.
+    pub end: u32,
+    /// The server for its views.
+    pub server: ServerId,
+}
+
 /// One server's offer to compute views. A view is opened only on a server that lists its region.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Presence {
@@ -39,10 +68,12 @@ pub struct Presence {
     pub health: Health,
     /// How well its machine keeps up with its work.
     pub load: Load,
-    /// How much more work it would take.
+    /// How much more work its front and its views would take.
     pub room: Room,
-    /// Whether it would have room but for the views that are only just opening.
-    pub has_room_after_rush: bool,
+    /// The same, but for the views that are only just opening.
+    pub steady_room: Room,
+    /// The weight of the views of its own regions.
+    pub own_weight: u64,
     /// The share of its recent steps whose frames were not written by the time the next step was due.
     pub overruns: Load,
     /// The share of its time in which its front works.
@@ -78,12 +109,21 @@ pub struct Presence {
     /// The helpers of each crowded region that it serves. Only the word of a region's usual server
     /// is a decision. The others repeat that, for a successor.
     pub teams: Vec<(RegionId, Vec<ServerId>)>,
+    /// Its views of each crowd.
+    pub parts: Vec<CrowdPart>,
+    /// How it has divided each crowd whose usual server it is.
+    pub patches: Vec<(RegionId, Vec<Patch>)>,
 }
 
 impl Presence {
     /// Its load, unless it was found slow. It then has no work, so a low load would say nothing.
     pub fn working_load(&self) -> Option<Load> {
         (self.health != Health::Slow).then_some(self.load)
+    }
+
+    /// Its views of `region`, if that is crowded and it has any.
+    pub fn part_of(&self, region: RegionId) -> Option<&CrowdPart> {
+        self.parts.iter().find(|it| it.region == region)
     }
 
     /// The share of its time that it spends on helping with `region`, if it is ready to help.

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use meridian_balancer::{Busy, Routes, Weight};
+use meridian_balancer::{Busy, Headcount, Routes};
 use meridian_feed::Move;
 use meridian_host::StampClock;
 use meridian_mesh::{Health, Load};
@@ -45,8 +45,6 @@ pub(crate) struct Cue {
     pub is_starved: bool,
     /// How many times as long as usual timeouts take.
     pub stretch: f32,
-    /// The share of its views that this server should pass on in each second.
-    pub excess_share: f32,
     pub routes: Arc<Routes>,
 }
 
@@ -112,8 +110,8 @@ pub(crate) struct Report {
     pub mirrored: Vec<RegionId>,
     /// Whether that is all that is to be mirrored.
     pub is_complete: bool,
-    /// The weight of the views that are here on account of each region.
-    pub weights: BTreeMap<RegionId, Weight>,
+    /// The views that are here on account of each region.
+    pub counts: BTreeMap<RegionId, Headcount>,
     /// Each region's owner, if it has one that can be reached.
     pub owners: Vec<Option<ServerId>>,
 }

@@ -104,7 +104,6 @@ impl Views {
                 is_overloaded: false,
                 is_starved: false,
                 stretch: 1.0,
-                excess_share: 0.0,
                 routes: Arc::new(Routes::none(me, map)),
             },
             peers: Vec::new(),
@@ -211,7 +210,7 @@ impl Views {
     /// Writes the frames that are due to the views that are running.
     pub fn step(&mut self, real_now: Moment, workers: &impl Workers) {
         let now = self.timeouts.advance(real_now);
-        let Cue { health, load, is_overloaded, excess_share, .. } = self.cue;
+        let Cue { health, load, is_overloaded, .. } = self.cue;
         self.server.view_mut().set_overload(is_overloaded.then_some(f32::from(load.0) / 100.0));
         self.server.note_step(now, self.clock, health);
         let grants = Vec::from_iter(self.server.mirror().grants());
@@ -219,12 +218,19 @@ impl Views {
         self.stride = self.cadence.begin(real_now);
         // Steps are the view's clock, so everyone whose turn has passed is served in this one.
         let made_up = self.stride.missed.min(self.config.steps_per_tick - 1) as usize;
+        let made_up = if meridian_world::x("X_DROP") && self.stride.missed >= 5
+            || meridian_world::x("X_SLOWDROP") && health == Health::Slow
+        {
+            0
+        } else {
+            made_up
+        };
         (0..made_up).for_each(|_| self.server.view_mut().step(&mut []));
         let turns = self.turn + 1..=self.turn + 1 + made_up;
         self.turn = *turns.end();
         let each = self.stride.length / (1 + made_up as u32);
         for turn in turns {
-            let review = Review::new(&self.cue.routes, STEPS_PER_REVIEW, each, excess_share);
+            let review = Review::new(&self.cue.routes, STEPS_PER_REVIEW, each);
             self.server.review(now, review, turn, is_overloaded);
         }
         self.server.write_frames(now, workers, load < Load::FULL);
@@ -271,7 +277,7 @@ impl Views {
             is_line_full: self.server.is_line_full(self.timeouts.now()),
             mirrored: self.server.mirrored_regions().collect(),
             is_complete: mirror.is_complete(),
-            weights: self.server.weights().clone(),
+            counts: self.server.counts().clone(),
             owners: self.land.regions().map(|region| mirror.owner(region)).collect(),
         }
     }

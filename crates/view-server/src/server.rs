@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use meridian_balancer::Weight;
+use meridian_balancer::{Counting, Headcount};
 use meridian_feed::{Delivery, Mirror, Move, ToPublisher};
 use meridian_mesh::Health;
 use meridian_region::{Answer, WriterId};
@@ -82,9 +82,9 @@ pub struct ViewServer {
     /// wait for an avatar or a feed take no time, and may be any number.
     unserved: usize,
     oldest_login: Option<Moment>,
-    /// The weight of the views that are here for each region: as last counted, and being counted.
-    weights: BTreeMap<RegionId, Weight>,
-    tally: BTreeMap<RegionId, Weight>,
+    /// The views that are here for each region: as last counted, and being counted.
+    counts: BTreeMap<RegionId, Headcount>,
+    counting: Counting,
     /// Whether any view may have lost its footing since the last step.
     has_coverage_changed: bool,
     outbox: VecDeque<Letter>,
@@ -111,8 +111,8 @@ impl ViewServer {
             chasing: Vec::new(),
             unserved: 0,
             oldest_login: None,
-            weights: BTreeMap::new(),
-            tally: BTreeMap::new(),
+            counts: BTreeMap::new(),
+            counting: Counting::default(),
             has_coverage_changed: false,
             outbox: VecDeque::new(),
             counters: ViewCounters::default(),
@@ -228,7 +228,7 @@ impl ViewServer {
     /// Looks at some of the views, a different share for each `turn`, and moves on those that should go.
     pub fn review(&mut self, now: Moment, mut review: Review, turn: usize, is_overloaded: bool) {
         if turn.is_multiple_of(review.one_in) {
-            self.weights = mem::take(&mut self.tally);
+            self.counts = self.counting.finish(self.me.0);
         }
         let mut abandoned = Vec::new();
         for slot in self.views.share(turn, review.one_in) {
@@ -241,7 +241,7 @@ impl ViewServer {
             if view.is_abandoned(now) || !review.routes.reaches(server) && !view.has_credit() {
                 abandoned.push(name_of(view.session()));
             } else if let Some(to) =
-                review.judge(now, view, &mut self.state.coverage, &mut self.tally)
+                review.judge(now, view, &mut self.state.coverage, &mut self.counting)
             {
                 self.counters.shed += u64::from(review.routes.covers(self.me, view.place()));
                 view.leave_for(to);
@@ -250,9 +250,9 @@ impl ViewServer {
         abandoned.into_iter().for_each(|name| self.close(name));
     }
 
-    /// The weight of the views that are here on account of each region.
-    pub fn weights(&self) -> &BTreeMap<RegionId, Weight> {
-        &self.weights
+    /// The views that are here on account of each region.
+    pub fn counts(&self) -> &BTreeMap<RegionId, Headcount> {
+        &self.counts
     }
 
     /// Takes a step: writes the frames of the running views that are due, and ends the views that can't

@@ -108,6 +108,8 @@ pub const LONGEST_REST_WHEN_SLOW: Duration = times(32, FIRST_REST_WHEN_SLOW);
 pub const SETTLING_AFTER_OVERLOAD: Duration = ms(3000);
 /// A helper retires only after this long without being needed.
 pub const HELPER_CALM: Duration = ms(3000);
+/// A crowd's patches are cut again once they have been uneven for this long.
+pub const PATCHES_UNEVEN_FOR: Duration = times(2, LOAD_MEMORY);
 /// A writer that is sent to another server takes this long to leave its old one's load.
 pub const WRITER_MOVE: Duration = ms(700);
 /// A region stays mirrored this long after the last need of it. Other servers go on sending views

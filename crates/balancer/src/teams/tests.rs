@@ -15,22 +15,38 @@ struct Stage {
     now: Moment,
     /// The share of the decider's time that the region's views take.
     own_share: Load,
+    /// Their weight. Each other server's views weigh 1.
+    own_weight: u64,
 }
 
 impl Stage {
     /// The decider has this `room`, and nine idle servers have all theirs.
     fn new(room: i16) -> Self {
-        let idle = Presence { health: Health::Healthy, room: Room(50), ..Presence::default() };
+        let idle = Presence {
+            health: Health::Healthy,
+            room: Room(50),
+            own_weight: 1,
+            ..Presence::default()
+        };
         let mut heard = Heard::from_iter((0..10).map(|id| (ServerId(id), idle.clone())));
         heard.entry(DECIDER).and_modify(|it| it.room = Room(room));
-        Self { teams: Teams::default(), heard, now: Moment(0), own_share: Load(100) }
+        Self {
+            teams: Teams::default(),
+            heard,
+            now: Moment(0),
+            own_share: Load(100),
+            own_weight: 100,
+        }
     }
 
     /// Returns the helpers after so many reviews.
     fn review(&mut self, count: usize) -> Vec<ServerId> {
         for _ in 0..count {
             self.now = self.now + Duration::from_millis(100);
-            let own = BTreeMap::from([(REGION, self.own_share)]);
+            let own = BTreeMap::from([(
+                REGION,
+                OwnPart { share: self.own_share, weight: self.own_weight },
+            )]);
             self.teams.decide(self.now, DECIDER, &[Some(DECIDER)], &own, &self.heard);
         }
         self.teams
@@ -87,6 +103,27 @@ fn a_server_that_is_only_short_of_cpu_asks_for_no_help() {
     let mut stage = Stage::new(-50);
     stage.heard.entry(DECIDER).and_modify(|it| it.is_starved = true);
     assert_eq!(stage.review(20), []);
+}
+
+#[test]
+fn nor_does_one_whose_host_is_what_is_busy() {
+    let mut stage = Stage::new(10);
+    stage.heard.entry(DECIDER).and_modify(|it| it.host_busy = Load::FULL);
+    assert_eq!(stage.review(20), []);
+}
+
+#[test]
+fn where_most_servers_overrun_only_a_crowd_is_helped_and_a_hot_spot_once_they_have_been_at_ease() {
+    let uneasy = |own_weight| {
+        let mut stage = Stage { own_weight, ..Stage::new(-50) };
+        stage.heard.range_mut(ServerId(4)..).for_each(|(_, it)| it.overruns = Load(15));
+        stage
+    };
+    assert_eq!(uneasy(100).review(20).len(), 2);
+    let mut hot_spot = uneasy(3);
+    assert_eq!(hot_spot.review(100), []);
+    hot_spot.heard.values_mut().for_each(|it| it.overruns = Load(0));
+    assert_eq!([29, 1].map(|reviews| hot_spot.review(reviews).len()), [0, 2]);
 }
 
 #[test]

@@ -3,24 +3,30 @@
 use std::collections::BTreeSet;
 
 use super::*;
+use crate::Counting;
 
 /// So many views take one percent of a server's time.
 const VIEWS_PER_PERCENT: usize = 20;
 /// The viewers that each region has anyway.
 const RESIDENTS: usize = 300;
 
+/// By then the last strays have gone to their patches.
+const SETTLING_REVIEWS: usize = 200;
+
 struct Town {
     cluster: Cluster,
-    /// Each viewer's region and server.
-    viewers: Vec<(RegionId, ServerId)>,
+    /// Each viewer's place and server.
+    viewers: Vec<(Place, ServerId)>,
+    /// Viewers stand within a square of this side.
+    spread_mm: u32,
     moves: usize,
     lot: u64,
     /// This server says that it is behind, though its views take little time.
     behind: Option<ServerId>,
 }
 
-fn middle(region: RegionId) -> Place {
-    Place::new(region.0 * 256_000 + 128_000, 128_000, 0)
+fn region_at(place: Place) -> RegionId {
+    RegionId(place.x / 256_000)
 }
 
 fn next(lot: &mut u64) -> u64 {
@@ -31,16 +37,24 @@ fn next(lot: &mut u64) -> u64 {
 impl Town {
     fn of(size: u32) -> Self {
         let cluster = Cluster::new(Arc::new(map(size, size, size)));
-        let mut town = Self { cluster, viewers: Vec::new(), moves: 0, lot: 0, behind: None };
+        let mut town = Self {
+            cluster,
+            viewers: Vec::new(),
+            spread_mm: 200_000,
+            moves: 0,
+            lot: 0,
+            behind: None,
+        };
         (0..size).for_each(|region| town.arrive(region, RESIDENTS));
         town
     }
 
     fn arrive(&mut self, region: u32, count: usize) {
-        let (servers, region) = (&self.cluster.servers, RegionId(region));
-        for door in servers.iter().cycle().take(count) {
-            let server = door.routes.server_for(middle(region), next(&mut self.lot));
-            self.viewers.push((region, server.unwrap()));
+        for door in self.cluster.servers.iter().cycle().take(count) {
+            let [x, y] =
+                [(); 2].map(|()| 28_000 + (next(&mut self.lot) >> 32) as u32 % self.spread_mm);
+            let place = Place::new(region * 256_000 + x, y, 0);
+            self.viewers.push((place, door.routes.server_for(place, next(&mut self.lot)).unwrap()));
         }
     }
 
@@ -49,13 +63,17 @@ impl Town {
             self.move_views();
             let Cluster { servers, now, .. } = &mut self.cluster;
             *now = *now + REVIEW;
-            let mut views = vec![BTreeMap::<RegionId, Weight>::new(); servers.len()];
-            for (region, server) in &self.viewers {
-                views[server.0 as usize].entry(*region).or_default().all += 1;
+            let mut countings = Vec::from_iter(servers.iter().map(|_| Counting::default()));
+            for &(place, ServerId(at)) in &self.viewers {
+                let (region, at) = (region_at(place), at as usize);
+                let crowd = servers[at].routes.crowd(region);
+                let position = crowd.map(|it| it.position(place, next(&mut self.lot)));
+                countings[at].add(region, 1, false, position);
             }
+            let views = countings.iter_mut().zip(0..).map(|(it, phase)| it.finish(phase));
             let said = Vec::from_iter(servers.iter().map(|it| (it.me, it.presence().clone())));
             for (server, views) in servers.iter_mut().zip(views) {
-                let count: usize = views.values().map(|it| it.all).sum();
+                let count: usize = views.values().map(|it| it.views).sum();
                 let frames = Load((count / VIEWS_PER_PERCENT) as u16);
                 let load = if self.behind == Some(server.me) { Load::BEHIND } else { frames };
                 let mirrored = Vec::from_iter(server.mirrored_regions());
@@ -68,12 +86,13 @@ impl Town {
 
     /// Does what the view servers do with their balancers' advice.
     fn move_views(&mut self) {
-        for (region, server) in &mut self.viewers {
-            let (balancer, lot) = (&self.cluster.servers[server.0 as usize], next(&mut self.lot));
-            let chance = balancer.excess_share() * REVIEW.as_secs_f32();
-            let is_shed = f32::from((lot >> 32) as u16) < chance * f32::from(u16::MAX);
-            let to = match balancer.routes.judge(middle(*region), lot) {
-                Verdict::Belongs(region) if is_shed => balancer.routes.roomier(region, lot),
+        for (place, server) in &mut self.viewers {
+            let (routes, lot) =
+                (&self.cluster.servers[server.0 as usize].routes, next(&mut self.lot));
+            let to = match routes.judge(*place, lot) {
+                Verdict::Belongs(region) => routes.crowd(region).and_then(|it| {
+                    it.better(*server, *place, lot)?.draw(REVIEW.as_secs_f32(), lot)
+                }),
                 Verdict::Elsewhere(other) => Some(other),
                 _ => None,
             };
@@ -88,7 +107,7 @@ impl Town {
 
     /// The servers that have views of `region`.
     fn team(&self, region: RegionId) -> BTreeSet<ServerId> {
-        self.viewers.iter().filter(|it| it.0 == region).map(|it| it.1).collect()
+        self.viewers.iter().filter(|it| region_at(it.0) == region).map(|it| it.1).collect()
     }
 
     /// Brings these crowds, as (region, size), over ten seconds, and lets them settle.
@@ -97,7 +116,7 @@ impl Town {
             crowds.iter().for_each(|&(region, size)| self.arrive(region, size / 100));
             self.run(1);
         }
-        self.run(200);
+        self.run(SETTLING_REVIEWS);
     }
 }
 
@@ -155,4 +174,47 @@ fn a_member_that_is_behind_is_sent_no_views() {
     let before = held(&town);
     town.gather(&[(3, 4000)]);
     assert_eq!(held(&town), before);
+}
+
+/// The viewers of a crowd that have no server in common with the next one in a fixed order, out of 100.
+fn percent_apart(town: &Town, region: RegionId) -> usize {
+    let mut fans = Vec::from_iter(town.viewers.iter().filter(|it| region_at(it.0) == region));
+    fans.sort_by_key(|(place, _)| (place.x / 4_000, place.y));
+    100 * fans.windows(2).filter(|pair| pair[0].1 != pair[1].1).count() / fans.len()
+}
+
+#[test]
+fn neighbours_get_the_same_server_and_helpers_equally_many_views_even_on_one_spot() {
+    for (spread_mm, apart) in [(200_000, 0..10), (1_000, 70..100)] {
+        let mut town = Town { spread_mm, ..Town::of(8) };
+        town.gather(&[(3, 6000)]);
+        let percent = percent_apart(&town, RegionId(3));
+        assert!(apart.contains(&percent), "{percent}% are apart from their neighbours");
+        let helpers = town.team(RegionId(3)).into_iter();
+        let mut counts = Vec::from_iter(
+            helpers.map(|server| town.viewers.iter().filter(|it| it.1 == server).count()),
+        );
+        counts.sort_unstable();
+        // The one with the fewest is the region's owner.
+        assert!(10 * counts[counts.len() - 1] < 13 * counts[1], "{counts:?}");
+    }
+}
+
+#[test]
+fn fans_that_pace_to_and_fro_stay_with_their_servers() {
+    let mut town = Town::of(8);
+    town.gather(&[(3, 6000)]);
+    let mut pace = || {
+        town.moves = 0;
+        for stride_mm in [8_000, -8_000].repeat(10) {
+            town.viewers
+                .iter_mut()
+                .for_each(|(place, _)| place.y = place.y.strict_add_signed(stride_mm));
+            town.run(10);
+        }
+        town.moves
+    };
+    // Those who had strayed almost to the margin go in the first round.
+    let moves = [pace(), pace()];
+    assert!(moves[0] < 300 && moves[1] < 10, "{moves:?}");
 }

@@ -1,0 +1,170 @@
+//! Where each view of one crowd belongs, as of the last heartbeat.
+
+use meridian_mesh::{Health, Load, Patch};
+use meridian_world::{Place, RegionId, ServerId};
+
+use crate::{
+    busy::{NOISE, TARGET, TOLERANCE, offer, spare_room},
+    curve::Curve,
+    patches::{owner_at, owners_within},
+    routes::Heard,
+};
+
+/// The weight of the member that has the most room. One that has a whole target's less has none.
+const BEST_WEIGHT: u64 = (TARGET as u64).pow(2);
+/// A view stays with its server this far outside that one's patches, so that pacing along an edge costs nothing.
+const MARGIN_MM: u32 = 12_000;
+/// Of the views that have strayed further, this share goes to its patch in each second. Moving saves a
+/// little on each frame and costs hundreds of frames, so those who are only passing through should stay.
+const STRAYS_PER_S: f32 = 0.1;
+/// The same on a server that is busier than it aims to be, for all that are outside its patches.
+const PRESSED_STRAYS_PER_S: f32 = 0.5;
+
+/// A crowded region's usual server and those of its helpers that are ready, with their patches.
+#[derive(Debug)]
+pub struct Crowd {
+    members: Vec<Member>,
+    curve: Curve,
+    patches: Vec<Patch>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Member {
+    server: ServerId,
+    /// The room that it would fill now.
+    room: i16,
+    /// How much busier its viewers keep it than it aims to be, apart from any rush.
+    excess: i16,
+    is_starved: bool,
+    is_behind: bool,
+    /// Its chance of being drawn for a view, against the others'.
+    weight: u64,
+}
+
+/// A server that would be better for a view.
+#[derive(Clone, Copy, Debug)]
+pub struct Move {
+    to: ServerId,
+    /// The share of such views that should go in each second.
+    share_per_s: f32,
+}
+
+impl Move {
+    /// The server, if `lot` has this view go now. It is looked at once in `period_s`.
+    pub fn draw(self, period_s: f32, lot: u64) -> Option<ServerId> {
+        let chance = self.share_per_s * period_s;
+        (f32::from((lot >> 32) as u16) < chance * f32::from(u16::MAX)).then_some(self.to)
+    }
+}
+
+impl Crowd {
+    /// `None` if none of the region's servers can take views now.
+    pub(crate) fn new(
+        (region, usual): (RegionId, Option<ServerId>),
+        helpers: &[ServerId],
+        (curve, patches): (Curve, Vec<Patch>),
+        heard: &Heard,
+    ) -> Option<Self> {
+        let member = |server| {
+            let said = heard.get(&server).filter(|it| it.health >= Health::OnProbation)?;
+            let is_usual = Some(server) == usual;
+            let is_behind = said.load >= Load::FULL || said.refuses_logins;
+            // One that is behind would keep a view waiting, so it is the last resort.
+            let offer = if is_behind { i16::MIN } else { offer(said.room, said, is_usual) };
+            let (room, excess) =
+                (spare_room(said.room, said).0, said.steady_room.0.saturating_neg());
+            let member =
+                Member { server, room, excess, is_starved: said.is_starved, is_behind, weight: 0 };
+            (is_usual || said.help_with(region).is_some()).then_some((member, offer))
+        };
+        let servers = helpers.iter().copied().filter(|&it| Some(it) != usual).chain(usual);
+        let offers = Vec::from_iter(servers.filter_map(member));
+        let best = offers.iter().map(|(_, offer)| *offer).max()?;
+        let weigh = |(member, offer): (Member, i16)| {
+            let closeness = TARGET - best.saturating_sub(offer).min(TARGET);
+            Member { weight: (closeness as u64).pow(2), ..member }
+        };
+        Some(Self { members: offers.into_iter().map(weigh).collect(), curve, patches })
+    }
+
+    /// Where on the region's curve a view at `place` is.
+    pub fn position(&self, place: Place, lot: u64) -> u32 {
+        self.curve.position(place, lot)
+    }
+
+    pub(crate) fn has(&self, server: ServerId) -> bool {
+        self.member(server).is_some()
+    }
+
+    /// Where a session on `me` opens a view at `place`.
+    ///
+    /// Patches follow the crowd only after a while. So the patch's server is passed over the more often
+    /// the less room it has, and a rush through one gate is spread all the same.
+    pub(crate) fn server_for(&self, me: ServerId, place: Place, lot: u64) -> ServerId {
+        let ticket = (lot >> 24) % BEST_WEIGHT;
+        let owner = self.owner(place, lot).filter(|it| ticket < 2 * it.weight);
+        // A view that runs beside its session saves the client a move of its connection.
+        let own = || self.member(me).filter(|it| ticket < it.weight);
+        owner.or_else(own).unwrap_or_else(|| self.draw(lot)).server
+    }
+
+    /// A better server for a view at `place` that is running on `me`.
+    pub fn better(&self, me: ServerId, place: Place, lot: u64) -> Option<Move> {
+        let own = self.member(me).filter(|it| !it.is_starved)?;
+        let owner = self.owner(place, lot).filter(|it| it.server != me && !it.is_behind);
+        let (other, share_per_s) = match owner {
+            Some(owner) if own.excess > 0 && owner.is_roomier_than(own) => {
+                (owner, PRESSED_STRAYS_PER_S)
+            }
+            _ if own.excess > TOLERANCE => {
+                // When few have room, few lots find one. So those few are not sent everybody's views at once.
+                let other = Some(self.draw(lot)).filter(|it| it.is_roomier_than(own))?;
+                (other, f32::from(own.excess) / 100.0)
+            }
+            Some(owner) if owner.room > 0 && !self.is_near_patch_of(me, place) => {
+                (owner, STRAYS_PER_S)
+            }
+            _ => return None,
+        };
+        Some(Move { to: other.server, share_per_s })
+    }
+
+    /// Another server for a view that `me` has had no time to begin, if `me` is behind and `lot` finds one that is not.
+    pub fn readier(&self, me: ServerId, lot: u64) -> Option<ServerId> {
+        let other = self.draw(lot);
+        (self.member(me)?.is_behind && !other.is_behind).then_some(other.server)
+    }
+
+    fn member(&self, server: ServerId) -> Option<Member> {
+        self.members.iter().copied().find(|it| it.server == server)
+    }
+
+    fn owner(&self, place: Place, lot: u64) -> Option<Member> {
+        self.member(owner_at(&self.patches, self.position(place, lot))?)
+    }
+
+    fn is_near_patch_of(&self, server: ServerId, place: Place) -> bool {
+        let mut tiles = self.curve.around(place, MARGIN_MM);
+        tiles.any(|tile| owners_within(&self.patches, tile).any(|it| it == server))
+    }
+
+    /// One of the members, by `lot`. All servers choose from the same old news, so always choosing the
+    /// roomiest would swamp it.
+    fn draw(&self, lot: u64) -> Member {
+        let (drawn, mut sum) = (lot % self.members.iter().map(|it| it.weight).sum::<u64>(), 0);
+        let is_drawn = |it: &&Member| {
+            sum += it.weight;
+            drawn < sum
+        };
+        *self.members.iter().find(is_drawn).expect("the weights add up to more than is drawn")
+    }
+}
+
+impl Member {
+    /// Moving a view is work for both. If servers that have no room passed views among themselves,
+    /// that work would keep them full. So the less room this one has, the greater the gap must be.
+    fn is_roomier_than(self, other: Self) -> bool {
+        self.room > other.room.max(other.room.max(-TARGET) / 2).saturating_add(2 * NOISE)
+            && !self.is_behind
+    }
+}

@@ -1,0 +1,174 @@
+//! Which member of a team serves which part of its crowd.
+//!
+//! Neighbours share most of the work of their frames, so a crowd is cut into *patches*: stretches of its
+//! region's [curve](crate::curve). The decider gives each member as many views as the others, unless that would
+//! leave it with clearly less room. It changes as few patches as it can, since a view that moves costs its whole set.
+
+use std::collections::BTreeMap;
+
+use meridian_mesh::{CrowdPart, Patch};
+use meridian_world::{Moment, ServerId, timing};
+
+use crate::{busy::NOISE, curve};
+
+/// Fewer views for each member say too little of where the next will come, and are dealt by lot.
+const LEAST_VIEWS_A_MEMBER: f32 = 4.0;
+/// A member's patches may have so much more or less than its quota, as a part of the mean.
+const TOLERANCE: f32 = 0.15;
+/// Patches are cut again without delay once the crowd has grown by this factor.
+const GROWTH: f32 = 1.25;
+
+/// What the decider knows of a member that takes views.
+#[derive(Clone, Copy)]
+pub(crate) struct Holder<'a> {
+    pub server: ServerId,
+    /// Its views of the crowd, if it has any.
+    pub part: Option<&'a CrowdPart>,
+    /// The room that it has for them once any rush is over.
+    pub room: i16,
+}
+
+/// One crowd's patches, in the order of the curve. There are none while it is dealt by lot.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Patches {
+    list: Vec<Patch>,
+    /// How many views the crowd had when they were cut.
+    views_at_cut: f32,
+    uneven_since: Option<Moment>,
+}
+
+/// A mark of one member's views, which stands for all those near it.
+struct Sample {
+    position: u32,
+    views: f32,
+    /// The member whose patch it is in, or is to be.
+    owner: Option<ServerId>,
+}
+
+impl Patches {
+    /// As another server has cut them.
+    pub fn heard(list: &[Patch]) -> Self {
+        Self { list: list.to_vec(), ..Self::default() }
+    }
+
+    pub fn list(&self) -> &[Patch] {
+        &self.list
+    }
+
+    /// Cuts them again if the team has changed, or they have not fitted the crowd for a while.
+    pub fn review(&mut self, now: Moment, holders: &[Holder]) {
+        let quotas = quotas(holders);
+        let views: f32 = quotas.values().sum();
+        let mean = views / holders.len() as f32;
+        if holders.len() < 2 || mean < LEAST_VIEWS_A_MEMBER {
+            *self = Self::default();
+            return;
+        }
+        let mut samples = self.samples(holders);
+        let mut lacks = quotas;
+        for Sample { views, owner, .. } in &samples {
+            owner.and_then(|it| lacks.get_mut(&it)).into_iter().for_each(|lack| *lack -= views);
+        }
+        let is_uneven = lacks.values().any(|lack| lack.abs() > (TOLERANCE * mean).max(1.5));
+        self.uneven_since = is_uneven.then(|| self.uneven_since.unwrap_or(now));
+        let is_empty_handed = |(server, lack): (&ServerId, &f32)| {
+            *lack > mean / 2.0 && self.list.iter().all(|it| it.server != *server)
+        };
+        if self.uneven_since.is_some_and(|since| now - since >= timing::PATCHES_UNEVEN_FOR)
+            || is_uneven
+                && (views > GROWTH * self.views_at_cut || lacks.iter().any(is_empty_handed))
+            || self.list.iter().any(|it| !lacks.contains_key(&it.server))
+        {
+            release_excess(&mut samples, &mut lacks);
+            hand_out(&mut samples, &mut lacks);
+            *self = Self { list: join(&samples), views_at_cut: views, uneven_since: None };
+        }
+    }
+
+    fn samples(&self, holders: &[Holder]) -> Vec<Sample> {
+        let is_member = |server: &ServerId| holders.iter().any(|it| it.server == *server);
+        let mut samples = Vec::new();
+        for part in holders.iter().filter_map(|it| it.part) {
+            samples.extend(part.marks.map(|position| Sample {
+                position,
+                views: part.views as f32 / CrowdPart::MARKS as f32,
+                owner: owner_at(&self.list, position).filter(is_member),
+            }));
+        }
+        samples.sort_by_key(|it| it.position);
+        samples
+    }
+}
+
+/// The member whose patch has this `position`.
+pub(crate) fn owner_at(patches: &[Patch], position: u32) -> Option<ServerId> {
+    owners_within(patches, [position; 2]).next()
+}
+
+/// The members whose patches have any position from `first` to `last`.
+pub(crate) fn owners_within(
+    patches: &[Patch],
+    [first, last]: [u32; 2],
+) -> impl Iterator<Item = ServerId> {
+    let [first, last] =
+        [first, last].map(|position| patches.partition_point(|it| it.end <= position));
+    patches.iter().take(last + 1).skip(first).map(|it| it.server)
+}
+
+/// How many of the crowd's views each member should have.
+fn quotas(holders: &[Holder]) -> BTreeMap<ServerId, f32> {
+    let views = |it: &Holder| it.part.map_or(0.0, |part| part.views as f32);
+    let work: f32 = holders.iter().filter_map(|it| it.part).map(|it| f32::from(it.share.0)).sum();
+    let mut left: f32 = holders.iter().map(views).sum();
+    let views_per_percent = left / work.max(1.0);
+    let mean_room = holders.iter().map(|it| f32::from(it.room)).sum::<f32>() / holders.len() as f32;
+    let most = |it: &Holder| {
+        let spare = f32::from(it.room) - mean_room + f32::from(NOISE);
+        (views(it) + spare * views_per_percent).max(0.0)
+    };
+    let mut limits = Vec::from_iter(holders.iter().map(|it| (it.server, most(it))));
+    limits.sort_by(|one, other| one.1.total_cmp(&other.1));
+    let deal = |((server, most), members_left): ((ServerId, f32), usize)| {
+        let quota = most.min(left / members_left as f32);
+        left -= quota;
+        (server, quota)
+    };
+    limits.into_iter().zip((1..=holders.len()).rev()).map(deal).collect()
+}
+
+/// Takes from each member what it has beyond its quota. Its smallest patches go first, so that they don't multiply.
+fn release_excess(samples: &mut [Sample], lacks: &mut BTreeMap<ServerId, f32>) {
+    let mut patches = Vec::from_iter(samples.chunk_by_mut(|one, next| one.owner == next.owner));
+    patches.sort_by_key(|patch| patch.len());
+    for sample in patches.into_iter().flat_map(|patch| patch.iter_mut().rev()) {
+        if let Some(lack) = sample.owner.and_then(|it| lacks.get_mut(&it))
+            && *lack + sample.views / 2.0 < 0.0
+        {
+            (*lack, sample.owner) = (*lack + sample.views, None);
+        }
+    }
+}
+
+/// Gives what has no owner to a member that lacks it: a neighbour on the curve, or else the one that lacks the most.
+fn hand_out(samples: &mut [Sample], lacks: &mut BTreeMap<ServerId, f32>) {
+    for at in 0..samples.len() {
+        let Sample { owner: None, views, .. } = samples[at] else { continue };
+        let before = at.checked_sub(1).and_then(|it| samples[it].owner);
+        let after = samples[at..].iter().find_map(|it| it.owner);
+        let neighbour = before.into_iter().chain(after).find(|it| lacks[it] > views / 2.0);
+        let neediest = || lacks.iter().max_by(|a, b| a.1.total_cmp(b.1)).map(|(server, _)| *server);
+        samples[at].owner = neighbour.or_else(neediest);
+        samples[at].owner.and_then(|it| lacks.get_mut(&it)).into_iter().for_each(|it| *it -= views);
+    }
+}
+
+/// The patches that end halfway between samples of different owners.
+fn join(samples: &[Sample]) -> Vec<Patch> {
+    let end = |at: usize| match samples.get(at + 1) {
+        Some(next) if next.owner == samples[at].owner => None,
+        Some(next) => Some(samples[at].position.midpoint(next.position).saturating_add(1)),
+        None => Some(curve::LENGTH),
+    };
+    let patch = |at| Some(Patch { end: end(at)?, server: samples[at].owner? });
+    (0..samples.len()).filter_map(patch).collect()
+}
