@@ -14,11 +14,10 @@ use crate::{
 const BEST_WEIGHT: u64 = (TARGET as u64).pow(2);
 /// A view stays with its server this far outside that one's patches, so that pacing along an edge costs nothing.
 const MARGIN_MM: u32 = 12_000;
-/// Of the views that have strayed further, this share goes to its patch in each second. Moving saves a
-/// little on each frame and costs hundreds of frames, so those who are only passing through should stay.
-const STRAYS_PER_S: f32 = 0.1;
-/// The same on a server that is busier than it aims to be, for all that are outside its patches.
-const PRESSED_STRAYS_PER_S: f32 = 0.5;
+/// Of the views that are to go to their patches, this share does in each second.
+const STRAYS_PER_S: f32 = 0.5;
+/// They wait while that server has less room. Moves take room, and must not make a team ask for helpers.
+const LEAST_ROOM_FOR_STRAYS: i16 = -2 * NOISE;
 
 /// A crowded region's usual server and those of its helpers that are ready, with their patches.
 #[derive(Debug)]
@@ -39,22 +38,6 @@ struct Member {
     is_behind: bool,
     /// Its chance of being drawn for a view, against the others'.
     weight: u64,
-}
-
-/// A server that would be better for a view.
-#[derive(Clone, Copy, Debug)]
-pub struct Move {
-    to: ServerId,
-    /// The share of such views that should go in each second.
-    share_per_s: f32,
-}
-
-impl Move {
-    /// The server, if `lot` has this view go now. It is looked at once in `period_s`.
-    pub fn draw(self, period_s: f32, lot: u64) -> Option<ServerId> {
-        let chance = self.share_per_s * period_s;
-        (f32::from((lot >> 32) as u16) < chance * f32::from(u16::MAX)).then_some(self.to)
-    }
 }
 
 impl Crowd {
@@ -108,25 +91,25 @@ impl Crowd {
         owner.or_else(own).unwrap_or_else(|| self.draw(lot)).server
     }
 
-    /// A better server for a view at `place` that is running on `me`.
-    pub fn better(&self, me: ServerId, place: Place, lot: u64) -> Option<Move> {
+    /// A better server for a view at `place` that is running on `me`, if `lot` has it go now. It is
+    /// looked at once in `period_s`.
+    ///
+    /// A server that is busier than it aims to be passes on the views outside its patches, and one that
+    /// is far busier passes on any. Otherwise a view moves only once it has strayed well into another's patch.
+    pub fn better(&self, me: ServerId, place: Place, lot: u64, period_s: f32) -> Option<ServerId> {
+        let is_drawn =
+            |per_s: f32| f32::from((lot >> 32) as u16) < per_s * period_s * f32::from(u16::MAX);
         let own = self.member(me).filter(|it| !it.is_starved)?;
-        let owner = self.owner(place, lot).filter(|it| it.server != me && !it.is_behind);
-        let (other, share_per_s) = match owner {
-            Some(owner) if own.excess > 0 && owner.is_roomier_than(own) => {
-                (owner, PRESSED_STRAYS_PER_S)
-            }
-            _ if own.excess > TOLERANCE => {
-                // When few have room, few lots find one. So those few are not sent everybody's views at once.
-                let other = Some(self.draw(lot)).filter(|it| it.is_roomier_than(own))?;
-                (other, f32::from(own.excess) / 100.0)
-            }
-            Some(owner) if owner.room > 0 && !self.is_near_patch_of(me, place) => {
-                (owner, STRAYS_PER_S)
-            }
-            _ => return None,
+        let owner = is_drawn(STRAYS_PER_S).then(|| self.owner(place, lot)).flatten();
+        let wants = |owner: &Member| {
+            let is_calm = !(own.is_behind || owner.is_behind) && owner.room > LEAST_ROOM_FOR_STRAYS;
+            own.excess > 0 && owner.is_roomier_than(own)
+                || is_calm && !self.is_near_patch_of(me, place)
         };
-        Some(Move { to: other.server, share_per_s })
+        let is_shed = own.excess > TOLERANCE && is_drawn(f32::from(own.excess) / 100.0);
+        // When few have room, few lots find one. So those few are not sent everybody's views at once.
+        let any = || is_shed.then(|| self.draw(lot)).filter(|it| it.is_roomier_than(own));
+        owner.filter(wants).or_else(any).map(|it| it.server)
     }
 
     /// Another server for a view that `me` has had no time to begin, if `me` is behind and `lot` finds one that is not.

@@ -24,7 +24,7 @@ mod writers;
 
 pub use balancer::Balancer;
 pub use busy::Busy;
-pub use crowd::{Crowd, Move};
+pub use crowd::Crowd;
 pub use headcount::{Counting, Headcount, OWN_WEIGHT};
 pub use margins::Margins;
 pub use overload::{Overload, OverloadLevel};

@@ -20,6 +20,8 @@ pub(crate) struct Cadence {
     /// When the last step began.
     began: Moment,
     publishers: BTreeMap<ServerId, Streak>,
+    /// Until then, the views step only at their last look.
+    chase_ends: Moment,
 }
 
 /// A publisher's deliveries on consecutive beats.
@@ -34,7 +36,7 @@ struct Streak {
 pub(crate) struct Stride {
     /// The time since the step before began.
     pub length: Duration,
-    /// How long after it could have begun it did.
+    /// How long after it could have begun it did, and how late the front's was besides.
     pub lateness: Duration,
     /// The beats that have gone by with no step.
     pub missed: u32,
@@ -44,7 +46,7 @@ impl Cadence {
     pub fn new(now: Moment, step: Duration) -> Self {
         let beat = now.next_beat(step, Duration::ZERO);
         let look = beat + timing::FIRST_LOOK;
-        Self { step, beat, look, began: now, publishers: BTreeMap::new() }
+        Self { step, beat, look, began: now, publishers: BTreeMap::new(), chase_ends: now }
     }
 
     /// A delivery has come, which `publisher` had `sent` then.
@@ -59,6 +61,12 @@ impl Cadence {
         } else if beat > streak.last_beat {
             *streak = fresh;
         }
+    }
+
+    /// A view has opened in the chase of an avatar that jumps at every step. It catches up only where two
+    /// mirrors agree on the avatar's place, and a jump's handoff has reached them all only late in the beat.
+    pub fn note_chase(&mut self, now: Moment) {
+        self.chase_ends = now + timing::DEADLINE;
     }
 
     /// When to call [`Self::is_due`] next, if the front's last step began at `cued`.
@@ -80,17 +88,20 @@ impl Cadence {
             |it: &Streak| it.beats >= STEADY_BEATS && it.last_beat + self.step == self.beat;
         let last_look = self.beat + timing::LAST_LOOK;
         let is_due = now >= last_look
-            || !meridian_world::x("X_LAST") && !self.publishers.values().any(is_awaited);
+            || now >= self.chase_ends
+                && !meridian_world::x("X_LAST")
+                && !self.publishers.values().any(is_awaited);
         if !is_due {
             self.look = last_look.min(now.next_beat(timing::HOP, timing::HOP / 2));
         }
         is_due
     }
 
-    /// A step begins. It stands for all the beats whose first looks have passed.
-    pub fn begin(&mut self, now: Moment) -> Stride {
+    /// A step begins, and the front's last began at `cued`. It stands for all the beats whose first looks have passed.
+    pub fn begin(&mut self, now: Moment, cued: Moment) -> Stride {
         let missed = (micros(now - (self.beat + timing::FIRST_LOOK)) / micros(self.step)) as u32;
-        let stride = Stride { length: now - self.began, lateness: now - self.look, missed };
+        let lateness = (now - self.look) + (cued - self.beat);
+        let stride = Stride { length: now - self.began, lateness, missed };
         let served = self.beat + self.step * missed;
         self.publishers.retain(|_, it| it.last_beat + self.step >= served);
         (self.began, self.beat) = (now, served + self.step);
@@ -116,7 +127,7 @@ mod tests {
                 cadence.note_delivery(ServerId(1), now);
             }
             if now >= cadence.next_look(now, timing::WAIT_FOR_FRONT) && cadence.is_due(now) {
-                assert_eq!(cadence.begin(now).missed, 0);
+                assert_eq!(cadence.begin(now, now).missed, 0);
                 phases.push(ms % 20);
             }
         }
@@ -138,7 +149,8 @@ mod tests {
     #[test]
     fn a_late_step_stands_for_all_the_beats_that_it_has_missed() {
         let mut cadence = Cadence::new(Moment(0), timing::STEP);
-        let missed = [31, 69, 71, 1_031].map(|ms| cadence.begin(Moment(1000 * ms)).missed);
+        let missed =
+            [31, 69, 71, 1_031].map(|ms| cadence.begin(Moment(1000 * ms), Moment(0)).missed);
         assert_eq!(missed, [0, 0, 0, 47]);
     }
 }

@@ -134,12 +134,15 @@ impl Views {
     }
 
     /// This server's front has something to say.
-    pub fn handle_front(&mut self, now: Moment, ToViews(request): ToViews) {
-        let now = self.timeouts.advance(now);
+    pub fn handle_front(&mut self, real_now: Moment, ToViews(request): ToViews) {
+        let now = self.timeouts.advance(real_now);
         match request {
             Request::Message(session, message) => {
                 if let ToView::Open(opening) = &message {
                     self.clock = self.clock.max(opening.held.floor);
+                    if opening.is_chasing {
+                        self.cadence.note_chase(real_now);
+                    }
                 }
                 let (config, is_overloaded) = (&self.config, self.cue.is_overloaded);
                 self.server.handle(&Conditions { now, config, is_overloaded }, session, message);
@@ -215,7 +218,7 @@ impl Views {
         self.server.note_step(now, self.clock, health);
         let grants = Vec::from_iter(self.server.mirror().grants());
         self.tell_feeds(grants);
-        self.stride = self.cadence.begin(real_now);
+        self.stride = self.cadence.begin(real_now, self.cue.began);
         // Steps are the view's clock, so everyone whose turn has passed is served in this one.
         let made_up = self.stride.missed.min(self.config.steps_per_tick - 1) as usize;
         let made_up = if meridian_world::x("X_DROP") && self.stride.missed >= 5

@@ -48,8 +48,7 @@ impl<'a> Review<'a> {
                 if view.is_kept_waiting() {
                     crowd?.readier(me, lot)
                 } else {
-                    let better = crowd.filter(|_| !is_new)?.better(me, place, lot);
-                    better.and_then(|it| it.draw(self.period_s, lot))
+                    crowd.filter(|_| !is_new)?.better(me, place, lot, self.period_s)
                 }
             }
             verdict => {

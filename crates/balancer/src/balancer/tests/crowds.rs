@@ -10,9 +10,6 @@ const VIEWS_PER_PERCENT: usize = 20;
 /// The viewers that each region has anyway.
 const RESIDENTS: usize = 300;
 
-/// By then the last strays have gone to their patches.
-const SETTLING_REVIEWS: usize = 200;
-
 struct Town {
     cluster: Cluster,
     /// Each viewer's place and server.
@@ -90,9 +87,9 @@ impl Town {
             let (routes, lot) =
                 (&self.cluster.servers[server.0 as usize].routes, next(&mut self.lot));
             let to = match routes.judge(*place, lot) {
-                Verdict::Belongs(region) => routes.crowd(region).and_then(|it| {
-                    it.better(*server, *place, lot)?.draw(REVIEW.as_secs_f32(), lot)
-                }),
+                Verdict::Belongs(region) => routes
+                    .crowd(region)
+                    .and_then(|it| it.better(*server, *place, lot, REVIEW.as_secs_f32())),
                 Verdict::Elsewhere(other) => Some(other),
                 _ => None,
             };
@@ -116,7 +113,7 @@ impl Town {
             crowds.iter().for_each(|&(region, size)| self.arrive(region, size / 100));
             self.run(1);
         }
-        self.run(SETTLING_REVIEWS);
+        self.run(200);
     }
 }
 
