@@ -102,9 +102,10 @@ impl Crowd {
         let own = self.member(me).filter(|it| !it.is_starved)?;
         let owner = is_drawn(STRAYS_PER_S).then(|| self.owner(place, lot)).flatten();
         let wants = |owner: &Member| {
-            let is_calm = !(own.is_behind || owner.is_behind) && owner.room > LEAST_ROOM_FOR_STRAYS;
-            own.excess > 0 && owner.is_roomier_than(own)
-                || is_calm && !self.is_near_patch_of(me, place)
+            let is_relief = own.excess > 0 && owner.is_roomier_than(own);
+            let is_lost =
+                || owner.room > LEAST_ROOM_FOR_STRAYS && !self.is_near_patch_of(me, place);
+            !(own.is_behind || owner.is_behind) && (is_relief || is_lost())
         };
         let is_shed = own.excess > TOLERANCE && is_drawn(f32::from(own.excess) / 100.0);
         // When few have room, few lots find one. So those few are not sent everybody's views at once.
