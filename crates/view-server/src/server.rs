@@ -415,7 +415,7 @@ impl ViewServer {
 
 /// Keeping the mirror fed.
 impl ViewServer {
-    /// The subscriptions, which also say who owns each region.
+    /// The subscriptions, and how far each feed has come.
     pub fn mirror(&self) -> &Mirror<Key> {
         &self.state.mirror
     }
@@ -446,6 +446,11 @@ impl ViewServer {
         self.state.queue(from, delivery);
     }
 
+    /// `server` has no subscription from this one.
+    pub fn handle_invitation(&mut self, server: ServerId) {
+        self.state.mirror.handle_invitation(server);
+    }
+
     /// Takes in the deliveries that are waiting.
     pub fn take_feeds(&mut self, now: Moment) {
         self.state.take_feeds(now);
@@ -454,11 +459,6 @@ impl ViewServer {
     /// A step begins, with the cluster's clock at `clock`.
     pub fn note_step(&mut self, now: Moment, clock: Stamp, health: Health) {
         self.state.note_step(now, clock, health == Health::Healthy);
-    }
-
-    /// Regions whose feeds have begun afresh since the last call, each with its owner.
-    pub fn drain_new_owners(&mut self) -> Vec<(RegionId, ServerId)> {
-        self.state.mirror.drain_new_owners().collect()
     }
 
     /// The objects that have come, changed region or gone since the last call, in order.
@@ -471,14 +471,9 @@ impl ViewServer {
         self.state.mirror.has_awaited_stamps()
     }
 
-    /// What to tell publishers now. Each speaks at least once in any `silence` while it is well.
-    pub fn poll_requests(
-        &mut self,
-        now: Moment,
-        silence: Duration,
-    ) -> Vec<(ServerId, ToPublisher)> {
-        self.state.feed_silence = silence;
-        self.state.mirror.poll_requests(now, silence)
+    /// What to tell publishers now.
+    pub fn poll_requests(&mut self, now: Moment) -> Vec<(ServerId, ToPublisher)> {
+        self.state.mirror.poll_requests(now, self.state.mirror.silence())
     }
 
     /// The requests for leases that are due.
