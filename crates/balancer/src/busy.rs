@@ -107,12 +107,6 @@ pub(crate) fn spare_room(room: Room, said: &Presence) -> Room {
     room.min(Room(TARGET - said.host_busy.min(Load::MAX).0 as i16))
 }
 
-/// The same for a member of a crowd's team. The usual server is also the owner, so it keeps its time
-/// for the changes that all the views wait for.
-pub(crate) fn offer(room: Room, said: &Presence, is_usual: bool) -> i16 {
-    spare_room(room, said).0.saturating_sub(i16::from(is_usual) * HELPERS_ROOM)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -4,7 +4,7 @@ use meridian_mesh::{Health, Load, Patch};
 use meridian_world::{Place, RegionId, ServerId};
 
 use crate::{
-    busy::{NOISE, TARGET, TOLERANCE, offer, spare_room},
+    busy::{NOISE, TARGET, TOLERANCE, spare_room},
     curve::Curve,
     patches::{owner_at, owners_within},
     routes::Heard,
@@ -50,24 +50,26 @@ impl Crowd {
     ) -> Option<Self> {
         let member = |server| {
             let said = heard.get(&server).filter(|it| it.health >= Health::OnProbation)?;
-            let is_usual = Some(server) == usual;
-            let is_behind = said.load >= Load::FULL || said.refuses_logins;
-            // One that is behind would keep a view waiting, so it is the last resort.
-            let offer = if is_behind { i16::MIN } else { offer(said.room, said, is_usual) };
-            let (room, excess) =
-                (spare_room(said.room, said).0, said.steady_room.0.saturating_neg());
-            let member =
-                Member { server, room, excess, is_starved: said.is_starved, is_behind, weight: 0 };
-            (is_usual || said.help_with(region).is_some()).then_some((member, offer))
+            let member = Member {
+                server,
+                room: spare_room(said.room, said).0,
+                excess: said.steady_room.0.saturating_neg(),
+                is_starved: said.is_starved,
+                is_behind: said.load >= Load::FULL || said.refuses_logins,
+                weight: 0,
+            };
+            (Some(server) == usual || said.help_with(region).is_some()).then_some(member)
         };
         let servers = helpers.iter().copied().filter(|&it| Some(it) != usual).chain(usual);
-        let offers = Vec::from_iter(servers.filter_map(member));
-        let best = offers.iter().map(|(_, offer)| *offer).max()?;
-        let weigh = |(member, offer): (Member, i16)| {
-            let closeness = TARGET - best.saturating_sub(offer).min(TARGET);
-            Member { weight: (closeness as u64).pow(2), ..member }
-        };
-        Some(Self { members: offers.into_iter().map(weigh).collect(), curve, patches })
+        let mut members = Vec::from_iter(servers.filter_map(member));
+        // One that is behind would keep a view waiting, so it is the last resort.
+        let offer = |it: &Member| if it.is_behind { i16::MIN } else { it.room };
+        let best = members.iter().map(offer).max()?;
+        for member in &mut members {
+            let closeness = TARGET - best.saturating_sub(offer(member)).min(TARGET);
+            member.weight = (closeness as u64).pow(2);
+        }
+        Some(Self { members, curve, patches })
     }
 
     /// Where on the region's curve a view at `place` is.

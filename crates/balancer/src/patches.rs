@@ -1,7 +1,7 @@
 //! Which member of a team serves which part of its crowd.
 //!
 //! Neighbours share most of the work of their frames, so a crowd is cut into *patches*: stretches of its
-//! region's [curve](crate::curve). The decider gives each member as many views as the others, unless that would
+//! region's [curve](crate::curve). The decider gives each helper as many views as the others, unless that would
 //! leave it with clearly less room. It changes as few patches as it can, since a view that moves costs its whole set.
 
 use std::collections::BTreeMap;
@@ -14,9 +14,13 @@ use crate::{busy::NOISE, curve};
 /// Fewer views for each member say too little of where the next will come, and are dealt by lot.
 const LEAST_VIEWS_A_MEMBER: f32 = 4.0;
 /// A member's patches may have so much more or less than its quota, as a part of the mean.
-const TOLERANCE: f32 = 0.15;
+const TOLERANCE: f32 = 0.1;
+/// Once the crowd has stopped growing, a member that has room keeps this much more. Any change then moves views.
+const TOLERANCE_WITH_ROOM: f32 = 0.5;
+/// The decider is also the owner. It keeps time for the changes that all the views wait for, and takes this part of a helper's views.
+const DECIDERS_PORTION: f32 = 0.5;
 /// Patches are cut again without delay once the crowd has grown by this factor.
-const GROWTH: f32 = 1.25;
+const GROWTH: f32 = 1.1;
 
 /// What the decider knows of a member that takes views.
 #[derive(Clone, Copy)]
@@ -26,6 +30,7 @@ pub(crate) struct Holder<'a> {
     pub part: Option<&'a CrowdPart>,
     /// The room that it has for them once any rush is over.
     pub room: i16,
+    pub is_decider: bool,
 }
 
 /// One crowd's patches, in the order of the curve. There are none while it is dealt by lot.
@@ -55,7 +60,7 @@ impl Patches {
         &self.list
     }
 
-    /// Cuts them again if the team has changed, or they have not fitted the crowd for a while.
+    /// Cuts them again if the team has changed, the crowd has grown, or a member has had too many for a while.
     pub fn review(&mut self, now: Moment, holders: &[Holder]) {
         let quotas = quotas(holders);
         let views: f32 = quotas.values().sum();
@@ -69,14 +74,19 @@ impl Patches {
         for Sample { views, owner, .. } in &samples {
             owner.and_then(|it| lacks.get_mut(&it)).into_iter().for_each(|lack| *lack -= views);
         }
-        let is_uneven = lacks.values().any(|lack| lack.abs() > (TOLERANCE * mean).max(1.5));
-        self.uneven_since = is_uneven.then(|| self.uneven_since.unwrap_or(now));
-        let is_empty_handed = |(server, lack): (&ServerId, &f32)| {
-            *lack > mean / 2.0 && self.list.iter().all(|it| it.server != *server)
+        let exceeds = |views: f32, tolerance: f32| views > (tolerance * mean).max(1.5);
+        let has_too_many = |it: &Holder| {
+            exceeds(-lacks[&it.server], if it.room < 0 { TOLERANCE } else { TOLERANCE_WITH_ROOM })
         };
+        let is_left_out = |it: &Holder| {
+            exceeds(lacks[&it.server], TOLERANCE_WITH_ROOM)
+                && self.list.iter().all(|patch| patch.server != it.server)
+        };
+        self.uneven_since =
+            holders.iter().any(has_too_many).then(|| self.uneven_since.unwrap_or(now));
         if self.uneven_since.is_some_and(|since| now - since >= timing::PATCHES_UNEVEN_FOR)
-            || is_uneven
-                && (views > GROWTH * self.views_at_cut || lacks.iter().any(is_empty_handed))
+            || views > GROWTH * self.views_at_cut
+            || holders.iter().any(is_left_out)
             || self.list.iter().any(|it| !lacks.contains_key(&it.server))
         {
             release_excess(&mut samples, &mut lacks);
@@ -126,14 +136,16 @@ fn quotas(holders: &[Holder]) -> BTreeMap<ServerId, f32> {
         let spare = f32::from(it.room) - mean_room + f32::from(NOISE);
         (views(it) + spare * views_per_percent).max(0.0)
     };
-    let mut limits = Vec::from_iter(holders.iter().map(|it| (it.server, most(it))));
-    limits.sort_by(|one, other| one.1.total_cmp(&other.1));
-    let deal = |((server, most), members_left): ((ServerId, f32), usize)| {
-        let quota = most.min(left / members_left as f32);
-        left -= quota;
+    let portion = |it: &Holder| if it.is_decider { DECIDERS_PORTION } else { 1.0 };
+    let mut portions_left: f32 = holders.iter().map(portion).sum();
+    let mut limits = Vec::from_iter(holders.iter().map(|it| (it.server, most(it), portion(it))));
+    limits.sort_by(|one, other| (one.1 / one.2).total_cmp(&(other.1 / other.2)));
+    let deal = |(server, most, portion): (ServerId, f32, f32)| {
+        let quota = most.min(left * portion / portions_left);
+        (left, portions_left) = (left - quota, portions_left - portion);
         (server, quota)
     };
-    limits.into_iter().zip((1..=holders.len()).rev()).map(deal).collect()
+    limits.into_iter().map(deal).collect()
 }
 
 /// Takes from each member what it has beyond its quota. Its smallest patches go first, so that they don't multiply.

@@ -10,11 +10,11 @@ mod tests;
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
-use meridian_mesh::{Health, Load, Patch, Presence};
+use meridian_mesh::{Health, Load, Patch, Presence, Room};
 use meridian_world::{Moment, RegionId, ServerId, timing};
 
 use crate::{
-    busy::{HELPERS_ROOM, NOISE, offer, spare_room},
+    busy::{HELPERS_ROOM, NOISE, spare_room},
     need::Peers,
     patches::{Holder, Patches},
     routes::Heard,
@@ -156,12 +156,11 @@ impl Teams {
     ) {
         let holder = |&server: &ServerId| {
             let said = &heard[&server];
-            let (part, room) = (said.part_of(region), offer(said.steady_room, said, server == me));
-            (server == me || said.help_with(region).is_some()).then_some(Holder {
-                server,
-                part,
-                room,
-            })
+            let Room(spare) = spare_room(said.steady_room, said);
+            let room = if spare < 0 { spare } else { said.steady_room.0 };
+            let holder =
+                Holder { server, part: said.part_of(region), room, is_decider: server == me };
+            (holder.is_decider || said.help_with(region).is_some()).then_some(holder)
         };
         let holders = Vec::from_iter(team.iter().filter_map(holder));
         if !meridian_world::x("X_LOT") {

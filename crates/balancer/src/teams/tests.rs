@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use meridian_mesh::Room;
-
 use super::*;
 
 const REGION: RegionId = RegionId(0);

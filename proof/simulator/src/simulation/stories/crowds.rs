@@ -12,7 +12,7 @@ use rayon::prelude::*;
 
 use super::{Fault, Simulation, after_opening, assert_kept, judge};
 use crate::{
-    Harm, Scenario, Weather,
+    Scenario, Weather,
     dice::Dice,
     scenario::{
         OPENING,
@@ -131,8 +131,14 @@ fn play(crowd: Crowd, luck: u64) -> Result<(), String> {
     assert!(viewers > most_views(), "one server would do: {story}");
     // A few may be between two servers.
     assert!(views.iter().sum::<usize>() + 5 >= viewers, "views are missing: {views:?}, {story}");
+    // A server that has none of the crowd has only the viewers that the map gives it.
+    let has_fans = |server: &usize| {
+        let front = &simulation.servers[*server].process.as_ref().unwrap().front;
+        front.balancer().presence().part_of(ARENA).is_some()
+    };
     let [fast, slow] = [1, 2].map(|kind| {
-        (0..servers).filter(|&it| slowness(it) == kind).map(|it| views[it]).max().unwrap()
+        let team = (0..servers).filter(has_fans).filter(|&it| slowness(it) == kind);
+        team.map(|it| views[it]).max().unwrap_or(0)
     });
 
     let verdict = simulation.finish();
@@ -151,21 +157,18 @@ fn and_so_is_a_whole_concert() {
     (0..3).into_par_iter().for_each(|luck| check(CONCERT, luck));
 }
 
-/// It was once the only one of lucks 0 to 31 that failed.
+/// Here a slow server outside the team has the city's busiest region.
 #[test]
-#[should_panic(expected = "known issue D6")]
 fn and_so_is_the_concert_of_luck_3() {
-    assert_eq!(play(CONCERT, 3), Ok(()), "known issue D6");
+    check(CONCERT, 3);
 }
 
 #[test]
-#[should_panic(expected = "known issue D6")]
 fn the_reference_concert_keeps_its_deadlines_on_eight_servers() {
     let mut scenario = script(Crowd { servers: 8, real_fans: 20_000, has_stage: true }, 0);
     scenario.roles.iter_mut().for_each(|role| role.gives_up = true);
     let verdict = scenario.run();
-    assert!(verdict.harms().iter().all(|it| *it == Harm::MissedDeadline), "{verdict}");
-    assert!(verdict.is_clean(), "known issue D6: {:?}", verdict.failures());
+    assert!(verdict.is_clean(), "{verdict}");
 }
 
 fn check_full_house(luck: u64) {

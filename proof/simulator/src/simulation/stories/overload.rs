@@ -108,3 +108,13 @@ fn a_server_with_a_hundredth_of_its_cpu_has_given_its_work_away_within_five_seco
     let on_time = Vec::from_par_iter(cities.map(is_in_time));
     assert!(!on_time.contains(&false), "on time in {on_time:?}");
 }
+
+#[test]
+fn a_city_that_is_short_of_cores_enlists_no_helpers() {
+    let everyone = Vec::from_iter(0..6);
+    let cities = [40, 60].map(|percent| cities_of_size(6, &everyone, percent).take(2));
+    Vec::from_iter(cities.into_iter().flatten()).into_par_iter().for_each(|city| {
+        let enlisted = city.run().coverage.get("crowds: teams joined").copied();
+        assert_eq!(enlisted.unwrap_or(0), 0, "{city}");
+    });
+}
