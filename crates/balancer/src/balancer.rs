@@ -142,9 +142,16 @@ impl Balancer {
         let teams = teams.map(|(region, helpers)| (region, helpers.to_vec())).collect();
         let decided =
             self.teams.iter().map(|(it, _)| it).filter(|it| usual[it.index()] == Some(me));
-        let patches = decided.map(|it| (it, self.teams.patches(it).to_vec())).collect();
-        let own =
-            Presence { health, ready, loading, helping, teams, patches, ..self.presence().clone() };
+        let divisions = decided.map(|it| (it, self.teams.division(it))).collect();
+        let own = Presence {
+            health,
+            ready,
+            loading,
+            helping,
+            teams,
+            divisions,
+            ..self.presence().clone()
+        };
         self.heard.insert(me, own);
         self.refresh();
     }

@@ -1,6 +1,6 @@
 //! Where each view of one crowd belongs, as of the last heartbeat.
 
-use meridian_mesh::{Health, Load, Patch};
+use meridian_mesh::{Division, Health, Load};
 use meridian_world::{Place, RegionId, ServerId};
 
 use crate::{
@@ -16,15 +16,13 @@ const BEST_WEIGHT: u64 = (TARGET as u64).pow(2);
 const MARGIN_MM: u32 = 12_000;
 /// Of the views that are to go to their patches, this share does in each second.
 const STRAYS_PER_S: f32 = 0.5;
-/// They wait while that server has less room. Moves take room, and must not make a team ask for helpers.
-const LEAST_ROOM_FOR_STRAYS: i16 = -2 * NOISE;
 
 /// A crowded region's usual server and those of its helpers that are ready, with their patches.
 #[derive(Debug)]
 pub struct Crowd {
     members: Vec<Member>,
     curve: Curve,
-    patches: Vec<Patch>,
+    division: Division,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -45,7 +43,7 @@ impl Crowd {
     pub(crate) fn new(
         (region, usual): (RegionId, Option<ServerId>),
         helpers: &[ServerId],
-        (curve, patches): (Curve, Vec<Patch>),
+        (curve, division): (Curve, Division),
         heard: &Heard,
     ) -> Option<Self> {
         let member = |server| {
@@ -69,7 +67,7 @@ impl Crowd {
             let closeness = TARGET - best.saturating_sub(offer(member)).min(TARGET);
             member.weight = (closeness as u64).pow(2);
         }
-        Some(Self { members, curve, patches })
+        Some(Self { members, curve, division })
     }
 
     /// Where on the region's curve a view at `place` is.
@@ -102,12 +100,11 @@ impl Crowd {
         let is_drawn =
             |per_s: f32| f32::from((lot >> 32) as u16) < per_s * period_s * f32::from(u16::MAX);
         let own = self.member(me).filter(|it| !it.is_starved)?;
-        let owner = is_drawn(STRAYS_PER_S).then(|| self.owner(place, lot)).flatten();
+        let may_stray = self.division.is_settled && !own.is_behind && is_drawn(STRAYS_PER_S);
+        let owner = may_stray.then(|| self.owner(place, lot)).flatten();
         let wants = |owner: &Member| {
-            let is_relief = own.excess > 0 && owner.is_roomier_than(own);
-            let is_lost =
-                || owner.room > LEAST_ROOM_FOR_STRAYS && !self.is_near_patch_of(me, place);
-            !(own.is_behind || owner.is_behind) && (is_relief || is_lost())
+            own.excess > 0 && owner.is_roomier_than(own)
+                || !owner.is_behind && owner.room > -TOLERANCE && !self.is_near_patch_of(me, place)
         };
         let is_shed = own.excess > TOLERANCE && is_drawn(f32::from(own.excess) / 100.0);
         // When few have room, few lots find one. So those few are not sent everybody's views at once.
@@ -126,12 +123,12 @@ impl Crowd {
     }
 
     fn owner(&self, place: Place, lot: u64) -> Option<Member> {
-        self.member(owner_at(&self.patches, self.position(place, lot))?)
+        self.member(owner_at(&self.division.patches, self.position(place, lot))?)
     }
 
     fn is_near_patch_of(&self, server: ServerId, place: Place) -> bool {
         let mut tiles = self.curve.around(place, MARGIN_MM);
-        tiles.any(|tile| owners_within(&self.patches, tile).any(|it| it == server))
+        tiles.any(|tile| owners_within(&self.division.patches, tile).any(|it| it == server))
     }
 
     /// One of the members, by `lot`. All servers choose from the same old news, so always choosing the

@@ -2,11 +2,14 @@
 //!
 //! Neighbours share most of the work of their frames, so a crowd is cut into *patches*: stretches of its
 //! region's [curve](crate::curve). The decider gives each helper as many views as the others, unless that would
-//! leave it with clearly less room. It changes as few patches as it can, since a view that moves costs its whole set.
+//! leave it with clearly less room.
+//!
+//! A view that moves costs its whole set. So while a crowd grows, its patches only say where new views go,
+//! and each member has one. Once it has settled, views move to their patches, and as few patches change as can.
 
 use std::collections::BTreeMap;
 
-use meridian_mesh::{CrowdPart, Patch};
+use meridian_mesh::{CrowdPart, Division, Patch};
 use meridian_world::{Moment, ServerId, timing};
 
 use crate::{busy::NOISE, curve};
@@ -36,9 +39,9 @@ pub(crate) struct Holder<'a> {
 /// One crowd's patches, in the order of the curve. There are none while it is dealt by lot.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Patches {
-    list: Vec<Patch>,
-    /// How many views the crowd had when they were cut.
-    views_at_cut: f32,
+    division: Division,
+    /// How many views the crowd had when it was last found to have grown, and when that was.
+    grown: (f32, Moment),
     uneven_since: Option<Moment>,
 }
 
@@ -52,12 +55,14 @@ struct Sample {
 
 impl Patches {
     /// As another server has cut them.
-    pub fn heard(list: &[Patch]) -> Self {
-        Self { list: list.to_vec(), ..Self::default() }
+    pub fn heard(division: &Division) -> Self {
+        // If this server takes over, it carries on from these, and counts the crowd for itself.
+        let views = if division.patches.is_empty() { 0.0 } else { f32::INFINITY };
+        Self { division: division.clone(), grown: (views, Moment(0)), uneven_since: None }
     }
 
-    pub fn list(&self) -> &[Patch] {
-        &self.list
+    pub fn division(&self) -> &Division {
+        &self.division
     }
 
     /// Cuts them again if the team has changed, the crowd has grown, or a member has had too many for a while.
@@ -70,6 +75,14 @@ impl Patches {
             return;
         }
         let mut samples = self.samples(holders);
+        let has_grown = views > GROWTH * self.grown.0;
+        self.grown = if has_grown { (views, now) } else { (self.grown.0.min(views), self.grown.1) };
+        self.division.is_settled = now - self.grown.1 >= timing::CROWD_SETTLES_IN;
+        if has_grown {
+            deal_in_order(&mut samples, &self.order(holders), &quotas);
+            (self.division.patches, self.uneven_since) = (join(&samples), None);
+            return;
+        }
         let mut lacks = quotas;
         for Sample { views, owner, .. } in &samples {
             owner.and_then(|it| lacks.get_mut(&it)).into_iter().for_each(|lack| *lack -= views);
@@ -80,19 +93,34 @@ impl Patches {
         };
         let is_left_out = |it: &Holder| {
             exceeds(lacks[&it.server], TOLERANCE_WITH_ROOM)
-                && self.list.iter().all(|patch| patch.server != it.server)
+                && self.division.patches.iter().all(|patch| patch.server != it.server)
         };
         self.uneven_since =
             holders.iter().any(has_too_many).then(|| self.uneven_since.unwrap_or(now));
         if self.uneven_since.is_some_and(|since| now - since >= timing::PATCHES_UNEVEN_FOR)
-            || views > GROWTH * self.views_at_cut
             || holders.iter().any(is_left_out)
-            || self.list.iter().any(|it| !lacks.contains_key(&it.server))
+            || self.division.patches.iter().any(|it| !lacks.contains_key(&it.server))
         {
             release_excess(&mut samples, &mut lacks);
             hand_out(&mut samples, &mut lacks);
-            *self = Self { list: join(&samples), views_at_cut: views, uneven_since: None };
+            (self.division.patches, self.uneven_since) = (join(&samples), None);
         }
+    }
+
+    /// The members in the order of their patches. Those that have none are spread evenly between the others.
+    fn order(&self, holders: &[Holder]) -> Vec<ServerId> {
+        let first_patch =
+            |it: &Holder| self.division.patches.iter().position(|patch| patch.server == it.server);
+        let mut members = Vec::from_iter(holders.iter().map(|it| (first_patch(it), it.server)));
+        members.sort_unstable();
+        let (new, old) = members.split_at(members.partition_point(|(patch, _)| patch.is_none()));
+        let spread = |members: &[(Option<usize>, ServerId)]| {
+            let place = |at: usize| (2 * at + 1) * curve::LENGTH as usize / members.len();
+            Vec::from_iter(members.iter().enumerate().map(|(at, (_, server))| (place(at), *server)))
+        };
+        let mut order = [spread(old), spread(new)].concat();
+        order.sort_unstable();
+        order.into_iter().map(|(_, server)| server).collect()
     }
 
     fn samples(&self, holders: &[Holder]) -> Vec<Sample> {
@@ -102,7 +130,7 @@ impl Patches {
             samples.extend(part.marks.map(|position| Sample {
                 position,
                 views: part.views as f32 / CrowdPart::MARKS as f32,
-                owner: owner_at(&self.list, position).filter(is_member),
+                owner: owner_at(&self.division.patches, position).filter(is_member),
             }));
         }
         samples.sort_by_key(|it| it.position);
@@ -146,6 +174,18 @@ fn quotas(holders: &[Holder]) -> BTreeMap<ServerId, f32> {
         (server, quota)
     };
     limits.into_iter().map(deal).collect()
+}
+
+/// Gives each member one stretch that has its quota.
+fn deal_in_order(samples: &mut [Sample], order: &[ServerId], quotas: &BTreeMap<ServerId, f32>) {
+    let (mut at, mut lack) = (0, quotas[&order[0]]);
+    for sample in samples {
+        while lack < sample.views / 2.0 && at + 1 < order.len() {
+            at += 1;
+            lack += quotas[&order[at]];
+        }
+        (sample.owner, lack) = (Some(order[at]), lack - sample.views);
+    }
 }
 
 /// Takes from each member what it has beyond its quota. Its smallest patches go first, so that they don't multiply.

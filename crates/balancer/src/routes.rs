@@ -64,7 +64,7 @@ impl Routes {
         let usual = Vec::from_iter(best.into_iter().map(|it| it.map(|(.., Reverse(id))| id)));
         teams.follow(me, &usual, heard);
         let crowd = |(region, helpers)| {
-            let division = (Curve::through(&land, region), teams.patches(region).to_vec());
+            let division = (Curve::through(&land, region), teams.division(region));
             Some((region, Crowd::new((region, usual[region.index()]), helpers, division, heard)?))
         };
         let crowds = teams.iter().filter_map(crowd).collect();

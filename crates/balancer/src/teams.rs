@@ -10,7 +10,7 @@ mod tests;
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
-use meridian_mesh::{Health, Load, Patch, Presence, Room};
+use meridian_mesh::{Division, Health, Load, Presence, Room};
 use meridian_world::{Moment, RegionId, ServerId, timing};
 
 use crate::{
@@ -53,9 +53,9 @@ impl Teams {
         self.helpers.iter().map(|(region, helpers)| (*region, &helpers[..]))
     }
 
-    /// How a crowd is divided. There are no patches while it is dealt by lot.
-    pub fn patches(&self, region: RegionId) -> &[Patch] {
-        self.patches.get(&region).map_or(&[], Patches::list)
+    /// How a crowd is divided.
+    pub fn division(&self, region: RegionId) -> Division {
+        self.patches.get(&region).map(|it| it.division().clone()).unwrap_or_default()
     }
 
     /// The regions that `server` is to help with.
@@ -76,9 +76,9 @@ impl Teams {
                     self.helpers.entry(*region).or_insert_with(|| helpers.clone());
                 }
             }
-            for (region, patches) in &said.patches {
+            for (region, division) in &said.divisions {
                 if usual.get(region.index()) == Some(&Some(server)) {
-                    self.patches.insert(*region, Patches::heard(patches));
+                    self.patches.insert(*region, Patches::heard(division));
                 }
             }
         }
@@ -126,11 +126,15 @@ impl Teams {
     ) -> Vec<ServerId> {
         let mut helpers = self.helpers.remove(&region).unwrap_or_default();
         helpers.retain(|it| *it != me && heard.get(it).is_some_and(is_healthy));
+        let is_settled = self.patches.get(&region).is_some_and(|it| it.division().is_settled);
         let part_of = |helper: &ServerId| match heard[helper].help_with(region) {
-            Some(share) => Part::new(&heard[helper], share),
+            Some(share) => Part::new(&heard[helper], share, is_settled),
             None => Part { room: HELPERS_ROOM.into(), work: 0 },
         };
-        let team = helpers.iter().map(part_of).fold(Part::new(&heard[&me], own.share), Part::and);
+        let team = helpers
+            .iter()
+            .map(part_of)
+            .fold(Part::new(&heard[&me], own.share, is_settled), Part::and);
         let spare = team.spare(helpers.iter().map(|it| (*it, part_of(it))).collect());
         let helped = helpers.iter().filter_map(|it| heard[it].part_of(region));
         let weight = helped.fold(own.weight, |sum, it| sum.saturating_add(it.weight));
@@ -228,11 +232,13 @@ struct Part {
 
 impl Part {
     /// A member may be busy for other reasons, so it asks the others for no more than half of its `share`.
-    fn new(said: &Presence, share: Load) -> Self {
+    /// Views that open in a crowd that `is_settled` have only moved, and bring no more work.
+    fn new(said: &Presence, share: Load, is_settled: bool) -> Self {
+        let room = if is_settled { said.steady_room } else { said.room };
         let work = i32::from(share.0);
         let least = if said.is_starved { 0 } else { -work / 2 };
         // A busy host keeps its server from taking views, and is no reason to give any away.
-        let room = spare_room(said.room, said).0.max(said.room.0.min(0));
+        let room = spare_room(room, said).0.max(room.0.min(0));
         Self { room: i32::from(room).max(least), work }
     }
 

@@ -12,4 +12,4 @@ pub use duplicates::{Arrival, DuplicateFilter};
 pub use load::{BusyMeter, Load, LoadMeter, OverrunMeter, Room};
 pub use mesh::{Envelope, Mail, Mesh, Packet, Payload, beat_interval};
 pub use outlier::{Outlier, Waiting};
-pub use presence::{CrowdPart, Health, Patch, Presence, WallClock};
+pub use presence::{CrowdPart, Division, Health, Patch, Presence, WallClock};

@@ -52,6 +52,15 @@ impl CrowdPart {
     pub const MARKS: usize = 16;
 }
 
+/// How a crowd is divided among its servers.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Division {
+    /// In the order of the curve. There are none while the crowd is dealt by lot.
+    pub patches: Vec<Patch>,
+    /// Whether the crowd has stopped growing, so that the patches are worth moving views for.
+    pub is_settled: bool,
+}
+
 /// A stretch of the curve through a crowded region. It begins where the one before it ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Patch {
@@ -112,7 +121,7 @@ pub struct Presence {
     /// Its views of each crowd.
     pub parts: Vec<CrowdPart>,
     /// How it has divided each crowd whose usual server it is.
-    pub patches: Vec<(RegionId, Vec<Patch>)>,
+    pub divisions: Vec<(RegionId, Division)>,
 }
 
 impl Presence {

@@ -110,6 +110,8 @@ pub const SETTLING_AFTER_OVERLOAD: Duration = ms(3000);
 pub const HELPER_CALM: Duration = ms(3000);
 /// A crowd's patches are cut again once they have been uneven for this long.
 pub const PATCHES_UNEVEN_FOR: Duration = times(2, LOAD_MEMORY);
+/// A crowd has settled once it has hardly grown for this long.
+pub const CROWD_SETTLES_IN: Duration = ms(2000);
 /// A writer that is sent to another server takes this long to leave its old one's load.
 pub const WRITER_MOVE: Duration = ms(700);
 /// A region stays mirrored this long after the last need of it. Other servers go on sending views

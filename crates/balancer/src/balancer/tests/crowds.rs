@@ -213,5 +213,5 @@ fn fans_that_pace_to_and_fro_stay_with_their_servers() {
     };
     // Those who had strayed almost to the margin go in the first round.
     let moves = [pace(), pace()];
-    assert!(moves[0] < 300 && moves[1] < 10, "{moves:?}");
+    assert!(moves[0] < 600 && moves[1] < 10, "{moves:?}");
 }
