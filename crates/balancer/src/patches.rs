@@ -36,6 +36,12 @@ pub(crate) struct Holder<'a> {
     pub is_decider: bool,
 }
 
+impl Holder<'_> {
+    fn views(&self) -> f32 {
+        self.part.map_or(0.0, |part| part.views as f32)
+    }
+}
+
 /// One crowd's patches, in the order of the curve. There are none while it is dealt by lot.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Patches {
@@ -65,7 +71,7 @@ impl Patches {
         &self.division
     }
 
-    /// Cuts them again if the team has changed, the crowd has grown, or a member has had too many for a while.
+    /// Cuts them again if a member has gone, the crowd has grown, or a member has had too many for a while.
     pub fn review(&mut self, now: Moment, holders: &[Holder]) {
         let quotas = quotas(holders);
         let views: f32 = quotas.values().sum();
@@ -83,25 +89,22 @@ impl Patches {
             (self.division.patches, self.uneven_since) = (join(&samples), None);
             return;
         }
-        let mut lacks = quotas;
+        let mut lacks = quotas.clone();
         for Sample { views, owner, .. } in &samples {
             owner.and_then(|it| lacks.get_mut(&it)).into_iter().for_each(|lack| *lack -= views);
         }
-        let exceeds = |views: f32, tolerance: f32| views > (tolerance * mean).max(1.5);
-        let has_too_many = |it: &Holder| {
-            exceeds(-lacks[&it.server], if it.room < 0 { TOLERANCE } else { TOLERANCE_WITH_ROOM })
+        let has_too_many = |it: &&Holder| {
+            let tolerance = if it.room < -NOISE { TOLERANCE } else { TOLERANCE_WITH_ROOM };
+            // One whose patches are too large may not have been sent those views yet.
+            let surplus = (-lacks[&it.server]).min(it.views() - quotas[&it.server]);
+            surplus > (tolerance * mean).max(1.5)
         };
-        let is_left_out = |it: &Holder| {
-            exceeds(lacks[&it.server], TOLERANCE_WITH_ROOM)
-                && self.division.patches.iter().all(|patch| patch.server != it.server)
-        };
-        self.uneven_since =
-            holders.iter().any(has_too_many).then(|| self.uneven_since.unwrap_or(now));
+        let overfull = Vec::from_iter(holders.iter().filter(has_too_many).map(|it| it.server));
+        self.uneven_since = (!overfull.is_empty()).then(|| self.uneven_since.unwrap_or(now));
         if self.uneven_since.is_some_and(|since| now - since >= timing::PATCHES_UNEVEN_FOR)
-            || holders.iter().any(is_left_out)
             || self.division.patches.iter().any(|it| !lacks.contains_key(&it.server))
         {
-            release_excess(&mut samples, &mut lacks);
+            release_surplus(&mut samples, &overfull, &mut lacks);
             hand_out(&mut samples, &mut lacks);
             (self.division.patches, self.uneven_since) = (join(&samples), None);
         }
@@ -155,14 +158,13 @@ pub(crate) fn owners_within(
 
 /// How many of the crowd's views each member should have.
 fn quotas(holders: &[Holder]) -> BTreeMap<ServerId, f32> {
-    let views = |it: &Holder| it.part.map_or(0.0, |part| part.views as f32);
     let work: f32 = holders.iter().filter_map(|it| it.part).map(|it| f32::from(it.share.0)).sum();
-    let mut left: f32 = holders.iter().map(views).sum();
+    let mut left: f32 = holders.iter().map(Holder::views).sum();
     let views_per_percent = left / work.max(1.0);
     let mean_room = holders.iter().map(|it| f32::from(it.room)).sum::<f32>() / holders.len() as f32;
     let most = |it: &Holder| {
         let spare = f32::from(it.room) - mean_room + f32::from(NOISE);
-        (views(it) + spare * views_per_percent).max(0.0)
+        (it.views() + spare * views_per_percent).max(0.0)
     };
     let portion = |it: &Holder| if it.is_decider { DECIDERS_PORTION } else { 1.0 };
     let mut portions_left: f32 = holders.iter().map(portion).sum();
@@ -188,12 +190,17 @@ fn deal_in_order(samples: &mut [Sample], order: &[ServerId], quotas: &BTreeMap<S
     }
 }
 
-/// Takes from each member what it has beyond its quota. Its smallest patches go first, so that they don't multiply.
-fn release_excess(samples: &mut [Sample], lacks: &mut BTreeMap<ServerId, f32>) {
+/// Takes from each `overfull` member what it has beyond its quota. Its smallest patches go first, so that they don't multiply.
+fn release_surplus(
+    samples: &mut [Sample],
+    overfull: &[ServerId],
+    lacks: &mut BTreeMap<ServerId, f32>,
+) {
     let mut patches = Vec::from_iter(samples.chunk_by_mut(|one, next| one.owner == next.owner));
     patches.sort_by_key(|patch| patch.len());
     for sample in patches.into_iter().flat_map(|patch| patch.iter_mut().rev()) {
-        if let Some(lack) = sample.owner.and_then(|it| lacks.get_mut(&it))
+        if let Some(lack) =
+            sample.owner.filter(|it| overfull.contains(it)).and_then(|it| lacks.get_mut(&it))
             && *lack + sample.views / 2.0 < 0.0
         {
             (*lack, sample.owner) = (*lack + sample.views, None);

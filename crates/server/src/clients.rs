@@ -203,7 +203,9 @@ impl Clients {
         pool: &Pool,
         has_time: impl Fn() -> bool + Sync,
     ) {
-        let sent_to = self.sockets.flush(pool, has_time);
+        // A connection that has ended must be freed before it is read again.
+        let must_finish = !self.ended.is_empty();
+        let sent_to = self.sockets.flush(pool, || must_finish || has_time());
         sent_to.into_iter().for_each(|key| self.report_backlog(front, key));
         if !self.sockets.outbox.is_empty() {
             return;
