@@ -13,9 +13,9 @@ use crate::{
 /// The weight of the member that has the most room. One that has a whole target's less has none.
 const BEST_WEIGHT: u64 = (TARGET as u64).pow(2);
 /// A view stays with its server this far outside that one's patches, so that pacing along an edge costs nothing.
-const MARGIN_MM: u32 = 12_000;
-/// Of the views that are to go to their patches, this share does in each second.
-const STRAYS_PER_S: f32 = 0.5;
+const MARGIN_MM: u32 = 6_000;
+/// The rate at which views that are to go to their patches do: each waits a second on average.
+const STRAYS_PER_S: f32 = 1.0;
 
 /// A crowded region's usual server and those of its helpers that are ready, with their patches.
 #[derive(Debug)]

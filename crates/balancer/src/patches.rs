@@ -16,10 +16,8 @@ use crate::{busy::NOISE, curve};
 
 /// Fewer views for each member say too little of where the next will come, and are dealt by lot.
 const LEAST_VIEWS_A_MEMBER: f32 = 4.0;
-/// A member's patches may have so much more or less than its quota, as a part of the mean.
+/// A member keeps so much more than it has room for, as a part of the mean.
 const TOLERANCE: f32 = 0.1;
-/// Once the crowd has stopped growing, a member that has room keeps this much more. Any change then moves views.
-const TOLERANCE_WITH_ROOM: f32 = 0.5;
 /// The decider is also the owner. It keeps time for the changes that all the views wait for, and takes this part of a helper's views.
 const DECIDERS_PORTION: f32 = 0.5;
 /// Patches are cut again without delay once the crowd has grown by this factor.
@@ -73,31 +71,29 @@ impl Patches {
 
     /// Cuts them again if a member has gone, the crowd has grown, or a member has had too many for a while.
     pub fn review(&mut self, now: Moment, holders: &[Holder]) {
-        let quotas = quotas(holders);
-        let views: f32 = quotas.values().sum();
+        let views: f32 = holders.iter().map(Holder::views).sum();
         let mean = views / holders.len() as f32;
         if holders.len() < 2 || mean < LEAST_VIEWS_A_MEMBER {
             *self = Self::default();
             return;
         }
-        let mut samples = self.samples(holders);
+        let (mut samples, limits) = (self.samples(holders), limits(holders));
         let has_grown = views > GROWTH * self.grown.0;
         self.grown = if has_grown { (views, now) } else { (self.grown.0.min(views), self.grown.1) };
         self.division.is_settled = now - self.grown.1 >= timing::CROWD_SETTLES_IN;
         if has_grown {
-            deal_in_order(&mut samples, &self.order(holders), &quotas);
+            deal_in_order(&mut samples, &self.order(holders), &quotas(holders, &limits));
             (self.division.patches, self.uneven_since) = (join(&samples), None);
             return;
         }
-        let mut lacks = quotas.clone();
+        let mut lacks = limits.clone();
         for Sample { views, owner, .. } in &samples {
             owner.and_then(|it| lacks.get_mut(&it)).into_iter().for_each(|lack| *lack -= views);
         }
         let has_too_many = |it: &&Holder| {
-            let tolerance = if it.room < -NOISE { TOLERANCE } else { TOLERANCE_WITH_ROOM };
             // One whose patches are too large may not have been sent those views yet.
-            let surplus = (-lacks[&it.server]).min(it.views() - quotas[&it.server]);
-            surplus > (tolerance * mean).max(1.5)
+            let surplus = (-lacks[&it.server]).min(it.views() - limits[&it.server]);
+            it.room < -NOISE && surplus > (TOLERANCE * mean).max(1.5)
         };
         let overfull = Vec::from_iter(holders.iter().filter(has_too_many).map(|it| it.server));
         self.uneven_since = (!overfull.is_empty()).then(|| self.uneven_since.unwrap_or(now));
@@ -156,26 +152,32 @@ pub(crate) fn owners_within(
     patches.iter().take(last + 1).skip(first).map(|it| it.server)
 }
 
-/// How many of the crowd's views each member should have.
-fn quotas(holders: &[Holder]) -> BTreeMap<ServerId, f32> {
+/// The most of the crowd's views that each member can have, without having clearly less room than the others.
+fn limits(holders: &[Holder]) -> BTreeMap<ServerId, f32> {
     let work: f32 = holders.iter().filter_map(|it| it.part).map(|it| f32::from(it.share.0)).sum();
-    let mut left: f32 = holders.iter().map(Holder::views).sum();
-    let views_per_percent = left / work.max(1.0);
+    let views_per_percent = holders.iter().map(Holder::views).sum::<f32>() / work.max(1.0);
     let mean_room = holders.iter().map(|it| f32::from(it.room)).sum::<f32>() / holders.len() as f32;
-    let most = |it: &Holder| {
+    let limit = |it: &Holder| {
         let spare = f32::from(it.room) - mean_room + f32::from(NOISE);
-        (it.views() + spare * views_per_percent).max(0.0)
+        (it.server, (it.views() + spare * views_per_percent).max(0.0))
     };
+    holders.iter().map(limit).collect()
+}
+
+/// Divides the crowd's views evenly, as far as the `limits` allow.
+fn quotas(holders: &[Holder], limits: &BTreeMap<ServerId, f32>) -> BTreeMap<ServerId, f32> {
     let portion = |it: &Holder| if it.is_decider { DECIDERS_PORTION } else { 1.0 };
+    let mut views_left: f32 = holders.iter().map(Holder::views).sum();
     let mut portions_left: f32 = holders.iter().map(portion).sum();
-    let mut limits = Vec::from_iter(holders.iter().map(|it| (it.server, most(it), portion(it))));
-    limits.sort_by(|one, other| (one.1 / one.2).total_cmp(&(other.1 / other.2)));
-    let deal = |(server, most, portion): (ServerId, f32, f32)| {
-        let quota = most.min(left * portion / portions_left);
-        (left, portions_left) = (left - quota, portions_left - portion);
-        (server, quota)
+    let mut holders = holders.to_vec();
+    let limit_for_a_portion = |it: &Holder| limits[&it.server] / portion(it);
+    holders.sort_by(|one, other| limit_for_a_portion(one).total_cmp(&limit_for_a_portion(other)));
+    let deal = |it: &Holder| {
+        let quota = limits[&it.server].min(views_left * portion(it) / portions_left);
+        (views_left, portions_left) = (views_left - quota, portions_left - portion(it));
+        (it.server, quota)
     };
-    limits.into_iter().map(deal).collect()
+    holders.iter().map(deal).collect()
 }
 
 /// Gives each member one stretch that has its quota.
@@ -190,7 +192,7 @@ fn deal_in_order(samples: &mut [Sample], order: &[ServerId], quotas: &BTreeMap<S
     }
 }
 
-/// Takes from each `overfull` member what it has beyond its quota. Its smallest patches go first, so that they don't multiply.
+/// Takes from each `overfull` member what it has beyond its limit. Its smallest patches go first, so that they don't multiply.
 fn release_surplus(
     samples: &mut [Sample],
     overfull: &[ServerId],

@@ -182,7 +182,7 @@ fn percent_apart(town: &Town, region: RegionId) -> usize {
 
 #[test]
 fn neighbours_get_the_same_server_and_helpers_equally_many_views_even_on_one_spot() {
-    for (spread_mm, apart) in [(200_000, 0..10), (1_000, 70..100)] {
+    for (spread_mm, apart) in [(200_000, 0..15), (1_000, 70..100)] {
         let mut town = Town { spread_mm, ..Town::of(8) };
         town.gather(&[(3, 6000)]);
         let percent = percent_apart(&town, RegionId(3));
@@ -203,7 +203,7 @@ fn fans_that_pace_to_and_fro_stay_with_their_servers() {
     town.gather(&[(3, 6000)]);
     let mut pace = || {
         town.moves = 0;
-        for stride_mm in [8_000, -8_000].repeat(10) {
+        for stride_mm in [5_000, -5_000].repeat(10) {
             town.viewers
                 .iter_mut()
                 .for_each(|(place, _)| place.y = place.y.strict_add_signed(stride_mm));
@@ -213,5 +213,5 @@ fn fans_that_pace_to_and_fro_stay_with_their_servers() {
     };
     // Those who had strayed almost to the margin go in the first round.
     let moves = [pace(), pace()];
-    assert!(moves[0] < 600 && moves[1] < 10, "{moves:?}");
+    assert!(moves[0] < 300 && moves[1] < 10, "{moves:?}");
 }
