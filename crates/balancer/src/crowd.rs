@@ -103,8 +103,10 @@ impl Crowd {
         let may_stray = self.division.is_settled && !own.is_behind && is_drawn(STRAYS_PER_S);
         let owner = may_stray.then(|| self.owner(place, lot)).flatten();
         let wants = |owner: &Member| {
-            own.excess > 0 && owner.is_roomier_than(own)
-                || !owner.is_behind && owner.room > -TOLERANCE && !self.is_near_patch_of(me, place)
+            let is_relief = own.excess > NOISE && owner.is_roomier_than(own);
+            let margin_mm = if is_relief { 0 } else { MARGIN_MM };
+            (is_relief || !owner.is_behind && owner.room > -TOLERANCE)
+                && !self.has_patch_near(me, place, margin_mm)
         };
         let is_shed = own.excess > TOLERANCE && is_drawn(f32::from(own.excess) / 100.0);
         // When few have room, few lots find one. So those few are not sent everybody's views at once.
@@ -126,8 +128,8 @@ impl Crowd {
         self.member(owner_at(&self.division.patches, self.position(place, lot))?)
     }
 
-    fn is_near_patch_of(&self, server: ServerId, place: Place) -> bool {
-        let mut tiles = self.curve.around(place, MARGIN_MM);
+    fn has_patch_near(&self, server: ServerId, place: Place, margin_mm: u32) -> bool {
+        let mut tiles = self.curve.around(place, margin_mm);
         tiles.any(|tile| owners_within(&self.division.patches, tile).any(|it| it == server))
     }
 
