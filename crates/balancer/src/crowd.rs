@@ -105,7 +105,7 @@ impl Crowd {
         let wants = |owner: &Member| {
             let is_relief = own.excess > NOISE && owner.is_roomier_than(own);
             let margin_mm = if is_relief { 0 } else { MARGIN_MM };
-            (is_relief || !owner.is_behind && owner.room > -TOLERANCE)
+            (is_relief || !owner.is_behind && owner.room > 0)
                 && !self.has_patch_near(me, place, margin_mm)
         };
         let is_shed = own.excess > TOLERANCE && is_drawn(f32::from(own.excess) / 100.0);

@@ -6,6 +6,7 @@
 //!
 //! A view that moves costs its whole set. So while a crowd grows, its patches only say where new views go,
 //! and each member has one. Once it has settled, views move to their patches, and as few patches change as can.
+//! A team that has no room can't afford the moves, and deals its crowd by lot.
 
 use std::collections::BTreeMap;
 
@@ -73,7 +74,11 @@ impl Patches {
     pub fn review(&mut self, now: Moment, holders: &[Holder]) {
         let views: f32 = holders.iter().map(Holder::views).sum();
         let mean = views / holders.len() as f32;
-        if holders.len() < 2 || mean < LEAST_VIEWS_A_MEMBER {
+        let least_room = if self.division.patches.is_empty() { 2 * NOISE } else { NOISE };
+        if holders.len() < 2
+            || mean < LEAST_VIEWS_A_MEMBER
+            || mean_room(holders) < least_room.into()
+        {
             *self = Self::default();
             return;
         }
@@ -152,11 +157,15 @@ pub(crate) fn owners_within(
     patches.iter().take(last + 1).skip(first).map(|it| it.server)
 }
 
+fn mean_room(holders: &[Holder]) -> f32 {
+    holders.iter().map(|it| f32::from(it.room)).sum::<f32>() / holders.len() as f32
+}
+
 /// The most of the crowd's views that each member can have, without having clearly less room than the others.
 fn limits(holders: &[Holder]) -> BTreeMap<ServerId, f32> {
     let work: f32 = holders.iter().filter_map(|it| it.part).map(|it| f32::from(it.share.0)).sum();
     let views_per_percent = holders.iter().map(Holder::views).sum::<f32>() / work.max(1.0);
-    let mean_room = holders.iter().map(|it| f32::from(it.room)).sum::<f32>() / holders.len() as f32;
+    let mean_room = mean_room(holders);
     let limit = |it: &Holder| {
         let spare = f32::from(it.room) - mean_room + f32::from(NOISE);
         (it.server, (it.views() + spare * views_per_percent).max(0.0))

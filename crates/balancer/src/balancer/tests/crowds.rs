@@ -17,6 +17,10 @@ struct Town {
     /// Viewers stand within a square of this side.
     spread_mm: u32,
     moves: usize,
+    /// Whether opening a view takes time too, so that a team is ready for more than has come.
+    charges_arrivals: bool,
+    /// How many of the viewers had come by the last review.
+    counted: usize,
     lot: u64,
     /// This server says that it is behind, though its views take little time.
     behind: Option<ServerId>,
@@ -39,10 +43,13 @@ impl Town {
             viewers: Vec::new(),
             spread_mm: 200_000,
             moves: 0,
+            charges_arrivals: false,
+            counted: 0,
             lot: 0,
             behind: None,
         };
         (0..size).for_each(|region| town.arrive(region, RESIDENTS));
+        town.counted = town.viewers.len();
         town
     }
 
@@ -61,21 +68,23 @@ impl Town {
             let Cluster { servers, now, .. } = &mut self.cluster;
             *now = *now + REVIEW;
             let mut countings = Vec::from_iter(servers.iter().map(|_| Counting::default()));
-            for &(place, ServerId(at)) in &self.viewers {
+            let counted = std::mem::replace(&mut self.counted, self.viewers.len());
+            for (index, &(place, ServerId(at))) in self.viewers.iter().enumerate() {
                 let (region, at) = (region_at(place), at as usize);
                 let crowd = servers[at].routes.crowd(region);
                 let position = crowd.map(|it| it.position(place, next(&mut self.lot)));
-                countings[at].add(region, 1, false, position);
+                countings[at].add(region, 1, self.charges_arrivals && index >= counted, position);
             }
             let views = countings.iter_mut().zip(0..).map(|(it, phase)| it.finish(phase));
             let said = Vec::from_iter(servers.iter().map(|it| (it.me, it.presence().clone())));
             for (server, views) in servers.iter_mut().zip(views) {
                 let count: usize = views.values().map(|it| it.views).sum();
                 let frames = Load((count / VIEWS_PER_PERCENT) as u16);
+                let arrivals = Load(2 * views.values().map(|it| it.new_weight as u16).sum::<u16>());
                 let load = if self.behind == Some(server.me) { Load::BEHIND } else { frames };
                 let mirrored = Vec::from_iter(server.mirrored_regions());
                 server.set_peers(said.iter().filter(|(id, _)| *id != server.me).cloned().collect());
-                server.note_step(*now, load, Busy { frames, ..Busy::default() }, false);
+                server.note_step(*now, load, Busy { frames, arrivals, ..Busy::default() }, false);
                 server.review(*now, &mirrored, &views);
             }
         }
@@ -173,19 +182,19 @@ fn a_member_that_is_behind_is_sent_no_views() {
     assert_eq!(held(&town), before);
 }
 
-/// The viewers of a crowd that have no server in common with the next one in a fixed order, out of 100.
-fn percent_apart(town: &Town, region: RegionId) -> usize {
-    let mut fans = Vec::from_iter(town.viewers.iter().filter(|it| region_at(it.0) == region));
+/// The percentage of a crowd's viewers whose neighbour to the north has another server.
+fn percent_apart(town: &Town) -> usize {
+    let mut fans = Vec::from_iter(town.viewers[8 * RESIDENTS..].iter());
     fans.sort_by_key(|(place, _)| (place.x / 4_000, place.y));
     100 * fans.windows(2).filter(|pair| pair[0].1 != pair[1].1).count() / fans.len()
 }
 
 #[test]
 fn neighbours_get_the_same_server_and_helpers_equally_many_views_even_on_one_spot() {
-    for (spread_mm, apart) in [(200_000, 0..15), (1_000, 70..100)] {
-        let mut town = Town { spread_mm, ..Town::of(8) };
-        town.gather(&[(3, 6000)]);
-        let percent = percent_apart(&town, RegionId(3));
+    for (spread_mm, apart) in [(200_000, 0..25), (1_000, 70..100)] {
+        let mut town = Town { spread_mm, charges_arrivals: true, ..Town::of(8) };
+        town.gather(&[(3, 3000)]);
+        let percent = percent_apart(&town);
         assert!(apart.contains(&percent), "{percent}% are apart from their neighbours");
         let helpers = town.team(RegionId(3)).into_iter();
         let mut counts = Vec::from_iter(
@@ -199,8 +208,8 @@ fn neighbours_get_the_same_server_and_helpers_equally_many_views_even_on_one_spo
 
 #[test]
 fn fans_that_pace_to_and_fro_stay_with_their_servers() {
-    let mut town = Town::of(8);
-    town.gather(&[(3, 6000)]);
+    let mut town = Town { charges_arrivals: true, ..Town::of(8) };
+    town.gather(&[(3, 3000)]);
     let mut pace = || {
         town.moves = 0;
         for stride_mm in [5_000, -5_000].repeat(10) {
