@@ -11,7 +11,7 @@ use crate::{busy::NOISE, routes::Heard};
 
 /// A region's views are a crowd if they weigh so many times as much as all of a typical server's own.
 /// The busiest region of an ordinary city stays below this.
-const CROWD_OVER_TYPICAL: u64 = 4;
+const CROWD_OVER_TYPICAL: u64 = 8;
 
 /// How one server's peers stand.
 #[derive(Default)]
@@ -21,6 +21,8 @@ pub(crate) struct Peers {
     typical_weight: u64,
     /// Until then they don't count as at ease.
     uneasy_until: Moment,
+    /// When this server last had room.
+    had_room_at: Moment,
 }
 
 impl Peers {
@@ -38,12 +40,17 @@ impl Peers {
         if has_lost_one || 2 * peers().filter(is_at_ease).count() < self.count {
             self.uneasy_until = now + timing::SETTLING_AFTER_OVERLOAD;
         }
+        if heard[&me].room > Room(0) {
+            self.had_room_at = now;
+        }
         weights.sort_unstable();
         self.typical_weight = weights.get(self.count.saturating_sub(1) / 2).copied().unwrap_or(0);
     }
 
-    /// Whether to ask them for help with a region whose views have this `weight`.
-    pub fn would_help(&self, now: Moment, weight: u64) -> bool {
-        weight > CROWD_OVER_TYPICAL * self.typical_weight || now >= self.uneasy_until
+    /// Whether to ask them for help with a region whose views have this `weight`, and which `has_team` or not.
+    pub fn would_help(&self, now: Moment, weight: u64, has_team: bool) -> bool {
+        // When all run short at once, the busiest is the first to notice.
+        let is_alone = has_team || now - self.had_room_at >= timing::LOAD_MEMORY;
+        weight / CROWD_OVER_TYPICAL > self.typical_weight || is_alone && now >= self.uneasy_until
     }
 }

@@ -138,7 +138,7 @@ impl Teams {
         let spare = team.spare(helpers.iter().map(|it| (*it, part_of(it))).collect());
         let helped = helpers.iter().filter_map(|it| heard[it].part_of(region));
         let weight = helped.fold(own.weight, |sum, it| sum.saturating_add(it.weight));
-        let new = match self.peers.would_help(now, weight) {
+        let new = match self.peers.would_help(now, weight, !helpers.is_empty()) {
             true => self.recruit(region, team.room, (me, &helpers), heard),
             false => Vec::new(),
         };

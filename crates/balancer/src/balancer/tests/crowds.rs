@@ -202,7 +202,7 @@ fn neighbours_get_the_same_server_and_helpers_equally_many_views_even_on_one_spo
         );
         counts.sort_unstable();
         // The one with the fewest is the region's owner.
-        assert!(10 * counts[counts.len() - 1] < 13 * counts[1], "{counts:?}");
+        assert!(10 * counts[counts.len() - 1] < 14 * counts[1], "{counts:?}");
     }
 }
 
