@@ -36,7 +36,7 @@ struct Streak {
 pub(crate) struct Stride {
     /// The time since the step before began.
     pub length: Duration,
-    /// How long after it could have begun it did, or the front's if that was later.
+    /// How long after it could have begun it did, plus how late the front's step on the same beat began.
     pub lateness: Duration,
     /// The beats that have gone by with no step.
     pub missed: u32,
@@ -100,7 +100,8 @@ impl Cadence {
     /// A step begins, and the front's last began at `cued`. It stands for all the beats whose first looks have passed.
     pub fn begin(&mut self, now: Moment, cued: Moment) -> Stride {
         let missed = (micros(now - (self.beat + timing::FIRST_LOOK)) / micros(self.step)) as u32;
-        let lateness = (now - self.look).max(Duration::from_micros(cued.0 % micros(self.step)));
+        let front_lateness = Some(cued - self.beat).filter(|it| *it < self.step);
+        let lateness = (now - self.look) + front_lateness.unwrap_or_default();
         let stride = Stride { length: now - self.began, lateness, missed };
         let served = self.beat + self.step * missed;
         self.publishers.retain(|_, it| it.last_beat + self.step >= served);
