@@ -87,10 +87,8 @@ impl Cadence {
         let is_awaited =
             |it: &Streak| it.beats >= STEADY_BEATS && it.last_beat + self.step == self.beat;
         let last_look = self.beat + timing::LAST_LOOK;
-        let is_due = now >= last_look
-            || now >= self.chase_ends
-                && !meridian_world::x("X_LAST")
-                && !self.publishers.values().any(is_awaited);
+        let is_due =
+            now >= last_look || now >= self.chase_ends && !self.publishers.values().any(is_awaited);
         if !is_due {
             self.look = last_look.min(now.next_beat(timing::HOP, timing::HOP / 2));
         }

@@ -222,13 +222,6 @@ impl Views {
         self.stride = self.cadence.begin(real_now, self.cue.began);
         // Steps are the view's clock, so everyone whose turn has passed is served in this one.
         let made_up = self.stride.missed.min(self.config.steps_per_tick - 1) as usize;
-        let made_up = if meridian_world::x("X_DROP") && self.stride.missed >= 5
-            || meridian_world::x("X_SLOWDROP") && health == Health::Slow
-        {
-            0
-        } else {
-            made_up
-        };
         (0..made_up).for_each(|_| self.server.view_mut().step(&mut []));
         let turns = self.turn + 1..=self.turn + 1 + made_up;
         self.turn = *turns.end();

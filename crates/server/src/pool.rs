@@ -14,9 +14,7 @@ const MAX_THREADS: usize = 8;
 
 /// Other threads cost a fifth more, in wake-ups and cold caches. So they are woken only for a batch that
 /// would otherwise take longer than this, which leaves the thread time for the rest of its step.
-static SLICE: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| {
-    Duration::from_millis(std::env::var("X_SLICE").map_or(9, |it| it.parse().unwrap()))
-});
+const SLICE: Duration = Duration::from_millis(9);
 /// The same for a batch that the step's changes wait for. They must be sent before the slot closes.
 const PRESSING_SLICE: Duration = Duration::from_millis(3);
 /// Less work than this part of a slice says little of the rest, and isn't worth waking a thread for.
@@ -41,7 +39,7 @@ impl Pool {
         Ok(Self {
             threads,
             shared: Cell::default(),
-            slice: Cell::new(*SLICE),
+            slice: Cell::new(SLICE),
             is_starved: Cell::new(false),
         })
     }

@@ -174,9 +174,7 @@ impl<O: Outlet> Sessions<O> {
             )
         });
         // A late step makes up the turns that it has missed, so that reviews go by the clock.
-        for turn in (turn + of - if meridian_world::x("X_NOREV") { 0 } else { missed.min(of - 1) })
-            ..=turn + of
-        {
+        for turn in turn + of - missed.min(of - 1)..=turn + of {
             for slot in self.table.share(turn, of) {
                 if let Some(id) = self.table.id_in(slot, LOOKAHEAD * of) {
                     self.review(cx, id);

@@ -71,11 +71,3 @@ macro_rules! number {
     };
 }
 pub(crate) use number;
-
-/// TRIAL
-#[allow(clippy::disallowed_methods)]
-pub fn x(name: &str) -> bool {
-    static ON: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("MERIDIAN_TRIAL").unwrap_or_default());
-    ON.contains(name)
-}
