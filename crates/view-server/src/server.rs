@@ -48,7 +48,7 @@ pub struct ViewCounters {
     pub opened: u64,
     /// Views that a session's new connection took over.
     pub adopted: u64,
-    /// Views sent to another of their region's servers that had more room.
+    /// Views sent to another of their region's servers, for its patch or its room.
     pub shed: u64,
     /// Times that a region's objects were held back from a viewer, for the sake of order.
     pub holdbacks: u64,
