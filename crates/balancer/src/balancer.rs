@@ -24,6 +24,8 @@ const MAX_FALLBACKS: usize = 8;
 /// A cluster that has room overruns up to an eighth of its steps in a rush, and deadlines are missed
 /// from about a half. journal/no-room.md has the measurements.
 const MOST_OVERRUNS_PERCENT: usize = 25;
+/// Fronts that are busier than this on average can't catch up after a late step.
+const MOST_FRONT_BUSY_PERCENT: usize = 75;
 
 /// Decides what this server mirrors, and says where any view belongs.
 pub struct Balancer {
@@ -187,14 +189,17 @@ impl Balancer {
     }
 
     /// Whether the cluster has no room for another player: no server has any to offer, and so many
-    /// steps overrun that those who are in would soon be late.
+    /// steps overrun, or fronts are so busy, that those who are in would soon be late.
     ///
     /// Neither sign is enough alone. Servers run out of room when they are half busy, and can be on time
     /// long after that. And one that overruns in a rush is soon helped, if another has room.
     pub fn is_cluster_full(&self) -> bool {
         let healthy = || self.heard.values().filter(|it| it.health == Health::Healthy);
-        let overruns: usize = healthy().map(|it| usize::from(it.overruns.0)).sum();
-        overruns > MOST_OVERRUNS_PERCENT * healthy().count()
+        let exceeds = |percent: usize, of: fn(&Presence) -> Load| {
+            healthy().map(|it| usize::from(of(it).0)).sum::<usize>() > percent * healthy().count()
+        };
+        (exceeds(MOST_OVERRUNS_PERCENT, |it| it.overruns)
+            || exceeds(MOST_FRONT_BUSY_PERCENT, |it| it.front_busy))
             && !healthy().any(|it| spare_room(it.steady_room, it) > Room(NOISE))
     }
 

@@ -21,7 +21,7 @@ pub(crate) struct Cadence {
     began: Moment,
     publishers: BTreeMap<ServerId, Streak>,
     /// Until then, the views step only at their last look.
-    chase_ends: Moment,
+    late_until: Moment,
 }
 
 /// A publisher's deliveries on consecutive beats.
@@ -46,7 +46,7 @@ impl Cadence {
     pub fn new(now: Moment, step: Duration) -> Self {
         let beat = now.next_beat(step, Duration::ZERO);
         let look = beat + timing::FIRST_LOOK;
-        Self { step, beat, look, began: now, publishers: BTreeMap::new(), chase_ends: now }
+        Self { step, beat, look, began: now, publishers: BTreeMap::new(), late_until: now }
     }
 
     /// A delivery has come, which `publisher` had `sent` then.
@@ -63,10 +63,9 @@ impl Cadence {
         }
     }
 
-    /// A view has opened in the chase of an avatar that jumps at every step. It catches up only where two
-    /// mirrors agree on the avatar's place, and a jump's handoff has reached them all only late in the beat.
-    pub fn note_chase(&mut self, now: Moment) {
-        self.chase_ends = now + timing::DEADLINE;
+    /// Has the views step only at their last look, for the next while.
+    pub fn keep_late(&mut self, now: Moment) {
+        self.late_until = now + timing::DEADLINE;
     }
 
     /// When to call [`Self::is_due`] next, if the front's last step began at `cued`.
@@ -87,12 +86,14 @@ impl Cadence {
         let is_awaited =
             |it: &Streak| it.beats >= STEADY_BEATS && it.last_beat + self.step == self.beat;
         let last_look = self.beat + timing::LAST_LOOK;
-        let is_due =
-            now >= last_look || now >= self.chase_ends && !self.publishers.values().any(is_awaited);
-        if !is_due {
+        if now < last_look && now < self.late_until {
+            self.look = last_look;
+        } else if now < last_look && self.publishers.values().any(is_awaited) {
             self.look = last_look.min(now.next_beat(timing::HOP, timing::HOP / 2));
+        } else {
+            return true;
         }
-        is_due
+        false
     }
 
     /// A step begins, and the front's last began at `cued`. It stands for all the beats whose first looks have passed.

@@ -20,6 +20,10 @@ use crate::{
     letters::{Cue, Report, Request},
 };
 
+/// The frames of a longer step would reach the front just before its next beat, and hold up its clients'
+/// changes. So such steps begin late, and the front reads while they run.
+const HEAVY_STEP: Load = Load(30);
+
 /// One server's mirror and views.
 ///
 /// At each [`Views::next_look`] a shell calls [`Views::take_feeds`]. If a step [`Views::is_due`] then, it calls
@@ -141,8 +145,10 @@ impl Views {
             Request::Message(session, message) => {
                 if let ToView::Open(opening) = &message {
                     self.clock = self.clock.max(opening.held.floor);
+                    // A view catches up with an avatar that jumps at every step only where two mirrors
+                    // agree on its place, and a jump's handoff has reached them all only late in the beat.
                     if opening.is_chasing {
-                        self.cadence.note_chase(real_now);
+                        self.cadence.keep_late(real_now);
                     }
                 }
                 let (config, is_overloaded) = (&self.config, self.cue.is_overloaded);
@@ -256,6 +262,9 @@ impl Views {
         meters.feeds.record(now, feeds);
         meters.frames.record(now, frames);
         meters.arrivals.record(now, arrivals);
+        if meters.load.load() >= HEAVY_STEP {
+            self.cadence.keep_late(now);
+        }
     }
 
     fn make_report(&self) -> Report {
