@@ -17,11 +17,13 @@ mod lateness;
 mod message;
 mod ownership;
 mod pace;
+mod renewals;
 mod scans;
 mod stamp_clock;
 mod stand_ins;
 mod stopwatch;
 mod succession;
+mod verdict;
 mod wall_clocks;
 
 pub use expiry::{RollCall, RollCallAnswer};
