@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use meridian_balancer::{Busy, Routes, Weight};
+use meridian_balancer::{Busy, Headcount, Routes};
 use meridian_feed::Move;
 use meridian_host::StampClock;
 use meridian_mesh::{Health, Load};
@@ -44,10 +44,9 @@ pub(crate) struct Cue {
     /// That of the front or of the views, whichever is higher.
     pub load: Load,
     pub is_overloaded: bool,
+    pub is_starved: bool,
     /// How many times as long as usual timeouts take.
     pub stretch: f32,
-    /// The share of its views that this server should pass on in each second.
-    pub excess_share: f32,
     pub routes: Arc<Routes>,
 }
 
@@ -55,6 +54,19 @@ impl ToViews {
     /// Whether the views should be woken for it. Otherwise it can wait for their next step.
     pub fn is_urgent(&self) -> bool {
         !matches!(self.0, Request::Message(_, ToView::Poll { .. } | ToView::Close))
+    }
+
+    /// Whether it is of use before the views' next step. Otherwise they need to be woken for it
+    /// only if they may be waiting for the front.
+    pub fn has_work(&self) -> bool {
+        self.is_urgent()
+            && !matches!(
+                self.0,
+                Request::Cue(_)
+                    | Request::Assign(_)
+                    | Request::Peers { .. }
+                    | Request::Message(_, ToView::Stop)
+            )
     }
 }
 
@@ -98,6 +110,6 @@ pub(crate) struct Report {
     pub mirrored: Vec<RegionId>,
     /// Whether that is all that is to be mirrored.
     pub is_complete: bool,
-    /// The weight of the views that are here on account of each region.
-    pub weights: BTreeMap<RegionId, Weight>,
+    /// The views that are here on account of each region.
+    pub counts: BTreeMap<RegionId, Headcount>,
 }

@@ -14,8 +14,8 @@ use crate::{
     line::Line, push_back::Reading, session::Session, table::Table, view_link::ViewLink,
 };
 
-/// So many connections are fetched at a time.
-const LOOKAHEAD: usize = 16;
+/// A connection is fetched so many reviews ahead.
+const LOOKAHEAD: usize = 2;
 
 /// One server's clients.
 pub struct Sessions<O> {
@@ -31,6 +31,8 @@ pub struct Sessions<O> {
     closed: Vec<O>,
     /// How many times the usual silence clients are to put up with.
     patience: u32,
+    /// The silence that they were last asked to put up with.
+    silence: Duration,
     /// Until then this server's steps may be too slow for it to speak as often as usual.
     behind_until: Moment,
 }
@@ -47,6 +49,7 @@ impl<O: Outlet> Sessions<O> {
             scanning: BTreeSet::new(),
             closed: Vec::new(),
             patience: 1,
+            silence: timing::CLIENT_SILENCE,
             behind_until: Moment(0),
         }
     }
@@ -103,11 +106,15 @@ impl<O: Outlet> Sessions<O> {
             FromView::Reopened(_) => it.witness().is_some_and(|(_, view)| view == from.1),
             _ => it.view() == Some(from),
         };
+        let is_frame = matches!(message, FromView::Frame(..));
         if self.table.get(id).is_some_and(is_heard) {
             self.act_on_session(cx, id, |session, line, cx, shared| {
                 session.hear((from.0, message), line, cx, shared)
             });
-        } else if matches!(message, FromView::Frame(..)) {
+            if is_frame {
+                self.table.rest(id, self.shared.me);
+            }
+        } else if is_frame {
             self.shared.to_views.push_back((from, ToView::Close));
         }
     }
@@ -176,22 +183,31 @@ impl<O: Outlet> Sessions<O> {
                 },
             )
         });
-        for ids in self.table.share(turn, of).chunks(LOOKAHEAD) {
-            self.prefetch(ids);
-            for &id in ids {
-                let reading = match self.wants_input(cx.now, id, cx.gateway, cx.overload) {
-                    true if cx.is_slow_to_read => Reading::Slow,
-                    true => Reading::Prompt,
-                    false => Reading::Stopped,
-                };
-                self.act_on_session(cx, id, |session, line, cx, shared| {
-                    session.review(reading, line, cx, shared)
-                });
+        // A late step makes up the turns that it has missed, so that reviews go by the clock.
+        for turn in turn + of - missed.min(of - 1)..=turn + of {
+            for slot in self.table.share(turn, of) {
+                if let Some(id) = self.table.id_in(slot, LOOKAHEAD * of) {
+                    self.review(cx, id);
+                }
             }
+        }
+        if missed > 0 {
+            self.table.wake_all();
         }
         // Slow steps must not slow the writers too.
         self.shared.spare_intake =
             limits::CHANGES_PER_STEP * limits::MAX_STEPS_OF_INTAKE.min(1 + missed);
+    }
+
+    fn review(&mut self, cx: &mut Context, id: ConnectionId) {
+        let reading = match self.wants_input(cx.now, id, cx.gateway, cx.overload) {
+            true if cx.is_slow_to_read => Reading::Slow,
+            true => Reading::Prompt,
+            false => Reading::Stopped,
+        };
+        self.act_on_session(cx, id, |session, line, cx, shared| {
+            session.review(reading, line, cx, shared)
+        });
     }
 
     /// The clock for timeouts now runs so many times slower than real time. Signs of life go by
@@ -210,7 +226,6 @@ impl<O: Outlet> Sessions<O> {
 
     /// Sends what has waited long enough for a frame, and signs of life.
     pub fn end_step(&mut self, now: Moment) {
-        let mut buffer = Vec::new();
         // Any silence beyond the usual one tells clients to dial no spares.
         let least = if now < self.behind_until {
             timing::CLIENT_SILENCE + timing::TICK
@@ -218,9 +233,13 @@ impl<O: Outlet> Sessions<O> {
             Duration::ZERO
         };
         let silence = least.max(timing::CLIENT_SILENCE * self.patience);
-        self.table.iter_mut().for_each(|connection| {
-            connection.end_step((now, self.shared.me), silence, &mut buffer)
-        });
+        if mem::replace(&mut self.silence, silence) != silence {
+            self.table.wake_all();
+        }
+        let Shared { me, buffer, .. } = &mut self.shared;
+        for (connection, rested) in self.table.awake() {
+            connection.end_step((now, *me), (silence, rested), buffer);
+        }
     }
 
     /// Whether to read from this client. Not reading is how writers are pushed back.
