@@ -14,6 +14,7 @@ mod holder;
 mod outbox;
 mod pieces;
 mod pulse;
+mod reports;
 mod roster;
 #[cfg(feature = "tokio")]
 #[expect(clippy::disallowed_methods, reason = "the shell")]

@@ -117,18 +117,18 @@ impl Outbox {
         Ok(())
     }
 
-    /// The next message for the current connection.
-    pub fn poll_request(&mut self) -> Option<Kind> {
-        self.poll_submit().or_else(|| self.poll_query())
+    /// The next message for the current connection. If it `must_submit`, that may have no changes.
+    pub fn poll_request(&mut self, must_submit: bool) -> Option<Kind> {
+        self.poll_submit(must_submit).or_else(|| self.poll_query())
     }
 
-    fn poll_submit(&mut self) -> Option<Kind> {
+    fn poll_submit(&mut self, must_submit: bool) -> Option<Kind> {
         let Progress { window, changes_in_flight, last_change_sent, .. } = self.progress;
         let count = window.min(self.changes.len()).saturating_sub(changes_in_flight);
         let unsent = (count > 0).then(|| self.changes.from(last_change_sent + 1).next()).flatten();
         let mut submit = match unsent {
             Some((first, _)) => self.take_changes(first, count),
-            None if self.progress.unreported_answers() >= REPORT_EVERY_ANSWERS => {
+            None if must_submit || self.progress.unreported_answers() >= REPORT_EVERY_ANSWERS => {
                 Default::default()
             }
             None => return None,

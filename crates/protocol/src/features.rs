@@ -13,8 +13,10 @@ impl Features {
     pub const EVENTS: Self = Self(32);
     /// A long message may come in parts, and a large scan in pages.
     pub const PARTS: Self = Self(64);
+    /// The client reports how many frames its game has taken.
+    pub const REPORTS: Self = Self(512);
     /// All that this release knows.
-    pub const ALL: Self = Self(Self::EXTRAS.0 | Self::EVENTS.0 | Self::PARTS.0);
+    pub const ALL: Self = Self(Self::EXTRAS.0 | Self::EVENTS.0 | Self::PARTS.0 | Self::REPORTS.0);
 
     /// Those among `bits` that this release knows.
     pub fn known(bits: u64) -> Self {

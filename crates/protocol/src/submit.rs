@@ -20,6 +20,8 @@ pub struct Submit {
     pub timestamp: Vec<u8>,
     /// Whether the changes have been sent on another connection.
     pub resent: bool,
+    /// How many of the connection's frames the game has taken, or 0 if that is as before.
+    pub frames_taken: u64,
 }
 
 /// A plain move seldom takes fewer bytes.
@@ -42,7 +44,8 @@ impl Submit {
         }
         let timestamp = fields.bytes(3)?.unwrap_or_default().to_vec();
         let resent = fields.number(4)?.unwrap_or(0) != 0;
-        fields.end().map(|()| Self { answers_read, changes, timestamp, resent })
+        let frames_taken = fields.number(10)?.unwrap_or(0);
+        fields.end().map(|()| Self { answers_read, changes, timestamp, resent, frames_taken })
     }
 }
 
@@ -50,9 +53,9 @@ impl TryFrom<wire::Submit> for Submit {
     type Error = Malformed;
 
     fn try_from(submit: wire::Submit) -> Result<Self, Malformed> {
-        let wire::Submit { answers_read, changes, timestamp, resent } = submit;
+        let wire::Submit { answers_read, changes, timestamp, resent, frames_taken } = submit;
         let changes = changes.into_iter().map(convert).collect::<Result<_, _>>()?;
-        Ok(Self { answers_read, changes, timestamp, resent })
+        Ok(Self { answers_read, changes, timestamp, resent, frames_taken })
     }
 }
 
@@ -146,8 +149,13 @@ mod tests {
             (change(Edit::Update(Patch { data: Some(b"hat"[..].into()), ..moved })), false),
             (change(Edit::Delete), false),
         ];
-        let mut sent =
-            wire::Submit { answers_read: 300, changes: vec![], timestamp: vec![7], resent: true };
+        let mut sent = wire::Submit {
+            answers_read: 300,
+            changes: vec![],
+            timestamp: vec![7],
+            resent: true,
+            frames_taken: 9,
+        };
         for ((change, is_plain), sequence) in changes.iter().zip(1..) {
             let change = wire::Change::new(sequence, change);
             assert_eq!(plain_move(Fields(&change.encode_to_vec())).is_some(), *is_plain);

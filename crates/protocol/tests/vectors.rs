@@ -134,6 +134,7 @@ fn requests_are_encoded_as_the_vectors_say() {
         changes: changes.collect(),
         timestamp: vec![3, 4],
         resent: true,
+        ..Default::default()
     };
     for (name, kind) in [
         ("hello", Kind::Hello(hello)),

@@ -20,7 +20,7 @@ use slab::Slab;
 
 use crate::{
     clock::wait,
-    listener::{Listener, give_up_after},
+    listener::{Listener, give_up_after, prefer_bbr},
     open_files::OpenFiles,
     pool::Pool,
     sockets::{MAX_MESSAGE_BYTES, Outbox, Read, Reads, Sockets},
@@ -231,6 +231,7 @@ impl Clients {
 
     fn accept(&mut self, now: Moment, tcp: TcpStream) -> io::Result<()> {
         give_up_after(&tcp, VANISHED_AFTER)?;
+        prefer_bbr(&tcp);
         let mut socket = Socket::accept(tcp, self.tls.as_ref(), MAX_HELLO_BYTES)?;
         socket.set_origins(self.origins.clone());
         socket.set_limit_after_next(MAX_MESSAGE_BYTES);

@@ -65,6 +65,23 @@ impl Listener {
     }
 }
 
+/// Has a connection that leaves this machine use BBR, if the kernel allows that.
+///
+/// The usual congestion controls take every loss for a full link, and so can't carry a busy place to a
+/// phone (`journal/pacing.md`). Loopback loses nothing, and is spared BBR's timers.
+#[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
+pub fn prefer_bbr(tcp: &TcpStream) {
+    #[cfg(target_os = "linux")]
+    if tcp.peer_addr().is_ok_and(|it| !it.ip().to_canonical().is_loopback())
+        && let Err(error) = SockRef::from(tcp).set_tcp_congestion(b"bbr")
+    {
+        static NOTED: std::sync::Once = std::sync::Once::new();
+        NOTED.call_once(|| {
+            tracing::info!(%error, "clients on lossy links will lag without BBR; load the module tcp_bbr, and add bbr to net.ipv4.tcp_allowed_congestion_control")
+        });
+    }
+}
+
 /// Has the kernel end a connection on which bytes go unacknowledged for `patience`, if it can.
 #[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
 pub fn give_up_after(tcp: &TcpStream, patience: Duration) -> io::Result<()> {

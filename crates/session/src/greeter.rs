@@ -10,8 +10,15 @@ use meridian_region::WriterId;
 use meridian_world::{Moment, ObjectId, Place, Refusal};
 
 use crate::{
-    Context, avatar::Avatar, context::Shared, farewell::Farewell, round_trip::RoundTrip,
-    session::Session, signer::Ticket, viewing::Viewing,
+    Context,
+    avatar::Avatar,
+    context::Shared,
+    farewell::Farewell,
+    pacer::{Pacer, Reporting},
+    round_trip::RoundTrip,
+    session::Session,
+    signer::Ticket,
+    viewing::Viewing,
 };
 
 /// Puts the Greeting in `notice`.
@@ -82,7 +89,10 @@ pub(crate) fn welcome(
         shared.attendance.arrive(writer);
         let round_trip = RoundTrip::new(cx.now, cx.now - greeted_at);
         let avatar = Avatar::new(cx.now, avatar, near);
-        let mut viewing = Viewing::new(cx.now, (id, writer), avatar, round_trip);
+        let reports = Features::known(hello.features).has(Features::REPORTS);
+        let reporting = if reports { Reporting::Reports } else { Reporting::Silent };
+        let pacer = Pacer::new(reporting, cx.now - greeted_at);
+        let mut viewing = Viewing::new(cx.now, (id, writer), avatar, round_trip, pacer);
         viewing.restrict_to(who.grant());
         viewing.fit_tick(&shared.view);
         viewing

@@ -9,6 +9,8 @@ use meridian_world::Moment;
 /// of logins made that slow.
 const FIRST_PING_AFTER: Duration = Duration::from_secs(1);
 const PING_EVERY: Duration = Duration::from_secs(5);
+/// These pings count from 1 to this. Higher ones are the pacer's.
+pub(crate) const LAST_PING: u32 = 127;
 
 /// The lesser of the last two measurements, since waiting at either end only ever adds to one.
 pub(crate) struct RoundTrip {
@@ -37,25 +39,37 @@ impl RoundTrip {
         self.samples.map_or(Duration::ZERO, |[older, newer]| older.min(newer))
     }
 
+    pub fn is_due(&self, now: Moment) -> bool {
+        now >= self.next_ping
+    }
+
+    /// Makes a ping due, since the way to the client may have changed.
+    pub fn doubt(&mut self, now: Moment) {
+        (self.sent_at, self.next_ping) = (None, now);
+    }
+
     /// Adds a ping to a notice that is about to be sent, if one is due.
     pub fn ping(&mut self, now: Moment, notice: &mut Notice) {
-        if now >= self.next_ping {
-            self.last_ping = self.last_ping % 127 + 1;
+        if self.is_due(now) {
+            self.last_ping = self.last_ping % LAST_PING + 1;
             (notice.ping, self.sent_at, self.next_ping) =
                 (self.last_ping, Some(now), now + PING_EVERY);
         }
     }
 
+    /// Returns the measurement, if it is believed.
+    ///
     /// A server that `is_late` would measure its own delay. It would then take its clients to be far
     /// away, write them more frames, and stay late for that reason alone.
-    pub fn handle_pong(&mut self, now: Moment, ping: u32, is_late: bool) {
-        let Some(then) = self.sent_at.take_if(|_| ping == self.last_ping) else { return };
+    pub fn handle_pong(&mut self, now: Moment, ping: u32, is_late: bool) -> Option<Duration> {
+        let then = self.sent_at.take_if(|_| ping == self.last_ping)?;
         if !is_late {
             self.samples = Some([self.samples.map_or(now - then, |[_, newer]| newer), now - then]);
             self.has_believed_a_pong = true;
         } else if !self.has_believed_a_pong {
             (self.samples, self.next_ping) = (None, now + FIRST_PING_AFTER);
         }
+        (!is_late).then(|| now - then)
     }
 }
 

@@ -20,7 +20,7 @@ use crate::{
     hearing::Audible,
     last_states::Prelude,
     objects::Entry,
-    ration::{LARGEST, NEAREST, Share},
+    ration::{LARGEST, Share},
     records::Age,
     resumption::MAX_UNNAMED,
     sent_versions::SentVersions,
@@ -283,8 +283,8 @@ impl View {
         let Viewer { eye, largest, avatar_slot, .. } = viewer;
         let Scratch { look, chosen, nearest, .. } = scratch;
         self.index.lots(eye, share.first_lot, share.lots, look, chosen);
-        if share.nearest {
-            self.index.best(eye, Order::Nearest, NEAREST, look, nearest);
+        if let Some(count) = share.nearest_range() {
+            self.index.best(eye, Order::Nearest, count, look, nearest);
             chosen.unite(nearest);
         }
         if share.pick_largest {
@@ -318,7 +318,7 @@ impl View {
         let Scratch { look, chosen, nearest, reparented: below, .. } = scratch;
         chosen.intersect(&viewer.owed);
         below.unite(chosen);
-        if share.nearest {
+        if share.nearest > 0 {
             below.unite(nearest);
         }
         below.insert(viewer.avatar_slot);

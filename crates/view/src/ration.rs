@@ -13,7 +13,11 @@ use meridian_index::{LOTS, prefetch};
 use crate::{Config, Step};
 
 /// The promise is for 200. The rest is slack, and room for the search to stop early.
-pub(crate) const NEAREST: RangeInclusive<usize> = 208..=272;
+const NEAREST: RangeInclusive<usize> = 208..=272;
+/// However little a link carries, a game is playable while the twenty nearest are fresh.
+const FEWEST_NEAREST: usize = 24;
+/// A budget below this can't have those in every frame.
+const BYTES_PER_S_FOR_FEWEST: f32 = 3_000.0;
 pub(crate) const LARGEST: RangeInclusive<usize> = 192..=320;
 
 /// The promise allows rationing from this rate in any one second, and for 5 s after.
@@ -54,14 +58,26 @@ const CREDIT_S: RangeInclusive<f32> = -10.0..=0.5;
 /// and the rest makes up for an error.
 const SHARE_TO_SPEND: f32 = 0.5;
 
+/// With a low budget, a frame spends at most this many times what was earned since the last. A larger
+/// one would keep a narrow link busy while the nearest objects wait.
+const LARGEST_BURST: f32 = 1.5;
+
 /// Which owed updates to send, if not all.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Share {
     pub first_lot: u8,
     pub lots: u8,
-    pub nearest: bool,
+    /// At least so many of the nearest.
+    pub nearest: usize,
     pub largest: bool,
     pub pick_largest: bool,
+}
+
+impl Share {
+    /// How many of the nearest a search may stop at, if any are wanted.
+    pub fn nearest_range(&self) -> Option<RangeInclusive<usize>> {
+        (self.nearest > 0).then(|| self.nearest..=self.nearest * NEAREST.end() / NEAREST.start())
+    }
 }
 
 /// What trouble means for rations. After a failure, changes that were held up have less time left.
@@ -178,12 +194,13 @@ impl Ration {
     ) -> Option<Share> {
         let since = std::mem::replace(&mut self.now, now);
         let elapsed_ms = (now - since) as f32 * self.config.step_ms as f32;
-        self.earn(self.budget_bytes_per_s * elapsed_ms / 1000.0);
+        let earned_bytes = self.budget_bytes_per_s * elapsed_ms / 1000.0;
+        self.earn(earned_bytes);
+        let affordable = self.credit_bytes.min(LARGEST_BURST * earned_bytes) / TYPICAL_UPDATE_BYTES;
         let stretch = Config::FULL_BUDGET_BYTES_PER_S as f32 / self.budget_bytes_per_s;
         let is_crowded = self.is_crowded(since, changed, stretch);
         let is_eased = delays.overload.is_some() && owed > WORTH_CHOOSING;
-        let is_affordable =
-            stretch <= 1.0 || self.credit_bytes >= owed as f32 * TYPICAL_UPDATE_BYTES;
+        let is_affordable = stretch <= 1.0 || affordable >= owed as f32;
         if owed == 0 || self.is_unlimited || (is_affordable && !is_crowded && !is_eased) {
             self.paid = now;
             return None;
@@ -217,9 +234,20 @@ impl Ration {
             *last = if is_time { now } else { *last };
             is_time
         };
-        let is_stinted = stretch > 1.0 && !has_credit;
-        let nearest = every(if is_stinted { wait_ms as u32 } else { 0 }, &mut rota.nearest);
-        let largest = has_credit && !is_eased && every(LARGEST_EVERY_MS, &mut rota.largest);
+        let spare = affordable - (owed * usize::from(lots)) as f32 / f32::from(LOTS);
+        let spare = if stretch > 1.0 { spare as usize } else { usize::MAX };
+        // Unless it is crowded, the hand alone keeps the promise for the nearest.
+        let nearest =
+            if spare >= *NEAREST.end() || is_crowded && every(wait_ms as u32, &mut rota.nearest) {
+                rota.nearest = now;
+                *NEAREST.start()
+            } else if self.budget_bytes_per_s >= BYTES_PER_S_FOR_FEWEST {
+                FEWEST_NEAREST.max(spare * NEAREST.start() / NEAREST.end())
+            } else {
+                spare / 2
+            };
+        let has_room = has_credit && spare >= NEAREST.end() + LARGEST.start();
+        let largest = has_room && !is_eased && every(LARGEST_EVERY_MS, &mut rota.largest);
         let pick_largest = largest && every(PICK_LARGEST_EVERY_MS, &mut rota.picked_largest);
         Some(Share { first_lot, lots, nearest, largest, pick_largest })
     }

@@ -9,6 +9,7 @@ use crate::{
     events::{Event, EventKind, Events, c_string},
     glide::DrawPose,
     inbox::{Inbox, Item, Message, inbox},
+    lag::Lag,
     network::{Command, MAX_UNANSWERED, Network, Request},
     options::{LOGIN_REQUEST, Plan},
     scene::Scene,
@@ -24,6 +25,7 @@ const FULL: Problem = Problem(Status::Full, c"too many requests await their answ
 pub struct Client {
     state: State,
     inbox: Inbox,
+    lag: Lag,
     avatar: Option<ObjectId>,
     last_request: u64,
     unanswered: usize,
@@ -59,6 +61,7 @@ impl Client {
         let mut client = Self {
             state: State::Running(network),
             inbox,
+            lag: Lag::default(),
             avatar: plan.login.as_ref().map(|login| login.id),
             last_request: 0,
             unanswered: 0,
@@ -115,6 +118,8 @@ impl Client {
         if let State::Panicked = self.state {
             self.end(&Error::Panicked);
         }
+        self.lag.note_poll(self.inbox.waiting_frames());
+        let was_behind = self.inbox.set_behind(self.lag.is_behind());
         let mut left = self.inbox.waiting().max(1);
         while left > 0
             && let State::Running(_) = self.state
@@ -122,6 +127,10 @@ impl Client {
         {
             left = left.saturating_sub(weight);
             self.take(message);
+        }
+        if was_behind {
+            // If the queue is full, the commands in it have the same effect.
+            _ = self.command(Command::NoteProgress);
         }
         if self.must_catch_up {
             self.must_catch_up = self.command(Command::CatchUp).is_err();

@@ -4,7 +4,7 @@ use std::{
     mem,
     sync::{
         Arc, Mutex, MutexGuard, PoisonError,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
         mpsc::{self, Receiver, Sender, TryRecvError},
     },
     time::Instant,
@@ -59,11 +59,17 @@ impl Message {
     fn weight(&self) -> usize {
         if let Self::Frame { news, .. } = self { news.len() + 1 } else { 1 }
     }
+
+    fn frames(&self) -> u64 {
+        matches!(self, Self::Frame { .. }).into()
+    }
 }
 
 #[derive(Default)]
 struct Gauge {
     waiting: AtomicUsize,
+    waiting_frames: AtomicU64,
+    is_game_behind: AtomicBool,
     /// While frames are skipped: which of the set have entered in those. Only the network's thread uses it.
     skipped_enters: Mutex<Option<HashSet<ObjectId>>>,
 }
@@ -99,12 +105,23 @@ impl Inbox {
         self.gauge.waiting.load(Relaxed)
     }
 
+    pub fn waiting_frames(&self) -> u64 {
+        self.gauge.waiting_frames.load(Relaxed)
+    }
+
+    /// While the game is behind, the server is told of a frame only once a poll has taken it.
+    /// Returns whether it was.
+    pub fn set_behind(&self, is_behind: bool) -> bool {
+        self.gauge.is_game_behind.swap(is_behind, Relaxed)
+    }
+
     /// The next message and its weight. A thread that ended without saying why has panicked.
     pub fn take(&self) -> Option<(Message, usize)> {
         match self.messages.try_recv() {
             Ok(message) => {
                 let weight = message.weight();
                 self.gauge.waiting.fetch_sub(weight, Relaxed);
+                self.gauge.waiting_frames.fetch_sub(message.frames(), Relaxed);
                 Some((message, weight))
             }
             Err(TryRecvError::Empty) => None,
@@ -116,6 +133,7 @@ impl Inbox {
 impl Outlet {
     pub fn send(&self, message: Message) {
         self.gauge.waiting.fetch_add(message.weight(), Relaxed);
+        self.gauge.waiting_frames.fetch_add(message.frames(), Relaxed);
         _ = self.messages.send(message);
     }
 
@@ -184,6 +202,11 @@ impl Observer for Gatherer {
                 _ => {}
             }
         }
+    }
+
+    fn untaken_frames(&self) -> u64 {
+        let Gauge { waiting_frames, is_game_behind, .. } = &*self.outlet.gauge;
+        if is_game_behind.load(Relaxed) { waiting_frames.load(Relaxed) } else { 0 }
     }
 
     fn on_end(&mut self, error: &Error) {

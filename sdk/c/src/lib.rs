@@ -14,6 +14,7 @@ mod client;
 mod events;
 mod glide;
 mod inbox;
+mod lag;
 mod members;
 mod network;
 mod options;

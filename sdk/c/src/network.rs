@@ -30,6 +30,7 @@ pub enum Command {
     Ask(u64, Request),
     SetBudget(u32),
     CatchUp,
+    NoteProgress,
     Panic,
 }
 
@@ -134,6 +135,7 @@ async fn serve(
                 }
                 Command::SetBudget(bytes_per_s) => client.set_budget(bytes_per_s),
                 Command::CatchUp => client.with_set(|set| outlet.catch_up(set)),
+                Command::NoteProgress => client.note_progress(),
                 Command::Panic => panic!("meridian_test_panic was called"),
             },
         }

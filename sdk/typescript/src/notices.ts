@@ -33,6 +33,7 @@ export interface Notice {
   timestamp?: Uint8Array;
   renumber?: boolean;
   ping?: number;
+  report?: boolean;
   greeting?: Greeting;
   moved?: boolean;
   /** What follows the notice is no frame, but the next bytes of a long message. */
@@ -60,6 +61,7 @@ export interface Welcome {
   world: World;
   window: number;
   copies: number;
+  features?: number;
 }
 
 export interface Redirect {
@@ -101,6 +103,7 @@ export function readNotice(message: Reader): Notice {
     17: (field) => (notice.moved = field.varint() !== 0),
     18: (field) => (notice.part = { isLast: field.varint() === LAST_PART }),
     33: (field) => explanations.set(...readExplanation(field)),
+    45: (field) => (notice.report = field.varint() !== 0),
   });
   notice.answers = sequences.map((number, index) => {
     const zigzag = outcomes[index];
@@ -128,7 +131,7 @@ function readGreeting(message: Reader): Greeting {
 
 function readWelcome(message: Reader): Welcome {
   const world = { name: "", columns: 0, rows: 0, regionSideMm: 0, threshold: "", avatarGraceMs: 0 };
-  const welcome = { ticket: NO_BYTES, world, window: 0, copies: 0 };
+  const welcome: Welcome = { ticket: NO_BYTES, world, window: 0, copies: 0 };
   message.fields({
     1: (field) => (welcome.ticket = field.bytes()),
     2: (field) =>
@@ -142,6 +145,7 @@ function readWelcome(message: Reader): Welcome {
       }),
     3: (field) => (welcome.window = field.varint()),
     4: (field) => (welcome.copies = field.varint()),
+    5: (field) => (welcome.features = field.varint()),
   });
   return welcome;
 }

@@ -9,8 +9,9 @@ const VERBS = { update: 0, create: 1, login: 2, delete: 3, deleteWithChildren: 4
 const ACCESS_VERBS = { grant: 0, revoke: 1, withdraw: 2 };
 const CONTROL_VERBS = { set: 0, claim: 1, use: 2, release: 3 };
 const [EXTRAS, EVENTS, PARTS] = [0x01, 0x20, 0x40];
+export const REPORTS = 0x200;
 /** The optional parts of the protocol that this SDK understands. */
-export const FEATURES = EXTRAS | EVENTS | PARTS;
+export const FEATURES = EXTRAS | EVENTS | PARTS | REPORTS;
 
 /** Encoded bytes. Messages are small, so plain arrays are quick enough. */
 export type Encoded = number[];
@@ -34,6 +35,7 @@ export interface Submit {
   changes: Encoded[];
   timestamp: Uint8Array | undefined;
   isResent: boolean;
+  framesTaken?: number;
 }
 
 export function hello(it: Hello): Encoded {
@@ -115,6 +117,7 @@ export function submit(answersRead: number, it: Submit): Encoded {
     ...it.changes.flat(),
     ...bytes(3, it.timestamp ?? []),
     ...number(4, Number(it.isResent)),
+    ...number(10, it.framesTaken ?? 0),
   ]);
 }
 

@@ -1,5 +1,6 @@
 import type { Connection } from "./connection.js";
 import type { Outbox } from "./outbox.js";
+import { Reports } from "./reports.js";
 import * as requests from "./requests.js";
 
 /** A Submit is cut at about this size, well under any server's limit on a message. */
@@ -13,6 +14,7 @@ const QUERY_WINDOW = 64;
 
 /** Puts a session's unanswered requests on one connection, from the oldest on. */
 export class Sender {
+  readonly reports = new Reports();
   window = LEAST_WINDOW;
   answersRead = 0;
   #answersReported = 0;
@@ -41,7 +43,7 @@ export class Sender {
       bytes += encoded.length;
     }
     if (batch) this.#submit(batch);
-    if (this.answersRead - this.#answersReported >= REPORT_EVERY_ANSWERS) {
+    if (this.reports.isDue || this.answersRead - this.#answersReported >= REPORT_EVERY_ANSWERS) {
       this.#submit({ changes: [], timestamp: this.#namedTimestamp, isResent: false });
     }
     for (const { encoded } of this.#queries.take(QUERY_WINDOW)) this.#connection.send(encoded);
@@ -49,7 +51,8 @@ export class Sender {
 
   #submit(batch: requests.Submit): void {
     const timestamp = batch.timestamp === this.#namedTimestamp ? undefined : batch.timestamp;
-    this.#connection.send(requests.submit(this.answersRead, { ...batch, timestamp }));
+    const framesTaken = this.reports.take();
+    this.#connection.send(requests.submit(this.answersRead, { ...batch, timestamp, framesTaken }));
     this.#namedTimestamp = batch.timestamp;
     this.#answersReported = this.answersRead;
   }

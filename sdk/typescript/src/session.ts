@@ -214,6 +214,7 @@ export class Session {
     if (wasSilent) this.#dialer.stop();
     if (notice.welcome) {
       ({ ticket: this.#ticket, world: this.world, window: sender.window } = notice.welcome);
+      sender.reports.isWanted = Boolean((notice.welcome.features ?? 0) & requests.REPORTS);
     }
     for (const answer of notice.answers) this.changes.answer(answer);
     const scans = notice.scans.flatMap((page) => pieces.addPage(page) ?? []);
@@ -234,7 +235,9 @@ export class Session {
       if (whole && !this.#end) this.#handleMessage(connection, whole);
       return;
     }
-    if (!frame.isDone) this.listeners.tell("frame", this.set.apply(frame));
+    const hasFrame = !frame.isDone;
+    if (hasFrame) this.listeners.tell("frame", this.set.apply(frame));
+    sender.reports.note(hasFrame, notice.report);
 
     // A listener may have closed the client by now.
     if (this.#end) return;

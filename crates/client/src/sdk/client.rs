@@ -346,11 +346,16 @@ impl Client {
     /// Starts a queue of news. It begins with an enter for each object already in the set.
     pub fn listen(&self) -> Listener {
         let State { session, audience, .. } = &mut *self.shared.lock();
-        let listener = audience.join(session.set());
+        let listener = audience.join(session.set(), Arc::clone(&self.shared.changed));
         if let Some(error) = session.end() {
             audience.end(error);
         }
         listener
+    }
+
+    /// Has the client ask its observer again for [`Observer::untaken_frames`].
+    pub fn note_progress(&self) {
+        self.shared.changed.notify_one();
     }
 
     /// Looks at what the viewer sees now. Frames wait for `look`, which must not call the client.

@@ -20,7 +20,7 @@ use crate::{Action, Config, ConnectionId, Error, Event, Scan, Session, Status};
 /// What the client, the driver and the sockets' tasks have in common.
 pub(super) struct Shared {
     state: Mutex<State>,
-    changed: Notify,
+    pub changed: Arc<Notify>,
     clock: Mutex<Clock>,
     pub trusted_pem: Option<String>,
     /// Made once: reading the system's certificates would slow every change of server.
@@ -58,7 +58,7 @@ impl Shared {
         };
         Self {
             state: state.into(),
-            changed: Notify::new(),
+            changed: Arc::default(),
             clock: Clock::start().into(),
             trusted_pem,
             tls: OnceLock::new(),
@@ -115,6 +115,7 @@ impl State {
             let version =
                 set.apply_noting_moves(frame, |it, is_move| self.audience.tell_event(it, is_move))?;
             self.audience.observe(|observer| observer.on_frame(version));
+            self.audience.end_frame();
             Ok(())
         });
     }
@@ -178,6 +179,8 @@ fn turn(shared: &Arc<Shared>, sockets: &mut HashMap<ConnectionId, Socket>) -> Op
     let mut state = shared.lock();
     state.session.handle_timeout(shared.now());
     state.deliver_events();
+    let (untaken, look_again_at) = state.audience.untaken_frames(shared.now());
+    state.session.set_untaken_frames(untaken);
     while let Some(action) = state.session.poll_action() {
         match action {
             Action::Open(id, url) => {
@@ -197,5 +200,5 @@ fn turn(shared: &Arc<Shared>, sockets: &mut HashMap<ConnectionId, Socket>) -> Op
             }
         }
     }
-    state.session.next_timeout()
+    state.session.next_timeout().map(|due| look_again_at.map_or(due, |at| at.min(due)))
 }

@@ -1,5 +1,6 @@
 //! The SDK: a shell of tokio tasks around one [`Session`](crate::Session).
 
+mod backlog;
 mod client;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "the shell's real clocks")]
 mod clock;

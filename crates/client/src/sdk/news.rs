@@ -1,11 +1,12 @@
 //! Telling the application what happens to its set.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, atomic::Ordering::Relaxed};
 
 use meridian_protocol::frame;
-use meridian_world::{Blob, Object, ObjectId, Pose, Version, ViewSettings, World};
-use tokio::sync::mpsc;
+use meridian_world::{Blob, Moment, Object, ObjectId, Pose, Version, ViewSettings, World};
+use tokio::sync::{Notify, mpsc};
 
+use super::backlog::{Backlog, Taken};
 use crate::{Error, Status};
 
 /// How far a listener may fall behind: several seconds of the largest crowd.
@@ -44,16 +45,30 @@ impl From<frame::Event<'_>> for News {
 }
 
 /// A queue of news, from [`Client::listen`](crate::Client::listen).
+///
+/// While it is read more slowly than it fills, the server sends fewer and smaller frames.
 #[derive(Debug)]
 pub struct Listener {
-    news: mpsc::Receiver<News>,
+    /// `None` ends a frame.
+    news: mpsc::Receiver<Option<News>>,
     end: Arc<OnceLock<Error>>,
+    taken: Arc<Taken>,
+    /// Wakes the client's driver.
+    changed: Arc<Notify>,
 }
 
 impl Listener {
     /// The next piece of news. Once there will be no more, it says why.
     pub async fn next(&mut self) -> Result<News, Error> {
-        self.news.recv().await.ok_or_else(|| self.end.get().cloned().unwrap_or(Error::Lagged))
+        while let Some(item) = self.news.recv().await {
+            self.taken.news.fetch_add(1, Relaxed);
+            if let Some(news) = item {
+                return Ok(news);
+            }
+            self.taken.frames.fetch_add(1, Relaxed);
+            self.changed.notify_one();
+        }
+        Err(self.end.get().cloned().unwrap_or(Error::Lagged))
     }
 }
 
@@ -69,6 +84,11 @@ pub trait Observer: Send {
     fn on_move(&mut self, id: ObjectId, version: Version, pose: Pose);
     /// The news since the last frame is complete, as seen from this version of the avatar.
     fn on_frame(&mut self, avatar_version: Version);
+    /// How many of the newest frames its game is behind. The server sends fewer until it has caught up.
+    /// Call [`Client::note_progress`](crate::Client::note_progress) when the count falls.
+    fn untaken_frames(&self) -> u64 {
+        0
+    }
     /// The session is over.
     fn on_end(&mut self, error: &Error);
 }
@@ -76,8 +96,14 @@ pub trait Observer: Send {
 /// The sending side of every [`Listener`].
 #[derive(Default)]
 pub(super) struct Audience {
-    listeners: Vec<(mpsc::Sender<News>, Arc<OnceLock<Error>>)>,
+    listeners: Vec<Queue>,
     observer: Option<Box<dyn Observer>>,
+}
+
+struct Queue {
+    news: mpsc::Sender<Option<News>>,
+    end: Arc<OnceLock<Error>>,
+    backlog: Backlog,
 }
 
 impl Audience {
@@ -93,14 +119,29 @@ impl Audience {
     }
 
     /// Adds a listener, who first hears an enter for each object that is already in the set.
-    pub fn join(&mut self, set: &frame::Set) -> Listener {
+    pub fn join(&mut self, set: &frame::Set, changed: Arc<Notify>) -> Listener {
         let (sender, news) = mpsc::channel(set.len() + MAX_UNREAD);
         for object in set.iter() {
-            _ = sender.try_send(News::Enter(object.clone()));
+            _ = sender.try_send(Some(News::Enter(object.clone())));
         }
-        let end = Arc::default();
-        self.listeners.push((sender, Arc::clone(&end)));
-        Listener { news, end }
+        let queue = Queue { news: sender, end: Arc::default(), backlog: Backlog::default() };
+        let (end, taken) = (Arc::clone(&queue.end), Arc::clone(&queue.backlog.taken));
+        self.listeners.push(queue);
+        Listener { news, end, taken, changed }
+    }
+
+    /// The news since the last frame is complete.
+    pub fn end_frame(&mut self) {
+        self.listeners.retain(|queue| queue.news.try_send(None).is_ok());
+        self.listeners.iter_mut().for_each(|queue| queue.backlog.note_frame());
+    }
+
+    /// How many frames the slowest reader has yet to take, and when that may fall without a word.
+    pub fn untaken_frames(&mut self, now: Moment) -> (u64, Option<Moment>) {
+        let observed = self.observer.as_ref().map_or(0, |it| it.untaken_frames());
+        let slowest = self.listeners.iter_mut().filter_map(|it| it.backlog.measure(now)).max();
+        let (frames, until) = slowest.unzip();
+        (observed.max(frames.unwrap_or(0)), until)
     }
 
     pub fn tell(&mut self, news: impl Fn() -> News) {
@@ -110,7 +151,7 @@ impl Audience {
 
     /// A listener with no room is dropped, so that it learns of the gap and holds nobody up.
     fn tell_listeners(&mut self, news: impl Fn() -> News) {
-        self.listeners.retain(|(sender, _)| sender.try_send(news()).is_ok());
+        self.listeners.retain(|queue| queue.news.try_send(Some(news())).is_ok());
     }
 
     /// Passes on what a frame did.
@@ -128,8 +169,8 @@ impl Audience {
         if let Some(mut observer) = self.observer.take() {
             observer.on_end(error);
         }
-        for (_sender, end) in self.listeners.drain(..) {
-            end.get_or_init(|| error.clone());
+        for queue in self.listeners.drain(..) {
+            queue.end.get_or_init(|| error.clone());
         }
     }
 }
@@ -141,7 +182,7 @@ mod tests {
     #[tokio::test]
     async fn a_listener_that_falls_behind_is_told_so_and_never_sees_a_gap() {
         let mut audience = Audience::default();
-        let mut listener = audience.join(&frame::Set::default());
+        let mut listener = audience.join(&frame::Set::default(), Arc::default());
         let leave = |id| News::Leave(ObjectId(id as u64));
         (0..=MAX_UNREAD).for_each(|id| audience.tell(|| leave(id)));
         for id in 0..MAX_UNREAD {
@@ -149,5 +190,21 @@ mod tests {
         }
         audience.tell(|| leave(0));
         assert_eq!(listener.next().await, Err(Error::Lagged));
+    }
+
+    #[tokio::test]
+    async fn frames_count_as_untaken_only_while_their_listener_is_being_read() {
+        let mut audience = Audience::default();
+        let mut listener = audience.join(&frame::Set::default(), Arc::default());
+        for id in 1..=3 {
+            audience.tell(|| News::Leave(ObjectId(id)));
+            audience.end_frame();
+        }
+        assert_eq!(audience.untaken_frames(Moment(0)), (3, Some(Moment(500_000))));
+        assert_eq!(audience.untaken_frames(Moment(500_000)), (0, None));
+        // The game has finished with a frame when it asks for what follows.
+        listener.next().await.unwrap();
+        listener.next().await.unwrap();
+        assert_eq!(audience.untaken_frames(Moment(600_000)).0, 2);
     }
 }

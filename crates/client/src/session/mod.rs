@@ -14,7 +14,7 @@ use prost::Message;
 
 use crate::{
     Action, Config, ConnectionId, Error, Event, Holder, Status, dialer::Dialer, outbox::Outbox,
-    pieces::Pieces, pulse::Pulse, roster::Roster, transfer::Transfer,
+    pieces::Pieces, pulse::Pulse, reports::Reports, roster::Roster, transfer::Transfer,
 };
 
 /// A client's logic, with no sockets, clock or threads.
@@ -41,6 +41,8 @@ pub struct Session<S = Set> {
     actions: VecDeque<Action>,
     outbox: Outbox,
     events: VecDeque<Event>,
+    /// How many of the newest frames are in the set, and still on their way to the game.
+    untaken_frames: u64,
     is_throttled: bool,
     is_pushed_back: bool,
     end: Option<Error>,
@@ -52,6 +54,7 @@ struct Current {
     url: String,
     pulse: Pulse,
     pieces: Pieces,
+    reports: Reports,
     /// Whether the token has been replaced since its Hello.
     is_renewed: bool,
     /// Whether it has ever been [stale](Pulse::is_stale), as after a sleep. All that it says may then be
@@ -76,6 +79,7 @@ impl<S: Holder> Session<S> {
             actions: VecDeque::new(),
             outbox: Outbox::default(),
             events: VecDeque::new(),
+            untaken_frames: 0,
             is_throttled: false,
             is_pushed_back: false,
             end: None,
@@ -177,6 +181,12 @@ impl<S: Holder> Session<S> {
         self.set_budget(self.config.budget_bytes_per_s);
     }
 
+    /// Says how many of the newest frames wait in a queue of the shell's own. The server sends fewer
+    /// until the game has taken them. Without this call, a frame counts as taken once it is applied.
+    pub fn set_untaken_frames(&mut self, count: u64) {
+        self.untaken_frames = count;
+    }
+
     /// Replaces the token with a newer one that has the same claims. Call it before the old one
     /// expires.
     pub fn set_token(&mut self, token: String) {
@@ -258,8 +268,16 @@ impl<S: Holder> Session<S> {
     /// The next thing to do to a socket.
     pub fn poll_action(&mut self) -> Option<Action> {
         let action = self.dialer.poll_action().or_else(|| self.actions.pop_front());
-        let id = self.current_id().filter(|_| !self.is_stale());
-        action.or_else(|| Some(request(id?, self.outbox.poll_request()?)))
+        action.or_else(|| self.poll_request())
+    }
+
+    fn poll_request(&mut self) -> Option<Action> {
+        let Current { id, reports, .. } = self.current.as_mut().filter(|it| !it.is_stale)?;
+        let mut kind = self.outbox.poll_request(reports.is_due(self.untaken_frames))?;
+        if let Kind::Submit(submit) = &mut kind {
+            submit.frames_taken = reports.take(self.untaken_frames);
+        }
+        Some(request(*id, kind))
     }
 
     /// The next piece of news.

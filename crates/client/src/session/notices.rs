@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use meridian_protocol::{
-    Malformed, PROTOCOL, split_message,
+    Features, Malformed, PROTOCOL, split_message,
     wire::{self, Part, request::Kind},
 };
 use meridian_world::{Land, Moment, Refusal, RegionId};
@@ -11,7 +11,7 @@ use meridian_world::{Land, Moment, Refusal, RegionId};
 use super::{Current, Session, request};
 use crate::{
     Action, CloseReason, ConnectionId, Error, Event, Holder, Status, pieces::Pieces, pulse::Pulse,
-    transfer::Transfer,
+    reports::Reports, transfer::Transfer,
 };
 
 /// Close codes from this one up are about one server. Those below it are final.
@@ -46,7 +46,7 @@ impl<S: Holder> Session<S> {
             avatar: self.config.avatar.map_or(0, |(avatar, _)| avatar.0),
             near: self.config.avatar.map(|(_, near)| near.into()),
             transfer: self.transfer.iter().flat_map(Transfer::key).copied().collect(),
-            features: meridian_protocol::Features::ALL.bits(),
+            features: Features::ALL.bits(),
         };
         self.actions.push_back(request(id, Kind::Hello(hello)));
         if let Some(transfer) = &mut self.transfer {
@@ -71,6 +71,7 @@ impl<S: Holder> Session<S> {
             url,
             pulse,
             pieces: Pieces::default(),
+            reports: Reports::default(),
             is_renewed: false,
             is_stale: false,
         });
@@ -116,6 +117,14 @@ impl<S: Holder> Session<S> {
         }
         let (redirect, has_moved, close) =
             (notice.redirect.take(), notice.moved, notice.close.take());
+        if let Some(Current { reports, .. }) = &mut self.current {
+            if !frame.is_empty() {
+                reports.note_frame();
+            }
+            if notice.report {
+                reports.handle_request();
+            }
+        }
         self.take_news(notice)?;
         if !frame.is_empty() {
             on_frame(&mut self.set, frame)?;
@@ -135,6 +144,9 @@ impl<S: Holder> Session<S> {
         let land = self.world.insert(world).land;
         (self.ticket, self.copies) = (welcome.ticket, welcome.copies);
         self.outbox.set_window(welcome.window);
+        if let Some(Current { reports, .. }) = &mut self.current {
+            reports.set_wanted(Features::known(welcome.features).has(Features::REPORTS));
+        }
         self.refuse_scans_off(land);
         self.tell_connected();
         Ok(())

@@ -141,7 +141,12 @@ impl Connection {
         let changes =
             changes.iter().map(|(sequence, it)| wire::Change::new(*sequence, it)).collect();
         let (answers_read, timestamp) = (self.answers_read, self.timestamp.clone());
-        self.say(Kind::Submit(wire::Submit { answers_read, changes, timestamp, resent: false }));
+        self.say(Kind::Submit(wire::Submit {
+            answers_read,
+            changes,
+            timestamp,
+            ..Default::default()
+        }));
     }
 
     pub fn handle_event(&mut self, event: &Event) {

@@ -1,0 +1,129 @@
+//! How large a paced viewer's frames should be.
+//!
+//! Whatever is the limit, it is busy with each frame for some time. Frames are cut until that time is
+//! short, since the nearest objects and the client's own answers wait for it. But a game may need as long
+//! for a small frame as for a large one. So a cut that has not helped is undone.
+
+use std::time::Duration;
+
+use meridian_world::timing;
+
+/// The part of a frame's time that its bytes may take. The rest of a tick lets any queue drain.
+const TARGET_S: f32 = timing::TICK.as_millis() as f32 / 1000.0 * 0.8;
+/// Enough for the nearest twenty objects in every frame.
+const LEAST_BUDGET_BYTES_PER_S: f32 = 4_000.0;
+/// A budget grows this much with each report at most, so that a frame can't be far too large.
+const GROWTH: f32 = 1.3;
+/// How much of its weight each earlier report keeps.
+const MEMORY: f32 = 0.6;
+/// How much of the fixed cost is believed after each report. So a wrong guess at it doesn't last.
+const TRUST_IN_FIXED_COST: f32 = 0.99;
+/// What a budget counts for a frame beyond its own bytes.
+const ENVELOPE_BYTES: usize = 64;
+/// Nothing is decided on fewer reports.
+const LEAST_REPORTS: usize = 3;
+
+/// What one report showed.
+#[derive(Clone, Copy)]
+pub(super) struct Delivery {
+    pub frames: usize,
+    pub bytes: usize,
+    /// For how long these frames kept the link or the game busy.
+    pub busy: Duration,
+    /// The same, with the time for which both were idle.
+    pub elapsed: Duration,
+}
+
+/// What the view would send, if the client could take it.
+#[derive(Clone, Copy)]
+pub(crate) struct Demand {
+    /// The time from one of its frames to the next.
+    pub tick: Duration,
+    /// The budget that it would have.
+    pub bytes_per_s: u32,
+    /// Whether it has lately left anything out.
+    pub is_throttled: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Throughput {
+    reports: usize,
+    /// Sums of the deliveries, in which the older count for less.
+    frames: f32,
+    bytes: f32,
+    busy_s: f32,
+    elapsed_s: f32,
+    /// The time of a frame in each of the last reports.
+    recent_s: [f32; LEAST_REPORTS],
+    /// The time that a frame takes however small it is.
+    fixed_cost_s: f32,
+    /// While frames are being cut: their size and their time before that.
+    before_cut: Option<(f32, f32)>,
+    budget: Option<f32>,
+}
+
+impl Throughput {
+    pub fn is_known(&self) -> bool {
+        self.reports >= LEAST_REPORTS
+    }
+
+    pub fn budget_bytes_per_s(&self) -> Option<u32> {
+        self.budget.map(|it| it as u32)
+    }
+
+    /// Whether the client takes all that the view has, as fast as that comes.
+    pub fn keeps_up(&self, demand: Demand) -> bool {
+        self.budget.is_none() && self.busy_s < self.frames * demand.tick.as_secs_f32()
+    }
+
+    pub fn learn(&mut self, Delivery { frames, bytes, busy, elapsed }: Delivery, demand: Demand) {
+        self.frames = MEMORY * self.frames + frames as f32;
+        self.bytes = MEMORY * self.bytes + (bytes + frames * ENVELOPE_BYTES) as f32;
+        self.busy_s = MEMORY * self.busy_s + busy.as_secs_f32();
+        self.elapsed_s = MEMORY * self.elapsed_s + elapsed.as_secs_f32();
+        self.recent_s[self.reports % LEAST_REPORTS] = busy.as_secs_f32() / frames as f32;
+        self.reports += 1;
+        if self.is_known() {
+            self.weigh_fixed_cost();
+            self.budget = self.next_budget(demand);
+        }
+    }
+
+    /// The part of a frame's time that is put down to its bytes.
+    fn variable_cost_s(&self) -> f32 {
+        self.busy_s / self.frames - self.fixed_cost_s
+    }
+
+    fn weigh_fixed_cost(&mut self) {
+        // A lost packet makes one frame slow, and a fixed cost makes them all so.
+        let quickest_s = self.recent_s.into_iter().fold(f32::MAX, f32::min);
+        let bytes = self.bytes / self.frames;
+        self.fixed_cost_s = quickest_s.min(TRUST_IN_FIXED_COST * self.fixed_cost_s);
+        if self.variable_cost_s() <= TARGET_S {
+            self.before_cut = None;
+            return;
+        }
+        let (old_bytes, old_s) = *self.before_cut.get_or_insert((bytes, quickest_s));
+        if bytes <= old_bytes / 2.0 || self.budget == Some(LEAST_BUDGET_BYTES_PER_S) {
+            self.before_cut = None;
+            if quickest_s >= 0.75 * old_s {
+                self.fixed_cost_s = quickest_s;
+            }
+        }
+    }
+
+    fn next_budget(&self, demand: Demand) -> Option<f32> {
+        let cost_s = self.variable_cost_s();
+        let elapsed_s = self.elapsed_s.max(self.frames * demand.tick.as_secs_f32());
+        let fitting = || self.bytes / elapsed_s * TARGET_S / cost_s;
+        let budget = if cost_s > TARGET_S {
+            fitting().min(self.budget.unwrap_or(f32::MAX))
+        } else if cost_s > TARGET_S / 2.0 {
+            fitting().clamp(self.budget?, GROWTH * self.budget?)
+        } else {
+            GROWTH * self.budget.filter(|_| demand.is_throttled)?
+        };
+        let is_a_limit = budget < demand.bytes_per_s as f32;
+        is_a_limit.then_some(budget.max(LEAST_BUDGET_BYTES_PER_S))
+    }
+}
