@@ -57,7 +57,10 @@ impl Numbering {
         if track.skips.is_in_doubt {
             track.untraced_from = 1;
         }
-        let losses = commits.values().filter(|it| it.origin == Origin::Loss);
+        // A copy from before the object was created has its id's record, and still loses it.
+        let losses = commits.values().filter(|it| {
+            it.origin == Origin::Loss || it.origin == Origin::Restoration && it.body.is_none()
+        });
         track.lost_at = losses.filter_map(|it| it.committed).collect();
         let restorations = commits.iter().filter(|(_, it)| it.origin == Origin::Restoration);
         track.restorations = restorations.map(|(&it, _)| track.skips.close(it)).collect();
