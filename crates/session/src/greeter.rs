@@ -91,7 +91,8 @@ pub(crate) fn welcome(
         let avatar = Avatar::new(cx.now, avatar, near);
         let reports = Features::known(hello.features).has(Features::REPORTS);
         let reporting = if reports { Reporting::Reports } else { Reporting::Silent };
-        let pacer = Pacer::new(reporting, cx.now - greeted_at);
+        let mut pacer = Pacer::new(reporting, cx.now - greeted_at);
+        pacer.greet(notice);
         let mut viewing = Viewing::new(cx.now, (id, writer), avatar, round_trip, pacer);
         viewing.restrict_to(who.grant());
         viewing.fit_tick(&shared.view);

@@ -29,7 +29,7 @@ const LATE_AFTER: Duration = Duration::from_millis(100);
 /// TCP mends nearly any loss sooner.
 const OVERDUE_AFTER: Duration = Duration::from_millis(300);
 /// A client that has only pings to go by may have stopped answering them, and still read its frames.
-const PINGS_IGNORED_AFTER: Duration = Duration::from_secs(5);
+const PINGS_IGNORED_AFTER: Duration = Duration::from_secs(10);
 
 /// So many late replies in a row show a queue. A loss makes just one late.
 const LATE_IN_A_ROW: u8 = 3;
@@ -75,16 +75,28 @@ struct Timed {
     /// The count of frames that ends with it.
     count: u64,
     sent_at: Moment,
+    /// Its bytes, and those of all frames since.
+    bytes: usize,
     /// Otherwise its report waits for the client's next move.
     is_asked_for: bool,
 }
 
 struct Paced {
-    /// The unreported frames that were sent since pacing began: each one's count, time and bytes.
-    in_flight: VecDeque<(u64, Moment, usize)>,
-    /// When the last report came, or pacing began.
+    in_flight: VecDeque<Flight>,
+    /// When the last flight was reported, or the first was sent.
     reported_at: Moment,
     throughput: Throughput,
+}
+
+/// Frames that have yet to be reported. Those from before pacing began make one flight.
+#[derive(Clone, Copy)]
+struct Flight {
+    /// The count of frames that ends with them.
+    count: u64,
+    frames: usize,
+    bytes: usize,
+    /// When the first was sent.
+    sent_at: Moment,
 }
 
 impl State {
@@ -131,23 +143,37 @@ impl Pacer {
         let asks = match &mut self.state {
             State::Paced(paced) => {
                 if paced.in_flight.len() < MAX_TIMED_FRAMES {
-                    paced.in_flight.push_back((self.sent, now, bytes));
+                    paced.in_flight.push_back(Flight {
+                        count: self.sent,
+                        frames: 1,
+                        bytes,
+                        sent_at: now,
+                    });
                 }
                 true
             }
             State::Unpaced { timed, late_in_a_row } => {
                 let is_quiet =
                     |it: Timed| !it.is_asked_for && now - it.sent_at > self.round_trip + patience;
-                let is_wanted = timed.map_or(*late_in_a_row > 0, is_quiet);
+                let is_wanted = self.sent == 1 || timed.map_or(*late_in_a_row > 0, is_quiet);
                 let is_asked_for = is_wanted && notice.ping == 0;
                 if is_asked_for || timed.is_none() {
-                    *timed = Some(Timed { count: self.sent, sent_at: now, is_asked_for });
+                    *timed = Some(Timed { count: self.sent, sent_at: now, bytes, is_asked_for });
+                } else if let Some(timed) = timed {
+                    timed.bytes += bytes;
                 }
                 is_asked_for
             }
         };
         if asks {
             self.ask(notice);
+        }
+    }
+
+    /// Finds out with the Welcome whether the client answers pings, before any frame can be in the way.
+    pub fn greet(&mut self, welcome: &mut Notice) {
+        if self.reporting == Reporting::Silent {
+            self.ask(welcome);
         }
     }
 
@@ -230,9 +256,17 @@ impl Pacer {
                     it.is_asked_for && now - it.sent_at > self.round_trip + OVERDUE_AFTER
                 };
                 if *late_in_a_row >= LATE_IN_A_ROW || timed.is_some_and(is_overdue) {
-                    let (in_flight, throughput) = Default::default();
-                    self.state =
-                        State::Paced(Box::new(Paced { in_flight, reported_at: now, throughput }));
+                    let since_timed = timed.map(|Timed { count, sent_at, bytes, .. }| {
+                        let frames = (self.sent + 1 - count) as usize;
+                        Flight { count: self.sent, frames, bytes, sent_at }
+                    });
+                    let (in_flight, throughput) =
+                        (since_timed.into_iter().collect(), Throughput::default());
+                    self.state = State::Paced(Box::new(Paced {
+                        in_flight,
+                        reported_at: timed.map_or(now, |it| it.sent_at),
+                        throughput,
+                    }));
                     self.ask(notice);
                 }
             }
@@ -240,7 +274,7 @@ impl Pacer {
                 let since = paced
                     .in_flight
                     .front()
-                    .map_or(paced.reported_at, |it| it.1.max(paced.reported_at));
+                    .map_or(paced.reported_at, |it| it.sent_at.max(paced.reported_at));
                 if self.reporting == Reporting::Pongs
                     && !self.is_drained()
                     && now - since > PINGS_IGNORED_AFTER
@@ -260,10 +294,10 @@ impl Pacer {
 impl Paced {
     /// Forgets the frames that are now reported, and says how long they kept the link or the game busy.
     fn take_reported(&mut self, now: Moment, taken: u64, round_trip: Duration) -> Option<Delivery> {
+        let sent_at = self.in_flight.front().filter(|it| it.count <= taken)?.sent_at;
         let last_report = std::mem::replace(&mut self.reported_at, now);
-        let &(_, sent_at, _) = self.in_flight.front().filter(|it| it.0 <= taken)?;
-        let frames = self.in_flight.partition_point(|it| it.0 <= taken);
-        let bytes = self.in_flight.drain(..frames).map(|it| it.2).sum();
+        let landed = self.in_flight.drain(..self.in_flight.partition_point(|it| it.count <= taken));
+        let (frames, bytes) = landed.fold((0, 0), |sum, it| (sum.0 + it.frames, sum.1 + it.bytes));
         let busy = now - last_report.max(sent_at + round_trip).min(now);
         let elapsed = (now - last_report).min(now - sent_at + timing::TICK);
         Some(Delivery { frames, bytes, busy, elapsed })

@@ -173,7 +173,7 @@ fn a_client_that_stops_answering_pings_is_not_starved() {
     let mut scene = Scene::new(Reporting::Silent, 20);
     scene.run(5);
     scene.round_trip_ms = 1_000_000;
-    assert!(scene.run(8).was_paced);
+    assert!(scene.run(12).was_paced);
     assert_eq!(scene.run(20).frames, 200);
 }
 

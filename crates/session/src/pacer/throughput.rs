@@ -20,7 +20,9 @@ const MEMORY: f32 = 0.6;
 const TRUST_IN_FIXED_COST: f32 = 0.99;
 /// What a budget counts for a frame beyond its own bytes.
 const ENVELOPE_BYTES: usize = 64;
-/// Nothing is decided on fewer reports.
+/// A frame that takes this long has met a hitch, or a link that is far too narrow.
+const HITCH_S: f32 = 0.3;
+/// With fewer reports, only frames that are far too slow are cut.
 const LEAST_REPORTS: usize = 3;
 
 /// What one report showed.
@@ -77,16 +79,23 @@ impl Throughput {
     }
 
     pub fn learn(&mut self, Delivery { frames, bytes, busy, elapsed }: Delivery, demand: Demand) {
-        self.frames = MEMORY * self.frames + frames as f32;
-        self.bytes = MEMORY * self.bytes + (bytes + frames * ENVELOPE_BYTES) as f32;
-        self.busy_s = MEMORY * self.busy_s + busy.as_secs_f32();
-        self.elapsed_s = MEMORY * self.elapsed_s + elapsed.as_secs_f32();
+        // A hitch is over at once, and a mean would remember it for seconds.
+        let is_hitch_over = self.busy_s > HITCH_S * self.frames
+            && busy.as_secs_f32() < frames as f32 * TARGET_S / 2.0;
+        let kept = if is_hitch_over { 0.0 } else { MEMORY };
+        self.frames = kept * self.frames + frames as f32;
+        self.bytes = kept * self.bytes + (bytes + frames * ENVELOPE_BYTES) as f32;
+        self.busy_s = kept * self.busy_s + busy.as_secs_f32();
+        self.elapsed_s = kept * self.elapsed_s + elapsed.as_secs_f32();
         self.recent_s[self.reports % LEAST_REPORTS] = busy.as_secs_f32() / frames as f32;
         self.reports += 1;
         if self.is_known() {
             self.weigh_fixed_cost();
+        }
+        if self.is_known() || self.variable_cost_s() > 2.0 * TARGET_S {
             self.budget = self.next_budget(demand);
         }
+        tracing::trace!(frames, bytes, ?busy, self.fixed_cost_s, self.budget, "paces a viewer");
     }
 
     /// The part of a frame's time that is put down to its bytes.
