@@ -125,7 +125,8 @@ impl Pacer {
 
     /// How many more frames may be sent, if it is paced. A ping that `is_measuring` needs an empty line.
     pub fn window(&self, is_measuring: bool) -> Option<u64> {
-        let on_the_way = self.round_trip.div_duration_f32(timing::TICK).round() as u64;
+        let way = self.round_trip.saturating_sub(2 * timing::STEP);
+        let on_the_way = way.div_duration_f32(timing::TICK).ceil() as u64;
         let most = if is_measuring { 1 } else { 1 + on_the_way };
         self.is_paced().then(|| most.saturating_sub(self.sent - self.taken))
     }
@@ -231,6 +232,9 @@ impl Pacer {
                 }
             }
             State::Paced(paced) => {
+                if let Some(newest) = paced.in_flight.iter().rfind(|it| it.count <= taken) {
+                    self.round_trip = self.round_trip.min(now - newest.sent_at);
+                }
                 let delivery = paced.take_reported(now, taken, self.round_trip);
                 if let Some((delivery, demand)) = delivery.zip(demand) {
                     paced.throughput.learn(delivery, demand);
@@ -299,7 +303,6 @@ impl Paced {
         let landed = self.in_flight.drain(..self.in_flight.partition_point(|it| it.count <= taken));
         let (frames, bytes) = landed.fold((0, 0), |sum, it| (sum.0 + it.frames, sum.1 + it.bytes));
         let busy = now - last_report.max(sent_at + round_trip).min(now);
-        let elapsed = (now - last_report).min(now - sent_at + timing::TICK);
-        Some(Delivery { frames, bytes, busy, elapsed })
+        Some(Delivery { frames, bytes, busy })
     }
 }

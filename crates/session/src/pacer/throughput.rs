@@ -8,14 +8,16 @@ use std::time::Duration;
 
 use meridian_world::timing;
 
-/// The part of a frame's time that its bytes may take. The rest of a tick lets any queue drain.
-const TARGET_S: f32 = timing::TICK.as_millis() as f32 / 1000.0 * 0.8;
+/// The part of what gets through that the budget takes. The rest lets any queue drain.
+const SHARE_OF_RATE: f32 = 0.7;
+/// The budget is cut while a frame's bytes take longer than this.
+const TARGET_S: f32 = SHARE_OF_RATE * timing::TICK.as_millis() as f32 / 1000.0;
 /// Enough for the nearest twenty objects in every frame.
 const LEAST_BUDGET_BYTES_PER_S: f32 = 4_000.0;
 /// A budget grows this much with each report at most, so that a frame can't be far too large.
 const GROWTH: f32 = 1.3;
 /// How much of its weight each earlier report keeps.
-const MEMORY: f32 = 0.6;
+const MEMORY: f32 = 0.8;
 /// How much of the fixed cost is believed after each report. So a wrong guess at it doesn't last.
 const TRUST_IN_FIXED_COST: f32 = 0.99;
 /// What a budget counts for a frame beyond its own bytes.
@@ -23,7 +25,7 @@ const ENVELOPE_BYTES: usize = 64;
 /// A frame that takes this long has met a hitch, or a link that is far too narrow.
 const HITCH_S: f32 = 0.3;
 /// With fewer reports, only frames that are far too slow are cut.
-const LEAST_REPORTS: usize = 3;
+const LEAST_REPORTS: usize = 4;
 
 /// What one report showed.
 #[derive(Clone, Copy)]
@@ -32,8 +34,6 @@ pub(super) struct Delivery {
     pub bytes: usize,
     /// For how long these frames kept the link or the game busy.
     pub busy: Duration,
-    /// The same, with the time for which both were idle.
-    pub elapsed: Duration,
 }
 
 /// What the view would send, if the client could take it.
@@ -54,7 +54,6 @@ pub(super) struct Throughput {
     frames: f32,
     bytes: f32,
     busy_s: f32,
-    elapsed_s: f32,
     /// The time of a frame in each of the last reports.
     recent_s: [f32; LEAST_REPORTS],
     /// The time that a frame takes however small it is.
@@ -78,7 +77,7 @@ impl Throughput {
         self.budget.is_none() && self.busy_s < self.frames * demand.tick.as_secs_f32()
     }
 
-    pub fn learn(&mut self, Delivery { frames, bytes, busy, elapsed }: Delivery, demand: Demand) {
+    pub fn learn(&mut self, Delivery { frames, bytes, busy }: Delivery, demand: Demand) {
         // A hitch is over at once, and a mean would remember it for seconds.
         let is_hitch_over = self.busy_s > HITCH_S * self.frames
             && busy.as_secs_f32() < frames as f32 * TARGET_S / 2.0;
@@ -86,8 +85,8 @@ impl Throughput {
         self.frames = kept * self.frames + frames as f32;
         self.bytes = kept * self.bytes + (bytes + frames * ENVELOPE_BYTES) as f32;
         self.busy_s = kept * self.busy_s + busy.as_secs_f32();
-        self.elapsed_s = kept * self.elapsed_s + elapsed.as_secs_f32();
-        self.recent_s[self.reports % LEAST_REPORTS] = busy.as_secs_f32() / frames as f32;
+        self.recent_s.rotate_right(1);
+        self.recent_s[0] = busy.as_secs_f32() / frames as f32;
         self.reports += 1;
         if self.is_known() {
             self.weigh_fixed_cost();
@@ -104,8 +103,9 @@ impl Throughput {
     }
 
     fn weigh_fixed_cost(&mut self) {
-        // A lost packet makes one frame slow, and a fixed cost makes them all so.
-        let quickest_s = self.recent_s.into_iter().fold(f32::MAX, f32::min);
+        // A lost packet makes one frame slow, and a fixed cost makes them all so. Reports may come in pairs.
+        let [a, b, c, d] = self.recent_s;
+        let quickest_s = f32::min(a + b, c + d) / 2.0;
         let bytes = self.bytes / self.frames;
         self.fixed_cost_s = quickest_s.min(TRUST_IN_FIXED_COST * self.fixed_cost_s);
         if self.variable_cost_s() <= TARGET_S {
@@ -123,14 +123,12 @@ impl Throughput {
 
     fn next_budget(&self, demand: Demand) -> Option<f32> {
         let cost_s = self.variable_cost_s();
-        let elapsed_s = self.elapsed_s.max(self.frames * demand.tick.as_secs_f32());
-        let fitting = || self.bytes / elapsed_s * TARGET_S / cost_s;
+        let fitting = SHARE_OF_RATE * self.bytes / self.frames / cost_s.max(f32::EPSILON);
         let budget = if cost_s > TARGET_S {
-            fitting().min(self.budget.unwrap_or(f32::MAX))
-        } else if cost_s > TARGET_S / 2.0 {
-            fitting().clamp(self.budget?, GROWTH * self.budget?)
+            fitting.min(self.budget.unwrap_or(f32::MAX))
         } else {
-            GROWTH * self.budget.filter(|_| demand.is_throttled)?
+            let old = self.budget.filter(|_| demand.is_throttled || cost_s > TARGET_S / 2.0)?;
+            fitting.clamp(old, GROWTH * old)
         };
         let is_a_limit = budget < demand.bytes_per_s as f32;
         is_a_limit.then_some(budget.max(LEAST_BUDGET_BYTES_PER_S))
