@@ -11,6 +11,7 @@ mod dialer;
 mod error;
 mod event;
 mod holder;
+mod merges;
 mod outbox;
 mod pieces;
 mod pulse;

@@ -9,6 +9,7 @@ use meridian_protocol::{
 use meridian_world::{Change, Land, ObjectId, RegionId};
 
 use crate::{
+    merges::{Merges, Rules},
     timestamps::{Timestamp, Timestamps},
     unanswered::Unanswered,
 };
@@ -28,6 +29,8 @@ const QUERY_WINDOW: usize = 64;
 #[derive(Debug, Default)]
 pub(crate) struct Outbox {
     changes: Unanswered,
+    /// Made when first needed, since most sessions never meet an overload.
+    merges: Option<Box<Merges>>,
     highest_sent: u64,
     timestamps: Timestamps,
     queries: BTreeMap<u64, Kind>,
@@ -40,6 +43,12 @@ pub(crate) struct Outbox {
 #[derive(Debug, Default)]
 struct Progress {
     window: usize,
+    /// If its server lets moves be merged.
+    rules: Option<Rules>,
+    /// Unless it is 0, the server is overloaded, and has read the changes below this.
+    credit: u64,
+    /// The last change of the round that the last credit has let go.
+    round_end: u64,
     /// Changes up to this one have been on an earlier connection.
     resent_through: u64,
     named_timestamp: Timestamp,
@@ -59,7 +68,24 @@ impl Progress {
 
 impl Outbox {
     pub fn len(&self) -> usize {
-        self.changes.len() + self.queries.len()
+        self.unanswered_changes() + self.queries.len()
+    }
+
+    fn unanswered_changes(&self) -> usize {
+        self.changes.len() + self.merges.as_ref().map_or(0, |it| it.len())
+    }
+
+    /// Takes what a Welcome says about merging.
+    pub fn set_rules(&mut self, rules: Option<Rules>) -> Result<(), Malformed> {
+        self.progress.rules = rules;
+        if rules.is_none() && self.unanswered_changes() > self.changes.len() {
+            return Err("the cluster went back to a release that can't answer merged moves".into());
+        }
+        Ok(())
+    }
+
+    pub fn set_credit(&mut self, credit: u64) {
+        self.progress.credit = credit;
     }
 
     /// Takes a server's timestamp, for the changes that have yet to be put on any connection.
@@ -82,6 +108,16 @@ impl Outbox {
     }
 
     pub fn push_change(&mut self, change: Change) -> u64 {
+        let Progress { rules, credit, .. } = self.progress;
+        if let Some(rules) = rules.filter(|_| credit > 0) {
+            let (merges, sequence) =
+                (self.merges.get_or_insert_default(), self.changes.last_sequence() + 1);
+            if let Some(replaced) = merges.push(sequence, &change, self.highest_sent, rules) {
+                self.changes.remove(replaced);
+            }
+        } else if let Some(merges) = &mut self.merges {
+            merges.seal();
+        }
         self.changes.push(change)
     }
 
@@ -101,11 +137,13 @@ impl Outbox {
     /// Forgets an answered change, and says which object it was for.
     pub fn answer_change(&mut self, sequence: u64) -> Result<ObjectId, Malformed> {
         let was_sent = sequence <= self.progress.last_change_sent;
-        let change = self.changes.remove(sequence).filter(|_| was_sent);
-        let change = change.ok_or("an answer names a change that is not waiting for one")?;
+        let replaced = self.merges.as_mut().and_then(|it| it.answer(sequence));
+        let id = replaced.or_else(|| Some(self.changes.remove(sequence)?.id));
+        let id = id.filter(|_| was_sent && self.progress.changes_in_flight > 0);
+        let id = id.ok_or("an answer names a change that is not waiting for one")?;
         self.progress.changes_in_flight -= 1;
         self.progress.answers_read += 1;
-        Ok(change.id)
+        Ok(id)
     }
 
     /// Forgets an answered read or scan.
@@ -124,10 +162,12 @@ impl Outbox {
 
     fn poll_submit(&mut self, must_submit: bool) -> Option<Kind> {
         let Progress { window, changes_in_flight, last_change_sent, .. } = self.progress;
-        let count = window.min(self.changes.len()).saturating_sub(changes_in_flight);
+        let count = window.min(self.unanswered_changes()).saturating_sub(changes_in_flight);
         let unsent = (count > 0).then(|| self.changes.from(last_change_sent + 1).next()).flatten();
-        let mut submit = match unsent {
-            Some((first, _)) => self.take_changes(first, count),
+        let first =
+            unsent.map(|(first, _)| first).filter(|&first| self.run_of(first).len() < count);
+        let mut submit = match first.filter(|&first| self.has_credit_for(first)) {
+            Some(first) => self.take_changes(first, count),
             None if must_submit || self.progress.unreported_answers() >= REPORT_EVERY_ANSWERS => {
                 Default::default()
             }
@@ -138,19 +178,44 @@ impl Outbox {
         Some(Kind::Submit(submit))
     }
 
+    fn run_of(&self, sequence: u64) -> &[u64] {
+        self.merges.as_ref().map_or(&[], |it| it.run_of(sequence))
+    }
+
+    /// Whether the change `first` may go. If the server has read the last round, this begins the next.
+    fn has_credit_for(&mut self, first: u64) -> bool {
+        let Progress { credit, last_change_sent, round_end, .. } = &mut self.progress;
+        if first > *round_end {
+            let merges = self.merges.as_mut().filter(|it| it.has_waiting());
+            if merges.is_some() && (1..=*last_change_sent).contains(credit) {
+                return false;
+            }
+            merges.into_iter().for_each(|it| it.seal());
+            *round_end = self.changes.last_sequence();
+        }
+        true
+    }
+
     /// Up to `count` changes from `first` on, that share a timestamp and are all new or all resent.
     fn take_changes(&mut self, first: u64, count: usize) -> wire::Submit {
         let resent = first <= self.progress.resent_through;
         let (timestamp, next_date) = self.timestamps.of(first);
         let progress = &mut self.progress;
         let end = if resent { next_date.min(progress.resent_through + 1) } else { next_date };
+        let (end, mut room) = (end.min(progress.round_end + 1), count);
 
         let (mut submit, mut bytes) = (wire::Submit { resent, ..Default::default() }, 0);
         submit.changes.reserve_exact(count.min(SUBMIT_BYTES.div_ceil(CHANGE_BYTES)));
-        for (sequence, change) in self.changes.from(first).take_while(|it| it.0 < end).take(count) {
+        for (sequence, change) in self.changes.from(first).take_while(|it| it.0 < end) {
+            let replaced = self.merges.as_ref().map_or(&[][..], |it| it.run_of(sequence));
+            let Some(left) = room.checked_sub(1 + replaced.len()) else { break };
+            room = left;
+            if !replaced.is_empty() {
+                submit.merges.push(wire::Merge { sequence, replaced: replaced.to_vec() });
+            }
             submit.changes.push(wire::Change::new(sequence, change));
             progress.last_change_sent = sequence;
-            bytes += CHANGE_BYTES + change.edit.carried_bytes();
+            bytes += CHANGE_BYTES + size_of_val(replaced) + change.edit.carried_bytes();
             if bytes >= SUBMIT_BYTES {
                 break;
             }
@@ -159,7 +224,7 @@ impl Outbox {
             (submit.timestamp, progress.named_timestamp) =
                 (timestamp.into(), Timestamp::from_slice(timestamp));
         }
-        progress.changes_in_flight += submit.changes.len();
+        progress.changes_in_flight += count - room;
         self.highest_sent = self.highest_sent.max(progress.last_change_sent);
         submit
     }

@@ -25,6 +25,10 @@ impl Unanswered {
         self.slots.get(self.oldest).map(|(sequence, _)| *sequence)
     }
 
+    pub fn last_sequence(&self) -> u64 {
+        self.last_sequence
+    }
+
     /// Adds a change, and returns its sequence number. They count from 1.
     pub fn push(&mut self, change: Change) -> u64 {
         self.last_sequence += 1;

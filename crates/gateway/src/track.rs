@@ -334,7 +334,12 @@ impl Track {
             !last.was_sent && (last.born, last.is_in_doubt) == (pending.born, pending.is_in_doubt)
         };
         if let Some(last) = self.queue.last_mut().filter(is_alike) {
-            match Replaced::merge(&mut last.replaced, &mut last.operation, pending.operation) {
+            let (replaced, queued) = (&mut last.replaced, &mut last.operation);
+            let merged = match &pending.replaced {
+                None => Replaced::merge(replaced, queued, pending.operation),
+                Some(more) => Replaced::merge_run(replaced, queued, (pending.operation, more)),
+            };
+            match merged {
                 Ok(()) => {
                     last.number = pending.number;
                     return false;

@@ -15,8 +15,11 @@ impl Features {
     pub const PARTS: Self = Self(64);
     /// The client reports how many frames its game has taken.
     pub const REPORTS: Self = Self(512);
+    /// An overloaded server grants credit, and the client merges the moves that wait for it.
+    pub const MERGES: Self = Self(1024);
     /// All that this release knows.
-    pub const ALL: Self = Self(Self::EXTRAS.0 | Self::EVENTS.0 | Self::PARTS.0 | Self::REPORTS.0);
+    pub const ALL: Self =
+        Self(Self::EXTRAS.0 | Self::EVENTS.0 | Self::PARTS.0 | Self::REPORTS.0 | Self::MERGES.0);
 
     /// Those among `bits` that this release knows.
     pub fn known(bits: u64) -> Self {

@@ -22,12 +22,17 @@ pub struct Submit {
     pub resent: bool,
     /// How many of the connection's frames the game has taken, or 0 if that is as before.
     pub frames_taken: u64,
+    /// Which of the changes stand for earlier moves.
+    pub merges: Vec<wire::Merge>,
 }
 
 /// A plain move seldom takes fewer bytes.
 const USUAL_CHANGE_BYTES: usize = 24;
 
 impl Submit {
+    /// The most moves that one may stand for.
+    pub const MAX_REPLACED: usize = 255;
+
     /// The Submit in `request`, if that is a well-formed Submit with its fields in the usual order.
     /// Otherwise decode a [`wire::Request`], which gives the same result or says what is wrong.
     pub fn read(request: &[u8]) -> Option<Self> {
@@ -45,7 +50,12 @@ impl Submit {
         let timestamp = fields.bytes(3)?.unwrap_or_default().to_vec();
         let resent = fields.number(4)?.unwrap_or(0) != 0;
         let frames_taken = fields.number(10)?.unwrap_or(0);
-        fields.end().map(|()| Self { answers_read, changes, timestamp, resent, frames_taken })
+        let mut merges = Vec::new();
+        while let Some(merge) = fields.bytes(11)? {
+            merges.push(wire::Merge::decode(merge).ok()?);
+        }
+        fields.end()?;
+        Some(Self { answers_read, changes, timestamp, resent, frames_taken, merges })
     }
 }
 
@@ -53,9 +63,10 @@ impl TryFrom<wire::Submit> for Submit {
     type Error = Malformed;
 
     fn try_from(submit: wire::Submit) -> Result<Self, Malformed> {
-        let wire::Submit { answers_read, changes, timestamp, resent, frames_taken } = submit;
+        let wire::Submit { answers_read, changes, timestamp, resent, frames_taken, merges } =
+            submit;
         let changes = changes.into_iter().map(convert).collect::<Result<_, _>>()?;
-        Ok(Self { answers_read, changes, timestamp, resent, frames_taken })
+        Ok(Self { answers_read, changes, timestamp, resent, frames_taken, merges })
     }
 }
 
@@ -155,6 +166,7 @@ mod tests {
             timestamp: vec![7],
             resent: true,
             frames_taken: 9,
+            merges: vec![wire::Merge { sequence: 2, replaced: vec![1] }],
         };
         for ((change, is_plain), sequence) in changes.iter().zip(1..) {
             let change = wire::Change::new(sequence, change);

@@ -205,7 +205,7 @@ fn notices_are_encoded_as_the_vectors_say() {
             world,
             window: 4096,
             copies: 3,
-            features: 0,
+            ..Default::default()
         }),
         redirect: Some(wire::Redirect { urls: urls.clone(), transfer: vec![9, 8], leaving: false }),
         close: Some(wire::Close { reason, message: "full".to_owned(), retry_after_ms: 900 }),

@@ -53,6 +53,38 @@ impl Replaced {
         Ok(())
     }
 
+    /// The moves that a client has itself replaced by the one with this `sequence`, unless their
+    /// numbers are none, too many, or out of order.
+    pub fn of(sequences: &[u64], sequence: u64) -> Option<Box<Self>> {
+        let gap = |pair: &[u64]| NonZeroU32::new(pair[1].checked_sub(pair[0])?.try_into().ok()?);
+        let (&first, &last) = (sequences.first()?, sequences.last()?);
+        let all = Self { first, gaps: sequences.windows(2).map(gap).collect::<Option<_>>()?, last };
+        (first > 0 && all.is_before(sequence)).then(|| Box::new(all))
+    }
+
+    /// The same as [`Self::merge`], for a `next` that itself stands for some `more`.
+    pub fn merge_run(
+        replaced: &mut Option<Box<Self>>,
+        queued: &mut Operation,
+        (next, more): (Operation, &Self),
+    ) -> Result<(), Operation> {
+        let has_room = replaced.as_ref().map_or(0, |it| it.len()) + more.len() < MAX_REPLACED;
+        let gap = |sequence| NonZeroU32::new(more.first.checked_sub(sequence)?.try_into().ok()?);
+        let Some(gap) = replaceable(queued, &next).and_then(gap).filter(|_| has_room) else {
+            return Err(next);
+        };
+        Self::merge(replaced, queued, next)?;
+        let all = replaced.as_mut().expect("a merge replaces a move");
+        all.gaps.extend([gap].iter().chain(&more.gaps));
+        all.last = more.last;
+        Ok(())
+    }
+
+    /// The longest step between two moves that may be merged, under a cap on speed.
+    pub fn stride_mm(speed_mm_per_s: NonZeroU32) -> u64 {
+        u64::from(speed_mm_per_s.get()) * STRIDE_MS / 1000
+    }
+
     /// The lowest of the numbers.
     pub fn first(&self) -> u64 {
         self.first
@@ -91,7 +123,7 @@ fn replaceable(queued: &Operation, next: &Operation) -> Option<u64> {
         && (old_patch.rotation.is_none() || new_patch.rotation.is_some());
     let speed = |it: &Submission| Some(it.player.as_ref()?.pace?.speed_mm_per_s);
     let is_a_stride = speed(new).is_none_or(|speed| {
-        let longest_mm = u64::from(speed.get()) * STRIDE_MS / 1000;
+        let longest_mm = Replaced::stride_mm(speed);
         let way = old_patch.place.zip(new_patch.place);
         way.is_some_and(|(from, to)| from.distance_squared(to) <= longest_mm.pow(2))
     });

@@ -167,6 +167,11 @@ impl Avatar {
         }
     }
 
+    /// The move that was just noted stands for so many earlier ones.
+    pub fn note_merge(&mut self, replaced: usize) {
+        self.unanswered += replaced as u64;
+    }
+
     /// One of its moves was merged with the next, and is answered with that.
     pub fn note_replaced(&mut self) {
         self.unanswered = self.unanswered.saturating_sub(1);

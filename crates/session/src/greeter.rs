@@ -6,7 +6,7 @@ use meridian_protocol::{
     Features, PROTOCOL,
     wire::{self, Notice, close::Reason},
 };
-use meridian_region::WriterId;
+use meridian_region::{Replaced, WriterId};
 use meridian_world::{Moment, ObjectId, Place, Refusal};
 
 use crate::{
@@ -14,6 +14,7 @@ use crate::{
     avatar::Avatar,
     context::Shared,
     farewell::Farewell,
+    merges::Credit,
     pacer::{Pacer, Reporting},
     round_trip::RoundTrip,
     session::Session,
@@ -76,6 +77,7 @@ pub(crate) fn welcome(
         return Err(Farewell::new(Reason::Busy, "the server is overloaded; try again shortly"));
     }
 
+    let stride_mm = shared.caps.speed_mm_per_s.filter(|_| who.is_player()).map(Replaced::stride_mm);
     notice.servers = cx.urls(cx.balancer.fallbacks());
     notice.welcome = Some(wire::Welcome {
         ticket: shared.signer.sign_ticket(Ticket { bearer: Some(bearer), ..ticket }),
@@ -83,6 +85,7 @@ pub(crate) fn welcome(
         window: who.window(),
         copies: cx.map.copies() as u32,
         features: Features::known(hello.features).bits(),
+        stride_mm: stride_mm.map_or(0, |it| it.max(1) as u32),
     });
     let writer = WriterId::new(shared.signer.writer(ticket.number, bearer), who.is_player());
     let mut viewing = avatar.map(|avatar| {
@@ -101,7 +104,8 @@ pub(crate) fn welcome(
     viewing.iter_mut().zip(transfer).for_each(|(viewing, it)| viewing.adopt(it, shared));
     shared.accounts.connect(cx.now, &who);
     cx.gateway.open(id, writer);
-    Ok(Session::new(cx.now, id, who, viewing))
+    let credit = Features::known(hello.features).has(Features::MERGES).then(Credit::default);
+    Ok(Session::new(cx.now, id, who, viewing, credit))
 }
 
 /// Whether the cluster has no room for a new player, or else this server or the one that would compute

@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use meridian_access::Needed;
+use meridian_region::Replaced;
 use meridian_world::{Change, Edit, HashSet, Layers, Moment, ObjectId, Refusal, Stamp, Viewpoint};
 
 use crate::view_link::Address;
@@ -18,6 +19,8 @@ const PATIENCE: Duration = Duration::from_secs(2);
 pub(crate) struct Accepted {
     pub sequence: u64,
     pub change: Change,
+    /// The moves that the client has replaced by it.
+    pub replaced: Option<Box<Replaced>>,
     pub submit: Envelope,
 }
 

@@ -16,6 +16,7 @@ mod greeter;
 mod held_changes;
 mod line;
 mod long_watch;
+mod merges;
 mod pacer;
 mod padding;
 mod push_back;

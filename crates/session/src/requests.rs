@@ -77,7 +77,8 @@ impl Requests {
         if submit.answers_read > self.answers_given {
             return Err(Farewell::malformed("a Submit counts more answers than were sent"));
         }
-        self.changes_taken += submit.changes.len() as u64;
+        let replaced: usize = submit.merges.iter().map(|it| it.replaced.len()).sum();
+        self.changes_taken += (submit.changes.len() + replaced) as u64;
         let window = who.window();
         if self.changes_taken - submit.answers_read > window.into() {
             let problem =
@@ -102,6 +103,7 @@ impl Requests {
         shared.accounts.charge_changes(cx.now, who, changes.iter().map(|(_, change)| change))?;
         let new_ids = changes.iter().filter(|(_, it)| self.is_first_use(who, it)).count();
         shared.accounts.charge_new_ids(cx.now, who, new_ids)?;
+        shared.accounts.charge_overhead(cx.now, who, replaced)?;
         shared.spare_intake = shared.spare_intake.saturating_sub(changes.len());
         let envelope =
             Envelope { answers_read: submit.answers_read, timestamp, is_resent: submit.resent };
@@ -135,7 +137,7 @@ impl Requests {
     pub fn forward(
         &mut self,
         Sender { who, avatar, layers }: Sender,
-        (Accepted { sequence, mut change, submit }, veto): (Accepted, Option<Refusal>),
+        (Accepted { sequence, mut change, replaced, submit }, veto): (Accepted, Option<Refusal>),
         cx: &mut Context,
         shared: &mut Shared,
     ) -> Result<(), Refusal> {
@@ -160,10 +162,11 @@ impl Requests {
             .as_deref()
             .and_then(Avatar::place)
             .filter(|_| !matches!(change.edit, Edit::Login(..)));
-        avatar
-            .into_iter()
-            .filter(|_| veto.is_none())
-            .for_each(|avatar| avatar.note_change(cx.now, sequence, &change));
+        let replaced_count = replaced.as_ref().map_or(0, |it| it.sequences().count());
+        if let Some(avatar) = avatar.filter(|_| veto.is_none()) {
+            avatar.note_change(cx.now, sequence, &change);
+            avatar.note_merge(replaced_count);
+        }
         let caps = &shared.caps;
         if let Edit::Update(Patch { extras: Some(extras), .. }) = &mut change.edit
             && !extras.properties.is_empty()
@@ -195,12 +198,10 @@ impl Requests {
         let subject = Subject::Object(change.id);
         let first = Submission::new(change, sequence);
         let operation = Operation::Change(Submission { as_avatar, veto, player, ..first });
-        cx.submit(
-            (self.connection, subject),
-            Pending::new(operation, sequence, submit.is_resent),
-            near,
-        );
-        shared.counters.changes += 1;
+        let mut pending = Pending::new(operation, sequence, submit.is_resent);
+        pending.replaced = replaced;
+        cx.submit((self.connection, subject), pending, near);
+        shared.counters.changes += 1 + replaced_count as u64;
         Ok(())
     }
 
@@ -219,6 +220,25 @@ impl Requests {
             self.answers_given += 1;
         }
         before
+    }
+
+    /// Gives the answer to a move that a later one replaced. It is never held back, and a client that
+    /// has lied about its number can't use it to hasten a refusal that is.
+    pub fn answer_replaced(
+        &mut self,
+        sequence: u64,
+        outcome: Outcome,
+        notice: &mut Notice,
+        counters: &mut SessionCounters,
+    ) {
+        counters.count_refusal(outcome.err());
+        notice.push_answer(sequence, outcome);
+        self.answers_given += 1;
+    }
+
+    /// The highest sequence number that has been read.
+    pub fn last_sequence(&self) -> u64 {
+        self.last_sequence
     }
 
     /// Gives the refusals that were held back, and are due.

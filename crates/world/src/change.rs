@@ -246,6 +246,15 @@ impl Edit {
 }
 
 impl Change {
+    /// Where it moves its object and whether it turns it, if it does nothing else and has no condition.
+    pub fn step(&self) -> Option<(Place, bool)> {
+        let (Edit::Update(patch), None) = (&self.edit, self.expected) else { return None };
+        let Patch { place, size_mm: None, rotation, data: None, extras: None } = patch else {
+            return None;
+        };
+        Some(((*place)?, rotation.is_some()))
+    }
+
     /// Checks everything that can be checked without knowing the object.
     pub fn validate(&self, land: &Land) -> Result<(), Refusal> {
         if !self.id.is_legal() {

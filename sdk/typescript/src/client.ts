@@ -277,7 +277,7 @@ export class Client {
     if (id === session.avatar && place && (!this.world || isOnLand(this.world, place))) {
       session.near = place;
     }
-    return session.ask(session.changes, `object ${id}`, (n) => requests.change(n, change));
+    return session.submit(change);
   }
 
   #query(subject: string, encode: (request: number) => requests.Encoded) {

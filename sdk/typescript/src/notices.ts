@@ -34,6 +34,7 @@ export interface Notice {
   renumber?: boolean;
   ping?: number;
   report?: boolean;
+  credit?: number;
   greeting?: Greeting;
   moved?: boolean;
   /** What follows the notice is no frame, but the next bytes of a long message. */
@@ -62,6 +63,7 @@ export interface Welcome {
   window: number;
   copies: number;
   features?: number;
+  strideMm?: number;
 }
 
 export interface Redirect {
@@ -103,6 +105,7 @@ export function readNotice(message: Reader): Notice {
     17: (field) => (notice.moved = field.varint() !== 0),
     18: (field) => (notice.part = { isLast: field.varint() === LAST_PART }),
     33: (field) => explanations.set(...readExplanation(field)),
+    46: (field) => (notice.credit = field.varint()),
     45: (field) => (notice.report = field.varint() !== 0),
   });
   notice.answers = sequences.map((number, index) => {
@@ -146,6 +149,7 @@ function readWelcome(message: Reader): Welcome {
     3: (field) => (welcome.window = field.varint()),
     4: (field) => (welcome.copies = field.varint()),
     5: (field) => (welcome.features = field.varint()),
+    10: (field) => (welcome.strideMm = field.varint()),
   });
   return welcome;
 }

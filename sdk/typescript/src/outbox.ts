@@ -2,7 +2,13 @@ import { MalformedError, type Refusal, RefusedError } from "./errors.js";
 import type { Answer } from "./notices.js";
 import type { Encoded } from "./requests.js";
 
+/** The most moves that one may stand for. */
+const MAX_REPLACED = 255;
+
 interface Waiting<T> {
+  number: number;
+  /** The numbers of the moves that it stands for, in rising order. */
+  replaced: number[];
   encoded: Encoded;
   subject: string;
   /** The last one that had been read when it was first sent. */
@@ -21,9 +27,16 @@ export class Outbox<T> {
   #lastNumberSent = 0;
   #inFlight = new Map<number, Waiting<T>>();
   #unsent = new Map<number, Waiting<T>>();
+  /** Moves that go only as numbers, with the move that stands for them. */
+  #replaced = new Map<number, Waiting<T>>();
+  #replacedInFlight = 0;
 
   get size(): number {
-    return this.#inFlight.size + this.#unsent.size;
+    return this.#inFlight.size + this.#unsent.size + this.#replaced.size;
+  }
+
+  get hasReplaced(): boolean {
+    return this.#replaced.size > 0;
   }
 
   /** The number of the newest request. */
@@ -41,14 +54,26 @@ export class Outbox<T> {
     const number = ++this.#lastNumber;
     return new Promise((resolve, reject) => {
       const encoded = encode(number);
-      this.#unsent.set(number, { encoded, subject, isResent: false, resolve, reject });
+      const waiting = { number, replaced: [], encoded, subject, isResent: false, resolve, reject };
+      this.#unsent.set(number, waiting);
     });
   }
 
+  /** Has the newest request stand for an `earlier` one, unless that has been sent or stands for too many. */
+  replace(earlier: number): void {
+    const [old, newest] = [this.#unsent.get(earlier), this.#unsent.get(this.#lastNumber)];
+    if (!old || !newest || this.hasSent(earlier) || old.replaced.length >= MAX_REPLACED) return;
+    [newest.replaced, old.replaced, old.encoded] = [old.replaced, [], []];
+    newest.replaced.push(earlier);
+    this.#unsent.delete(earlier);
+    this.#replaced.set(earlier, old);
+  }
+
   /** The requests to send now, in order, so that at most `window` are in flight. */
-  *take(window: number): Generator<Pick<Waiting<T>, "encoded" | "timestamp" | "isResent">> {
+  *take(window: number): Generator<Omit<Waiting<T>, "resolve" | "reject">> {
     for (const [number, waiting] of this.#unsent) {
-      if (this.#inFlight.size >= window) return;
+      if (this.#inFlight.size + this.#replacedInFlight + waiting.replaced.length >= window) return;
+      this.#replacedInFlight += waiting.replaced.length;
       this.#unsent.delete(number);
       this.#inFlight.set(number, waiting);
       this.#lastNumberSent = Math.max(this.#lastNumberSent, number);
@@ -62,19 +87,23 @@ export class Outbox<T> {
     for (const waiting of this.#inFlight.values()) waiting.isResent = true;
     this.#unsent = new Map([...this.#inFlight, ...this.#unsent]);
     this.#inFlight.clear();
+    this.#replacedInFlight = 0;
   }
 
   answer({ number, outcome, explanation }: Answer<T>): void {
-    const waiting = this.#inFlight.get(number);
+    const waiting = this.#inFlight.get(number) ?? this.#replaced.get(number);
     if (!waiting) throw new MalformedError("an answer names a request that is not waiting for one");
     this.#inFlight.delete(number);
+    if (this.#replaced.delete(number)) this.#replacedInFlight--;
     if (isRefusal(outcome)) waiting.reject(new RefusedError(outcome, waiting.subject, explanation));
     else waiting.resolve(outcome);
   }
 
   rejectAll(error: Error): void {
     this.rewind();
-    for (const waiting of this.#unsent.values()) waiting.reject(error);
+    for (const waiting of [...this.#replaced.values(), ...this.#unsent.values()])
+      waiting.reject(error);
+    this.#replaced.clear();
     this.#unsent.clear();
   }
 }

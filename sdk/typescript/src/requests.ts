@@ -9,9 +9,9 @@ const VERBS = { update: 0, create: 1, login: 2, delete: 3, deleteWithChildren: 4
 const ACCESS_VERBS = { grant: 0, revoke: 1, withdraw: 2 };
 const CONTROL_VERBS = { set: 0, claim: 1, use: 2, release: 3 };
 const [EXTRAS, EVENTS, PARTS] = [0x01, 0x20, 0x40];
-export const REPORTS = 0x200;
+export const [REPORTS, MERGES] = [0x200, 0x400];
 /** The optional parts of the protocol that this SDK understands. */
-export const FEATURES = EXTRAS | EVENTS | PARTS | REPORTS;
+export const FEATURES = EXTRAS | EVENTS | PARTS | REPORTS | MERGES;
 
 /** Encoded bytes. Messages are small, so plain arrays are quick enough. */
 export type Encoded = number[];
@@ -36,6 +36,7 @@ export interface Submit {
   timestamp: Uint8Array | undefined;
   isResent: boolean;
   framesTaken?: number;
+  merges?: Encoded[];
 }
 
 export function hello(it: Hello): Encoded {
@@ -111,6 +112,11 @@ function rights({ layer, threshold, layers = [], access, control }: Change): Enc
   ];
 }
 
+/** Says that a move stands for the `replaced` ones, as a field of a Submit. */
+export function merge(sequence: number, replaced: readonly number[]): Encoded {
+  return message(11, [...number(1, sequence), ...bytes(2, replaced.flatMap(varint))]);
+}
+
 export function submit(answersRead: number, it: Submit): Encoded {
   return message(3, [
     ...number(1, answersRead),
@@ -118,6 +124,7 @@ export function submit(answersRead: number, it: Submit): Encoded {
     ...bytes(3, it.timestamp ?? []),
     ...number(4, Number(it.isResent)),
     ...number(10, it.framesTaken ?? 0),
+    ...(it.merges ?? []).flat(),
   ]);
 }
 

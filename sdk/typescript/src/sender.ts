@@ -1,4 +1,7 @@
 import type { Connection } from "./connection.js";
+import { MalformedError } from "./errors.js";
+import { Merges } from "./merges.js";
+import type { Welcome } from "./notices.js";
 import type { Outbox } from "./outbox.js";
 import { Reports } from "./reports.js";
 import * as requests from "./requests.js";
@@ -15,9 +18,11 @@ const QUERY_WINDOW = 64;
 /** Puts a session's unanswered requests on one connection, from the oldest on. */
 export class Sender {
   readonly reports = new Reports();
+  readonly merges = new Merges();
   window = LEAST_WINDOW;
   answersRead = 0;
   #answersReported = 0;
+  #lastChangeSent = 0;
   #namedTimestamp?: Uint8Array;
   #connection: Connection;
   #changes: Outbox<unknown>;
@@ -29,18 +34,29 @@ export class Sender {
     queries.rewind();
   }
 
+  takeFeatures({ features = 0, world, strideMm = 0 }: Welcome): void {
+    this.reports.isWanted = Boolean(features & requests.REPORTS);
+    if (features & requests.MERGES) this.merges.rules = { world, strideMm };
+    else if (this.#changes.hasReplaced) {
+      throw new MalformedError("the cluster went back to a release that can't answer merged moves");
+    }
+  }
+
   /** Sends all that the windows have room for. */
   flush(): void {
     let batch: requests.Submit | undefined;
     let bytes = 0;
-    for (const { encoded, timestamp, isResent } of this.#changes.take(this.window)) {
+    const window = this.merges.beginRound(this.#lastChangeSent) ? this.window : 0;
+    for (const { number, replaced, encoded, timestamp, isResent } of this.#changes.take(window)) {
       const isAlike = batch?.timestamp === timestamp && batch?.isResent === isResent;
       if (!batch || !isAlike || bytes >= SUBMIT_BYTES) {
         if (batch) this.#submit(batch);
-        [batch, bytes] = [{ changes: [], timestamp, isResent }, 0];
+        [batch, bytes] = [{ changes: [], merges: [], timestamp, isResent }, 0];
       }
       batch.changes.push(encoded);
-      bytes += encoded.length;
+      if (replaced.length > 0) batch.merges!.push(requests.merge(number, replaced));
+      bytes += encoded.length + 8 * replaced.length;
+      this.#lastChangeSent = number;
     }
     if (batch) this.#submit(batch);
     if (this.reports.isDue || this.answersRead - this.#answersReported >= REPORT_EVERY_ANSWERS) {

@@ -20,7 +20,7 @@ import { Roster } from "./roster.js";
 import { Sender } from "./sender.js";
 import { ObjectSet } from "./set.js";
 import { Transfer } from "./transfer.js";
-import type { Place, Scan, World, WorldObject } from "./world.js";
+import type { Change, Place, Scan, World, WorldObject } from "./world.js";
 
 const MAX_UNANSWERED = 1 << 16;
 
@@ -124,6 +124,14 @@ export class Session {
     return outbox.push(subject, encode);
   }
 
+  /** Queues a change. While the server is overloaded, a move may stand for the last one. */
+  submit(change: Change): Promise<number> {
+    const answer = this.ask(this.changes, `object ${change.id}`, (n) => requests.change(n, change));
+    const earlier = this.#current?.sender.merges.push(this.changes.lastNumber, change);
+    if (earlier) this.changes.replace(earlier);
+    return answer;
+  }
+
   setBudget(bytesPerS: number): void {
     this.#budgetBytesPerS = bytesPerS;
     this.#current?.connection.send(requests.setBudget(bytesPerS, this.#spendsBudget));
@@ -214,8 +222,9 @@ export class Session {
     if (wasSilent) this.#dialer.stop();
     if (notice.welcome) {
       ({ ticket: this.#ticket, world: this.world, window: sender.window } = notice.welcome);
-      sender.reports.isWanted = Boolean((notice.welcome.features ?? 0) & requests.REPORTS);
+      sender.takeFeatures(notice.welcome);
     }
+    sender.merges.credit = notice.credit ?? sender.merges.credit;
     for (const answer of notice.answers) this.changes.answer(answer);
     const scans = notice.scans.flatMap((page) => pieces.addPage(page) ?? []);
     for (const answer of [...notice.readings, ...scans]) this.queries.answer(answer);

@@ -19,6 +19,8 @@ export const page = (away: number, moreFollow: boolean) =>
   field(8, [...number(1, 1), ...field(5, [away]), ...number(9, Number(moreFollow))]);
 export const floor = (byte: number) => field(1, [byte]);
 export const timestamp = (byte: number) => field(13, [byte]);
+export const REPORT = number(45, 1);
+export const credit = (unread: number) => number(46, unread);
 export const ping = (value: number) => number(15, value);
 export const answer = (sequence: number, version: number) => [
   ...field(2, [sequence]),
@@ -60,6 +62,11 @@ function describe(request: Uint8Array): string {
     change.fields({ 1: (it) => (sequence = it.varint()) });
     return sequence;
   };
+  const replacedIn = (merge: Reader) => {
+    let replaced: number[] = [];
+    merge.fields({ 2: (it) => (replaced = it.varints()) });
+    return `for ${replaced}`;
+  };
   new Reader(new Uint8Array([...varint(request.length), ...request])).fields({
     1: kind("hello", {
       2: (it) => `token ${it.string()}`,
@@ -71,6 +78,8 @@ function describe(request: Uint8Array): string {
       2: sequenceOf,
       3: (it) => `at ${it.bytes()}`,
       4: (it) => it.varint() && "resent",
+      10: (it) => `taken ${it.varint()}`,
+      11: replacedIn,
     }),
     4: kind("read", { 2: (it) => it.varint() }),
     6: kind("budget", { 1: (it) => it.varint(), 2: (it) => it.varint() && "spent" }),
@@ -117,6 +126,14 @@ class End extends EventTarget implements Socket {
   welcome(): void {
     const world = field(2, [...number(2, 2), ...number(3, 2), ...number(4, 256_000)]);
     this.say(field(4, [...field(1, [42]), ...world, ...number(3, WINDOW)]));
+  }
+
+  /** Greets and welcomes the client with reports, merges, a wide window and a stride of 100 mm. */
+  admitWithFlow(): void {
+    const world = field(2, [...number(2, 2), ...number(3, 2), ...number(4, 256_000)]);
+    this.greet();
+    this.say(field(4, [...world, ...number(3, 300), ...number(5, 0x600), ...number(10, 100)]));
+    this.heard();
   }
 
   /** Greets and welcomes the client, and ignores what it says meanwhile. */

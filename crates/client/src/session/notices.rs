@@ -10,8 +10,8 @@ use meridian_world::{Land, Moment, Refusal, RegionId};
 
 use super::{Current, Session, request};
 use crate::{
-    Action, CloseReason, ConnectionId, Error, Event, Holder, Status, pieces::Pieces, pulse::Pulse,
-    reports::Reports, transfer::Transfer,
+    Action, CloseReason, ConnectionId, Error, Event, Holder, Status, merges::Rules, pieces::Pieces,
+    pulse::Pulse, reports::Reports, transfer::Transfer,
 };
 
 /// Close codes from this one up are about one server. Those below it are final.
@@ -144,8 +144,11 @@ impl<S: Holder> Session<S> {
         let land = self.world.insert(world).land;
         (self.ticket, self.copies) = (welcome.ticket, welcome.copies);
         self.outbox.set_window(welcome.window);
+        let (features, rules) =
+            (Features::known(welcome.features), Rules { land, stride_mm: welcome.stride_mm });
+        self.outbox.set_rules(features.has(Features::MERGES).then_some(rules))?;
         if let Some(Current { reports, .. }) = &mut self.current {
-            reports.set_wanted(Features::known(welcome.features).has(Features::REPORTS));
+            reports.set_wanted(features.has(Features::REPORTS));
         }
         self.refuse_scans_off(land);
         self.tell_connected();
@@ -233,6 +236,9 @@ impl<S: Holder> Session<S> {
                 self.outbox.answer_query(scanned.request)?;
                 self.events.push_back(scanned.into());
             }
+        }
+        if let Some(credit) = notice.credit {
+            self.outbox.set_credit(credit);
         }
         if notice.ping != 0 {
             self.send(Kind::Pong(wire::Pong { ping: notice.ping }));

@@ -1,6 +1,7 @@
 //! Stories of a session, whose servers are played by the test.
 
 mod dialling;
+mod flow;
 mod moving;
 mod requests;
 mod sleeping;

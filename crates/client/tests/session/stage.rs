@@ -193,8 +193,13 @@ pub fn step_to(x: u32) -> Change {
 pub fn welcome() -> Notice {
     let config = "name = 'town'\nregions = [2, 2]\nregion_side_m = 256\nthreshold = 0.02";
     let world = Some((&World::from_toml(config).unwrap()).into());
-    let welcome =
-        wire::Welcome { ticket: b"ticket".into(), world, window: WINDOW, copies: 3, features: 0 };
+    let welcome = wire::Welcome {
+        ticket: b"ticket".into(),
+        world,
+        window: WINDOW,
+        copies: 3,
+        ..Default::default()
+    };
     Notice { welcome: Some(welcome), ..Notice::default() }
 }
 

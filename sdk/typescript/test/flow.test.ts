@@ -1,0 +1,51 @@
+// Reports of the frames that a game has taken, and moves that wait for credit.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setImmediate as flushed } from "node:timers/promises";
+
+import { answer, credit, entering, REPORT, stage } from "./stage.js";
+
+const to = (x: number) => ({ place: { x, y: 0, z: 0 } });
+
+test("a report rides on a move, and goes alone only when asked for and the game has returned", async (t) => {
+  const { client, end } = stage(t);
+  end("a").admitWithFlow();
+  end("a").say([], entering(1));
+  void client.update(7, to(1));
+  await flushed();
+  assert.deepEqual(end("a").heard(), ["submit 1 at 1 taken 1"]);
+  client.on("frame", () => assert.deepEqual(end("a").heard(), []));
+  end("a").say(REPORT, entering(2));
+  assert.deepEqual(end("a").heard(), ["submit taken 2"]);
+});
+
+test("without credit only the newest move is kept, and each is still answered", async (t) => {
+  const { client, end } = stage(t);
+  end("a").admitWithFlow();
+  const versions = [client.update(7, to(1))];
+  await flushed();
+  end("a").say(credit(1));
+  end("a").heard();
+  // The fifth is a teleport, and the sixth no plain move.
+  const patches = [to(2), to(3), to(4), to(500), { ...to(501), sizeMm: 9 }, to(502)];
+  versions.push(...patches.map((patch) => client.update(7, patch)));
+  await flushed();
+  assert.deepEqual(end("a").heard(), []);
+  end("a").say(credit(2));
+  assert.deepEqual(end("a").heard(), ["submit 4 5 6 7 for 2,3"]);
+  for (let sequence = 1; sequence <= 7; sequence++) end("a").say(answer(sequence, 10 + sequence));
+  assert.deepEqual(await Promise.all(versions), [11, 12, 13, 14, 15, 16, 17]);
+});
+
+test("a merged move is sent again just as it was", async (t) => {
+  const { client, end, wait } = stage(t);
+  end("a").admitWithFlow();
+  end("a").say(credit(1));
+  for (const x of [1, 2]) void client.update(7, to(x));
+  await flushed();
+  end("a").hangUp();
+  wait(500);
+  end("b").greet(2);
+  assert.deepEqual(end("b").heard().slice(1), ["submit 2 at 1 resent for 1"]);
+});
