@@ -5,7 +5,12 @@
 //! asked once a step and never slept on, so their messages wake nobody. Nothing is lost by that:
 //! a change would have waited for the step anyway.
 
-use std::{collections::BTreeSet, io, mem, net::TcpListener, time::Duration};
+use std::{
+    collections::BTreeSet,
+    io, iter, mem,
+    net::TcpListener,
+    time::{Duration, Instant},
+};
 
 use bytes::Bytes;
 use meridian_node::{ConnectionId, Front, Outlet};
@@ -20,6 +25,7 @@ use slab::Slab;
 
 use crate::{
     clock::wait,
+    intake::{Intake, MOST_AT_A_TIME},
     listener::{Listener, give_up_after, prefer_bbr},
     open_files::OpenFiles,
     pool::Pool,
@@ -37,8 +43,6 @@ const DOORWAY_TIME: Duration = Duration::from_secs(5);
 /// With this many in the doorway, newcomers wait in the kernel and idlers get less time.
 const DOORWAY_ROOM: usize = 4096;
 const CROWDED_DOORWAY_TIME: Duration = Duration::from_secs(1);
-/// Bounds the handshakes by which a step can be late.
-const PROMPT_BATCH: usize = 32;
 const READS_A_TURN: usize = 8;
 const LOOKAHEAD: usize = 16;
 
@@ -98,6 +102,7 @@ pub struct Clients {
     prompt_events: Events,
     batched_events: Events,
     listener: Listener,
+    intake: Intake,
     turns_away: bool,
     tls: Option<ServerTls>,
     origins: Origins,
@@ -124,10 +129,11 @@ impl Clients {
         let prompt = Poll::new()?;
         Ok(Self {
             listener: Listener::new(listener, prompt.registry(), LISTENER)?,
+            intake: Intake::new(),
             turns_away: false,
             prompt,
             batched: Poll::new()?,
-            prompt_events: Events::with_capacity(PROMPT_BATCH),
+            prompt_events: Events::with_capacity(MOST_AT_A_TIME),
             batched_events: Events::with_capacity(1 << 16),
             tls,
             origins,
@@ -161,16 +167,25 @@ impl Clients {
             self.listener.handle_event();
         }
         let keys = note_events(&self.prompt_events, &mut self.sockets);
-        let served = keys.len();
-        self.read(now, front, keys, pool);
-        for _ in 0..(PROMPT_BATCH - served).min(self.room()) {
-            let Some(tcp) = self.listener.accept() else { break };
+        let (served, began) = (keys.len(), Instant::now());
+        pool.uncounted(|| self.read(now, front, keys, pool));
+        let allowed = self.intake.allowance(began.elapsed()).min(MOST_AT_A_TIME - served);
+        let room = self.room();
+        let arrivals =
+            Vec::from_iter(iter::from_fn(|| self.listener.accept()).take(allowed.min(room)));
+        self.intake.note_accepted(arrivals.len());
+        for tcp in arrivals {
             if !self.turns_away
                 && let Err(error) = self.accept(now, tcp)
             {
                 tracing::debug!(%error, "a client's connection could not be taken");
             }
         }
+    }
+
+    /// A step has ended, and `took` so long.
+    pub fn note_step(&mut self, took: Duration) {
+        self.intake.note_step(took);
     }
 
     /// While this is set, new connections are closed at once, so that their clients try another server.

@@ -18,6 +18,7 @@ mod early_marks;
 mod folder;
 mod forks;
 mod front_thread;
+mod intake;
 mod listener;
 mod memory;
 mod open_files;

@@ -45,6 +45,13 @@ impl Pool {
         took.saturating_sub(shared) + cost
     }
 
+    /// Does `work` that is no part of any step's cost.
+    pub fn uncounted(&self, work: impl FnOnce()) {
+        let before = self.shared.get();
+        work();
+        self.shared.set(before);
+    }
+
     /// The calling thread did one in `parts` of a batch in its `own` time, and the batch `took` so long.
     fn count_batch(&self, own: Duration, parts: f32, took: Duration) {
         let cost = own.mul_f32(parts / (self.count() / 2).max(1) as f32) + (took - own);

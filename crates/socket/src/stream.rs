@@ -90,8 +90,17 @@ impl Stream {
         self.is_readable || self.wire.failure.is_some()
     }
 
+    /// Whether a caller has hung up before its TLS handshake began, which would be wasted.
+    fn is_abandoned(&self) -> bool {
+        self.is_ending
+            && matches!(self.tls.as_deref(), Some(rustls::Connection::Server(it)) if it.protocol_version().is_none())
+    }
+
     /// Reads once. The bytes may be none.
     pub fn read<'b>(&mut self, buffer: &'b mut Buffer) -> Result<&'b mut [u8], Ended> {
+        if self.is_abandoned() {
+            return Err(Ended::Closed);
+        }
         let count = self.read_wire(&mut buffer.received)?;
         buffer.is_decrypted = self.tls.is_some();
         let Some(tls) = &mut self.tls else { return Ok(&mut buffer.received[..count]) };
