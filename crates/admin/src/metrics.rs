@@ -84,6 +84,7 @@ impl Page<'_> {
         self.gauge("connections", "Clients, viewers or not", sessions.connections)?;
         self.gauge("connections_relayed", "Clients whose frames come from another server", sessions.relayed)?;
         self.gauge("connections_unplaced", "Clients that want frames, and have no view that writes any", sessions.unplaced)?;
+        self.gauge("connections_paced", "Clients that are sent less, since their links or games can't take all", sessions.paced)?;
         self.gauge("viewers", "Views that run here", views.views)?;
         self.gauge("viewers_throttled", "Viewers whose distant objects are slowed", views.throttled)?;
         self.gauge("distant_refresh_ms", "How often the median one of those is sent a distant object", views.lap.as_millis() as usize)?;
@@ -100,6 +101,7 @@ impl Page<'_> {
         self.gauge("requests_waiting", "Changes and reads that await a region", gateway.waiting)?;
         self.gauge("objects_mirrored", "Objects in its mirror", mirror.mirrored_objects)?;
         self.counter("changes", "Legal changes taken from clients", sessions.changes)?;
+        self.counter("moves_merged_by_clients", "Moves that clients replaced by later ones, for want of credit", sessions.replaced_moves)?;
         self.counter("frame_bytes", "Bytes of frames written", views.frame_bytes)?;
         self.counter("relayed_frame_bytes", "Those of them that went through another server", views.relayed_frame_bytes)?;
         self.counter("views_opened", "Views opened here, for logins and moves", views.opened)?;

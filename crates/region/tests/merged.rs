@@ -53,6 +53,32 @@ fn a_backlog_is_one_request_that_takes_all_its_versions() {
 }
 
 #[test]
+fn a_run_that_its_client_has_merged_joins_the_moves_that_wait_before_it() {
+    let mut home = regions().remove(HOME.index());
+    commit(&mut home, &batch(2, [change(1, create_in(HOME))]));
+    let mut request = merge(&[step(2, 1), step(4, 2)]).remove(0);
+    let mut join = |replaced: &[u64], sequence| {
+        let run = Replaced::of(replaced, sequence).unwrap();
+        Replaced::merge_run(
+            &mut request.replaced,
+            &mut request.operation,
+            (step(sequence, 9), &run),
+        )
+    };
+    assert!(join(&[4, 6], 9).is_err(), "its numbers overlap the queued move's");
+    assert!(join(&[5, 8], 9).is_ok());
+    assert!(request.replaced.as_ref().unwrap().sequences().eq([2, 4, 5, 8]));
+    let batch = Batch { gateway: ServerId(0), number: 0, sent: Stamp(0), requests: vec![request] };
+    let versions = [2, 3, 4, 5, 6].map(|it| Ok(Version(it)));
+    assert_eq!(outcomes(commit(&mut home, &Command::Serve(batch)).answers), versions);
+    // Only the client's own run is sent again.
+    let again =
+        Request { replaced: Replaced::of(&[5, 8], 9), ..Request::new(WriterId(2), step(9, 9)) };
+    let batch = Batch { gateway: ServerId(1), number: 0, sent: Stamp(0), requests: vec![again] };
+    assert_eq!(outcomes(commit(&mut home, &Command::Serve(batch)).answers), versions[2..]);
+}
+
+#[test]
 fn moves_that_were_refused_together_are_each_refused_again() {
     let mut home = regions().remove(HOME.index());
     let moves = [step(1, 1), step(5, 2)];

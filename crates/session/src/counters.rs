@@ -11,6 +11,8 @@ const CODES: usize = 32;
 pub struct SessionCounters {
     /// Legal changes taken from clients.
     pub changes: u64,
+    /// Those of them that are moves which their clients replaced by later ones.
+    pub replaced_moves: u64,
     /// Clients asked to move their connection.
     pub redirects: u64,
     /// Viewers that came from another connection with their sets, after losing it.
@@ -27,6 +29,8 @@ pub struct SessionCounters {
     pub relayed: usize,
     /// Those of them that want frames, and have no view that writes any.
     pub unplaced: usize,
+    /// Those of them that are sent fewer frames, since their links or games can't take all.
+    pub paced: usize,
     refusals: [u64; CODES],
     closes: [u64; CODES],
 }

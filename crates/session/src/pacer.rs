@@ -15,7 +15,7 @@ use meridian_protocol::wire::Notice;
 use meridian_world::{Moment, timing};
 
 pub(crate) use self::throughput::Demand;
-use self::throughput::{Delivery, Throughput};
+use self::throughput::{Delivery, LEAST_BUDGET_BYTES_PER_S, Throughput};
 use crate::{farewell::Farewell, round_trip::LAST_PING};
 
 // Each of these is counted on top of the round trip.
@@ -30,6 +30,10 @@ const LATE_AFTER: Duration = Duration::from_millis(100);
 const OVERDUE_AFTER: Duration = Duration::from_millis(300);
 /// A client that has only pings to go by may have stopped answering them, and still read its frames.
 const PINGS_IGNORED_AFTER: Duration = Duration::from_secs(10);
+
+/// A view keeps events for a second. So that none is missed, even a client that reports nothing is sent
+/// a frame this often, at the least budget.
+const LONGEST_HOLD: Duration = Duration::from_millis(600);
 
 /// So many late replies in a row show a queue. A loss makes just one late.
 const LATE_IN_A_ROW: u8 = 3;
@@ -85,6 +89,8 @@ struct Paced {
     in_flight: VecDeque<Flight>,
     /// When the last flight was reported, or the first was sent.
     reported_at: Moment,
+    /// When the last frame was sent, or pacing began.
+    sent_at: Moment,
     throughput: Throughput,
 }
 
@@ -124,17 +130,30 @@ impl Pacer {
     }
 
     /// How many more frames may be sent, if it is paced. A ping that `is_measuring` needs an empty line.
-    pub fn window(&self, is_measuring: bool) -> Option<u64> {
+    pub fn window(&self, now: Moment, is_measuring: bool) -> Option<u64> {
+        let State::Paced(paced) = &self.state else { return None };
         let way = self.round_trip.saturating_sub(2 * timing::STEP);
         let on_the_way = way.div_duration_f32(timing::TICK).ceil() as u64;
         let most = if is_measuring { 1 } else { 1 + on_the_way };
-        self.is_paced().then(|| most.saturating_sub(self.sent - self.taken))
+        let least = u64::from(now - paced.sent_at >= LONGEST_HOLD);
+        Some(most.saturating_sub(self.sent - self.taken).max(least))
     }
 
     /// The most that should be sent in a second, if what the view wants doesn't get through.
-    pub fn budget_bytes_per_s(&self) -> Option<u32> {
+    pub fn budget_bytes_per_s(&self, now: Moment) -> Option<u32> {
         let State::Paced(paced) = &self.state else { return None };
+        if paced.silence(now) > self.round_trip + LONGEST_HOLD {
+            return Some(LEAST_BUDGET_BYTES_PER_S as u32);
+        }
         paced.throughput.budget_bytes_per_s()
+    }
+
+    /// Whether it has reported nothing for so long that even the narrowest link would have carried it.
+    pub fn has_stopped_reading(&self, now: Moment) -> bool {
+        let State::Paced(paced) = &self.state else { return false };
+        let bytes = paced.in_flight.front().map_or(0, |it| it.bytes);
+        let passage = Duration::from_secs_f32(bytes as f32 / LEAST_BUDGET_BYTES_PER_S);
+        paced.silence(now) > timing::MAX_BACKED_UP + passage
     }
 
     /// Counts a frame of so many `bytes` that is about to follow `notice`.
@@ -143,6 +162,7 @@ impl Pacer {
         let patience = if self.reporting == Reporting::Reports { ASK_AFTER } else { PING_AFTER };
         let asks = match &mut self.state {
             State::Paced(paced) => {
+                paced.sent_at = now;
                 if paced.in_flight.len() < MAX_TIMED_FRAMES {
                     paced.in_flight.push_back(Flight {
                         count: self.sent,
@@ -269,20 +289,14 @@ impl Pacer {
                     self.state = State::Paced(Box::new(Paced {
                         in_flight,
                         reported_at: timed.map_or(now, |it| it.sent_at),
+                        sent_at: now,
                         throughput,
                     }));
                     self.ask(notice);
                 }
             }
             State::Paced(paced) => {
-                let since = paced
-                    .in_flight
-                    .front()
-                    .map_or(paced.reported_at, |it| it.sent_at.max(paced.reported_at));
-                if self.reporting == Reporting::Pongs
-                    && !self.is_drained()
-                    && now - since > PINGS_IGNORED_AFTER
-                {
+                if self.reporting == Reporting::Pongs && paced.silence(now) > PINGS_IGNORED_AFTER {
                     (self.reporting, self.state) = (Reporting::Silent, State::UNPACED);
                 }
             }
@@ -296,6 +310,11 @@ impl Pacer {
 }
 
 impl Paced {
+    /// For how long the oldest flight has been the next to be reported.
+    fn silence(&self, now: Moment) -> Duration {
+        self.in_flight.front().map_or(Duration::ZERO, |it| now - it.sent_at.max(self.reported_at))
+    }
+
     /// Forgets the frames that are now reported, and says how long they kept the link or the game busy.
     fn take_reported(&mut self, now: Moment, taken: u64, round_trip: Duration) -> Option<Delivery> {
         let sent_at = self.in_flight.front().filter(|it| it.count <= taken)?.sent_at;

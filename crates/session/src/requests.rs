@@ -202,6 +202,7 @@ impl Requests {
         pending.replaced = replaced;
         cx.submit((self.connection, subject), pending, near);
         shared.counters.changes += 1 + replaced_count as u64;
+        shared.counters.replaced_moves += replaced_count as u64;
         Ok(())
     }
 

@@ -275,6 +275,7 @@ impl<O: Outlet> Sessions<O> {
         let mut counters = self.shared.counters;
         counters.connections = self.table.len();
         for viewing in self.table.iter().filter_map(|it| it.session()?.viewing()) {
+            counters.paced += usize::from(viewing.pacer.is_throttled());
             match viewing.link() {
                 ViewLink::Live(live) => {
                     counters.relayed += usize::from(live.at.0 != self.shared.me)

@@ -122,6 +122,7 @@ fn a_merged_move_is_sent_again_just_as_it_was() {
     let mut stage = without_credit();
     stage.walk(2);
     stage.say("a", credit(2));
+    stage.inbox("a");
     stage.walk(2);
     stage.hang_up("a");
     stage.wait(500);

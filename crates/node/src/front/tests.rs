@@ -48,7 +48,7 @@ fn after_a_sleep(span_ms: u64) -> (Town, usize) {
 #[test]
 fn a_client_that_stops_reading_is_owed_the_newest_state_and_no_queue() {
     let (mut town, found_bytes) = after_a_sleep(12_000);
-    assert!((32_000..36_000).contains(&found_bytes), "of 120,000 it found {found_bytes}");
+    assert!((20_000..30_000).contains(&found_bytes), "of 120,000 it found {found_bytes}");
     let last_written = town.now.0 - 40_000;
     (0..10).for_each(|_| town.step());
     let cart = town.guests[PLAYER].session.set().get(CART).unwrap();

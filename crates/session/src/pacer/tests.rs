@@ -60,8 +60,8 @@ impl Scene {
             let (now, mut notice) = (Moment(self.now_ms * 1000), Notice::default());
             self.pacer.review(now, &mut notice);
             let since_ms = self.now_ms - self.written_ms;
-            if since_ms >= 100 && self.pacer.window(false) != Some(0) {
-                let budget = self.pacer.budget_bytes_per_s().unwrap_or(FULL_BUDGET);
+            if since_ms >= 100 && self.pacer.window(now, false) != Some(0) {
+                let budget = self.pacer.budget_bytes_per_s(now).unwrap_or(FULL_BUDGET);
                 let bytes =
                     WHOLE_FRAME_BYTES.min(budget as usize * since_ms.min(500) as usize / 1000);
                 (self.written_ms, self.is_rationed) = (self.now_ms, bytes < WHOLE_FRAME_BYTES);
@@ -162,10 +162,24 @@ fn a_hitch_leaves_a_few_frames_to_work_off() {
     scene.game_ms = 75;
     scene.run(5);
     scene.game_free_ms = scene.now_ms + 4000;
-    assert!(scene.run(4).frames <= 7);
-    scene.run(1);
+    assert!(scene.run(4).frames <= 12);
+    scene.run(3);
     let tally = scene.run(10);
     assert!(!tally.was_paced && tally.longest_way_ms == 0, "{tally:?}");
+}
+
+#[test]
+fn a_client_that_reports_nothing_still_has_a_small_frame_in_every_second_until_it_is_given_up() {
+    let mut scene = Scene::new(Reporting::Reports, 20);
+    scene.run(1);
+    scene.round_trip_ms = 1_000_000;
+    scene.run(2);
+    for _ in 0..10 {
+        let tally = scene.run(1);
+        assert!((1..=2).contains(&tally.frames) && tally.bytes <= 4000, "{tally:?}");
+    }
+    assert!(!scene.pacer.has_stopped_reading(Moment(scene.now_ms * 1000)));
+    assert!(scene.pacer.has_stopped_reading(Moment(30_000_000)));
 }
 
 #[test]

@@ -13,7 +13,7 @@ const SHARE_OF_RATE: f32 = 0.7;
 /// The budget is cut while a frame's bytes take longer than this.
 const TARGET_S: f32 = SHARE_OF_RATE * timing::TICK.as_millis() as f32 / 1000.0;
 /// Enough for the nearest twenty objects in every frame.
-const LEAST_BUDGET_BYTES_PER_S: f32 = 4_000.0;
+pub(super) const LEAST_BUDGET_BYTES_PER_S: f32 = 4_000.0;
 /// A budget grows this much with each report at most, so that a frame can't be far too large.
 const GROWTH: f32 = 1.3;
 /// How much of its weight each earlier report keeps.
@@ -80,7 +80,7 @@ impl Throughput {
     pub fn learn(&mut self, Delivery { frames, bytes, busy }: Delivery, demand: Demand) {
         // A hitch is over at once, and a mean would remember it for seconds.
         let is_hitch_over = self.busy_s > HITCH_S * self.frames
-            && busy.as_secs_f32() < frames as f32 * TARGET_S / 2.0;
+            && busy.as_secs_f32() < frames as f32 * HITCH_S / 3.0;
         let kept = if is_hitch_over { 0.0 } else { MEMORY };
         self.frames = kept * self.frames + frames as f32;
         self.bytes = kept * self.bytes + (bytes + frames * ENVELOPE_BYTES) as f32;
@@ -116,7 +116,7 @@ impl Throughput {
         if bytes <= old_bytes / 2.0 || self.budget == Some(LEAST_BUDGET_BYTES_PER_S) {
             self.before_cut = None;
             if quickest_s >= 0.75 * old_s {
-                self.fixed_cost_s = quickest_s;
+                (self.fixed_cost_s, self.budget) = (quickest_s, None);
             }
         }
     }

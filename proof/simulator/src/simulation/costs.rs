@@ -19,6 +19,8 @@ pub(super) enum Work {
     Read,
     /// The front checks a change, sends it to its region, and passes on the answer.
     Change,
+    /// The front passes on the answer to a move that its client had replaced. The price is an estimate.
+    ReplacedMove,
     /// A view works out its next frame.
     Frame,
     /// The front writes a message to an avatar's socket.
@@ -53,6 +55,7 @@ impl Work {
             Self::Fsync => (235_000, false),
             Self::Read => (900, true),
             Self::Change => (1_100, true),
+            Self::ReplacedMove => (200, true),
             Self::Frame => (11_000, true),
             Self::Send => (10_600, true),
             Self::PublishedByte => (by_workload(6, 2), true),
