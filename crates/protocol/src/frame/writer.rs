@@ -1,12 +1,13 @@
 //! Builds a frame, section by section.
 
-use meridian_world::{Object, ObjectId, Version, ViewSettings};
+use meridian_world::{Object, ObjectId, Place, Version, ViewSettings};
 
 use super::{
-    Drift, Handle, Record,
+    Drift, Handle, Record, Turns,
     bytes::{Pack, Packer},
+    enter::{self, Origin},
     extras,
-    members::RESTATEMENT,
+    members::{PACKED, RESTATEMENT},
     properties, settings, update,
 };
 
@@ -34,18 +35,69 @@ pub enum Carry {
     StateAndData = 2,
 }
 
+/// What a packed frame needs beyond a plain one.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Packing {
+    /// The server's time, less that of the view's last packed frame if it has had one.
+    pub elapsed_ms: u64,
+    /// Where the viewer is. Any place is right, but enters near this one are shorter.
+    pub origin: Place,
+}
+
+impl Packing {
+    /// Encodes one enter for [`Writer::shared_enters`]. It serves every packed frame with this origin,
+    /// unless someone holds control of the object: then it is for `viewer` alone.
+    #[inline]
+    pub fn append_enter(
+        &self,
+        handle: Handle,
+        object: &Object,
+        viewer: ObjectId,
+        out: &mut Vec<u8>,
+    ) {
+        enter::append(handle, object, Origin::near(self.origin), viewer, out);
+    }
+}
+
 /// Appends a frame to a buffer. Write all five sections, in the order of their methods.
 pub struct Writer<'a> {
     out: &'a mut Vec<u8>,
     viewer: ObjectId,
+    packed: Option<Packed>,
+}
+
+#[derive(Clone, Copy)]
+struct Packed {
+    /// Where the frame counts the updates that its turns bring.
+    news_at: usize,
+    origin: Origin,
 }
 
 impl<'a> Writer<'a> {
-    /// Starts a frame as seen from this version of the viewer's avatar.
+    /// Starts a plain frame as seen from this version of the viewer's avatar.
     pub fn new(out: &'a mut Vec<u8>, avatar_version: Version) -> Self {
-        let mut writer = Self { out, viewer: ObjectId(0) };
+        let mut writer = Self::for_extensions(out);
         writer.varint(avatar_version.0);
         writer
+    }
+
+    /// Starts a packed frame, for a client that has [`Features::PACKED`](crate::Features::PACKED).
+    pub fn packed(out: &'a mut Vec<u8>, avatar_version: Version, packing: Packing) -> Self {
+        out.push(PACKED);
+        let mut writer = Self::new(out, avatar_version);
+        writer.varint(packing.elapsed_ms);
+        let news_at = writer.out.len();
+        writer.out.extend_from_slice(&[0; 2]);
+        Self { packed: Some(Packed { news_at, origin: Origin::near(packing.origin) }), ..writer }
+    }
+
+    pub(super) fn for_extensions(out: &'a mut Vec<u8>) -> Self {
+        Self { out, viewer: ObjectId(0), packed: None }
+    }
+
+    /// After the updates of a packed frame: the turns of its lists.
+    pub fn turns(self) -> Turns<'a> {
+        Turns::new(self.out, self.packed.expect("only a packed frame has turns").news_at)
     }
 
     /// Names the viewer's avatar, which is the only holder of control that it is told of.
@@ -107,10 +159,32 @@ impl<'a> Writer<'a> {
         mut self,
         enters: impl ExactSizeIterator<Item = (Handle, &'o Object)>,
     ) -> Self {
-        self.varint(enters.len() as u64);
+        self.count_enters(enters.len());
         for (handle, object) in enters {
-            self.whole(handle, object);
+            match self.packed {
+                Some(Packed { origin, .. }) => {
+                    enter::append(handle, object, origin, self.viewer, self.out)
+                }
+                None => self.whole(handle, object),
+            }
         }
+        self
+    }
+
+    #[inline]
+    fn count_enters(&mut self, count: usize) {
+        self.varint(count as u64);
+        if let Some(packed) = self.packed.filter(|_| count > 0) {
+            packed.origin.append(self.out);
+        }
+    }
+
+    /// The same section of a packed frame, from what [`Packing::append_enter`] has encoded.
+    #[inline]
+    pub fn shared_enters<'e>(mut self, enters: impl ExactSizeIterator<Item = &'e [u8]>) -> Self {
+        debug_assert!(self.packed.is_some(), "a plain frame has enters of another form");
+        self.count_enters(enters.len());
+        enters.for_each(|enter| self.out.extend_from_slice(enter));
         self
     }
 
