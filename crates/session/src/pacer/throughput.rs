@@ -14,12 +14,12 @@ const SHARE_OF_RATE: f32 = 0.7;
 const TARGET_S: f32 = SHARE_OF_RATE * timing::TICK.as_millis() as f32 / 1000.0;
 /// Enough for the nearest twenty objects in every frame.
 pub(super) const LEAST_BUDGET_BYTES_PER_S: f32 = 4_000.0;
+/// At the least budget, a frame of this size can't be cut in half.
+const SMALL_FRAME_BYTES: f32 = 1_000.0;
 /// A budget grows this much with each report at most, so that a frame can't be far too large.
 const GROWTH: f32 = 1.3;
 /// How much of its weight each earlier report keeps.
 const MEMORY: f32 = 0.8;
-/// How much of the fixed cost is believed after each report. So a wrong guess at it doesn't last.
-const TRUST_IN_FIXED_COST: f32 = 0.99;
 /// What a budget counts for a frame beyond its own bytes.
 const ENVELOPE_BYTES: usize = 64;
 /// A frame that takes this long has met a hitch, or a link that is far too narrow.
@@ -54,8 +54,8 @@ pub(super) struct Throughput {
     frames: f32,
     bytes: f32,
     busy_s: f32,
-    /// The time of a frame in each of the last reports.
-    recent_s: [f32; LEAST_REPORTS],
+    /// The size and the time of a frame, in each of the last reports.
+    recent: [(f32, f32); LEAST_REPORTS],
     /// The time that a frame takes however small it is.
     fixed_cost_s: f32,
     /// While frames are being cut: their size and their time before that.
@@ -85,8 +85,8 @@ impl Throughput {
         self.frames = kept * self.frames + frames as f32;
         self.bytes = kept * self.bytes + (bytes + frames * ENVELOPE_BYTES) as f32;
         self.busy_s = kept * self.busy_s + busy.as_secs_f32();
-        self.recent_s.rotate_right(1);
-        self.recent_s[0] = busy.as_secs_f32() / frames as f32;
+        self.recent.rotate_right(1);
+        self.recent[0] = (bytes as f32 / frames as f32, busy.as_secs_f32() / frames as f32);
         self.reports += 1;
         if self.is_known() {
             self.weigh_fixed_cost();
@@ -103,20 +103,24 @@ impl Throughput {
     }
 
     fn weigh_fixed_cost(&mut self) {
+        let (all_bytes, [a, b, c, d]) = (self.recent.map(|it| it.0), self.recent.map(|it| it.1));
+        let bytes = all_bytes.iter().sum::<f32>() / LEAST_REPORTS as f32;
         // A lost packet makes one frame slow, and a fixed cost makes them all so. Reports may come in pairs.
-        let [a, b, c, d] = self.recent_s;
-        let quickest_s = f32::min(a + b, c + d) / 2.0;
-        let bytes = self.bytes / self.frames;
-        self.fixed_cost_s = quickest_s.min(TRUST_IN_FIXED_COST * self.fixed_cost_s);
-        if self.variable_cost_s() <= TARGET_S {
+        let (mean_s, quickest_s) = ((a + b + c + d) / 4.0, f32::min(a + b, c + d) / 2.0);
+        self.fixed_cost_s = quickest_s.min(self.fixed_cost_s);
+        if quickest_s - self.fixed_cost_s <= TARGET_S {
             self.before_cut = None;
             return;
         }
-        let (old_bytes, old_s) = *self.before_cut.get_or_insert((bytes, quickest_s));
-        if bytes <= old_bytes / 2.0 || self.budget == Some(LEAST_BUDGET_BYTES_PER_S) {
+        // Larger frames do take longer, so what passed for a fixed cost must be found again.
+        self.fixed_cost_s = 0.0;
+        let (old_bytes, old_s) = *self.before_cut.get_or_insert((bytes, mean_s));
+        let is_smallest =
+            self.budget == Some(LEAST_BUDGET_BYTES_PER_S) && bytes <= SMALL_FRAME_BYTES;
+        if bytes <= old_bytes / 2.0 || is_smallest {
             self.before_cut = None;
-            if quickest_s >= 0.75 * old_s {
-                (self.fixed_cost_s, self.budget) = (quickest_s, None);
+            if quickest_s >= 0.8 * old_s {
+                self.fixed_cost_s = quickest_s;
             }
         }
     }
@@ -126,6 +130,8 @@ impl Throughput {
         let fitting = SHARE_OF_RATE * self.bytes / self.frames / cost_s.max(f32::EPSILON);
         let budget = if cost_s > TARGET_S {
             fitting.min(self.budget.unwrap_or(f32::MAX))
+        } else if self.recent[0].1 - self.fixed_cost_s > TARGET_S {
+            self.budget?
         } else {
             let old = self.budget.filter(|_| demand.is_throttled || cost_s > TARGET_S / 2.0)?;
             fitting.clamp(old, GROWTH * old)
