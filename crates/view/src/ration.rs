@@ -58,8 +58,8 @@ const CREDIT_S: RangeInclusive<f32> = -10.0..=0.5;
 /// and the rest makes up for an error.
 const SHARE_TO_SPEND: f32 = 0.5;
 
-/// With a low budget, a frame spends at most this many times what was earned since the last. A larger
-/// one would keep a narrow link busy while the nearest objects wait.
+/// With a low budget, a frame spends at most this many ticks' worth of it. A larger one would keep a
+/// narrow link busy while the nearest objects wait, and the next would have saved up as much again.
 const LARGEST_BURST: f32 = 1.5;
 
 /// Which owed updates to send, if not all.
@@ -194,9 +194,10 @@ impl Ration {
     ) -> Option<Share> {
         let since = std::mem::replace(&mut self.now, now);
         let elapsed_ms = (now - since) as f32 * self.config.step_ms as f32;
-        let earned_bytes = self.budget_bytes_per_s * elapsed_ms / 1000.0;
-        self.earn(earned_bytes);
-        let affordable = self.credit_bytes.min(LARGEST_BURST * earned_bytes) / TYPICAL_UPDATE_BYTES;
+        let tick_ms = (self.config.steps_per_tick * self.config.step_ms) as f32;
+        self.earn(self.budget_bytes_per_s * elapsed_ms / 1000.0);
+        let most_bytes = LARGEST_BURST * self.budget_bytes_per_s * tick_ms / 1000.0;
+        let affordable = self.credit_bytes.min(most_bytes) / TYPICAL_UPDATE_BYTES;
         let stretch = Config::FULL_BUDGET_BYTES_PER_S as f32 / self.budget_bytes_per_s;
         let is_crowded = self.is_crowded(since, changed, stretch);
         let is_eased = delays.overload.is_some() && owed > WORTH_CHOOSING;
@@ -208,7 +209,6 @@ impl Ration {
         self.throttled_until = now + self.config.steps_in(THROTTLED_MS);
 
         // A turn that falls between two frames waits for the second, hence the tick less.
-        let tick_ms = (self.config.steps_per_tick * self.config.step_ms) as f32;
         let wait_ms = (WAIT_MS * stretch - tick_ms).max(1.0);
         let lap_ms = match (is_crowded, delays.overload) {
             (true, None) => self.crowded_lap_ms() * stretch.max(1.0),
