@@ -22,6 +22,7 @@ mod intake;
 mod listener;
 mod memory;
 mod open_files;
+mod pacemaker_thread;
 mod peers;
 mod pool;
 mod probe;

@@ -7,7 +7,7 @@ use meridian_balancer::OverloadLevel;
 use meridian_gateway::{ConnectionId, Gateway, Pending};
 use meridian_region::{Answer, WriterId};
 use meridian_relay::{FromView, ToView, ViewId};
-use meridian_world::{Moment, RegionId, ServerId, World, limits};
+use meridian_world::{Moment, RegionId, ServerId, World, limits, timing};
 
 use crate::{
     Config, Connection, Context, Outlet, SessionCounters, context::Shared, farewell::Farewell,
@@ -31,6 +31,8 @@ pub struct Sessions<O> {
     closed: Vec<O>,
     /// How many times the usual silence clients are to put up with.
     patience: u32,
+    /// Until then this server's steps may be too slow for it to speak as often as usual.
+    behind_until: Moment,
 }
 
 impl<O: Outlet> Sessions<O> {
@@ -45,6 +47,7 @@ impl<O: Outlet> Sessions<O> {
             scanning: BTreeSet::new(),
             closed: Vec::new(),
             patience: 1,
+            behind_until: Moment(0),
         }
     }
 
@@ -58,8 +61,12 @@ impl<O: Outlet> Sessions<O> {
 
     /// A client has sent a message. If it is bad, the connection ends with the reason.
     pub fn handle_message(&mut self, cx: &mut Context, id: ConnectionId, message: &[u8]) {
-        self.strangers.remove(&id);
         self.act(cx, id, |connection, cx, shared| connection.handle_message(message, cx, shared));
+        if self.strangers.contains(&id)
+            && self.table.get(id).is_some_and(|it| it.session().is_some())
+        {
+            self.strangers.remove(&id);
+        }
         if cx.is_slow_to_read {
             self.handle_wait(id);
         }
@@ -196,11 +203,23 @@ impl<O: Outlet> Sessions<O> {
         self.patience = if needed == 1 { 1 } else { self.patience.max(needed) };
     }
 
+    /// This server is behind with its steps. Its clients must not all dial spares on that account.
+    pub fn note_behind(&mut self, now: Moment) {
+        self.behind_until = now + timing::SETTLING_AFTER_OVERLOAD;
+    }
+
     /// Sends what has waited long enough for a frame, and signs of life.
     pub fn end_step(&mut self, now: Moment) {
         let mut buffer = Vec::new();
+        // Any silence beyond the usual one tells clients to dial no spares.
+        let least = if now < self.behind_until {
+            timing::CLIENT_SILENCE + timing::TICK
+        } else {
+            Duration::ZERO
+        };
+        let silence = least.max(timing::CLIENT_SILENCE * self.patience);
         self.table.iter_mut().for_each(|connection| {
-            connection.end_step((now, self.shared.me), self.patience, &mut buffer)
+            connection.end_step((now, self.shared.me), silence, &mut buffer)
         });
     }
 

@@ -64,6 +64,7 @@ export interface Welcome {
   copies: number;
   features?: number;
   strideMm?: number;
+  server?: number;
 }
 
 export interface Redirect {
@@ -150,6 +151,7 @@ function readWelcome(message: Reader): Welcome {
     4: (field) => (welcome.copies = field.varint()),
     5: (field) => (welcome.features = field.varint()),
     10: (field) => (welcome.strideMm = field.varint()),
+    15: (field) => (welcome.server = field.varint()),
   });
   return welcome;
 }

@@ -198,7 +198,7 @@ pub fn welcome() -> Notice {
         world,
         window: WINDOW,
         copies: 3,
-        ..Default::default()
+        ..<_>::default()
     };
     Notice { welcome: Some(welcome), ..Notice::default() }
 }
