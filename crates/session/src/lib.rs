@@ -19,6 +19,7 @@ mod long_watch;
 mod merges;
 mod pacer;
 mod padding;
+mod polls;
 mod push_back;
 mod redirects;
 mod relayed_set;
