@@ -31,7 +31,7 @@ A client without the feature is asked with a ping, which every SDK since 0.1.0 a
 
 ## Figures
 
-FIGURES
+Being measured.
 
 ## What failed
 
