@@ -15,7 +15,6 @@
 use std::mem;
 
 use meridian_world::RegionId;
-use raft::eraftpb::MessageType;
 use serde::{Deserialize, Serialize};
 
 use super::{Replica, new_raft};
@@ -34,8 +33,6 @@ pub struct Seat {
     saved: Position,
     /// Its voters are those at this index.
     applied: u64,
-    /// Another replica whose lease may rest on this one.
-    leader: Option<ReplicaId>,
 }
 
 impl Seat {
@@ -63,7 +60,6 @@ impl Replica {
             term: self.raft.term,
             saved: saved.filter(|_| has_seat)?,
             applied: self.applied(),
-            leader: self.leader(cx).filter(|leader| *leader != self.id()),
         };
         self.retire(cx, self.raft.term);
         Some(seat)
@@ -95,10 +91,7 @@ impl Replica {
         // It may have voted in this term, so it gives no other vote in it.
         self.raft.vote = seat.id.0;
         self.search.begin_life();
-        if let Some(leader) = seat.leader {
-            self.raft.leader_id = leader.0;
-            self.note_word_from(cx, leader, MessageType::MsgHeartbeat);
-        }
+        self.wait_for_election(cx);
         self.save_header(cx);
         self.advance(cx);
         cx.counters.seats_taken += 1;
