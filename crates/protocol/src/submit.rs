@@ -20,12 +20,19 @@ pub struct Submit {
     pub timestamp: Vec<u8>,
     /// Whether the changes have been sent on another connection.
     pub resent: bool,
+    /// How many of the connection's frames the game has taken, or 0 if that is as before.
+    pub frames_taken: u64,
+    /// Which of the changes stand for earlier moves.
+    pub merges: Vec<wire::Merge>,
 }
 
 /// A plain move seldom takes fewer bytes.
 const USUAL_CHANGE_BYTES: usize = 24;
 
 impl Submit {
+    /// The most moves that one may stand for.
+    pub const MAX_REPLACED: usize = 255;
+
     /// The Submit in `request`, if that is a well-formed Submit with its fields in the usual order.
     /// Otherwise decode a [`wire::Request`], which gives the same result or says what is wrong.
     pub fn read(request: &[u8]) -> Option<Self> {
@@ -42,7 +49,13 @@ impl Submit {
         }
         let timestamp = fields.bytes(3)?.unwrap_or_default().to_vec();
         let resent = fields.number(4)?.unwrap_or(0) != 0;
-        fields.end().map(|()| Self { answers_read, changes, timestamp, resent })
+        let frames_taken = fields.number(10)?.unwrap_or(0);
+        let mut merges = Vec::new();
+        while let Some(merge) = fields.bytes(11)? {
+            merges.push(wire::Merge::decode(merge).ok()?);
+        }
+        fields.end()?;
+        Some(Self { answers_read, changes, timestamp, resent, frames_taken, merges })
     }
 }
 
@@ -50,9 +63,10 @@ impl TryFrom<wire::Submit> for Submit {
     type Error = Malformed;
 
     fn try_from(submit: wire::Submit) -> Result<Self, Malformed> {
-        let wire::Submit { answers_read, changes, timestamp, resent } = submit;
+        let wire::Submit { answers_read, changes, timestamp, resent, frames_taken, merges } =
+            submit;
         let changes = changes.into_iter().map(convert).collect::<Result<_, _>>()?;
-        Ok(Self { answers_read, changes, timestamp, resent })
+        Ok(Self { answers_read, changes, timestamp, resent, frames_taken, merges })
     }
 }
 
@@ -146,8 +160,14 @@ mod tests {
             (change(Edit::Update(Patch { data: Some(b"hat"[..].into()), ..moved })), false),
             (change(Edit::Delete), false),
         ];
-        let mut sent =
-            wire::Submit { answers_read: 300, changes: vec![], timestamp: vec![7], resent: true };
+        let mut sent = wire::Submit {
+            answers_read: 300,
+            changes: vec![],
+            timestamp: vec![7],
+            resent: true,
+            frames_taken: 9,
+            merges: vec![wire::Merge { sequence: 2, replaced: vec![1] }],
+        };
         for ((change, is_plain), sequence) in changes.iter().zip(1..) {
             let change = wire::Change::new(sequence, change);
             assert_eq!(plain_move(Fields(&change.encode_to_vec())).is_some(), *is_plain);

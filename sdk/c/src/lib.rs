@@ -15,6 +15,7 @@ mod client;
 mod events;
 mod glide;
 mod inbox;
+mod lag;
 mod members;
 mod network;
 mod options;
