@@ -4,7 +4,7 @@
 //! places are seen. A move is never merged once it has been sent, or across another change to its object.
 
 use meridian_protocol::Submit;
-use meridian_world::{Change, HashMap, Land, ObjectId, Place};
+use meridian_world::{Change, HashMap, Land, ObjectId, Patch, Place};
 
 /// What a server has said about merging.
 #[derive(Clone, Copy, Debug)]
@@ -24,11 +24,26 @@ pub(crate) struct Merges {
     replaced: HashMap<u64, ObjectId>,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Copy, Debug)]
 struct Waiting {
     sequence: u64,
     place: Place,
+    size_mm: Option<u32>,
     turns: bool,
+}
+
+impl Waiting {
+    fn of(sequence: u64, change: &Change) -> Option<Self> {
+        let Patch { place, size_mm, rotation, .. } = change.plain_move()?;
+        Some(Self { sequence, place: (*place)?, size_mm: *size_mm, turns: rotation.is_some() })
+    }
+
+    /// Whether it leaves the object as the two would, and is refused only if the `old` one would be.
+    fn may_replace(self, old: Self, stride_mm: u32) -> bool {
+        let is_a_stride =
+            stride_mm == 0 || old.place.distance_squared(self.place) <= u64::from(stride_mm).pow(2);
+        is_a_stride && self.size_mm == old.size_mm && (self.turns || !old.turns)
+    }
 }
 
 impl Merges {
@@ -56,18 +71,16 @@ impl Merges {
         highest_sent: u64,
         rules: Rules,
     ) -> Option<u64> {
-        let Some((place, turns)) = change.step().filter(|(place, _)| rules.land.contains(*place))
+        let Some(new) = Waiting::of(sequence, change).filter(|it| rules.land.contains(it.place))
         else {
             for id in [change.id].into_iter().chain(change.edit.parent()) {
                 self.waiting.remove(&id);
             }
             return None;
         };
-        let old = self.waiting.insert(change.id, Waiting { sequence, place, turns })?;
-        let is_a_stride = rules.stride_mm == 0
-            || old.place.distance_squared(place) <= u64::from(rules.stride_mm).pow(2);
+        let old = self.waiting.insert(change.id, new)?;
         let has_room = self.run_of(old.sequence).len() < Submit::MAX_REPLACED;
-        if old.sequence <= highest_sent || old.turns && !turns || !is_a_stride || !has_room {
+        if old.sequence <= highest_sent || !new.may_replace(old, rules.stride_mm) || !has_room {
             return None;
         }
         let mut run = self.runs.remove(&old.sequence).unwrap_or_default();

@@ -36,7 +36,7 @@ impl Merges {
         let mut changes = submit.changes.iter();
         let check = |Merge { sequence, replaced }: &Merge| {
             let (_, change) = changes.find(|(own, _)| own == sequence)?;
-            change.step().filter(|_| replaced.len() <= Submit::MAX_REPLACED)?;
+            change.plain_move().filter(|_| replaced.len() <= Submit::MAX_REPLACED)?;
             Some((*sequence, Replaced::of(replaced, *sequence)?))
         };
         let merges: Option<Vec<_>> = submit.merges.iter().map(check).collect();

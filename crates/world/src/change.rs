@@ -246,13 +246,12 @@ impl Edit {
 }
 
 impl Change {
-    /// Where it moves its object and whether it turns it, if it does nothing else and has no condition.
-    pub fn step(&self) -> Option<(Place, bool)> {
+    /// Its patch, if it sets a place, perhaps the rest of the pose, and nothing else, with no condition.
+    #[inline]
+    pub fn plain_move(&self) -> Option<&Patch> {
         let (Edit::Update(patch), None) = (&self.edit, self.expected) else { return None };
-        let Patch { place, size_mm: None, rotation, data: None, extras: None } = patch else {
-            return None;
-        };
-        Some(((*place)?, rotation.is_some()))
+        matches!(patch, Patch { place: Some(_), size_mm: _, rotation: _, data: None, extras: None })
+            .then_some(patch)
     }
 
     /// Checks everything that can be checked without knowing the object.

@@ -27,7 +27,7 @@ test("without credit only the newest move is kept, and each is still answered", 
   await flushed();
   end("a").say(credit(1));
   end("a").heard();
-  // The fifth is a teleport, and the sixth no plain move.
+  // The fifth is a teleport, and the sixth has another size.
   const patches = [to(2), to(3), to(4), to(500), { ...to(501), sizeMm: 9 }, to(502)];
   versions.push(...patches.map((patch) => client.update(7, patch)));
   await flushed();
