@@ -128,6 +128,7 @@ impl<S: FnMut(Piece)> Channel for Sender<S> {
     fn bits(&mut self, value: u64, count: u32) -> u64 {
         let value = low_bits(value, count);
         if self.count + count > Piece::MOST_BITS {
+            std::hint::cold_path();
             (self.sink)(Piece::new(self.bits, self.count));
             (self.bits, self.count) = (0, 0);
         }
@@ -145,6 +146,7 @@ impl<S: FnMut(Piece)> Channel for Sender<S> {
         if zeros + count < Piece::MOST_BITS {
             self.bits((rest << 1 | 1) << zeros, zeros + 1 + count);
         } else {
+            std::hint::cold_path();
             self.unary(zeros, MOST_ZEROS);
             self.bits(rest, count);
         }

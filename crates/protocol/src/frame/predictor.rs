@@ -35,7 +35,7 @@ pub struct Predictor {
 const _: () = assert!(size_of::<Predictor>() == 64);
 
 /// What is unusual about a change.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Default)]
 struct Remark {
     /// It spans so many more versions than the last.
     longer_by: i32,
@@ -48,14 +48,24 @@ struct Remark {
 }
 
 impl Remark {
-    #[inline]
+    #[inline(always)]
+    fn is_empty(self) -> bool {
+        self.longer_by == 0 && !self.wakes && !self.is_rare()
+    }
+
+    #[inline(always)]
+    fn is_rare(self) -> bool {
+        self.switches_style || self.size_mm.is_some() || self.version.is_some()
+    }
+
+    #[inline(always)]
     fn cross(self, channel: &mut impl Channel) -> Self {
         let mut crossed = Self::default();
         if channel.flag(self.longer_by != 0) {
             crossed.longer_by = channel.signed(self.longer_by, 2);
         }
         crossed.wakes = channel.flag(self.wakes);
-        if channel.flag(self.switches_style || self.size_mm.is_some() || self.version.is_some()) {
+        if channel.flag(self.is_rare()) {
             crossed.switches_style = channel.flag(self.switches_style);
             if channel.flag(self.size_mm.is_some()) {
                 crossed.size_mm = Some(channel.number(self.size_mm.unwrap_or(0), SIZE_ORDER));
@@ -142,7 +152,7 @@ impl Predictor {
             version: stride.is_none().then_some(version),
         };
         let mut sender = Sender::new(|piece| pieces.push(piece));
-        if remark == Remark::default() {
+        if remark.is_empty() {
             Kind::Change.cross(&mut sender);
         } else {
             Kind::RemarkedChange.cross(&mut sender);

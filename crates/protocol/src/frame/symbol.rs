@@ -17,18 +17,16 @@ pub(super) enum Kind {
 }
 
 impl Kind {
-    const ALL: [Self; 6] = [
-        Self::Change,
-        Self::Unchanged,
-        Self::RemarkedChange,
-        Self::Insertion,
-        Self::Removal,
-        Self::End,
-    ];
-
     #[inline(always)]
     pub fn cross(self, channel: &mut impl Channel) -> Self {
-        Self::ALL[channel.unary(self as u32, Self::End as u32) as usize]
+        match channel.unary(self as u32, Self::End as u32) {
+            0 => Self::Change,
+            1 => Self::Unchanged,
+            2 => Self::RemarkedChange,
+            3 => Self::Insertion,
+            4 => Self::Removal,
+            _ => Self::End,
+        }
     }
 
     /// The whole of a symbol that has nothing but its kind.

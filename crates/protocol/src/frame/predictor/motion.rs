@@ -297,45 +297,52 @@ impl Motion {
 
     #[inline(always)]
     fn steer(&mut self, change: &mut Change<impl Channel>, coded: u8) {
-        let speeds = self.speeds.map(i32::from);
-        let stride = change.stride;
-        // A sender's clock is uneven, and the faster axis tells how much time has really passed.
-        let mut pace = None;
-        let guess = |field: usize, pace: Option<i32>| match pace {
-            Some(pace) => (speeds[field] * pace + 2048) >> 12,
-            None => whole(speeds[field] * stride),
+        let pace = if coded & PARTS[X] == 0 {
+            None
+        } else if self.speeds[Y].unsigned_abs() > self.speeds[X].unsigned_abs() {
+            self.cross_course::<Y, X>(change)
+        } else {
+            self.cross_course::<X, Y>(change)
         };
-        if coded & PARTS[X] != 0 {
-            let faster = usize::from(speeds[Y].abs() > speeds[X].abs());
-            self.cross_steered(change, (faster, X), guess(faster, None));
-            if speeds[faster].abs() > LEAST_PACING_SPEED {
-                let ratio = change.crossed.deltas[faster].saturating_mul(4096) / speeds[faster];
-                pace = Some(ratio.clamp(-0xFFFF, 0xFFFF));
-            }
-            self.cross_steered(change, (1 - faster, Y), guess(1 - faster, pace));
-        }
-        if coded & PARTS[Z] != 0 {
-            self.cross_steered(change, (Z, Z), guess(Z, pace));
-        }
-        for field in [YAW, PITCH, ROLL] {
-            if coded & PARTS[field] != 0 {
-                self.cross_steered(change, (field, field), guess(field, None));
-            }
-        }
+        self.cross_steered::<Z, Z>(change, coded, pace);
+        self.cross_steered::<YAW, YAW>(change, coded, None);
+        self.cross_steered::<PITCH, PITCH>(change, coded, None);
+        self.cross_steered::<ROLL, ROLL>(change, coded, None);
     }
 
-    /// Codes a field by one of the scales.
+    /// Codes x and y. A sender's clock is uneven, and the faster axis tells how much time has really
+    /// passed. That is the pace, which this returns, in 1,024ths of a version.
     #[inline(always)]
-    fn cross_steered(
+    fn cross_course<const FASTER: usize, const SLOWER: usize>(
         &mut self,
         change: &mut Change<impl Channel>,
-        (field, scale): (usize, usize),
-        guess: i32,
+    ) -> Option<i32> {
+        let speed = i32::from(self.speeds[FASTER]);
+        self.cross_steered::<FASTER, X>(change, ALL_PARTS, None);
+        let distance = change.crossed.deltas[FASTER].saturating_mul(4096);
+        let pace =
+            (speed.abs() > LEAST_PACING_SPEED).then(|| (distance / speed).clamp(-0xFFFF, 0xFFFF));
+        self.cross_steered::<SLOWER, Y>(change, ALL_PARTS, pace);
+        pace
+    }
+
+    /// Codes a field by one of the scales, if it is among those `coded`.
+    #[inline(always)]
+    fn cross_steered<const FIELD: usize, const SCALE: usize>(
+        &mut self,
+        change: &mut Change<impl Channel>,
+        coded: u8,
+        pace: Option<i32>,
     ) {
-        let coded = change.miss(field, guess, self.order(scale), 2);
-        self.rescale(scale, width(coded), 7);
+        if coded & PARTS[FIELD] == 0 {
+            return;
+        }
+        let speed = i32::from(self.speeds[FIELD]);
+        let guess = pace.map_or(whole(speed * change.stride), |pace| (speed * pace + 2048) >> 12);
+        let miss = change.miss(FIELD, guess, self.order(SCALE), 2);
+        self.rescale(SCALE, width(miss), 7);
         // A turn tends to die away.
-        self.speeds[field] = change.speed(field, if scale >= YAW { 2 } else { 4 });
+        self.speeds[FIELD] = change.speed(FIELD, if FIELD >= YAW { 2 } else { 4 });
     }
 
     /// Codes all that it has learnt. A receiver starts from [`Self::UNKNOWN`].

@@ -1,0 +1,106 @@
+# Predicted updates
+
+## The problem
+
+Bytes to viewers cost about 80 times as much as the cores. A plain update took 11.7 bytes in `city --wobble 20`, where the noise itself is 3.2: three coordinates of 41 values, and a yaw of 729.
+Four of those bytes only name the object and the version. The goals, with every byte counted, were 4.7 bytes with wobble, 2.0 without, 4.7 with `--motion human`, and 6.0 in the concert. Nothing may be rounded.
+
+## The design
+
+A client keeps ordered lists of its moving objects. A turn walks a list, so a symbol needs no handle, and its version is implied. It carries only what a predictor missed. [The format](../docs/reference/frames.md#packed-frames) has the rules.
+Four choices keep the two ends from parting:
+
+- **An entry has its own copy of the state**, and only its list changes that. Plain records, enters and other lists never touch it.
+- **Any predictor can be taken to any state**, even another object's older version. So a handle can be given out again at once, and a list needs no care when an object leaves, is deleted or is created again.
+- **A turn must end exactly at its list's end.** A lost turn or a missing reset then usually makes a malformed frame, and not a wrong state. There is no checksum: it would be work for each viewer and symbol.
+- **One piece of logic encodes and decodes.** `Motion` is written against a `Channel`, which either sends the number that it is given or returns the one that it reads.
+
+A packed frame says so in its first byte. The rival was an extension of a plain frame, but a skimmer would then have had to read every plain update to find the count of predicted ones, and enters could not have changed.
+
+That count is a lower bound, since a server can't cheaply know when two lists bring one version. The bots that are no witnesses add it up and read no symbol. `Set` refuses a frame that overstates it, and the server can't tell the two apart. So `bytes_per_update` can only be too high.
+
+## Choosing the predictor
+
+We drew 2,000 objects from each workload, in proportion to how many of 200 viewers saw them, and sampled each one's moves as a viewer would: once in 100 ms, or in 1.6 s for a crowd's distant objects, with 10 ms of jitter.
+Each model was tuned by coordinate descent on seed 4101. Seed 9377 was used only to check the result, and gave the same bytes within 0.02.
+
+### How low can human motion go?
+
+Bits for the six fields, with no head, on a model for this motion alone. Each row was tuned by itself.
+
+| model | bits |
+| --- | --- |
+| everything below | 37.6 |
+| the same with an ideal entropy coder, for each field and scale | 36.7 |
+| without predicting the slower axis from the faster | 38.2 |
+| without predicting z from the distance covered | 38.3 |
+| without yaw from the course, pitch from the climb, and roll from the turn | 38.7 |
+| with those three, but with fixed weights | 37.9 |
+| without a miss in one field widening the next one's code | 37.7 |
+| without carrying on part of the last miss (acceleration) | 37.8 |
+| without free fields when they are still | 39.9 |
+
+So the best that we found leaves **4.6 bytes** of misses. To say which objects changed takes another 0.3, and enters, insertions and heads about 0.7. **The goal of 4.7 is out of reach on this motion** unless something is rounded.
+This is no proof, but nothing that we added gained over 1.1 bits. Angles are 22 of the 38 bits, since a game sends 16 bits of an unsteady hand.
+
+Our wrong guess was that yaw would follow from the course. It gains under half a bit: a body turns toward its velocity at the end of a step, and a place tells only the mean over the step. The three hints need an arctangent in every decoder, and were left out.
+
+### One predictor for all motion
+
+Bits for the fields, with remarks. Each row was tuned by itself, for a weighted sum of the columns.
+
+| model | plain | wobble | human | concert, distant |
+| --- | --- | --- | --- | --- |
+| **two styles, which the server chooses** | 4.3 | 28.8 | 40.5 | 38.7 |
+| only the straight style | 4.6 | 30.4 | 43.7 | 38.8 |
+| always beginning steered, which then seldom switched | 5.7 | 32.9 | 40.7 | 41.4 |
+| one gain that both ends adapt by the signs of the misses, and no lag | 4.6 | 30.7 | 41.5 | 39.9 |
+| no lag: the line goes through the last value | 4.7 | 30.2 | 40.3 | 39.1 |
+| no pace from the faster axis | 4.3 | 29.2 | 41.4 | 39.0 |
+| a surprise in x doesn't widen y and the yaw | 4.6 | 29.2 | 40.5 | 40.4 |
+| left out: expecting a second surprise after a corner | 4.4 | 28.8 | 40.5 | 39.1 |
+| left out: keeping the stride through one odd change | 4.3 | 28.8 | 40.6 | 39.0 |
+
+The last two rows are without the rule named, and the first row has both rules. Neither was worth its state.
+With the choice of style on the server, a decoder has no heuristics, and a better judge needs no new format.
+
+A Rice code with a Golomb tail needs no escape, and is within a bit of the ideal coder. An arithmetic coder would gain that bit, but its output can't be encoded once and joined for each viewer.
+
+### The result
+
+The real coder on seed 9377, with the symbols for unchanged entries and for insertions, but no enters or heads:
+
+| motion | plain records | packed | of which changes, unchanged entries, insertions (bits) |
+| --- | --- | --- | --- |
+| `city` | 7.1 | 0.92 | 5.7, 0.8, 0.8 |
+| `city --wobble 20` | 11.0 | 3.94 | 29.9, 0.8, 0.9 |
+| `city --motion human` | 12.4 | 5.24 | 39.7, 1.1, 1.2 |
+| `concert --wobble 20`, near | 11.0 | 3.84 | 30.2, 0.2, 0.4 |
+| the same, distant | 11.1 | 5.77 | 40.7, 0.3, 5.1 |
+| `concert --motion human`, distant | 14.0 | 9.19 | 69.8, 0.1, 3.7 |
+
+An insertion takes about 9 bytes with a new predictor, and 17 with one that has learnt something.
+
+**The price is CPU.** On one busy core of an EPYC, with everything in the cache, a change takes 55 to 75 ns to encode, once for a group, and 2 ns to join for each viewer. It takes 60 to 75 ns to decode, where a plain record takes 20.
+The profile is flat, at about 700 instructions. Changing an entry in its new place, and fixing the fields' order at compile time, took a sixth off decoding. Compiling for x86-64-v3 gained too little to see.
+
+A speed is kept in 16 bits, so that a predictor fits one cache line. Whatever goes over 8.2 m in one version is still exact, but by arithmetic costs about 3 bytes more.
+
+## Enters
+
+The goal for a login or a teleport was 70% of its bytes. **It was missed.** Bytes an enter, for the whole sets of one avatar in 97, 30 s into seed 313:
+
+| workload | plain | packed | an estimate of the floor |
+| --- | --- | --- | --- |
+| `city` | 47.7 | 41.0 (86%) | 34.2 (72%) |
+| `city --motion human` | 47.8 | 43.4 (91%) | 35.5 (74%) |
+| `concert` | 49.5 | 42.3 (86%) | 34.8 (70%) |
+
+Each of the bench's objects has 24 random bytes of data, which is half of its enter. The floor counts those, a place anywhere within sight, the size, the id as one of a sorted set, and a version and angles for whatever has moved. It has no handle, which takes 2 bytes.
+Sorting a frame's enters by id and coding each from the last would give about 78%, by arithmetic. It was not built: such enters can't be encoded once for a group, they would no longer come nearest first, and each decoder would need a second form.
+
+## What was checked
+
+- Property tests take a copy, inserted at any time, through any motion, and an entry from one object to another.
+- The TypeScript decoder gave the same 295,589 states as the Rust one, for real traces and for 3,000 wild ones.
+- Both decoders are fuzzed from the shared vectors.
