@@ -54,7 +54,7 @@ Bits for the fields, with remarks. Each row was tuned by itself, for a weighted 
 | **two styles, which the server chooses** | 4.3 | 28.8 | 40.5 | 38.7 |
 | only the straight style | 4.6 | 30.4 | 43.7 | 38.8 |
 | always beginning steered, which then seldom switched | 5.7 | 32.9 | 40.7 | 41.4 |
-| one gain that both ends adapt by the signs of the misses, and no lag | 4.6 | 30.7 | 41.5 | 39.9 |
+| one gain that both ends adapt by the signs of the misses, and no lag | 4.5 | 30.7 | 41.5 | 39.9 |
 | no lag: the line goes through the last value | 4.7 | 30.2 | 40.3 | 39.1 |
 | no pace from the faster axis | 4.3 | 29.2 | 41.4 | 39.0 |
 | a surprise in x doesn't widen y and the yaw | 4.6 | 29.2 | 40.5 | 40.4 |

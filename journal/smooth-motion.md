@@ -21,12 +21,12 @@ A model of 100 walkers at random phases, each for 30 s at 60 pictures a second, 
 | the walker's timer; jitter to the server, and from it | pictures over 20% off: before | after | worst walker | mean delay in ms: before | after |
 | --- | --- | --- | --- | --- | --- |
 | 100 ms; 2, 2 | 0 | 0 | 0 | 177 | 154 |
-| 100 ms; 30, 0 | 13.6% | 0.09% | 1.0% | 193 | 190 |
-| 100 ms; 0, 30 | 16.3% | 0.05% | 0.2% | 193 | 182 |
-| 100 ms; 30, 30 | 28.4% | 0.18% | 1.4% | 211 | 217 |
-| 101.5 ms; 30, 30 | 29.2% | 0.47% | 2.1% | 212 | **260** |
+| 100 ms; 30, 0 | 13.6% | 0.07% | 1.0% | 193 | 191 |
+| 100 ms; 0, 30 | 16.3% | 0.02% | 0.2% | 193 | 183 |
+| 100 ms; 30, 30 | 28.4% | 0.14% | 1.3% | 211 | 218 |
+| 101.5 ms; 30, 30 | 29.2% | 0.44% | 2.0% | 212 | **261** |
 
-With jitter on one link the goal is met on average. **A walker whose moves miss frames is drawn up to 64 ms later than before, and a timer that drifts against the tick makes every walker such a one.** That can't be helped without guessing ahead: a state that
+With jitter on one link the goal is met on average. In a walk's first 6 s, while the rhythm is being learnt, 0.26% of pictures were off, and the mean delay was 199 ms against 194. **A walker whose moves miss frames is drawn up to 65 ms later than before, and a timer that drifts against the tick makes every walker such a one.** That can't be helped without guessing ahead: a state that
 is a tick late can be hidden only by a tick in hand. Guessing ahead would overshoot at every stop, which the guides promise that we don't do.
 
 ## What failed
