@@ -5,7 +5,9 @@ use meridian_world::Object;
 use super::{
     Handle, Predictor,
     bits::{Channel, Receiver},
+    bound::Slot,
     bytes::Problem,
+    enter::HANDLE_ORDER,
     symbol::Kind,
     turns::{RESETS_ALL, RESETS_LIST},
 };
@@ -15,7 +17,22 @@ pub(super) const NOT_HELD: Problem = "a symbol names a handle that is not in the
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Entry {
     pub handle: Handle,
+    /// Where that was last found.
+    pub slot: Slot,
     pub predictor: Predictor,
+}
+
+impl Entry {
+    /// Reads the rest of an insertion, whose kind has been read.
+    fn read<'a>(
+        receiver: &mut Receiver,
+        held: impl Fn(Handle) -> Option<(Slot, &'a Object)>,
+    ) -> Result<Self, Problem> {
+        let handle = receiver.number(0, HANDLE_ORDER);
+        receiver.check()?;
+        let (slot, object) = held(handle).ok_or(NOT_HELD)?;
+        Ok(Self { handle, slot, predictor: Predictor::read_copy(receiver, object)? })
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -40,8 +57,8 @@ impl Lists {
         &mut self,
         receiver: &mut Receiver,
         held_count: usize,
-        held: impl Fn(Handle) -> Option<&'a Object>,
-    ) -> Result<(&[Entry], &[u32]), Problem> {
+        held: impl Fn(Handle) -> Option<(Slot, &'a Object)>,
+    ) -> Result<(&mut [Entry], &[u32]), Problem> {
         let head = receiver.bits(0, u8::BITS) as u8;
         if head & RESETS_ALL != 0 {
             self.clear();
@@ -68,9 +85,8 @@ impl Lists {
                     self.spoken.push(list.len() as u32);
                     // By a copy, so that this loop can keep the receiver in registers.
                     let mut copy = *receiver;
-                    let (handle, predictor) = Predictor::read_insertion(&mut copy, &held)?;
+                    list.push(Entry::read(&mut copy, &held)?);
                     *receiver = copy;
-                    list.push(Entry { handle, predictor });
                 }
                 Kind::Unchanged => list.push(*next()?),
                 Kind::Removal => _ = next()?,

@@ -7,6 +7,7 @@
 //! carry only what a [`Predictor`] didn't expect.
 
 mod bits;
+mod bound;
 mod bytes;
 mod enter;
 mod events;

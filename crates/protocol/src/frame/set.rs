@@ -1,12 +1,11 @@
 //! The objects that a client holds.
 
-use std::collections::hash_map::Entry;
-
 use meridian_world::{Data, HashMap, Land, Object, ObjectId, Pose, Version, ViewSettings};
 
 use super::{
     Handle,
     bits::Receiver,
+    bound::Bound,
     bytes::{Problem, Reader, read_place},
     events,
     lists::{self, Lists},
@@ -35,7 +34,7 @@ pub enum Event<'a> {
 /// The objects that a viewer has been sent. It outlives connections.
 #[derive(Clone, Debug, Default)]
 pub struct Set {
-    bound: HashMap<Handle, Member>,
+    bound: Bound<Member>,
     brought: Brought<Member>,
     names: HashMap<ObjectId, Name>,
     lists: Lists,
@@ -92,7 +91,7 @@ impl Set {
             fetched -= 1;
             let held = &mut self.bound;
             let (object, is_only_a_move) =
-                update::unpack(&mut reader, |handle| Some(&mut held.get_mut(&handle)?.object))?;
+                update::unpack(&mut reader, |handle| Some(&mut held.get_mut(handle)?.object))?;
             on_event(Event::Update(object), is_only_a_move);
         }
         let mut named = std::mem::take(&mut self.is_view_new).then_some(ViewSettings::NONE);
@@ -129,13 +128,14 @@ impl Set {
     ) -> Result<usize, Problem> {
         let (mut receiver, mut news) = (Receiver::new(turns), 0);
         while receiver.has_byte() {
-            let held = |handle| Some(&self.bound.get(&handle)?.object);
+            let held = |handle| self.bound.find(handle).map(|(slot, it)| (slot, &it.object));
             let (list, spoken) = self.lists.read_turn(&mut receiver, self.bound.len(), held)?;
             for batch in spoken.chunks(FETCHED) {
-                let entries = batch.iter().map(|&at| &list[at as usize]);
-                entries.clone().for_each(|entry| fetch(&self.bound, entry.handle));
-                for lists::Entry { handle, predictor } in entries {
-                    let object = &mut self.bound.get_mut(handle).ok_or(lists::NOT_HELD)?.object;
+                batch.iter().for_each(|&at| fetch(self.bound.at(list[at as usize].slot)));
+                for &at in batch {
+                    let lists::Entry { handle, slot, predictor } = &mut list[at as usize];
+                    let member = self.bound.get_mut_near(*handle, slot);
+                    let object = &mut member.ok_or(lists::NOT_HELD)?.object;
                     if predictor.version() > object.version {
                         (object.version, object.pose) = (predictor.version(), predictor.pose());
                         news += 1;
@@ -161,7 +161,7 @@ impl Set {
     fn fetch_upcoming(&self, updates: &[u8]) -> usize {
         update::upcoming_handles(updates)
             .take(FETCHED)
-            .inspect(|&it| fetch(&self.bound, it))
+            .inspect(|&it| fetch(self.bound.find(it).map(|it| it.1)))
             .count()
     }
 
@@ -172,10 +172,10 @@ impl Set {
     ) -> Result<(), Problem> {
         let gone = match moved {
             Move::Drop { position } => self.brought.take(position)?,
-            Move::Leave { handle } => self.bound.remove(&handle).ok_or(NO_SUCH_HANDLE)?,
+            Move::Leave { handle } => self.bound.remove(handle).ok_or(NO_SUCH_HANDLE)?,
             Move::Rebind { position, handle, state, data } => {
                 let member = self.brought.take(position)?;
-                let Member { object, named } = bind(&mut self.bound, handle, member)?;
+                let Member { object, named } = self.bound.bind(handle, member)?;
                 self.names.insert(object.id, Name::Handle(handle));
                 if let Some((version, pose)) = state {
                     let data = data.map_or_else(|| object.data.clone(), Into::into);
@@ -193,13 +193,13 @@ impl Set {
                     return Err("an object enters that is in the set already");
                 }
                 let object = assemble(id, (version, pose), data.into());
-                let member = bind(&mut self.bound, handle, Member { object, named: version })?;
+                let member = self.bound.bind(handle, Member { object, named: version })?;
                 self.names.insert(id, Name::Handle(handle));
                 on_event(Event::Enter(&member.object));
                 return Ok(());
             }
             Move::Restate { handle, id, state, data } => {
-                let member = self.bound.get_mut(&handle).filter(|it| it.object.id == id);
+                let member = self.bound.get_mut(handle).filter(|it| it.object.id == id);
                 let member = member.ok_or("a frame restates an object that is not in the set")?;
                 *member = Member { object: assemble(id, state, data.into()), named: state.0 };
                 on_event(Event::Update(&member.object));
@@ -216,7 +216,7 @@ impl Set {
     pub fn renumber(&mut self) -> (Vec<u64>, Vec<u64>) {
         (self.is_view_new, self.time_ms) = (true, None);
         self.lists.clear();
-        let bound = self.bound.drain().map(|(_, member)| member);
+        let bound = self.bound.drain();
         let (ids, versions) =
             self.brought.renumber(bound, |member| (member.object.id, member.named));
         let positions = ids.iter().enumerate();
@@ -228,7 +228,7 @@ impl Set {
     /// The object with this id, if it is in the set.
     pub fn get(&self, id: ObjectId) -> Option<&Object> {
         let member = match *self.names.get(&id)? {
-            Name::Handle(handle) => self.bound.get(&handle)?,
+            Name::Handle(handle) => self.bound.find(handle)?.1,
             Name::Position(position) => self.brought.get(position)?,
         };
         Some(&member.object)
@@ -246,7 +246,7 @@ impl Set {
 
     /// Every object in the set, in no particular order.
     pub fn iter(&self) -> impl Iterator<Item = &Object> {
-        self.bound.values().chain(self.brought.iter()).map(|member| &member.object)
+        self.bound.iter().chain(self.brought.iter()).map(|member| &member.object)
     }
 
     /// How many objects are in the set.
@@ -264,8 +264,10 @@ impl Set {
 const FETCHED: usize = 32;
 
 #[inline]
-fn fetch(bound: &HashMap<Handle, Member>, handle: Handle) {
-    std::hint::black_box(bound.get(&handle).map(|it| (it.object.version, it.object.pose)));
+fn fetch(member: Option<&Member>) {
+    if let Some(Member { object, .. }) = member {
+        std::hint::black_box(object.version.0 ^ u64::from(object.pose.rotation.roll));
+    }
 }
 
 /// Only its data says whether an object's place was written as an offset.
@@ -273,15 +275,4 @@ fn fetch(bound: &HashMap<Handle, Member>, handle: Handle) {
 fn assemble(id: ObjectId, (version, pose): (Version, Pose), data: Data) -> Object {
     let place = read_place(pose.place, data.parent().is_some());
     Object { id, version, pose: Pose { place, ..pose }, data }
-}
-
-fn bind(
-    bound: &mut HashMap<Handle, Member>,
-    handle: Handle,
-    member: Member,
-) -> Result<&mut Member, Problem> {
-    match bound.entry(handle) {
-        Entry::Vacant(vacant) => Ok(vacant.insert(member)),
-        Entry::Occupied(_) => Err("a frame gives out a handle that is in use"),
-    }
 }

@@ -11,7 +11,6 @@ use crate::frame::{
     bits::{Channel, Piece, Receiver, Sender, low_bits, width},
     bytes::Problem,
     enter::{HANDLE_ORDER, SIZE_ORDER, VERSION_BITS},
-    lists::NOT_HELD,
     symbol::Kind,
     update::nearest,
 };
@@ -34,18 +33,15 @@ impl Predictor {
         sender.finish();
     }
 
-    /// Reads the rest of an insertion, whose kind has been read.
-    pub(in crate::frame) fn read_insertion<'a>(
+    /// Reads what follows an insertion's handle, which names the object that is `held`.
+    pub(in crate::frame) fn read_copy(
         receiver: &mut Receiver,
-        held: impl Fn(Handle) -> Option<&'a Object>,
-    ) -> Result<(Handle, Self), Problem> {
-        let handle = receiver.number(0, HANDLE_ORDER);
-        receiver.check()?;
-        let object = held(handle).ok_or(NOT_HELD)?;
-        let mut copy = Self::new(object.version, &object.pose);
+        held: &Object,
+    ) -> Result<Self, Problem> {
+        let mut copy = Self::new(held.version, &held.pose);
         copy.cross_state(receiver, Drift::default());
         let is_sound = copy.cross_motion(receiver);
-        receiver.check().and(is_sound).map(|()| (handle, copy))
+        receiver.check().and(is_sound).map(|()| copy)
     }
 
     /// A receiver starts from the object as it is held.

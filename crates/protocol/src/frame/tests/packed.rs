@@ -228,7 +228,7 @@ proptest! {
         let mut set = holding(&[(5, &earlier)]);
         updates(&mut set, &turn(0, 0, &insertion(5, &earlier)));
         let later = Object { version: Version(version), ..cup(2) };
-        let swap = super::Frame { leaves: &[5], enters: &[(5, &later)], ..Default::default() };
+        let swap = super::Frame { leaves: &[5], enters: &[(6, &cup(3)), (5, &later)], ..Default::default() };
         set.apply(&swap.bytes(), |_| {}).unwrap();
         let mut predictor = Predictor::new(earlier.version, &earlier.pose);
         for (steps, object) in (0..3).map(|steps| (steps, moved(&later, steps, [7 * steps as i32; 7]))) {
