@@ -54,6 +54,7 @@ struct Page<'a>(DescriptorEncoder<'a>);
 #[rustfmt::skip]
 impl Page<'_> {
     fn cluster(&mut self, Snapshot { taken_at, map, vitals, is_directory_reachable, .. }: &Snapshot) -> fmt::Result {
+        self.gauge("peer_round_trip_milliseconds", "The median round trip to the servers that it works with", vitals.host.round_trip.as_millis() as usize)?;
         self.gauge("clock_error_seconds", "How far its wall clock is from most others', or 0 if that is under 2 s", vitals.host.clock_error_s.unsigned_abs() as usize)?;
         let unreachable = map.members.len().saturating_sub(1 + vitals.host.reachable_servers);
         let age_s = taken_at.elapsed().as_secs() as usize;
@@ -113,7 +114,7 @@ impl Page<'_> {
         self.counter("resumes", "Viewers that reconnected with their sets", sessions.resumes)?;
         self.counter("holdbacks", "Times a region was held back from a viewer, for order", views.holdbacks)?;
         self.counter("lookups", "Objects read by id, since no feed accounted for them", views.lookups)?;
-        self.counter("batches_retried", "Batches sent again, for want of an answer", gateway.retried_batches)?;
+        self.counter("batches_retried", "Batches sent again, after a loss or to a new owner", gateway.retried_batches)?;
         self.counter("requests_missed", "Requests sent to a region that lacked the object", gateway.misses)?;
         self.counter("feed_gaps", "Feeds that lost something, and started again", mirror.feed_gaps)?;
         self.counter("feed_snapshots", "Snapshots of a region that its mirror was sent", mirror.feed_snapshots)?;

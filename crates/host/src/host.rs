@@ -17,14 +17,14 @@ use std::{
 
 use bytes::Bytes;
 use meridian_feed::{Bundle, Publisher, ToPublisher, Tree};
-use meridian_mesh::{Health, Load, Mesh, Outlier, Presence};
+use meridian_mesh::{Health, LinkEvent, Load, Mesh, Pacemaker, Presence};
 use meridian_placement::Map;
 use meridian_region::{Entry, Region};
 use meridian_replication::{Event, ForceError, KeptCopy, Replicas, Saved, Stored, Write};
 use meridian_routing::Router;
 use meridian_trace::{Commit, Recent};
 use meridian_world::{
-    HashMap, Moment, RegionId, ServerId, Stamp, TimeoutClock, Timings, limits, timing,
+    Cause, HashMap, Moment, RegionId, ServerId, Stamp, TimeoutClock, Timings, limits, timing,
 };
 
 use crate::{
@@ -38,9 +38,11 @@ use crate::{
     lateness::{Lateness, time_for_size},
     ownership::Ownership,
     pace::Paces,
+    renewals::Renewals,
     scans::Scans,
     stand_ins::StandIns,
     succession::Successions,
+    verdict::Verdict,
     wall_clocks::WallClocks,
 };
 
@@ -74,10 +76,8 @@ pub struct Host {
     now: Moment,
     timeouts: TimeoutClock,
     lateness: Lateness,
-    outlier: Outlier,
+    verdict: Verdict,
     disk_watch: DiskWatch,
-    /// Until then this server has only just been found slow, and puts off all the work that it can.
-    handing_over_until: Moment,
     /// The hybrid logical clock: at least every stamp heard of, and the time of day that most servers have.
     clock: Stamp,
     /// What keeps that running.
@@ -113,12 +113,11 @@ pub struct Host {
     ceding: Ceding,
     stand_ins: StandIns,
     paces: Paces,
+    renewals: Renewals,
     scans: Scans,
     cut_coordinator: Coordinator,
     cut_participant: Participant,
     to_front: VecDeque<ToFront>,
-    /// When the front was last shown that this host is not stuck.
-    told_front_at: Moment,
     commits: VecDeque<Event>,
     /// A shell that takes none loses the oldest.
     commit_times: Recent<Commit, 256>,
@@ -165,6 +164,10 @@ pub struct HostCounters {
     pub reachable_servers: usize,
     /// How far this server's wall clock is ahead of most others', or 0 if it is right.
     pub clock_error_s: i64,
+    /// What it waits for, while it is so much slower than its peers that they have its work.
+    pub slow_for: Option<Cause>,
+    /// The median round trip to the servers that it works with.
+    pub round_trip: Duration,
 }
 
 impl Host {
@@ -176,9 +179,8 @@ impl Host {
             now,
             timeouts: TimeoutClock::new(now),
             lateness: Lateness::new(now, timing::STEP),
-            outlier: Outlier::default(),
+            verdict: Verdict::default(),
             disk_watch: DiskWatch::default(),
-            handing_over_until: now,
             clock: newest_stamp(&stored),
             stamp_clock: StampClock::default(),
             wall_clocks: WallClocks::default(),
@@ -205,11 +207,11 @@ impl Host {
             ceding: Ceding::new(settings.me),
             stand_ins: StandIns::default(),
             paces: Paces::default(),
+            renewals: Renewals::default(),
             scans: Scans::new(settings.incarnation),
             cut_coordinator: Coordinator::new(settings.incarnation, map.world.land.region_count()),
             cut_participant: Participant::new(settings.incarnation),
             to_front: VecDeque::new(),
-            told_front_at: now,
             commits: VecDeque::new(),
             commit_times: Recent::default(),
             has_waiting: false,
@@ -293,11 +295,25 @@ impl Host {
         }
     }
 
+    /// A link shows something of another server, besides its packets.
+    pub fn handle_link(&mut self, now: Moment, event: LinkEvent) {
+        self.advance(now);
+        self.mesh.handle_link(event);
+        if self.mesh.has_silent() {
+            self.next_tick = now;
+        }
+    }
+
+    /// A turn has ended, and its packets have been sent. The `pacemaker` speaks if the next one is late.
+    pub fn reset_pacemaker(&self, now: Moment, pacemaker: &mut Pacemaker) {
+        self.mesh.reset_pacemaker(now, pacemaker);
+    }
+
     /// This write and all earlier ones are safely on disk.
     pub fn handle_saved(&mut self, now: Moment, saved: Saved) {
         self.advance(now);
         self.lateness.note_saved(now);
-        self.disk_watch.note_saved();
+        self.disk_watch.note_saved(now);
         self.replicas.handle_saved(saved);
     }
 
@@ -318,7 +334,7 @@ impl Host {
             }
             Instruction::Announce(presence, load) => {
                 self.lateness.note_front(now, load);
-                self.mesh.announce_teams(&presence);
+                self.mesh.offer(&presence);
                 (self.presence, self.announced_at) = (presence, self.now)
             }
         }
@@ -377,7 +393,7 @@ impl Host {
 
     /// Whether its disk is so much slower than its peers' that its copies are to go to them.
     pub fn is_disk_crawling(&self) -> bool {
-        self.disk_watch.is_crawling()
+        self.verdict.sheds_copies() && self.verdict.cause() == Some(Cause::Disk)
     }
 
     /// The next packet to send.
@@ -410,7 +426,7 @@ impl Host {
         });
         let write = write.or_else(|| self.disk_watch.wants_probe().then(Write::empty))?;
         self.lateness.note_write(self.timeouts.real_now(), write.data_bytes());
-        self.disk_watch.note_write(time_for_size(write.data_bytes()));
+        self.disk_watch.note_write(self.timeouts.real_now(), time_for_size(write.data_bytes()));
         Some(write)
     }
 
@@ -453,6 +469,8 @@ impl Host {
             relayed_packets: self.mesh.relayed,
             reachable_servers: self.reachable.len(),
             clock_error_s: self.wall_clocks.error_s(),
+            slow_for: self.verdict.cause(),
+            round_trip: self.verdict.round_trip(),
             ..self.counters
         }
     }
@@ -464,15 +482,16 @@ impl Host {
             self.clock = self.stamp_clock.at(now);
         }
         self.now = self.timeouts.advance(now);
+        self.mesh.set_time(self.timeouts.real_now());
     }
 
     fn is_handing_over(&self) -> bool {
-        self.now < self.handing_over_until
+        self.verdict.is_handing_over(self.now)
     }
 
     /// A slow server that its peers call back takes its regions again, however lately it was found slow.
     fn is_giving_regions_away(&self) -> bool {
-        self.is_handing_over() && self.outlier.is_slow() && !self.owned.is_empty()
+        self.is_handing_over() && self.verdict.is_slow() && !self.owned.is_empty()
     }
 
     fn hurry(&mut self) {
@@ -485,6 +504,11 @@ impl Host {
         self.lateness.note_tick(real_now);
         self.disk_watch.note_tick();
         self.timeouts.set_stretch(self.mesh.median_load(self.lateness.load(real_now)).stretch());
+        self.mesh.set_partners(self.replicas.partners());
+        self.mesh.tick(&self.timeouts);
+        while let Some(server) = self.mesh.poll_silent() {
+            self.replicas.handle_silence(server);
+        }
         self.replicas.handle_timeout(self.now);
         self.router.handle_tick(self.now);
         self.catch_up();
@@ -509,16 +533,15 @@ impl Host {
             let ask = |to| self.send(to, Message::Front(ForFront::RollCall(call.clone())));
             servers.into_iter().for_each(ask);
         }
-        let has_heard_of_teams = self.mesh.take_has_heard_of_teams();
-        if self.now >= self.next_beat {
-            self.next_beat = self.now + (self.mesh.beat_interval() - timing::STEP / 2);
+        let is_beat_due = self.now >= self.next_beat;
+        if is_beat_due {
+            self.next_beat = self.now + (timing::HEARTBEAT - timing::STEP / 2);
             self.beat();
-        } else if has_heard_of_teams {
-            self.tell_front_of(self.peers());
-        } else if self.now - self.told_front_at >= timing::SIGN_OF_LIFE {
-            self.told_front_at = self.now;
-            self.to_front.push_back(ToFront { clock: self.clock, news: News::Running });
         }
+        if self.mesh.take_has_news() || is_beat_due {
+            self.follow_peers();
+        }
+        self.mesh.speak();
     }
 
     fn beat(&mut self) {
@@ -526,26 +549,9 @@ impl Host {
             self.presence = Presence::default();
         }
         let load = self.lateness.load(self.timeouts.real_now());
-        let was_slow = self.outlier.is_slow();
-        self.outlier.review(self.now, (load, self.lateness.waiting()), self.mesh.heard());
-        let is_slow = self.outlier.is_slow();
-        match (was_slow, is_slow) {
-            (false, true) => tracing::warn!(
-                load_percent = load.0,
-                "this server is waiting for its CPU or its disk far longer than its peers, so they are taking its work"
-            ),
-            (true, false) => {
-                tracing::info!("this server is no longer slow, and takes its work back")
-            }
-            _ => {}
-        }
-        self.review_disk();
-        if is_slow && !was_slow {
-            self.handing_over_until = self.now + timing::HANDING_OVER_WHEN_SLOW;
-        }
-        self.replicas.defer_snapshots(self.is_handing_over());
-        self.replicas.give_way(is_slow && self.lateness.is_starved() && self.may_be_waited_for());
-        let health = if is_slow { Health::Slow } else { self.presence.health };
+        self.verdict.review((self.now, load), (&self.lateness, &mut self.disk_watch), &self.mesh);
+        let health = self.health();
+        let millis = |span: Duration| span.as_millis().try_into().unwrap_or(u16::MAX);
         let host_busy = self.lateness.busy();
         self.mesh.beat(Presence {
             health,
@@ -555,14 +561,22 @@ impl Host {
             millicores: self.lateness.millicores(),
             is_starved: self.lateness.is_starved(),
             wakes_late: self.lateness.wakes_late(),
-            write_ms: self.disk_watch.write_time().as_millis().try_into().unwrap_or(u16::MAX),
-            is_disk_crawling: self.disk_watch.is_crawling(),
+            write_ms: millis(self.disk_watch.write_time()),
+            round_trip_ms: millis(self.verdict.round_trip()),
+            sheds_copies: self.verdict.sheds_copies(),
             is_held_up: self.is_held_up(),
             wall_clock: self.wall_clocks.reading(self.timeouts.real_now()),
             ..self.presence.clone()
         });
+        self.compare_clocks();
+        self.choose_leaders(host_busy);
+        self.invite_mirrors();
+        self.mesh.lossy().collect::<Vec<_>>().into_iter().for_each(|server| self.mend_loss(server));
+    }
+
+    /// Acts on what the other servers have said, and on which of them are there.
+    fn follow_peers(&mut self) {
         let peers = self.peers();
-        self.compare_clocks(&peers);
         let reachable: Vec<_> = peers.iter().map(|(server, ..)| *server).collect();
         self.handle_reachable(&reachable);
         let me = self.settings.me;
@@ -574,42 +588,21 @@ impl Host {
         self.replicas.handle_reachable(reachable.iter().copied());
         self.reachable = reachable;
         self.tell_if_out_of_step();
-        let is_unready = |it: &Presence| it.health < Health::OnProbation || !it.loading.is_empty();
-        let unready = peers.iter().filter(|(.., said)| is_unready(said));
-        self.replicas.set_unready(unready.map(|(id, ..)| *id));
-        self.choose_leaders(host_busy, &peers);
-        self.review_stand_ins(health, &peers);
-        let slow = || peers.iter().filter(|(.., it)| it.health == Health::Slow).map(|(id, ..)| *id);
-        self.replicas.set_slow(slow().chain(is_slow.then_some(self.settings.me)));
-        // A slow leader hands its regions over, but may be too slow even for that.
-        self.replicas.set_deaf(self.mesh.deaf().chain(slow().filter(|_| !is_slow)));
+        self.tell_replicas_of_health(&peers);
         let linked = peers.iter().filter(|(id, hop, said)| id == hop && said.health > Health::Slow);
         // A server that has just returned is catching up on its logs.
         let is_behind = |it: &Presence| it.load >= Load::BEHIND || it.health < Health::Healthy;
         self.tree.set_forwarders(linked.map(|(id, _, said)| (*id, is_behind(said))));
-        self.invite_mirrors();
         self.tell_front_of(peers);
-        self.mesh.lossy().collect::<Vec<_>>().into_iter().for_each(|server| self.mend_loss(server));
     }
 
-    fn review_disk(&mut self) {
-        let was_crawling = self.disk_watch.is_crawling();
-        let peers = self.mesh.heard().map(|said| Duration::from_millis(said.write_ms.into()));
-        self.disk_watch.review(self.outlier.rest_left(self.now), peers);
-        if was_crawling && !self.disk_watch.is_crawling() {
-            self.outlier.begin_return();
-        }
-        if self.disk_watch.is_crawling() && !was_crawling {
-            tracing::warn!(
-                write_ms = self.disk_watch.write_time().as_millis(),
-                "this server's disk is far slower than its peers', so its copies go to any that can take them; check the disk"
-            );
-        }
+    fn health(&self) -> Health {
+        if self.verdict.is_slow() { Health::Slow } else { self.presence.health }
     }
 
-    fn compare_clocks(&mut self, peers: &[(ServerId, ServerId, Presence)]) {
+    fn compare_clocks(&mut self) {
         let was_wrong = self.wall_clocks.error_s() != 0;
-        let readings = peers.iter().map(|(server, _, said)| (*server, said.wall_clock));
+        let readings = self.mesh.reachable().map(|(server, _, said)| (server, said.wall_clock));
         self.wall_clocks.compare(self.timeouts.real_now(), readings, self.map.members.len() == 1);
         if let ahead_s = self.wall_clocks.error_s()
             && ahead_s != 0
@@ -627,7 +620,6 @@ impl Host {
     }
 
     fn tell_front_of(&mut self, reachable: Vec<(ServerId, ServerId, Presence)>) {
-        self.told_front_at = self.now;
         let news = News::Peers(Peers {
             reachable,
             routes: self.router.table().clone(),
@@ -636,7 +628,7 @@ impl Host {
             median_load: self.mesh.median_load(self.lateness.load(self.timeouts.real_now())),
             time_of_day: self.wall_clocks.agreed(),
             stamp_clock: self.stamp_clock,
-            is_slow: self.outlier.is_slow(),
+            is_slow: self.verdict.is_slow(),
             is_starved: self.lateness.is_starved(),
         });
         self.to_front.push_back(ToFront { clock: self.clock, news });
@@ -656,10 +648,19 @@ impl Host {
         while let Some((to, message)) = self.replicas.poll_message() {
             self.send(to, Message::Host(ForHost::Replication(message)));
         }
+        self.renew_leases();
         let changes = self.publisher.take_changes();
         self.distribute((self.settings.me, self.clock), changes);
         while let Some((to, delivery)) = self.publisher.poll_delivery() {
             self.send(to, Message::Front(ForFront::Feed(delivery)));
+        }
+    }
+
+    fn renew_leases(&mut self) {
+        for (region, mirror, asked_at) in self.renewals.take_confirmed(&self.replicas) {
+            if self.owned.get(&region).is_some_and(|owned| owned.is_open) {
+                self.publisher.renew_lease(mirror, &self.regions[&region], asked_at);
+            }
         }
     }
 
@@ -756,10 +757,8 @@ impl Host {
             }
             ToPublisher::Renew { regions, asked_at } => {
                 for region in regions {
-                    let is_open = self.owned.get(&region).is_some_and(|owned| owned.is_open);
-                    // An owner steps down well after its successor can first commit.
-                    if is_open && self.replicas.holds_lease(self.now, region) {
-                        self.publisher.renew_lease(server, &self.regions[&region], asked_at);
+                    if self.owned.get(&region).is_some_and(|owned| owned.is_open) {
+                        self.renewals.add(self.now, region, (server, asked_at), &mut self.replicas);
                     }
                 }
             }

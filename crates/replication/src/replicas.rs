@@ -9,7 +9,8 @@ use bytes::Bytes;
 use meridian_world::{Moment, RegionId, ServerId};
 
 use crate::{
-    Config, Counters, ForceError, Fork, KeptCopy, Message, Saved, Seat, Status, Stored, Write,
+    Config, Counters, ForceError, Fork, Health, KeptCopy, Message, Probe, Saved, Seat, Status,
+    Stored, Write,
     context::{Context, Quota},
     domains::Domains,
     kept::KeptCopies,
@@ -204,35 +205,23 @@ impl Replicas {
         self.replicas.values_mut().filter_map(|it| it.vacate(&mut self.context)).collect()
     }
 
-    /// Names the servers that aren't ready for work. Their regions' leaders wait to hand over.
-    pub fn set_unready(&mut self, servers: impl IntoIterator<Item = ServerId>) {
-        self.context.unready = servers.into_iter().collect();
-    }
-
     /// Names some regions' first choices of leader, in order. Those of the placement come after them.
     pub fn set_first_choices(&mut self, choices: impl IntoIterator<Item = (RegionId, ServerId)>) {
         self.context.first_choices = choices.into_iter().collect();
     }
 
-    /// Names the servers that are far slower than the rest. If this is one, it hands over all that
-    /// it leads to those that aren't.
-    pub fn set_slow(&mut self, servers: impl IntoIterator<Item = ServerId>) {
+    /// Says who is well. If this server has become slow, it hands over all that it leads to those that aren't.
+    pub fn set_health(&mut self, health: Health) {
         let cx = &mut self.context;
-        let was_slow = cx.slow.contains(&cx.config.me);
-        cx.slow = servers.into_iter().collect();
-        if !was_slow && cx.slow.contains(&cx.config.me) {
+        cx.slow_together.follow(cx.now, &health);
+        let was_slow = std::mem::replace(&mut cx.health, health).slow.contains(&cx.config.me);
+        if !was_slow && cx.health.slow.contains(&cx.config.me) {
             // Its next heartbeat may be seconds away, and behind an entry that takes longer still.
             self.replicas.values_mut().for_each(|replica| replica.hand_over_now(cx));
         }
     }
 
-    /// Names the slow servers, heard or not, if there are two or more. For a few seconds they are sent
-    /// only what it takes to move the regions that they hold up to new placements.
-    pub fn set_slow_together(&mut self, servers: impl IntoIterator<Item = ServerId>) {
-        self.context.slow_together.set(self.context.now, servers.into_iter().collect());
-    }
-
-    /// Whether `server` is one of those, and its few seconds aren't over.
+    /// Whether `server` is one of [several that are slow](Health::slow_together), and is being sent as little as possible.
     pub fn is_relieved(&self, server: ServerId) -> bool {
         self.context.slow_together.relieves(self.context.now, server)
     }
@@ -242,38 +231,20 @@ impl Replicas {
         self.replicas.values().any(|replica| replica.is_held_up(&self.context))
     }
 
-    /// Says that some region, here or elsewhere, still [is](Self::is_held_up). The slow servers' few
-    /// seconds last for as long as this is said with each heartbeat, up to a minute.
-    pub fn prolong_relief(&mut self) {
-        self.context.slow_together.prolong_relief(self.context.now);
-    }
-
-    /// Says whether this slow server is to keep what CPU it has for handing its regions over, and for its
-    /// votes. It then proposes nothing while it has a successor, and saves only what commits need.
-    pub fn give_way(&mut self, is_giving_way: bool) {
-        self.context.is_giving_way = is_giving_way;
-    }
-
-    /// While this is set, no snapshot is asked for, and logs grow instead.
-    pub fn defer_snapshots(&mut self, is_deferred: bool) {
-        self.context.defers_snapshots = is_deferred;
-    }
-
-    /// Names the servers that keep up with their work. Any slow one among them is sent everything again.
-    pub fn handle_keeping_up(&mut self, servers: impl IntoIterator<Item = ServerId>) {
-        servers.into_iter().for_each(|server| self.context.slow_together.end_relief(server));
-    }
-
-    /// Names the servers that are heard, but can't be answered. A leader there can commit nothing,
-    /// so its followers don't wait for it to find that out.
-    pub fn set_deaf(&mut self, servers: impl IntoIterator<Item = ServerId>) {
-        self.context.deaf = servers.into_iter().collect();
-    }
-
     /// Names the servers whose links are so full that only [urgent](Message::is_urgent) messages get
     /// through in time.
     pub fn set_congested(&mut self, servers: impl IntoIterator<Item = ServerId>) {
         self.context.congested = servers.into_iter().collect();
+    }
+
+    /// The process on `server` has died or fallen silent. The regions that it led elect other leaders at once.
+    pub fn handle_silence(&mut self, server: ServerId) {
+        self.replicas.values_mut().for_each(|it| it.handle_silence(&self.context, server));
+    }
+
+    /// The servers that lead a region which this one follows, or follow one that it leads. Some come twice.
+    pub fn partners(&self) -> impl Iterator<Item = ServerId> {
+        self.replicas.values().flat_map(|replica| replica.watched_servers(&self.context))
     }
 
     /// Appends `entry` to the region's log. [`Event::Committed`] follows, unless deposed first.
@@ -420,11 +391,21 @@ impl Replicas {
         self.context.events.pop_front()
     }
 
-    /// Whether this server leads the region, and is sure that no other does `now`.
-    pub fn holds_lease(&self, now: Moment, region: RegionId) -> bool {
-        self.replicas
-            .get(&region)
-            .is_some_and(|it| it.holds_lease(&self.context, now - self.last_call))
+    /// Begins to make sure that this server leads the region, and that no other does just now.
+    pub fn probe(&mut self, region: RegionId) -> Option<Probe> {
+        Some(self.replicas.get_mut(&region)?.probe(&mut self.context))
+    }
+
+    /// Whether this server leads the region, and no later leader had been elected when it drew `probe`.
+    pub fn is_confirmed(&self, region: RegionId, probe: Probe) -> bool {
+        // A caller that has yet to hear of an interruption lacks what was committed during it.
+        self.replicas.get(&region).is_some_and(|replica| replica.is_confirmed(probe))
+            && !self.context.events.contains(&Event::Deposed { region })
+    }
+
+    /// Whether this server leads the region, and has lately heard from a majority. That proves nothing.
+    pub fn is_in_touch(&self, region: RegionId) -> bool {
+        self.replicas.get(&region).is_some_and(|replica| replica.is_in_touch(&self.context))
     }
 
     /// The region's leader, if this server has a replica that heard from one lately.
@@ -456,7 +437,6 @@ impl Replicas {
     fn advance_clock(&mut self, now: Moment) {
         let elapsed = (now - self.last_call).min(self.context.config.heartbeat);
         self.context.now = self.context.now + elapsed;
-        self.context.stalled += (now - self.last_call) - elapsed;
         self.last_call = self.last_call.max(now);
     }
 

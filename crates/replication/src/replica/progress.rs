@@ -7,9 +7,9 @@ use raft::eraftpb::MessageType;
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
-use super::{Replica, lease, set_voters, transfer::is_successors_request};
+use super::{Replica, set_voters, transfer::is_successors_request};
 use crate::{
-    Bug, Event, Message,
+    Bug, Event, Message, Thrift,
     context::Context,
     entry::{Entry, Payload, Position, Snapshot},
     log::Log,
@@ -181,7 +181,7 @@ impl Replica {
             }
         }
         self.raft.raft_log.applied = committed;
-        let is_snapshot_due = self.compaction.bytes_left == 0 && !cx.defers_snapshots;
+        let is_snapshot_due = self.compaction.bytes_left == 0 && cx.health.thrift == Thrift::None;
         if is_snapshot_due && self.compaction.wanted_at.is_none() {
             self.compaction.wanted_at = Some(committed);
             cx.events.push_back(Event::WantSnapshot { region });
@@ -213,12 +213,11 @@ impl Replica {
             if kind == MessageType::MsgSnapshot {
                 (message.commit, message.commit_term) = self.raft.raft_log.commit_info();
             } else if kind == MessageType::MsgHeartbeat {
-                message.context = lease::probe(cx);
+                message.context = cx.probe.encode();
             } else if kind == MessageType::MsgHeartbeatResponse {
                 message.commit = self.voters_saved_to();
             } else if kind == MessageType::MsgTimeoutNow {
                 message.index = self.raft.raft_log.last_index();
-                self.leader_state.iter_mut().for_each(|it| it.summons_index = Some(message.index));
             }
             let is_urgent = is_successors_request(&message);
             let is_in_parts = message.get_snapshot().data.len() > cx.config.part_bytes;
