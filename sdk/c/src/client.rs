@@ -199,11 +199,10 @@ impl Client {
     fn apply_frame(&mut self, items: Vec<Item>, at_s: f64) {
         let mut items = items.into_iter();
         while let Some(upcoming) = items.as_slice().chunks(PREFETCHED).next() {
-            for item in upcoming {
-                if let Item::Move(id, ..) = item {
-                    self.scene.prefetch(*id);
-                }
-            }
+            self.scene.prefetch(upcoming.iter().filter_map(|item| match item {
+                Item::Move(id, ..) => Some(*id),
+                Item::Other(_) => None,
+            }));
             for item in items.by_ref().take(PREFETCHED) {
                 match item {
                     Item::Move(id, version, pose) => {

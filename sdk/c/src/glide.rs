@@ -116,7 +116,11 @@ impl Glide {
 }
 
 fn quaternion(Rotation { yaw, pitch, roll }: Rotation) -> Quat {
+    let is_level = pitch == 0 && roll == 0;
     let [yaw, pitch, roll] = [yaw, pitch, roll].map(|angle| f32::from(angle) / 65_536.0 * TAU);
+    if is_level {
+        return Quat::from_rotation_z(yaw);
+    }
     // A right-handed turn about the left axis would lower the nose.
     Quat::from_euler(EulerRot::ZYX, yaw, -pitch, roll)
 }

@@ -14,6 +14,7 @@ mod change;
 mod client;
 mod events;
 mod glide;
+mod hints;
 mod inbox;
 mod members;
 mod network;

@@ -8,12 +8,14 @@ use meridian_world::{HashMap, Land, MAX_GROUP_DEPTH, Object, ObjectId, Pose, Ver
 use crate::{
     cadence::Cadence,
     glide::{DrawPose, Glide, Limits},
+    hints::Hints,
     values,
 };
 
 /// Only a poll changes it, and by whole frames, so it never holds a child without its parent.
 pub struct Scene {
     indexes: HashMap<ObjectId, u32>,
+    hints: Hints,
     members: Vec<Member>,
     /// In the same order. They are apart, since a game reads all of them each time that it draws.
     figures: Vec<Figure>,
@@ -37,7 +39,13 @@ struct Figure {
 
 impl Scene {
     pub fn new(limits: Limits) -> Self {
-        Self { indexes: HashMap::default(), members: Vec::new(), figures: Vec::new(), limits }
+        Self {
+            indexes: HashMap::default(),
+            hints: Hints::new(),
+            members: Vec::new(),
+            figures: Vec::new(),
+            limits,
+        }
     }
 
     /// Takes an enter or an update that arrived at `at_s`. Returns it, and the state that it replaces.
@@ -47,6 +55,7 @@ impl Scene {
         let standing = |pose| Figure { id, parent, glide: Glide::standing(pose, at_s) };
         let Some(index) = self.index(id) else {
             self.indexes.insert(id, self.members.len() as u32);
+            self.hints.fit(self.indexes.len());
             self.figures.push(standing(&object.pose));
             let member = Member { object, lent, cadence: Cadence::default() };
             return (&self.members.push_mut(member).object, None);
@@ -71,7 +80,8 @@ impl Scene {
         pose: Pose,
         at_s: f64,
     ) -> values::Object {
-        let index = self.index(id).expect("only an object in the set moves");
+        let index = self.guess(id).or_else(|| self.index(id));
+        let index = index.expect("only an object in the set moves");
         let Member { object, lent, cadence } = &mut self.members[index];
         let states = [(object.version, &object.pose), (version, &pose)];
         self.figures[index].glide.aim(states, cadence, at_s, self.limits);
@@ -80,12 +90,33 @@ impl Scene {
         *lent
     }
 
-    /// A hint that this object is about to move. In a crowd, waiting for memory is most of the cost.
-    pub fn prefetch(&self, id: ObjectId) {
-        if let Some(index) = self.index(id) {
-            prefetch(&self.members[index]);
-            prefetch(&self.figures[index]);
+    /// A hint that these objects are about to move. In a crowd, waiting for memory is most of the cost.
+    pub fn prefetch(&mut self, ids: impl Iterator<Item = ObjectId> + Clone) {
+        ids.clone().for_each(|id| self.hints.prefetch(id));
+        ids.clone().for_each(|id| self.prefetch_at(self.hints.get(id)));
+        for id in ids {
+            if self.guess(id).is_none()
+                && let Some(index) = self.index(id)
+            {
+                self.hints.set(id, index);
+                self.prefetch_at(index);
+            }
         }
+    }
+
+    #[inline]
+    fn prefetch_at(&self, index: usize) {
+        if let Some((member, figure)) = self.members.get(index).zip(self.figures.get(index)) {
+            prefetch(member);
+            prefetch(figure);
+        }
+    }
+
+    /// The object's index, if its hint is right.
+    #[inline]
+    fn guess(&self, id: ObjectId) -> Option<usize> {
+        let index = self.hints.get(id);
+        (self.figures.get(index)?.id == id).then_some(index)
     }
 
     pub fn remove(&mut self, id: ObjectId) -> Option<Object> {
@@ -179,6 +210,20 @@ mod tests {
         assert_drawn(&scene, 1, 9.0, [2000.0, 0.0, 0.0]);
         scene.put(object(1, None, [60_000, 0, 0], [0; 3]), 0.3);
         assert_drawn(&scene, 1, 0.3, [60_000.0, 0.0, 0.0]);
+    }
+
+    #[test]
+    fn a_move_finds_its_object_after_a_leave_has_displaced_it() {
+        let mut scene = scene();
+        (1..=3).for_each(|id| _ = scene.put(object(id, None, [0; 3], [0; 3]), 0.0));
+        scene.prefetch((1..=3).map(ObjectId));
+        scene.remove(ObjectId(1));
+        scene.put(object(4, None, [0; 3], [0; 3]), 0.0);
+        for id in 2..=4 {
+            let pose = object(id, None, [id as i32, 0, 0], [0; 3]).pose;
+            assert_eq!(scene.shift(ObjectId(id), Version(2), pose, 0.1).id, id);
+            assert_eq!(scene.get(ObjectId(id)).unwrap().pose, pose);
+        }
     }
 
     /// A walker's moves take up to 30 ms to reach its server, whose frames begin `phase_s` after one.

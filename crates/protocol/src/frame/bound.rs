@@ -7,7 +7,7 @@ use meridian_world::HashMap;
 use super::{Handle, bytes::Problem};
 
 /// Where a member is kept while it has its handle. A list's entry remembers one, and so needs no search.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Slot(u32);
 
 #[derive(Clone, Debug)]
@@ -46,20 +46,27 @@ impl<T> Bound<T> {
     }
 
     #[inline]
-    pub fn find(&self, handle: Handle) -> Option<(Slot, &T)> {
-        let slot = *self.slots.get(&handle)?;
-        Some((slot, self.at(slot)?))
+    pub fn slot(&self, handle: Handle) -> Option<Slot> {
+        self.slots.get(&handle).copied()
     }
 
-    /// Whatever is there now.
     #[inline]
-    pub fn at(&self, slot: Slot) -> Option<&T> {
-        Some(&self.members.get(slot.0 as usize)?.as_ref()?.1)
+    pub fn find(&self, handle: Handle) -> Option<(Slot, &T)> {
+        let slot = self.slot(handle)?;
+        Some((slot, &self.members[slot.0 as usize].as_ref()?.1))
+    }
+
+    /// Reads whatever is there now, so that it is in the cache when it is needed.
+    #[inline]
+    pub fn fetch(&self, slot: Slot, read: impl FnOnce(&T) -> u64) {
+        if let Some(Some((handle, member))) = self.members.get(slot.0 as usize) {
+            std::hint::black_box(u64::from(*handle) ^ read(member));
+        }
     }
 
     #[inline]
     pub fn get_mut(&mut self, handle: Handle) -> Option<&mut T> {
-        let slot = *self.slots.get(&handle)?;
+        let slot = self.slot(handle)?;
         Some(&mut self.members[slot.0 as usize].as_mut()?.1)
     }
 
@@ -67,7 +74,7 @@ impl<T> Bound<T> {
     #[inline]
     pub fn get_mut_near(&mut self, handle: Handle, slot: &mut Slot) -> Option<&mut T> {
         if !matches!(self.members.get(slot.0 as usize), Some(Some((own, _))) if *own == handle) {
-            *slot = *self.slots.get(&handle)?;
+            *slot = self.slot(handle)?;
         }
         Some(&mut self.members[slot.0 as usize].as_mut()?.1)
     }

@@ -72,6 +72,8 @@ impl Lists {
         std::mem::swap(list, &mut self.before);
         list.clear();
         self.spoken.clear();
+        // The list has left the cache since its last turn. These waits overlap, and those below wouldn't.
+        std::hint::black_box(self.before.iter().fold(0, |all, entry| all ^ entry.handle));
         let mut before = self.before.iter();
         let mut next = || before.next().ok_or("a turn has more symbols than its list has entries");
         loop {

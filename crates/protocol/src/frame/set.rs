@@ -5,7 +5,7 @@ use meridian_world::{Data, HashMap, Land, Object, ObjectId, Pose, Version, ViewS
 use super::{
     Handle,
     bits::Receiver,
-    bound::Bound,
+    bound::{Bound, Slot},
     bytes::{Problem, Reader, read_place},
     events,
     lists::{self, Lists},
@@ -131,7 +131,7 @@ impl Set {
             let held = |handle| self.bound.find(handle).map(|(slot, it)| (slot, &it.object));
             let (list, spoken) = self.lists.read_turn(&mut receiver, self.bound.len(), held)?;
             for batch in spoken.chunks(FETCHED) {
-                batch.iter().for_each(|&at| fetch(self.bound.at(list[at as usize].slot)));
+                batch.iter().for_each(|&at| self.bound.fetch(list[at as usize].slot, state));
                 for &at in batch {
                     let lists::Entry { handle, slot, predictor } = &mut list[at as usize];
                     let member = self.bound.get_mut_near(*handle, slot);
@@ -159,10 +159,12 @@ impl Set {
 
     /// Reads the objects of the next few updates, and says how many.
     fn fetch_upcoming(&self, updates: &[u8]) -> usize {
-        update::upcoming_handles(updates)
-            .take(FETCHED)
-            .inspect(|&it| fetch(self.bound.find(it).map(|it| it.1)))
-            .count()
+        let (mut slots, mut count) = ([Slot::default(); FETCHED], 0);
+        for (slot, handle) in slots.iter_mut().zip(update::upcoming_handles(updates)) {
+            (*slot, count) = (self.bound.slot(handle).unwrap_or_default(), count + 1);
+        }
+        slots[..count].iter().for_each(|&slot| self.bound.fetch(slot, state));
+        count
     }
 
     fn apply_move(
@@ -263,11 +265,10 @@ impl Set {
 /// So many objects are read ahead of their updates, so that the waits for memory overlap.
 const FETCHED: usize = 32;
 
+/// Something from each end of what an update changes.
 #[inline]
-fn fetch(member: Option<&Member>) {
-    if let Some(Member { object, .. }) = member {
-        std::hint::black_box(object.version.0 ^ u64::from(object.pose.rotation.roll));
-    }
+fn state(Member { object, .. }: &Member) -> u64 {
+    object.version.0 ^ u64::from(object.pose.rotation.roll)
 }
 
 /// Only its data says whether an object's place was written as an offset.
