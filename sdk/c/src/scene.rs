@@ -22,6 +22,7 @@ pub struct Scene {
     limits: Limits,
 }
 
+#[repr(align(64))]
 struct Member {
     object: Object,
     /// The same for C. It is kept, so that a move doesn't have to fetch the object's data.
@@ -29,7 +30,8 @@ struct Member {
     cadence: Cadence,
 }
 
-/// All that is needed to draw an object.
+/// All that is needed to draw an object, in two cache lines.
+#[repr(align(64))]
 struct Figure {
     id: ObjectId,
     /// 0 for none.

@@ -2,9 +2,9 @@
 
 import { BitReader } from "./bits.js";
 import { MalformedError } from "./errors.js";
-import { Motion } from "./motion.js";
+import { Motion, MOTION_NUMBERS } from "./motion.js";
 import { nearest } from "./reader.js";
-import type { WorldObject } from "./world.js";
+import type { Place, Rotation, WorldObject } from "./world.js";
 
 // A turn's head has its list's number, and these flags.
 const [RESETS_LIST, RESETS_ALL] = [0x40, 0x80];
@@ -21,27 +21,146 @@ export interface Held {
   isHeld: boolean;
 }
 
-/** One object's state as its list last had it. */
-export interface Entry<H extends Held> {
-  handle: number;
-  /** Whatever had that handle when the entry last spoke. */
-  held: H;
-  version: number;
-  sizeMm: number;
-  motion: Motion;
-}
-
 /** What the lists need of their set. */
 export interface Holder<H extends Held> {
   count(): number;
   /** Throws if nothing has the handle. */
   find(handle: number): H;
-  /** The entry has a newer version than its object. */
-  update(entry: Entry<H>): void;
+  /** A turn has brought a newer version of this object. */
+  update(held: H, version: number, place: Place, sizeMm: number, rotation: Rotation): void;
+}
+
+// An entry is a row of numbers: its motion, and then these.
+const HANDLE = MOTION_NUMBERS;
+const SIZE = HANDLE + 1;
+const VERSION_LOW = HANDLE + 2;
+const VERSION_HIGH = HANDLE + 3;
+const ROW = HANDLE + 4;
+const VERSION_HALF = 2 ** 30;
+/** How many numbers share a cache line. */
+const LINE = 16;
+
+class List<H extends Held> {
+  #numbers = new Int32Array(4 * ROW);
+  /** By row: whatever had the entry's handle when it last spoke. */
+  #held: (H | undefined)[] = [];
+  #freeRows: number[] = [];
+  /** The entries' rows. */
+  #order: number[] = [];
+  readonly #motion = new Motion();
+  readonly #holder: Holder<H>;
+  /** Only there so that reading ahead is not optimised away. */
+  fetched = 0;
+
+  constructor(holder: Holder<H>) {
+    this.#holder = holder;
+  }
+
+  applyTurn(from: BitReader): void {
+    // The list has left the cache since its last turn. These waits overlap, and those below wouldn't.
+    for (let at = 0; at < this.#held.length * ROW; at += LINE) this.fetched ^= this.#numbers[at]!;
+    const spoken = this.#readTurn(from);
+    // So have its objects.
+    for (const row of spoken) this.fetched ^= this.#held[row]!.object.sizeMm;
+    for (const row of spoken) {
+      const at = this.#seek(row);
+      let held = this.#held[row]!;
+      if (!held.isHeld)
+        held = this.#held[row] = this.#holder.find(this.#numbers[at + HANDLE]! >>> 0);
+      const version = this.#version(at);
+      if (version <= held.object.version) continue;
+      const sizeMm = this.#numbers[at + SIZE]!;
+      this.#holder.update(held, version, this.#motion.place(), sizeMm, this.#motion.rotation());
+    }
+  }
+
+  /** Returns the rows that the turn changed or inserted. */
+  #readTurn(from: BitReader): number[] {
+    const [before, spoken] = [this.#order, new Array<number>()];
+    let walked = 0;
+    this.#order = [];
+    for (let kind = from.unary(END); kind !== END; kind = from.unary(END)) {
+      const row = kind === INSERTION ? this.#readInsertion(from) : before[walked++];
+      if (row === undefined) {
+        throw new MalformedError("a turn has more symbols than its list has entries");
+      } else if (kind === REMOVAL) {
+        this.#held[row] = undefined;
+        this.#freeRows.push(row);
+        continue;
+      }
+      this.#order.push(row);
+      if (kind === UNCHANGED) continue;
+      spoken.push(row);
+      if (kind !== INSERTION) this.#readChange(from, this.#seek(row), kind === REMARKED_CHANGE);
+    }
+    from.check();
+    if (walked < before.length) throw new MalformedError("a turn ends before its list does");
+    if (this.#order.length > this.#holder.count()) {
+      throw new MalformedError("a list has more entries than the set has objects");
+    }
+    return spoken;
+  }
+
+  #readChange(from: BitReader, at: number, hasRemark: boolean): void {
+    let wakes = false;
+    if (hasRemark && from.flag()) this.#motion.stride += from.signed(2);
+    let version = this.#version(at) + this.#motion.stride;
+    if (hasRemark) {
+      wakes = from.flag();
+      if (from.flag()) {
+        if (from.flag()) this.#motion.switchStyle();
+        if (from.flag()) this.#numbers[at + SIZE] = readSize(from);
+        if (from.flag()) version = from.long(VERSION_BITS);
+      }
+    }
+    this.#setVersion(at, version);
+    this.#motion.readChange(from, wakes);
+  }
+
+  /** Returns the new entry's row. */
+  #readInsertion(from: BitReader): number {
+    const handle = from.number(HANDLE_ORDER);
+    const held = this.#holder.find(handle);
+    const { version, place, sizeMm, rotation } = readState(from, held.object);
+    const row = this.#takeRow();
+    const at = this.#seek(row);
+    this.#held[row] = held;
+    this.#numbers[at + HANDLE] = handle;
+    this.#numbers[at + SIZE] = sizeMm;
+    this.#setVersion(at, version);
+    this.#motion.start(place, rotation);
+    if (from.flag()) this.#motion.readWhole(from);
+    return row;
+  }
+
+  #takeRow(): number {
+    const row = this.#freeRows.pop() ?? this.#held.length;
+    if (row * ROW === this.#numbers.length) {
+      const numbers = new Int32Array(2 * row * ROW);
+      numbers.set(this.#numbers);
+      this.#numbers = numbers;
+    }
+    return row;
+  }
+
+  /** Puts the motion on a row, and returns where that begins. */
+  #seek(row: number): number {
+    this.#motion.seek(this.#numbers, row * ROW);
+    return row * ROW;
+  }
+
+  #version(at: number): number {
+    return this.#numbers[at + VERSION_HIGH]! * VERSION_HALF + this.#numbers[at + VERSION_LOW]!;
+  }
+
+  #setVersion(at: number, version: number): void {
+    this.#numbers[at + VERSION_LOW] = version & (VERSION_HALF - 1);
+    this.#numbers[at + VERSION_HIGH] = version / VERSION_HALF;
+  }
 }
 
 export class Lists<H extends Held> {
-  #lists: (Entry<H>[] | undefined)[] = [];
+  readonly #lists = new Map<number, List<H>>();
   readonly #holder: Holder<H>;
 
   constructor(holder: Holder<H>) {
@@ -49,69 +168,45 @@ export class Lists<H extends Held> {
   }
 
   clear(): void {
-    this.#lists = [];
+    this.#lists.clear();
   }
 
   /** Applies the content of the extension. */
   applyTurns(turns: Uint8Array): void {
     for (const from = new BitReader(turns); from.hasByte;) {
       const head = from.bits(8);
-      if (head & RESETS_ALL) this.clear();
       const number = head % RESETS_LIST;
-      const spoken: Entry<H>[] = [];
-      const before = head & RESETS_LIST ? undefined : this.#lists[number];
-      this.#lists[number] = this.#readTurn(from, before ?? [], spoken);
-      for (const entry of spoken) {
-        if (!entry.held.isHeld) entry.held = this.#holder.find(entry.handle);
-        if (entry.version > entry.held.object.version) this.#holder.update(entry);
+      if (head & RESETS_ALL) this.clear();
+      if (head & RESETS_LIST || !this.#lists.has(number)) {
+        this.#lists.set(number, new List(this.#holder));
       }
+      this.#lists.get(number)!.applyTurn(from);
     }
   }
+}
 
-  /** Returns the list as the turn leaves it, and notes the entries that it changed or inserted. */
-  #readTurn(from: BitReader, before: Entry<H>[], spoken: Entry<H>[]): Entry<H>[] {
-    const list = [];
-    let walked = 0;
-    for (let kind = from.unary(END); kind !== END; kind = from.unary(END)) {
-      const entry = kind === INSERTION ? this.#readInsertion(from) : before[walked++];
-      if (!entry) throw new MalformedError("a turn has more symbols than its list has entries");
-      if (kind === REMOVAL) continue;
-      list.push(entry);
-      if (kind === UNCHANGED) continue;
-      spoken.push(entry);
-      if (kind !== INSERTION) readChange(from, entry, kind === REMARKED_CHANGE);
-    }
-    from.check();
-    if (walked < before.length) throw new MalformedError("a turn ends before its list does");
-    if (list.length > this.#holder.count()) {
-      throw new MalformedError("a list has more entries than the set has objects");
-    }
-    return list;
+/** Reads an insertion's state, which is told by how it differs from the object as it is held. */
+function readState(from: BitReader, held: WorldObject) {
+  let { version, place, sizeMm, rotation } = held;
+  const count = from.bits(3);
+  if (count === WHOLE_VERSION) version = from.long(VERSION_BITS);
+  else version += (from.bits(count) - version) & ((1 << count) - 1);
+  if (count > 0) {
+    const across = from.bits(4);
+    place = {
+      x: readCoordinate(from, place.x, across),
+      y: readCoordinate(from, place.y, across),
+      z: readCoordinate(from, place.z, from.bits(4)),
+    };
+    const sent = from.bits(3);
+    rotation = {
+      yaw: sent & 1 ? from.bits(16) : rotation.yaw,
+      pitch: sent & 2 ? from.bits(16) : rotation.pitch,
+      roll: sent & 2 ? from.bits(16) : rotation.roll,
+    };
+    if (sent & 4) sizeMm = readSize(from);
   }
-
-  #readInsertion(from: BitReader): Entry<H> {
-    const handle = from.number(HANDLE_ORDER);
-    const held = this.#holder.find(handle);
-    let { version, sizeMm } = held.object;
-    let { x, y, z } = held.object.place;
-    let { yaw, pitch, roll } = held.object.rotation;
-    const count = from.bits(3);
-    if (count === WHOLE_VERSION) version = from.long(VERSION_BITS);
-    else version += (from.bits(count) - version) & ((1 << count) - 1);
-    if (count > 0) {
-      const across = from.bits(4);
-      x = readCoordinate(from, x, across);
-      y = readCoordinate(from, y, across);
-      z = readCoordinate(from, z, from.bits(4));
-      const sent = from.bits(3);
-      if (sent & 1) yaw = from.bits(16);
-      if (sent & 2) [pitch, roll] = [from.bits(16), from.bits(16)];
-      if (sent & 4) sizeMm = readSize(from);
-    }
-    const motion = new Motion(x, y, z, yaw, pitch, roll);
-    if (from.flag()) motion.readWhole(from);
-    return { handle, held, version, sizeMm, motion };
-  }
+  return { version, place, sizeMm, rotation };
 }
 
 function readCoordinate(from: BitReader, held: number, count: number): number {
@@ -121,20 +216,4 @@ function readCoordinate(from: BitReader, held: number, count: number): number {
 
 function readSize(from: BitReader): number {
   return from.number(SIZE_ORDER) & 0xff_ffff;
-}
-
-function readChange(from: BitReader, entry: Entry<Held>, hasRemark: boolean): void {
-  const { motion } = entry;
-  let wakes = false;
-  if (hasRemark && from.flag()) motion.stride += from.signed(2);
-  entry.version += motion.stride;
-  if (hasRemark) {
-    wakes = from.flag();
-    if (from.flag()) {
-      if (from.flag()) motion.switchStyle();
-      if (from.flag()) entry.sizeMm = readSize(from);
-      if (from.flag()) entry.version = from.long(VERSION_BITS);
-    }
-  }
-  motion.readChange(from, wakes);
 }

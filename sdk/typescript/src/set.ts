@@ -3,7 +3,7 @@
 import { BitReader, width } from "./bits.js";
 import { MalformedError } from "./errors.js";
 import { applied, type Data, readData, readProperties } from "./extras.js";
-import { type Entry, HANDLE_ORDER, type Held, Lists, SIZE_ORDER, VERSION_BITS } from "./lists.js";
+import { HANDLE_ORDER, type Held, Lists, SIZE_ORDER, VERSION_BITS } from "./lists.js";
 import { nearest, type Reader, signed } from "./reader.js";
 import { areSame, NO_SETTINGS, readSettings, type ViewSettings } from "./rights.js";
 import { MAX_DATA_BYTES, type Place, type Rotation, type WorldObject } from "./world.js";
@@ -61,7 +61,10 @@ export class ObjectSet {
   #lists = new Lists<Member>({
     count: () => this.#byHandle.size,
     find: (handle) => find(this.#byHandle, handle),
-    update: (entry) => this.#follow(entry),
+    update: (member, version, place, sizeMm, rotation) => {
+      const { object } = member;
+      this.#replace(member, assemble(object.id, version, place, sizeMm, rotation, object));
+    },
   });
 
   constructor(events: SetEvents) {
@@ -197,14 +200,6 @@ export class ObjectSet {
     const object = assemble(member.object.id, version, { x, y, z }, sizeMm, rotation, data);
     if (changed) object.properties = applied(object.properties, changed);
     this.#replace(member, object);
-  }
-
-  #follow({ held, version, sizeMm, motion }: Entry<Member>): void {
-    const { object } = held;
-    this.#replace(
-      held,
-      assemble(object.id, version, motion.place(), sizeMm, motion.rotation(), object),
-    );
   }
 
   /** Any other kind is from a later release. */
