@@ -195,8 +195,21 @@ impl Clients {
     }
 
     /// Sends what the front has for its clients, and says goodbye to those that it has finished with.
-    pub fn flush(&mut self, now: Moment, front: &mut Front<Client>, pool: &Pool) {
-        self.sockets.flush(pool).into_iter().for_each(|key| self.report_backlog(front, key));
+    /// It stops once it no longer `has_time`, and the next call carries on.
+    pub fn flush(
+        &mut self,
+        now: Moment,
+        front: &mut Front<Client>,
+        pool: &Pool,
+        has_time: impl Fn() -> bool + Sync,
+    ) {
+        // A connection that has ended must be freed before it is read again.
+        let must_finish = !self.ended.is_empty();
+        let sent_to = self.sockets.flush(pool, || must_finish || has_time());
+        sent_to.into_iter().for_each(|key| self.report_backlog(front, key));
+        if !self.sockets.outbox.is_empty() {
+            return;
+        }
         while let Some(client) = front.poll_closed() {
             if let Some(socket) = self.sockets.get_mut(client.key) {
                 socket.set_close_code(client.close_code);
