@@ -104,3 +104,33 @@ Sorting a frame's enters by id and coding each from the last would give about 78
 - Property tests take a copy, inserted at any time, through any motion, and an entry from one object to another.
 - The TypeScript decoder gave the same 295,589 states as the Rust one, for real traces and for 3,000 wild ones.
 - Both decoders are fuzzed from the shared vectors.
+
+## What a client pays
+
+The goal was to decode a concert viewer's second no slower than before. **It was missed by 10 to 25%**, except in a browser that interpolates, which is faster.
+
+    meridian-benchmarks view concert --servers 1 --one-in 404 --seconds 14 --wobble 20 --seed 6021 --replay-to ...
+
+That viewer sees 20,000 objects and has 11,700 events a second, in 140 kB of plain frames or 76 kB of packed ones. The two sets of SDKs ran at the same time, on four cores of a very busy machine, and one program differed from itself by up to 20%.
+
+| ms of CPU a second | 23b1e360, plain | packed, at first | packed, now |
+| --- | --- | --- | --- |
+| C | 9.1 to 11.4 | 13.4 to 14.9 | 11.0 to 14.3 |
+| C# | 13.7, 15.2 | 18.2 | 17.5 |
+| a browser with an interpolator | 139, 89 | 101 | 73 |
+
+Without an interpolator the browser's figures were too noisy to use, so the TypeScript set was timed alone in Node, with the cache flushed between frames: 2.2 µs an event before, 2.6 at first, and 2.4 now.
+
+Our wrong guess was that the arithmetic would matter. It is 45 ns of the 1,000 that an event takes in C. The rest is waiting for memory, and a list is one more thing to wait for.
+
+| change | gain |
+| --- | --- |
+| An entry remembers where its object is kept, and needs no hash map | 5% of decoding with a warm cache. Cold, by itself, it made plain frames slower, until their slots were all found before any was read |
+| The C library guesses an object's index from a table, skips two sines for what is level, and the list is read ahead | about 10% together |
+| A TypeScript list is one typed array, and not three objects an entry | 8% |
+| Its objects are read in a loop of their own first | up to 10% |
+| Also reading the set's map first | none, removed |
+| In C, batches of 16 in place of 64, or loads in place of prefetches | 10% worse, removed |
+| The interpolator changes a glide in place | probably most of the browser's gain, but not timed alone |
+
+What is left is that the C library keeps the set twice, once on each thread, and touches five cache lines for a move on the game's side.
