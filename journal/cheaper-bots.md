@@ -51,3 +51,21 @@ Wrong guesses: that prefetching would remove most of the viewers' own time, when
 - **Reading a socket only when its bot also sends**, so that both find it in the cache. Answers would wait up to 100 ms, and their times are checked.
 
 The first two together would give about 66% in the city, and less of a gain in the concert.
+
+## With packed frames
+
+A bot that is no witness reads no symbol of a [packed frame](predicted-updates.md). It adds the frame's own count of updates, which witnesses check. It copies about half of the bytes, and a witness's set needs one search less for an update.
+Nothing else was changed, and the bots were not timed again.
+
+Two profiles say why, both with plain frames on four busy cores: `city --side 3`, and `concert --side 2 --scale 0.4 --fans 1500`.
+
+| share of the bots' CPU | city | concert |
+| --- | --- | --- |
+| the kernel | 56% | 47% |
+| of which copying frames | 2% | 3% |
+| the skimmer | 3% | 2% |
+| witnesses' fingerprints | 2% | 3% |
+| any other function | under 3% | under 3% |
+
+Sending takes a quarter of the concert's profile, and over half of that is the server's side of TCP. So the city can't get from 80% to 65% by reading less: it would have to lose 43% of all that is outside the kernel, in pieces of 1 or 2%.
+The full concert has larger frames than this one, and should gain more from their being packed.
