@@ -15,8 +15,19 @@ impl Features {
     pub const PARTS: Self = Self(64);
     /// Frames may be packed: they predict motion, and tell the server's time.
     pub const PACKED: Self = Self(128);
+    /// The client reports how many frames its game has taken.
+    pub const REPORTS: Self = Self(512);
+    /// An overloaded server grants credit, and the client merges the moves that wait for it.
+    pub const MERGES: Self = Self(1024);
     /// All that this release knows.
-    pub const ALL: Self = Self(Self::EXTRAS.0 | Self::EVENTS.0 | Self::PARTS.0 | Self::PACKED.0);
+    pub const ALL: Self = Self(
+        Self::EXTRAS.0
+            | Self::EVENTS.0
+            | Self::PARTS.0
+            | Self::PACKED.0
+            | Self::REPORTS.0
+            | Self::MERGES.0,
+    );
 
     /// Those among `bits` that this release knows.
     pub fn known(bits: u64) -> Self {

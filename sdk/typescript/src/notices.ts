@@ -33,6 +33,8 @@ export interface Notice {
   timestamp?: Uint8Array;
   renumber?: boolean;
   ping?: number;
+  report?: boolean;
+  credit?: number;
   greeting?: Greeting;
   moved?: boolean;
   /** What follows the notice is no frame, but the next bytes of a long message. */
@@ -60,6 +62,8 @@ export interface Welcome {
   world: World;
   window: number;
   copies: number;
+  features?: number;
+  strideMm?: number;
   server?: number;
 }
 
@@ -102,6 +106,8 @@ export function readNotice(message: Reader): Notice {
     17: (field) => (notice.moved = field.varint() !== 0),
     18: (field) => (notice.part = { isLast: field.varint() === LAST_PART }),
     33: (field) => explanations.set(...readExplanation(field)),
+    46: (field) => (notice.credit = field.varint()),
+    45: (field) => (notice.report = field.varint() !== 0),
   });
   notice.answers = sequences.map((number, index) => {
     const zigzag = outcomes[index];
@@ -143,6 +149,8 @@ function readWelcome(message: Reader): Welcome {
       }),
     3: (field) => (welcome.window = field.varint()),
     4: (field) => (welcome.copies = field.varint()),
+    5: (field) => (welcome.features = field.varint()),
+    10: (field) => (welcome.strideMm = field.varint()),
     15: (field) => (welcome.server = field.varint()),
   });
   return welcome;
