@@ -1,11 +1,11 @@
 //! The regions whose viewers this server serves, crowds aside.
 //!
-//! The map names three servers for each region: its *primary*, and then two *standbys*. A server
+//! The map names servers for each region: its owner, its *standby*, and its followers. A server
 //! takes a region on if it is the first of those that is available, and gives it up once an earlier
 //! one is ready for it. So a mirror never holds more than the map names that server for, and what
 //! the last map named it for until the successor is ready.
 //!
-//! A region may run while none of the three is available: they may be resting, or in a minority of the
+//! A region may run while none of them is available: they may be resting, or in a minority of the
 //! cluster. Then the fittest of them takes it on anyway, since slow frames are better than none.
 
 use std::{
@@ -47,8 +47,8 @@ impl Assignment {
         is_served: impl Fn(RegionId) -> bool,
     ) {
         let me = self.me;
-        let earlier = |region| map.servers_of(region).iter().take_while(move |&&it| it != me);
-        let said = |region| earlier(region).filter_map(|server| heard.get(server));
+        let earlier = |region| map.viewer_servers_of(region).take_while(move |&it| it != me);
+        let said = |region| earlier(region).filter_map(|server| heard.get(&server));
         self.regions.retain(|&region| {
             let has_it = |it: &Presence| it.health == Health::Healthy && it.ready.contains(&region);
             // A slow server couldn't keep up with its feeds, so it gives way to later servers too.
@@ -58,7 +58,7 @@ impl Assignment {
 
         // A server on probation may not have heard from everyone yet, so it stands in for nobody.
         let is_mine =
-            |&region: &RegionId| match map.servers_of(region).iter().position(|&it| it == me) {
+            |&region: &RegionId| match map.viewer_servers_of(region).position(|it| it == me) {
                 None => false,
                 Some(0) => health >= Health::OnProbation,
                 Some(_) => {
@@ -83,8 +83,8 @@ impl Assignment {
     ) {
         let working = || heard.iter().filter(|(_, said)| said.health > Health::Stalled);
         let falls_to_me = |region: &RegionId| {
-            let ranked = map.servers_of(*region).iter().enumerate();
-            let health = |(rank, id)| Some((heard.get(id)?.health, Reverse(rank), *id));
+            let ranked = map.viewer_servers_of(*region).enumerate();
+            let health = |(rank, id)| Some((heard.get(&id)?.health, Reverse(rank), id));
             let fittest = ranked.filter_map(health).filter(|it| it.0 > Health::Stalled).max();
             fittest.is_some_and(|(.., id)| id == self.me)
                 && !self.regions.contains(region)

@@ -70,7 +70,8 @@ impl Routes {
         for (&server, said) in heard {
             for (regions, is_ready) in [(&said.ready, true), (&said.loading, false)] {
                 for &region in regions {
-                    let rank = map.servers_of(region).iter().rev().position(|&it| it == server);
+                    let rank =
+                        map.viewer_servers_of(region).position(|it| it == server).map(Reverse);
                     let offer = Some((said.health, is_ready, rank, Reverse(server)));
                     best[region.index()] = offer.max(best[region.index()]);
                     offers[region.index()].push(server);

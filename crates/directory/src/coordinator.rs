@@ -103,6 +103,9 @@ impl Coordinator {
         }
         self.forget_drained(now, &mut next, &survey);
         let is_calm = next == *ledger && survey.is_settled(ledger);
+        if is_calm {
+            next.share_followers();
+        }
         self.balance.review(now, &mut next, is_calm);
         (next != *ledger).then(|| {
             next.revision += 1;

@@ -207,6 +207,7 @@ impl Ledger {
             let standing = if is_serving(id) { Standing::Serving } else { Standing::Draining };
             (*id, Member { peer_address, client_url, domain, standing })
         };
+        let members = self.listings.iter().map(member).collect();
         let mut placement = self.plan.clone();
         for servers in &mut placement {
             servers.sort_by_key(|id| !is_serving(id));
@@ -217,7 +218,8 @@ impl Ledger {
             revision: self.revision,
             cluster: self.cluster,
             world: self.world.clone(),
-            members: self.listings.iter().map(member).collect(),
+            standbys: meridian_placement::standbys(self.world.land, &members, &self.plan),
+            members,
             placement,
             founders,
             folders: self.tenures.iter().map(|(&id, tenure)| (id, tenure.folder)).collect(),
@@ -437,15 +439,27 @@ impl Ledger {
         !self.available().eq(self.planned_for.iter().map(|(&id, domain)| (id, domain)))
     }
 
-    pub(crate) fn replan(&mut self, loads: &[u64]) {
-        let sites: Vec<_> = (self.listings.iter())
+    fn sites(&self) -> Vec<Site<'_>> {
+        (self.listings.iter())
             .map(|(&id, Listing { profile, phase })| Site {
                 id,
                 domain: &profile.domain,
                 is_available: phase.keeps_copies(),
             })
-            .collect();
-        self.plan = meridian_placement::plan(self.world.land, &sites, loads, &self.plan);
+            .collect()
+    }
+
+    /// Gives the regions of each owner the same followers, if they lack them. Older releases spread them.
+    pub(crate) fn share_followers(&mut self) {
+        if !meridian_placement::are_followers_shared(&self.plan) {
+            self.plan =
+                meridian_placement::share_followers(self.world.land, &self.sites(), &self.plan);
+            self.founders.clear();
+        }
+    }
+
+    pub(crate) fn replan(&mut self, loads: &[u64]) {
+        self.plan = meridian_placement::plan(self.world.land, &self.sites(), loads, &self.plan);
         self.founders.clear();
         self.planned_for = self.available().map(|(id, domain)| (id, domain.clone())).collect();
     }
@@ -459,6 +473,7 @@ impl Ledger {
                 *servers = old;
             }
         }
+        self.share_followers();
     }
 
     /// The servers that may hold copies, with their domains.

@@ -37,6 +37,7 @@ use crate::{
     ownership::Ownership,
     pace::Paces,
     scans::Scans,
+    slots::{Slots, Urgency},
     stand_ins::StandIns,
     succession::Successions,
     wall_clocks::WallClocks,
@@ -123,13 +124,9 @@ pub struct Host {
     commits: VecDeque<Event>,
     /// A shell that takes none loses the oldest.
     commit_times: Recent<Commit, 256>,
-    has_waiting: bool,
+    slots: Slots,
     /// The size of the entries applied since the last timeout.
     applied_bytes: usize,
-    hurried_until: Moment,
-    next_slot: Moment,
-    /// While it is set, nothing goes to the disk.
-    next_write: Option<Moment>,
     next_tick: Moment,
     next_beat: Moment,
     counters: HostCounters,
@@ -214,11 +211,8 @@ impl Host {
             told_front_at: now,
             commits: VecDeque::new(),
             commit_times: Recent::default(),
-            has_waiting: false,
+            slots: Slots::new(now, settings.slot),
             applied_bytes: 0,
-            hurried_until: now,
-            next_slot: now,
-            next_write: None,
             next_tick: now,
             next_beat: now,
             counters: HostCounters::default(),
@@ -349,14 +343,9 @@ impl Host {
         if self.applied_bytes >= limits::APPLIED_BYTES_PER_TURN {
             return self.timeouts.real_now();
         }
-        let next_slot = self.has_waiting.then_some(self.next_slot);
         let is_cutting = self.cut_participant.is_paused() || self.cut_coordinator.has_schedule();
         let next_look = is_cutting.then(|| self.timeouts.real_now() + timing::HOP / 2);
-        next_slot
-            .into_iter()
-            .chain(self.next_write)
-            .chain(next_look)
-            .fold(self.next_tick, Moment::min)
+        self.slots.next_timeout().into_iter().chain(next_look).fold(self.next_tick, Moment::min)
     }
 
     /// Does what is due. The wall clock may be wrong, and may jump.
@@ -369,25 +358,17 @@ impl Host {
         self.wall_clocks.note_own(now, wall_clock);
         self.applied_bytes = 0;
         if now >= self.next_tick {
-            self.next_tick = now.next_beat(timing::STEP, timing::SLOT_PHASE + self.settings.slot);
+            self.next_tick = now.next_beat(timing::STEP, timing::SLOT_PHASE + timing::SLOT);
             self.tick();
         }
-        let is_write_due = self.next_write.take_if(|due| now >= *due).is_some();
-        if now >= self.next_slot {
-            let slot = if self.is_hurried() { timing::HURRIED_SLOT } else { self.settings.slot };
-            self.next_slot = now.next_beat(slot, timing::SLOT_PHASE);
-            // A write waits only once, or slots that close on every hop would keep it from the disk.
-            if self.has_waiting && !self.is_hurried() && !is_write_due {
-                // Other servers close their slots now too, and their entries can share the fsync.
-                self.next_write.get_or_insert(now.next_beat(timing::HOP, Duration::ZERO));
-            }
+        if self.slots.handle_timeout(now) {
             self.close_slot();
         }
     }
 
     /// Whether input should be handled the moment it comes, rather than a few packets at a time.
     pub fn is_hurried(&self) -> bool {
-        self.timeouts.real_now() < self.hurried_until
+        self.slots.is_hurried(self.timeouts.real_now())
     }
 
     /// Whether its disk is so much slower than its peers' that its copies are to go to them.
@@ -415,7 +396,7 @@ impl Host {
 
     /// The next thing to write and fsync.
     pub fn poll_write(&mut self) -> Option<Write> {
-        if self.next_write.is_some() {
+        if !self.slots.may_write() {
             return None;
         }
         // The disk can be at work while entries are applied.
@@ -491,8 +472,7 @@ impl Host {
     }
 
     fn hurry(&mut self) {
-        let now = self.timeouts.real_now();
-        (self.hurried_until, self.next_slot, self.next_write) = (now + timing::HURRY, now, None);
+        self.slots.hurry(self.timeouts.real_now());
     }
 
     fn tick(&mut self) {
@@ -512,7 +492,9 @@ impl Host {
             let region = &self.regions[id];
             ownership.do_chores((self.now, real_now), region);
             roll_calls.extend(ownership.call_roll(&self.timeouts, region, &self.reach));
-            self.has_waiting |= ownership.slot.is_some();
+            if ownership.slot.is_some() {
+                self.slots.note_command(real_now, Urgency::Chore);
+            }
             with_handoffs.extend(region.targets().next().map(|_| *id));
         }
         self.handoff_window.used_bytes =

@@ -18,6 +18,7 @@ mod message;
 mod ownership;
 mod pace;
 mod scans;
+mod slots;
 mod stamp_clock;
 mod stand_ins;
 mod stopwatch;

@@ -28,13 +28,28 @@ impl<'a> Blocks<'a> {
     /// Each move searches the whole land. When more are needed, cutting afresh is as good.
     const MAX_MOVES: usize = 1024;
 
-    /// Mends the blocks that `held` describes, unless that leaves them too ragged.
-    pub fn choose(land: Land, loads: &'a [u64], servers: usize, held: &[Vec<usize>]) -> Self {
+    /// Mends the blocks that `held` describes, unless that leaves them too ragged. The `orphans`
+    /// are the regions whose owners have gone, in rising order.
+    pub fn choose(
+        land: Land,
+        loads: &'a [u64],
+        servers: usize,
+        held: &[Vec<usize>],
+        orphans: &[usize],
+    ) -> Self {
         let blank =
             || Self { land, loads, owners: Vec::new(), totals: vec![Total::default(); servers] };
         let fresh = blank().cut(held);
-        let mended = blank().mend(held);
+        let mended = blank().mend(held, orphans);
         mended.filter(|mended| 2 * mended.border() <= 3 * fresh.border()).unwrap_or(fresh)
+    }
+
+    /// The blocks in which each region has this owner.
+    pub fn with_owners(land: Land, loads: &'a [u64], servers: usize, owners: &[usize]) -> Self {
+        let totals = vec![Total::default(); servers];
+        let mut blocks = Self { land, loads, owners: vec![0; owners.len()], totals };
+        owners.iter().enumerate().for_each(|(region, &server)| blocks.give(region, server));
+        blocks
     }
 
     /// Cuts the land afresh, and gives each block to the server that holds most of it.
@@ -88,11 +103,19 @@ impl<'a> Blocks<'a> {
         self.bisect(rest, second, blocks);
     }
 
-    /// Leaves each region with the first server that holds it, and then evens the loads.
-    fn mend(mut self, held: &[Vec<usize>]) -> Option<Self> {
+    /// Leaves each region with its owner, gives each orphan to the lightest of its followers and its
+    /// neighbours' owners, and then evens the loads.
+    fn mend(mut self, held: &[Vec<usize>], orphans: &[usize]) -> Option<Self> {
         self.owners = vec![0; held.len()];
         for (region, servers) in held.iter().enumerate() {
             self.give(region, *servers.first()?);
+        }
+        orphans.iter().for_each(|&region| self.take_away(region));
+        for &region in orphans {
+            let beside = self.neighbours(region).map(|it| self.owners[it]);
+            let heirs = held[region].iter().copied().chain(beside);
+            let heir = heirs.min_by_key(|&server| self.totals[server].load)?;
+            self.give(region, heir);
         }
         self.level().then_some(self)
     }
@@ -152,6 +175,17 @@ impl<'a> Blocks<'a> {
             let quarters = 4 * (self.position(region)[axis] * regions).abs_diff(position[axis]);
             quarters.checked_div(regions).unwrap_or(0)
         };
+        gap(0).pow(2) + gap(1).pow(2)
+    }
+
+    /// Orders servers by how far the middles of their blocks are from that of `owner`'s.
+    pub fn gap(&self, owner: usize, server: usize) -> u64 {
+        let middle = |server: usize, axis: usize| {
+            let Total { regions, position, .. } = self.totals[server];
+            (4 * position[axis]).checked_div(regions)
+        };
+        let gap =
+            |axis| middle(owner, axis).zip(middle(server, axis)).map_or(0, |(a, b)| a.abs_diff(b));
         gap(0).pow(2) + gap(1).pow(2)
     }
 

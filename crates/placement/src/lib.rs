@@ -1,18 +1,20 @@
 //! Who is in the cluster, and where each region's replicas belong.
 //!
 //! [`plan`] is a pure function. It first gives every server a compact block of regions to own,
-//! and then places each region's other copies.
+//! and then chooses each owner's followers. The [`standbys`] for viewers are worked out from the plan.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod blocks;
-mod copies;
+mod followers;
 mod halt;
 mod history;
 mod map;
 mod planner;
+mod standbys;
 
 pub use halt::Halt;
 pub use history::{History, Identity};
 pub use map::{Contact, DataFolder, Map, Member, Servers, Standing};
-pub use planner::{COPIES, Site, plan};
+pub use planner::{COPIES, Site, are_followers_shared, plan, share_followers};
+pub use standbys::standbys;

@@ -6,7 +6,7 @@ use meridian_world::{RegionId, ServerId, World};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{History, Site, plan};
+use crate::{History, Site, plan, standbys};
 
 /// The servers of one region's replicas. The first should be its owner.
 pub type Servers = SmallVec<[ServerId; 3]>;
@@ -27,6 +27,9 @@ pub struct Map {
     pub members: BTreeMap<ServerId, Member>,
     /// For each region in order, where its replicas belong.
     pub placement: Vec<Servers>,
+    /// For each region in order, the server that takes its viewers when its owner is gone.
+    #[serde(default)]
+    pub standbys: Vec<Option<ServerId>>,
     /// The very processes, by their random incarnation, that start the world with empty regions.
     /// Any later process with an empty disk has lost its data, and must not do so.
     pub founders: BTreeMap<ServerId, u64>,
@@ -107,6 +110,7 @@ impl Map {
             .map(|(&id, member)| Site { id, domain: &member.domain, is_available: true })
             .collect();
         let placement = plan(world.land, &sites, &vec![1; world.land.region_count()], &[]);
+        let standbys = standbys(world.land, &members, &placement);
         let (folders, history, contact) = Default::default();
         Self {
             revision: 1,
@@ -114,6 +118,7 @@ impl Map {
             world,
             members,
             placement,
+            standbys,
             founders,
             folders,
             history,
@@ -124,6 +129,15 @@ impl Map {
     /// Where `region`'s replicas belong.
     pub fn servers_of(&self, region: RegionId) -> &[ServerId] {
         &self.placement[region.index()]
+    }
+
+    /// The servers that may serve `region`'s viewers, in order: its owner, its standby, and its followers.
+    pub fn viewer_servers_of(&self, region: RegionId) -> impl Iterator<Item = ServerId> {
+        let mut servers = self.servers_of(region).iter().copied();
+        let (owner, standby) =
+            (servers.next(), self.standbys.get(region.index()).copied().flatten());
+        let standby = standby.filter(|&it| Some(it) != owner);
+        owner.into_iter().chain(standby).chain(servers.filter(move |&it| Some(it) != standby))
     }
 
     /// How the servers that are `is_among` some group compare with half of the cluster.

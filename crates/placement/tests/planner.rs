@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use meridian_placement::{Servers, Site, plan};
+use meridian_placement::{Member, Servers, Site, Standing, are_followers_shared, plan, standbys};
 use meridian_world::{Land, ServerId};
 use proptest::prelude::*;
 
@@ -76,6 +76,35 @@ impl Cluster {
             assert_eq!(sites().take_while(|site| site.1).count(), available.len().min(3));
         }
         assert!(self.spread(1) <= 1, "owners are uneven");
+        assert!(available.len() < 3 || are_followers_shared(&self.placement));
+        for (servers, standby) in self.placement.iter().zip(self.standbys()) {
+            let standby = standby.map(|id| &self.servers[id.0 as usize]);
+            let domain = &self.servers[servers[0].0 as usize].0;
+            assert_eq!(standby.is_some_and(|it| it.1 && it.0 != *domain), available.len() > 1);
+        }
+    }
+
+    fn standbys(&self) -> Vec<Option<ServerId>> {
+        let member = |(domain, is_up): &(String, bool)| Member {
+            peer_address: String::new(),
+            client_url: String::new(),
+            domain: domain.clone(),
+            standing: if *is_up { Standing::Serving } else { Standing::Draining },
+        };
+        let members = (0..).map(ServerId).zip(self.servers.iter().map(member)).collect();
+        standbys(self.land, &members, &self.placement)
+    }
+
+    /// For each server, how many others share a region with it as its owner or its follower.
+    fn partners(&self) -> Vec<usize> {
+        let mut partners = vec![BTreeSet::new(); self.servers.len()];
+        for servers in &self.placement {
+            for follower in &servers[1..] {
+                partners[servers[0].0 as usize].insert(*follower);
+                partners[follower.0 as usize].insert(servers[0]);
+            }
+        }
+        partners.iter().map(BTreeSet::len).collect()
     }
 }
 
@@ -106,16 +135,36 @@ fn blocks_are_square_where_they_can_be() {
 }
 
 #[test]
-fn a_dead_servers_regions_scatter() {
+fn a_dead_servers_viewers_scatter_and_its_followers_share_its_regions() {
     for (shape, servers, standbys) in [([4, 4], 4, 3), ([8, 8], 16, 3), ([32, 32], 256, 3)] {
         let cluster = Cluster::new(shape, 0..servers);
         let mut standbys_of = BTreeMap::<_, BTreeSet<_>>::new();
-        for servers in &cluster.placement {
-            standbys_of.entry(servers[0]).or_default().insert(servers[1]);
+        let mut heirs_of = standbys_of.clone();
+        for (servers, standby) in cluster.placement.iter().zip(cluster.standbys()) {
+            standbys_of.entry(servers[0]).or_default().insert(standby.unwrap());
+            heirs_of.entry(servers[0]).or_default().insert(servers[1]);
         }
+        assert!(heirs_of.values().all(|found| found.len() == 2), "{heirs_of:?}");
         assert!(standbys_of.values().all(|found| found.len() >= standbys), "{standbys_of:?}");
         assert!(cluster.spread(3) <= 1);
     }
+}
+
+#[test]
+fn a_server_has_two_partners_however_many_regions_it_owns() {
+    for (side, servers, domains) in [(8, 16, 16), (16, 64, 64), (32, 18, 3), (32, 256, 8)] {
+        let partners = Cluster::new([side, side], (0..servers).map(|it| it % domains)).partners();
+        assert!(partners.iter().all(|&it| it == 2), "{partners:?}");
+    }
+}
+
+#[test]
+fn a_plan_is_left_alone_until_something_changes() {
+    let mut cluster = Cluster::new([9, 7], (0..13).map(|it| it % 4));
+    cluster.lose(5);
+    let before = cluster.placement.clone();
+    cluster.replan();
+    assert_eq!(cluster.placement, before);
 }
 
 #[test]

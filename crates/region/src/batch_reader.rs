@@ -7,11 +7,11 @@ use meridian_world::{ObjectId, Place, Rotation, ServerId, Stamp};
 
 use crate::{
     Request, WriterId,
+    command::SERVE,
     packing::{Item, Move},
 };
 
-/// How postcard numbers [`Command::Serve`](crate::Command::Serve), and three kinds of [`Item`].
-const SERVE: u8 = 0;
+/// How postcard numbers three kinds of [`Item`].
 const WRITER: u8 = 0;
 const MOVE: u8 = 1;
 const REPLACED: u8 = 3;

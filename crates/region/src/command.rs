@@ -14,6 +14,13 @@ use crate::{
 /// A little more than a plain move takes.
 const USUAL_REQUEST_BYTES: usize = 32;
 
+/// How postcard numbers three kinds of [`Command`].
+pub(crate) const SERVE: u8 = 0;
+const ADMIT: u8 = 1;
+const CONFIRM: u8 = 12;
+/// Far more than crosses one border in a step, but for a crowd or an import.
+const SMALL_SHIPMENT_BYTES: usize = 16 << 10;
+
 /// One log entry: a stamp, the mark of its format, and all the commands of one slot.
 ///
 /// Commands stay as their senders encoded them.
@@ -116,6 +123,18 @@ impl Command {
         let mut bytes = Vec::with_capacity(requests * USUAL_REQUEST_BYTES);
         crate::append(self, &mut bytes);
         bytes
+    }
+
+    /// Whether no client is waiting for this `encoded` command, so that it can go with the next that one is.
+    ///
+    /// A handoff's source has published and answered the change already, and a request that follows the
+    /// record comes behind it. But a long queue of handoffs would be slowed by each wait.
+    pub fn is_chore(encoded: &[u8]) -> bool {
+        match encoded.first() {
+            Some(&ADMIT) => encoded.len() <= SMALL_SHIPMENT_BYTES,
+            Some(&CONFIRM) => true,
+            _ => false,
+        }
     }
 
     /// Whether `encoded` is whole commands that are safe to apply on `land`. One that is not must

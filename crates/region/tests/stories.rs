@@ -269,3 +269,14 @@ fn a_home_is_told_where_a_record_went_only_once_it_has_got_there() {
     confirm(world, A, B);
     assert_eq!(report(world), Answer::Elsewhere(B));
 }
+
+#[test]
+fn a_small_handoff_and_its_confirmation_are_chores_and_a_request_is_not() {
+    let mut regions = regions();
+    let request = batch(2, [change(1, create_in(A))]);
+    commit(&mut regions[HOME.index()], &request);
+    let handoff = Command::Admit(regions[HOME.index()].ship(A, 0).unwrap());
+    let confirmation = Command::Confirm(regions[A.index()].tally_for(HOME));
+    let are_chores = [handoff, confirmation, request].map(|it| Command::is_chore(&it.encode()));
+    assert_eq!(are_chores, [true, true, false]);
+}

@@ -97,6 +97,25 @@ fn servers_that_join_together_get_their_shares_in_two_edits() {
 }
 
 #[test]
+fn followers_that_an_older_release_spread_are_gathered_once_all_is_well_and_no_owner_changes() {
+    let mut cluster = Cluster::new(8);
+    let mut stored = serde_json::to_value(&cluster.ledger).unwrap();
+    let owners = |ledger: &Ledger| Vec::from_iter(ledger.plan().iter().map(|it| it[0].0));
+    let before = owners(&cluster.ledger);
+    let spread =
+        before.iter().zip(0..).map(|(it, n)| [0, 1 + n % 3, 4 + n % 3].map(|k| (it + k) % 8));
+    stored["plan"] = serde_json::json!(Vec::from_iter(spread));
+    cluster.stopped.push(2);
+    cluster.run(5);
+    cluster.ledger = serde_json::from_value(stored).unwrap();
+    assert_eq!(cluster.run(15), 0);
+    cluster.stopped.clear();
+    assert_eq!(cluster.run(600), 1);
+    assert!(meridian_placement::are_followers_shared(cluster.ledger.plan()));
+    assert_eq!(owners(&cluster.ledger), before);
+}
+
+#[test]
 fn a_crash_and_a_quick_restart_edit_nothing() {
     let mut cluster = Cluster::new(4);
     cluster.stopped.push(2);

@@ -39,6 +39,7 @@ fn cluster(host: &str) -> ([TcpListener; 2], Map) {
             founders: BTreeMap::new(),
             folders: BTreeMap::new(),
             history: History::default(),
+            standbys: Vec::new(),
             contact: Contact::Confirmed,
         },
     )

@@ -162,6 +162,7 @@ impl Simulation<'_> {
     /// Makes `map` the next revision. The directory's news reaches each server in its own time.
     pub(super) fn publish(&mut self, mut map: Map) {
         map.revision += 1;
+        map.standbys = meridian_placement::standbys(map.world.land, &map.members, &map.placement);
         tracing::debug!(placement = ?map.placement, "the map changes");
         self.map = Arc::new(map);
         for server in 0..self.servers.len() {
