@@ -259,9 +259,9 @@ fn a_change_that_has_waited_in_the_gateway_says_for_how_long() {
         teleport_gap_s: 5,
         teleport_burst,
     };
-    let player = Some(Box::new(Player { pace: Some(pace), ..Player::default() }));
+    let asker = Some(Player { pace: Some(pace), ..Player::default() }).into();
     let (id, edit) = (ObjectId(2), Edit::Update(Patch::attach(PARENT)));
-    let change = Submission { player, ..Submission::new(Change { id, edit, expected: None }, 2) };
+    let change = Submission { asker, ..Submission::new(Change { id, edit, expected: None }, 2) };
     let pending = Pending::new(Operation::Change(change), 2, false);
     stage.gateway.submit(stage.now, (stage.connection, Subject::Object(id)), pending, |_| None);
     let [] = stage.flush();
@@ -269,7 +269,7 @@ fn a_change_that_has_waited_in_the_gateway_says_for_how_long() {
     stage.answer(&creation, vec![made]);
     let [batch] = stage.flush();
     let Operation::Change(sent) = &batch.requests[0].operation else { unreachable!() };
-    assert_eq!(sent.player.as_ref().unwrap().pace, Some(Pace { waited_us: 20_000_000, ..pace }));
+    assert_eq!(sent.pace(), Some(Pace { waited_us: 20_000_000, ..pace }));
 }
 
 /// The client may yet send the later creation and the attachment to another gateway.

@@ -83,10 +83,8 @@ impl Pending {
 
     /// Notes in a capped player's change how long it has been here.
     pub(crate) fn note_wait(&mut self, wall_clock: Stamp) {
-        if let Operation::Change(it) = &mut self.operation
-            && let Some(pace) = it.player.as_mut().and_then(|it| it.pace.as_mut())
-        {
-            pace.waited_us = wall_clock.0.saturating_sub(pace.at.0);
+        if let Operation::Change(it) = &mut self.operation {
+            it.note_wait(wall_clock);
         }
     }
 
@@ -112,8 +110,7 @@ impl Pending {
         // A first lead may just have been old, and has cost nothing unless it led to a visit.
         if self.misses > 1 || self.visits > 0 {
             let wait = (ROUND_TRIPS_PER_VISIT * round_trip).max(SHORTEST_SUMMONS);
-            let is_players =
-                matches!(&self.operation, Operation::Change(it) if it.player.is_some());
+            let is_players = matches!(&self.operation, Operation::Change(it) if it.is_players());
             let wait = match is_players {
                 true => wait.min(LONGEST_SUMMONS_BY_A_PLAYER),
                 false => (wait * self.misses.into()).min(timing::EXCURSION_HOLD),

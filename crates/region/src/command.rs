@@ -5,14 +5,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AbsenceCheck, HolderCheck, Request, Roll, Shipment, Tally,
-    batch_reader::{BatchReader, Garbled},
+    batch_reader::BatchReader,
     format::{MARK, Stored},
     format3,
     handoff::MAX_HANDOFFS,
+    packing::Garbled,
 };
 
 /// A little more than a plain move takes.
-const USUAL_REQUEST_BYTES: usize = 32;
+const USUAL_REQUEST_BYTES: usize = 24;
 
 /// How postcard numbers three kinds of [`Command`].
 pub(crate) const SERVE: u8 = 0;

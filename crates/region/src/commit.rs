@@ -132,7 +132,11 @@ impl<E: Effects> Commit<'_, E> {
             record.revocations = Default::default();
         }
         record.refuse_before(self.horizon.stamp());
-        record.receipts.recall(attempt.author(), attempt.submission.sequence, attempt.born)
+        record.receipts.recall(
+            attempt.author(self.rules),
+            attempt.submission.sequence,
+            attempt.born,
+        )
     }
 
     /// Judges a new change.
@@ -143,10 +147,9 @@ impl<E: Effects> Commit<'_, E> {
             for payer in
                 player.avatar.filter(|&it| it != attempt.id()).into_iter().chain([attempt.id()])
             {
-                let gait = self.forest.get_mut(payer).and_then(|it| it.gait.as_mut());
-                // An avatar pays for changes to several objects, and any of them may have been held up.
-                let gait = gait.filter(|it| it.is_far_ahead_of(pace.sent()));
-                gait.into_iter().for_each(|it| it.rewind_to(pace.sent()));
+                if let Some(gait) = self.forest.get_mut(payer).and_then(|it| it.gait.as_mut()) {
+                    gait.mend_for(pace);
+                }
             }
         }
         Permit::grant(attempt, self.forest, &self.land, self.rules)
@@ -195,8 +198,11 @@ impl<E: Effects> Commit<'_, E> {
     #[inline(always)]
     fn keep_receipt(&mut self, attempt: Attempt, outcome: Outcome) -> Outcome {
         let (sequence, retry_depth) = (attempt.submission.sequence, attempt.submission.retry_depth);
-        let author =
-            if self.rules.are_since_4() { attempt.author() } else { attempt.writer.into() };
+        let author = if self.rules.are_since_4() {
+            attempt.author(self.rules)
+        } else {
+            attempt.writer.into()
+        };
         let receipt = Receipt::new(author, sequence, outcome, self.stamp);
         let receipts = &mut self.forest[attempt.id()].receipts;
         let oldest_retry = sequence.saturating_sub(retry_depth);

@@ -277,6 +277,10 @@ impl Forest {
                 record.children().is_sorted_by(|a, b| a < b),
                 "{id}'s children are not in order"
             );
+            assert!(
+                !record.wears_only_things() || self.has_only_things(id),
+                "{id} carries more than it remembers"
+            );
             for &child in record.children() {
                 assert_eq!(self[child].parent(), Some(id), "{child} names its parent");
             }
@@ -307,6 +311,11 @@ impl Forest {
     #[inline]
     pub fn prefetch_record(&self, id: ObjectId) {
         self.0.prefetch_record(id);
+    }
+
+    #[inline]
+    pub fn prefetch_parts(&self, id: ObjectId) {
+        self.0.prefetch_parts(id);
     }
 
     #[inline]
@@ -356,6 +365,7 @@ impl Forest {
         if from == to {
             return;
         }
+        [Some(id), from, to].into_iter().flatten().for_each(|it| self.forget_outfit(it));
         let anchor = self[id].links.as_mut().and_then(|links| links.anchor.take());
         let from = from.filter(|_| anchor.is_none());
         from.into_iter().for_each(|it| self[it].links_mut().children.retain(|&it| it != id));
@@ -428,6 +438,7 @@ impl Forest {
         if self[root].links.is_none() {
             return;
         }
+        self.forget_outfit(root);
         let (size_mm, radius_mm) = absence::with_stand_ins(self, &[root], |forest| {
             forest.downward(root).skip(1).fold((0, 0), |(size_mm, radius_mm), it| {
                 let own_mm = it.record.pose().map_or(0, |pose| pose.size_mm);

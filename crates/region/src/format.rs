@@ -4,7 +4,7 @@
 //! told of it. So a snapshot and an entry begin with a mark that says in which format they are.
 //!
 //! - Formats 1 and 2 have frozen copies of their types and rules, in [`format1`] and [`format2`].
-//! - Formats 3 to 7 are replayed by today's code. Fields that they lack are marked [`since_4`] to
+//! - Formats 3 to 8 are replayed by today's code. Fields that they lack are marked [`since_4`] to
 //!   [`since_8`], and each rule that has changed asks which [`Rules`] hold. An old entry must leave all
 //!   those fields at their defaults, since another replica may start from a snapshot that lacks them.
 //!   The test in [`format3`](crate::format3) holds the code to entries that were recorded at the time.
@@ -20,7 +20,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::{append, format1, format2};
 
 /// The format that is written.
-const CURRENT: u8 = 8;
+const CURRENT: u8 = 9;
 /// Format 1 has no mark, and starts with a varint. This is a zero in two bytes, which it never wrote.
 pub(crate) const ESCAPE: [u8; 2] = [0x80, 0x00];
 /// No program wrote this mark. [`Marks`](crate::Marks) puts it in the place of an early 4.
@@ -48,6 +48,7 @@ impl<'a> Stored<'a> {
             Some([5, rest @ ..]) => Some(Self::Live(Rules::Format5, rest)),
             Some([6, rest @ ..]) => Some(Self::Live(Rules::Format6, rest)),
             Some([7, rest @ ..]) => Some(Self::Live(Rules::Format7, rest)),
+            Some([8, rest @ ..]) => Some(Self::Live(Rules::Format8, rest)),
             Some([CURRENT, rest @ ..]) => Some(Self::Live(Rules::Current, rest)),
             Some(_) => None,
         }
@@ -64,6 +65,7 @@ pub(crate) enum Rules {
     Format5,
     Format6,
     Format7,
+    Format8,
     Current,
 }
 
@@ -89,6 +91,10 @@ impl Rules {
     }
 
     pub fn are_since_8(self) -> bool {
+        self >= Self::Format8
+    }
+
+    pub fn are_since_9(self) -> bool {
         self >= Self::Current
     }
 

@@ -64,9 +64,20 @@ impl Gait {
         self.teleported_at = self.teleported_at.min(now);
     }
 
-    /// Whether it was last charged by a clock that ran ahead.
-    pub fn is_far_ahead_of(&self, now: Stamp) -> bool {
-        self.walked_until.max(self.teleported_at).0 > now.0.saturating_add(SAVED_UP_US)
+    /// Rewinds it, if it was last charged by a clock that ran far ahead of this move's. An avatar pays for
+    /// changes to several objects, and any of them may have been held up a little.
+    #[inline]
+    pub fn mend_for(&mut self, pace: Pace) {
+        let now = pace.sent();
+        if self.walked_until.max(self.teleported_at).0 > now.0.saturating_add(SAVED_UP_US) {
+            self.rewind_to(now);
+        }
+    }
+
+    /// What an avatar's is after going so far, by walking or else by a teleport, if it may.
+    #[inline]
+    pub fn travel(self, distance_mm: u64, pace: Pace) -> Option<Self> {
+        self.walk(distance_mm, pace).or_else(|| self.teleport(pace))
     }
 
     /// What it is after walking so far, if there has been time for that.
@@ -142,8 +153,7 @@ mod tests {
                 teleport_burst,
             };
             gait.rewind_to(at);
-            let next =
-                gait.walk(u64::from(x_m.abs_diff(from_m)) * 1000, pace).or(gait.teleport(pace));
+            let next = gait.travel(u64::from(x_m.abs_diff(from_m)) * 1000, pace);
             assert_eq!(next.is_some(), is_allowed, "{second} s");
             (gait, from_m) = next.map_or((gait, from_m), |next| (next, x_m));
         }

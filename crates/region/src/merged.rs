@@ -6,7 +6,7 @@
 
 use std::num::NonZeroU32;
 
-use meridian_world::{Change, Edit, Outcome, Patch, RegionId, Version};
+use meridian_world::{Outcome, Patch, RegionId, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::{Answer, Operation, Submission};
@@ -89,7 +89,7 @@ fn replaceable(queued: &Operation, next: &Operation) -> Option<u64> {
     let ((old, old_patch), (new, new_patch)) = (plain_move(queued)?, plain_move(next)?);
     let sets_all = (old_patch.size_mm.is_none() || new_patch.size_mm.is_some())
         && (old_patch.rotation.is_none() || new_patch.rotation.is_some());
-    let speed = |it: &Submission| Some(it.player.as_ref()?.pace?.speed_mm_per_s);
+    let speed = |it: &Submission| Some(it.pace()?.speed_mm_per_s);
     let is_a_stride = speed(new).is_none_or(|speed| {
         let longest_mm = u64::from(speed.get()) * STRIDE_MS / 1000;
         let way = old_patch.place.zip(new_patch.place);
@@ -99,16 +99,12 @@ fn replaceable(queued: &Operation, next: &Operation) -> Option<u64> {
     (is_alike && sets_all && is_a_stride).then_some(old.sequence)
 }
 
-/// An update of the place, and perhaps the rest of the pose, with no conditions.
+/// A [plain move](Submission::plain_move) that nothing has vetoed.
 fn plain_move(operation: &Operation) -> Option<(&Submission, &Patch)> {
-    let Operation::Change(submission @ Submission { change, veto: None, .. }) = operation else {
+    let Operation::Change(submission @ Submission { veto: None, .. }) = operation else {
         return None;
     };
-    let Change { edit: Edit::Update(patch), expected: None, id: _ } = change else { return None };
-    let Patch { place: Some(_), size_mm: _, rotation: _, data: None, extras: None } = patch else {
-        return None;
-    };
-    Some((submission, patch))
+    Some((submission, submission.plain_move()?))
 }
 
 /// The answer to a move that stands for earlier ones.

@@ -1,139 +1,142 @@
 //! How a batch's requests are written down.
 //!
-//! Each is decoded four times, and its bytes are copied a dozen. Nearly all are plain moves, and
-//! come in runs from one writer. So those have a short form, and a writer is named once for a run.
+//! Each is decoded four times, and its bytes are copied a dozen. Nearly all are plain moves. So those
+//! go into [tables](crate::bit_table) at the start, and the list of items only says how many come next.
 
 use std::{borrow::Cow, fmt};
 
-use meridian_world::{Change, Edit, ObjectId, Patch, Place, Rotation};
 use serde::{
     Deserialize, Deserializer, Serialize, Serializer,
     de::{Error, SeqAccess, Visitor},
-    ser::SerializeSeq,
 };
+use smallvec::SmallVec;
 
-use crate::{Lead, Operation, Replaced, Request, Submission, WriterId};
-
-/// A peer's word for how many requests follow is believed only this far.
-const MAX_RESERVED: usize = 8192;
+use crate::{
+    Operation, Replaced, Request, WriterId,
+    bit_table::{self, Packed, Rows},
+    short_move::{self, COLUMNS, Mover, OldMove},
+};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Item<'a> {
-    /// Whose requests follow.
+    /// Whose requests follow, but for moves of avatars.
     Writer(WriterId),
-    Move(Move),
+    OldMove(OldMove),
     Other(Box<Cow<'a, Operation>>),
     /// What the request before it stands for.
     Replaced(Box<Cow<'a, Replaced>>),
+    Table(Mover, #[serde(borrow)] Packed<'a>),
+    /// So many of a table's rows.
+    Moves(Mover, usize),
 }
 
-/// An update of the place, and perhaps the rest of the pose, with no conditions.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Move {
-    pub id: ObjectId,
-    pub place: Place,
-    pub size_mm: Option<u32>,
-    pub rotation: Option<Rotation>,
-    pub sequence: u64,
-    pub retry_depth: u64,
-    pub age_ms: u64,
-    pub as_avatar: bool,
+/// How postcard numbers [`Item::Replaced`].
+pub(crate) const REPLACED: u8 = 3;
+
+/// Some of the bytes are not what a [`Batch`](crate::Batch) would have been encoded as.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) struct Garbled;
+
+/// Turns items into requests.
+#[derive(Default)]
+pub(crate) struct Unpacker<'a> {
+    writer: Option<WriterId>,
+    /// One for each kind of [`Mover`].
+    tables: [Option<Rows<'a, COLUMNS>>; 2],
+    /// The rows that the last item calls for, and that have yet to be unpacked.
+    run: Option<(Mover, usize)>,
 }
 
-impl Item<'_> {
-    /// Adds what it says to `requests`, or to the `writer` of those that follow.
-    pub fn unpack(
-        self,
-        writer: &mut Option<WriterId>,
-        requests: &mut Vec<Request>,
-    ) -> Result<(), &'static str> {
-        match (self, *writer) {
-            (Self::Writer(named), _) => *writer = Some(named),
-            (Self::Move(it), Some(writer)) => {
-                requests.push(Request::new(writer, it.into_operation()))
+impl<'a> Unpacker<'a> {
+    /// Takes the next item, once the last is [done](Self::is_in_a_run).
+    pub fn take(&mut self, item: Item<'a>, requests: &mut Vec<Request>) -> Result<(), Garbled> {
+        let writer = self.writer.ok_or(Garbled);
+        match item {
+            Item::Writer(named) => self.writer = Some(named),
+            Item::OldMove(it) => requests.push(Request::new(writer?, it.into())),
+            Item::Other(it) => requests.push(Request::new(writer?, it.into_owned())),
+            Item::Replaced(it) => {
+                requests.last_mut().ok_or(Garbled)?.replaced = Some(Box::new(it.into_owned()));
             }
-            (Self::Other(it), Some(writer)) => requests.push(Request::new(writer, it.into_owned())),
-            (Self::Replaced(it), Some(_)) => {
-                let last = requests.last_mut().ok_or("nothing replaces it")?;
-                last.replaced = Some(Box::new(it.into_owned()));
+            Item::Table(mover, table) => {
+                self.tables[mover as usize] = Some(Rows::open(table).ok_or(Garbled)?);
             }
-            (_, None) => return Err("a request has no writer"),
+            Item::Moves(mover, count) => {
+                let left = self.tables[mover as usize].as_ref().map_or(0, Rows::len);
+                if !(1..=left).contains(&count) || (mover == Mover::Service && writer.is_err()) {
+                    return Err(Garbled);
+                }
+                self.run = Some((mover, count));
+            }
         }
         Ok(())
     }
-}
 
-impl Move {
-    fn of(operation: &Operation) -> Option<Self> {
-        let Operation::Change(Submission {
-            ref change,
-            sequence,
-            retry_depth,
-            age_ms,
-            as_avatar,
-            veto: None,
-            lead: Lead::Unknown,
-            player: None,
-        }) = *operation
-        else {
-            return None;
-        };
-        let Change { id, edit: Edit::Update(ref patch), expected: None } = *change else {
-            return None;
-        };
-        let Patch { place: Some(place), size_mm, rotation, data: None, extras: None } = *patch
-        else {
-            return None;
-        };
-        Some(Self { id, place, size_mm, rotation, sequence, retry_depth, age_ms, as_avatar })
+    pub fn is_in_a_run(&self) -> bool {
+        self.run.is_some()
     }
 
-    #[inline(always)]
-    pub fn into_operation(self) -> Operation {
-        let Self { id, place, size_mm, rotation, sequence, retry_depth, age_ms, as_avatar } = self;
-        let edit =
-            Edit::Update(Patch { place: Some(place), size_mm, rotation, data: None, extras: None });
-        let change = Change { id, edit, expected: None };
-        let first = Submission::new(change, sequence);
-        Operation::Change(Submission { retry_depth, age_ms, as_avatar, ..first })
+    /// Unpacks at `most` so many more of the rows that the last item calls for.
+    pub fn continue_run(&mut self, most: usize, requests: &mut Vec<Request>) {
+        let Some((mover, count)) = self.run else { return };
+        let rows = self.tables[mover as usize].as_mut().expect("a run has a table");
+        let service = self.writer.filter(|_| mover == Mover::Service);
+        requests.extend((0..count.min(most)).map(|_| short_move::request_of(rows.take(), service)));
+        self.run = (count > most).then(|| (mover, count - most));
+    }
+
+    /// How many rows its tables have left.
+    pub fn rows_left(&self) -> usize {
+        self.tables.iter().flatten().map(Rows::len).sum()
     }
 }
 
 pub fn serialize<S: Serializer>(requests: &[Request], serializer: S) -> Result<S::Ok, S::Error> {
-    let runs = || requests.chunk_by(|one, next| one.writer == next.writer);
-    let merged = requests.iter().filter(|request| request.replaced.is_some()).count();
-    let mut items = serializer.serialize_seq(Some(runs().count() + requests.len() + merged))?;
-    for run in runs() {
-        items.serialize_element(&Item::Writer(run[0].writer))?;
-        for Request { operation, replaced, .. } in run {
-            let in_full = || Item::Other(Box::new(Cow::Borrowed(operation)));
-            items.serialize_element(&Move::of(operation).map_or_else(in_full, Item::Move))?;
-            if let Some(replaced) = replaced {
-                items.serialize_element(&Item::Replaced(Box::new(Cow::Borrowed(replaced))))?;
-            }
+    let tables = [Mover::Service, Mover::Avatar].map(|mover| {
+        let moves = requests.iter().filter(move |it| Mover::of(it) == Some(mover));
+        (mover, bit_table::pack(moves.map(short_move::row_of)))
+    });
+    let tables = tables.iter().filter(|(_, table)| !table.is_empty());
+    let mut items: SmallVec<[_; 16]> =
+        tables.map(|(mover, table)| Item::Table(*mover, Packed::new(table))).collect();
+    let mut writer = None;
+    for request in requests {
+        let mover = Mover::of(request);
+        if mover != Some(Mover::Avatar) && writer.replace(request.writer) != Some(request.writer) {
+            items.push(Item::Writer(request.writer));
+        }
+        match (mover, items.last_mut()) {
+            (Some(mover), Some(Item::Moves(of, count))) if *of == mover => *count += 1,
+            (Some(mover), _) => items.push(Item::Moves(mover, 1)),
+            (None, _) => items.push(Item::Other(Box::new(Cow::Borrowed(&request.operation)))),
+        }
+        if let Some(replaced) = &request.replaced {
+            items.push(Item::Replaced(Box::new(Cow::Borrowed(replaced))));
         }
     }
-    items.end()
+    serializer.collect_seq(&items)
 }
 
 pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Request>, D::Error> {
-    deserializer.deserialize_seq(Unpacker)
+    deserializer.deserialize_seq(Items)
 }
 
-struct Unpacker;
+struct Items;
 
-impl<'de> Visitor<'de> for Unpacker {
+impl<'de> Visitor<'de> for Items {
     type Value = Vec<Request>;
 
     fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.write_str("requests, each after its writer")
+        f.write_str("a batch's items")
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<Self::Value, A::Error> {
-        let mut requests = Vec::with_capacity(items.size_hint().unwrap_or(0).min(MAX_RESERVED));
-        let mut writer = None;
-        while let Some(item) = items.next_element::<Item>()? {
-            item.unpack(&mut writer, &mut requests).map_err(Error::custom)?;
+        let (mut unpacker, mut requests) = (Unpacker::default(), Vec::new());
+        while let Some(item) = items.next_element()? {
+            let garbled =
+                |Garbled| Error::custom("an item lacks its writer, its table or its request");
+            unpacker.take(item, &mut requests).map_err(garbled)?;
+            unpacker.continue_run(usize::MAX, &mut requests);
         }
         Ok(requests)
     }
@@ -141,13 +144,14 @@ impl<'de> Visitor<'de> for Unpacker {
 
 #[cfg(test)]
 mod tests {
-    use meridian_world::{Refusal, ServerId, Stamp, Version};
-
+    use meridian_world::{
+        Change, Edit, ObjectId, Patch, Place, Refusal, Rotation, ServerId, Stamp, Version,
+    };
     use proptest::{array::uniform7, prelude::*, sample::Index};
 
     use super::*;
     use crate::{
-        Batch, Command, Pace, Player,
+        Asker, Batch, Command, Pace, Player, Submission,
         batch_reader::{BatchReader, Heading},
     };
 
@@ -165,8 +169,8 @@ mod tests {
         };
         let change = |patch: &Patch, expected, pace: Option<Pace>| {
             let change = Change { id: ObjectId(8), edit: Edit::Update(patch.clone()), expected };
-            let player = pace.map(|_| Player { pace, ..Player::default() }.into());
-            let first = Submission { as_avatar: true, player, ..Submission::new(change, 9) };
+            let asker = pace.map(|_| Player { pace, ..Player::default() }).into();
+            let first = Submission { as_avatar: true, asker, ..Submission::new(change, 9) };
             Operation::Change(Submission { retry_depth: 10, age_ms: 11, ..first })
         };
         let rotation = Some(Rotation { yaw: 12, pitch: 13, roll: 14 });
@@ -205,14 +209,29 @@ mod tests {
 
     fn any_move() -> impl Strategy<Value = Operation> {
         let number = || (any::<u64>(), 0..64).prop_map(|(bits, shift)| bits >> shift);
+        let pace =
+            uniform7(number()).prop_map(|[at, waited_us, held_up, speed, gap, burst, _]| Pace {
+                at: Stamp(at),
+                waited_us,
+                held_up_ms: held_up as u32,
+                speed_mm_per_s: (speed as u32).max(1).try_into().unwrap(),
+                teleport_gap_s: gap as u32,
+                teleport_burst: (burst as u32).max(1).try_into().unwrap(),
+            });
+        let asker =
+            prop_oneof![Just(Asker::Service), prop::option::of(pace).prop_map(Asker::Avatar)];
         let options = any::<(Option<u32>, Option<[u16; 3]>, bool)>();
-        (uniform7(number()), options).prop_map(|(numbers, (size_mm, angles, as_avatar))| {
-            let [id, x, y, z, sequence, retry_depth, age_ms] = numbers;
-            let (id, place) = (ObjectId(id), Place::new(x as u32, y as u32, z as u32));
-            let rotation = angles.map(|[yaw, pitch, roll]| Rotation { yaw, pitch, roll });
-            Move { id, place, size_mm, rotation, sequence, retry_depth, age_ms, as_avatar }
-                .into_operation()
-        })
+        (uniform7(number()), options, asker).prop_map(
+            |(numbers, (size_mm, angles, as_avatar), asker)| {
+                let [id, x, y, z, sequence, retry_depth, age_ms] = numbers;
+                let place = Some(Place::new(x as u32, y as u32, z as u32));
+                let rotation = angles.map(|[yaw, pitch, roll]| Rotation { yaw, pitch, roll });
+                let edit = Edit::Update(Patch { place, size_mm, rotation, ..Patch::default() });
+                let first =
+                    Submission::new(Change { id: ObjectId(id), edit, expected: None }, sequence);
+                Operation::Change(Submission { retry_depth, age_ms, as_avatar, asker, ..first })
+            },
+        )
     }
 
     proptest! {

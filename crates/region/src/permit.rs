@@ -5,12 +5,14 @@ use std::{cmp::Reverse, collections::BTreeSet};
 use meridian_world::{Edit, Land, ObjectId, Outcome, Patch, Refusal, Version};
 
 use crate::{
+    Asker,
     expiry::{Silence, Uptime},
     forest::Forest,
     format::Rules,
     format3::Rounds,
+    gait,
     plan::{self, Plan, State},
-    record::{Body, Login, Record},
+    record::{Body, Links, Login, Record},
     request::Attempt,
     rights::{self, Rights},
     toll::Charges,
@@ -50,23 +52,39 @@ impl<'a> Permit<'a> {
         Ok(Self { attempt, plan, charges })
     }
 
-    /// Judges and makes a change in one go, if it is a service's plain move of an object with no parent.
+    /// Judges and makes a change in one go, if it is a plain move of an object with no parent, by a service or
+    /// by the player whose avatar it is.
     ///
-    /// Such a move needs no rights and alters only its own record, so a plan would have nothing more to
-    /// say. Nearly every change is one, and passing a plan around took a quarter of its time.
+    /// Such a move alters only its own record, so a plan would have nothing more to say. Nearly every change
+    /// is one. `tests/short_moves.rs` holds this to what [`Self::grant`] and [`Self::carry_out`] would do.
     #[inline(always)]
     pub fn move_plainly(attempt: Attempt, record: &mut Record) -> Option<Outcome> {
         let Edit::Update(patch @ Patch { data: None, extras: None, .. }) = attempt.edit() else {
             return None;
         };
-        if attempt.player().is_some() || record.parent().is_some() {
-            return None;
+        let pace = match attempt.submission.asker {
+            _ if record.parent().is_some() => return None,
+            Asker::Service => None,
+            Asker::Avatar(pace) if !record.has_load() || swings_nothing(record) => pace,
+            Asker::Avatar(_) | Asker::Player(_) => return None,
+        };
+        if let Some((pace, gait)) = pace.zip(record.gait.as_mut()) {
+            gait.mend_for(pace);
         }
         if let Err(refusal) = plan::admits(record, attempt) {
             return Some(Err(refusal));
         }
         let body = record.body.as_mut()?;
-        body.pose = patch.applied_to(body.pose);
+        let pose = patch.applied_to(body.pose);
+        if let Some(pace) = pace {
+            let distance_mm = body.pose.place.distance_squared(pose.place).isqrt();
+            let gait = record.gait.as_deref().copied().unwrap_or_default();
+            let Some(after) = gait.travel(distance_mm, pace) else {
+                return Some(Err(Refusal::OverLimit));
+            };
+            **record.gait.get_or_insert_default() = after;
+        }
+        body.pose = pose;
         (record.version, record.is_unused) = (plan::version_after(record, attempt), false);
         Some(Ok(record.version))
     }
@@ -146,6 +164,13 @@ impl<'a> Permit<'a> {
             }
         }
     }
+}
+
+/// Whether all that hangs from a root turns with it for nothing.
+#[inline]
+fn swings_nothing(root: &Record) -> bool {
+    let is_near = |links: &Links| gait::lever_mm(links.radius_mm, false) == 0;
+    root.wears_only_things() && root.links.as_deref().is_some_and(is_near)
 }
 
 #[inline]

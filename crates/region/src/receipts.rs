@@ -238,11 +238,16 @@ impl Receipts {
     #[inline(always)]
     pub fn keep_by(&mut self, rules: Rules, receipt: Receipt, oldest_retry: u64) {
         // Nearly every change takes the place of its writer's last one.
-        let is_read = |it: &&mut Receipt| it.writer == receipt.writer && it.sequence < oldest_retry;
-        match self.kept.only().filter(is_read) {
-            Some(only) => *only = receipt,
-            None => self.keep_among_others(rules, Receipt { ..receipt }, oldest_retry),
+        if let Some(only) = self.kept.only().filter(|it| it.writer == receipt.writer) {
+            if only.sequence < oldest_retry {
+                return *only = receipt;
+            }
+            // A distant player has yet to read the answers to its last few moves.
+            if let Some(streak) = only.streak_with(&receipt).filter(|_| only.refusal.is_none()) {
+                return *only = Receipt { streak, ..receipt };
+            }
         }
+        self.keep_among_others(rules, Receipt { ..receipt }, oldest_retry);
     }
 
     fn keep_among_others(&mut self, rules: Rules, mut receipt: Receipt, oldest_retry: u64) {

@@ -21,6 +21,7 @@ use crate::{
     gait::Gait,
     hold::Lease,
     horizon::Retention,
+    outfit::Outfit,
     receipts::Receipts,
     recent_events::RecentEvents,
     revocations::Revocations,
@@ -117,6 +118,8 @@ pub(crate) struct Links {
     /// Word of any of these might have done as well.
     #[serde(with = "since_8")]
     pub other_obstacles: Vec<Absentee>,
+    #[serde(skip)]
+    pub outfit: Outfit,
 }
 
 impl Record {

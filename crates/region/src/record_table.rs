@@ -125,6 +125,16 @@ impl RecordTable {
         self.positions.get(id).into_iter().for_each(|it| prefetch(&self.records[it.index()]));
     }
 
+    /// The same for what a player's move needs besides the record, once that has been sent for.
+    #[inline]
+    pub fn prefetch_parts(&self, id: ObjectId) {
+        let Some(position) = self.positions.get(id) else { return };
+        let (_, record) = &self.records[position.index()];
+        record.gait.as_deref().into_iter().for_each(prefetch);
+        record.links.as_deref().into_iter().for_each(prefetch);
+        record.body.iter().for_each(|body| prefetch(body.data.extras()));
+    }
+
     /// A hint that `id` is about to be looked up many times.
     #[inline]
     pub fn focus_on(&mut self, id: ObjectId) {

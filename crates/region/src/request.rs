@@ -1,6 +1,8 @@
 //! What a writer asks of a region.
 
-use meridian_world::{Change, CutRequest, Edit, Land, Layers, ObjectId, Refusal, RegionId, Stamp};
+use meridian_world::{
+    Change, CutRequest, Edit, Land, Layers, ObjectId, Patch, Refusal, RegionId, Stamp,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{Cursor, Pace, Replaced, format::Rules, receipts::Author};
@@ -110,8 +112,8 @@ pub struct Submission {
     pub veto: Option<Refusal>,
     /// What the gateway has found out about the parent, if the change names one.
     pub lead: Lead,
-    /// Present if the writer is a player.
-    pub player: Option<Box<Player>>,
+    /// Whether the writer is a player, and what the region must then know of it.
+    pub asker: Asker,
 }
 
 impl Submission {
@@ -126,14 +128,86 @@ impl Submission {
             as_avatar: false,
             veto: None,
             lead: Lead::Unknown,
-            player: None,
+            asker: Asker::Service,
         }
+    }
+
+    /// The same change from `player`, in the short form if that says enough.
+    #[inline]
+    pub fn by(self, player: Player) -> Self {
+        let is_short = self.is_avatars_move() && player.avatar == Some(self.change.id);
+        let asker = if is_short { Asker::Avatar(player.pace) } else { Some(player).into() };
+        Self { asker, ..self }
+    }
+
+    /// Whether the writer is a player.
+    #[inline]
+    pub fn is_players(&self) -> bool {
+        !matches!(self.asker, Asker::Service)
+    }
+
+    /// The caps on how far it may move things, if its writer has any.
+    #[inline]
+    pub fn pace(&self) -> Option<Pace> {
+        match &self.asker {
+            Asker::Service => None,
+            Asker::Player(player) => player.pace,
+            Asker::Avatar(pace) => *pace,
+        }
+    }
+
+    /// Notes in a capped player's change how long it has been at its gateway, whose clock reads so.
+    #[inline]
+    pub fn note_wait(&mut self, wall_clock: Stamp) {
+        let pace = match &mut self.asker {
+            Asker::Service => return,
+            Asker::Player(player) => &mut player.pace,
+            Asker::Avatar(pace) => pace,
+        };
+        if let Some(pace) = pace {
+            pace.waited_us = wall_clock.0.saturating_sub(pace.at.0);
+        }
+    }
+
+    /// Its patch, if that sets the place and perhaps the rest of the pose, with no conditions.
+    #[inline(always)]
+    pub(crate) fn plain_move(&self) -> Option<&Patch> {
+        let Change { edit: Edit::Update(patch), expected: None, id: _ } = &self.change else {
+            return None;
+        };
+        matches!(patch, Patch { place: Some(_), size_mm: _, rotation: _, data: None, extras: None })
+            .then_some(patch)
+    }
+
+    fn is_avatars_move(&self) -> bool {
+        self.as_avatar && self.plain_move().is_some()
     }
 
     pub(crate) fn fits(&self, land: &Land) -> bool {
         let is_astray =
             matches!(self.lead, Lead::In(region) | Lead::InOrBeyond(region) if !land.has(region));
-        self.change.validate(land).is_ok() && !is_astray
+        let says_enough = !matches!(self.asker, Asker::Avatar(_)) || self.is_avatars_move();
+        self.change.validate(land).is_ok() && !is_astray && says_enough
+    }
+}
+
+/// Who asks for a change.
+///
+/// Before format 9 this was an optional [`Player`], which is stored just as the first two are.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Asker {
+    /// A part of the game, which may do anything.
+    Service,
+    /// A player.
+    Player(Box<Player>),
+    /// A player that makes a plain move of its own avatar. Such a move names no layer, no parent and
+    /// no other object, so only the caps on speed can matter.
+    Avatar(Option<Pace>),
+}
+
+impl From<Option<Player>> for Asker {
+    fn from(player: Option<Player>) -> Self {
+        player.map_or(Self::Service, |player| Self::Player(Box::new(player)))
     }
 }
 
@@ -181,6 +255,8 @@ impl Player {
 pub(crate) struct Attempt<'a> {
     pub writer: WriterId,
     pub submission: &'a Submission,
+    /// The submission's, or all that its short form stands for.
+    pub player: Option<&'a Player>,
     pub replaced: Option<&'a Replaced>,
     /// No copy of the change left its client before this.
     pub born: Stamp,
@@ -199,7 +275,7 @@ impl<'a> Attempt<'a> {
 
     #[inline]
     pub fn player(self) -> Option<&'a Player> {
-        self.submission.player.as_deref()
+        self.player
     }
 
     /// The player, if its change leaves behind the riders that are in its way. A service's is refused,
@@ -208,9 +284,11 @@ impl<'a> Attempt<'a> {
         self.player().filter(|_| rules.are_since_late_4())
     }
 
+    /// Before format 9, a player that had an avatar and no other ids had no name.
     #[inline]
-    pub fn author(self) -> Author {
-        let name = self.player().and_then(|it| it.avatar.or(Some(it.objects?.0)));
+    pub fn author(self, rules: Rules) -> Author {
+        let named = self.player().filter(|it| it.objects.is_some() || rules.are_since_9());
+        let name = named.and_then(|it| it.avatar.or(it.objects.map(|(first, _)| first)));
         Author { writer: self.writer, player: name.unwrap_or(Author::UNNAMED) }
     }
 }

@@ -3,8 +3,8 @@
 use meridian_world::{Edit, Emission, ObjectId, Outcome, Refusal};
 
 use crate::{
-    Answer, Batch, Command, Effects, Emitted, Emitter, Merged, Operation, Origin, Request,
-    Submission, WriterId, absence, attaching,
+    Answer, Asker, Batch, Command, Effects, Emitted, Emitter, Merged, Operation, Origin, Player,
+    Request, Submission, WriterId, absence, attaching,
     batch_reader::{BatchReader, Heading},
     commit::{Commit, Unpublished},
     hold,
@@ -25,18 +25,18 @@ pub(crate) fn pursue(commit: &mut Commit<impl Effects>, batch: Batch, hops_left:
 
 pub(crate) fn serve(commit: &mut Commit<impl Effects>, batch: Batch) {
     let Batch { gateway, number, sent, requests } = batch;
-    let mut serving = Serving::new(commit, Heading { gateway, number, sent }, requests.len());
-    serving.answer_all(&requests);
+    let mut serving = Serving::new(commit, Heading { gateway, number, sent });
+    serving.answer_all(&requests, 0);
     serving.finish();
 }
 
 /// The same for a batch that has yet to be unpacked.
 pub(crate) fn serve_packed(commit: &mut Commit<impl Effects>, batch: &mut BatchReader) {
-    let mut serving = Serving::new(commit, batch.heading, batch.most_left());
+    let mut serving = Serving::new(commit, batch.heading);
     let mut requests = Vec::new();
     let rules = serving.commit.rules;
     while rules.read(|| batch.read(&mut requests)).expect("an entry holds commands") {
-        serving.answer_all(&requests);
+        serving.answer_all(&requests, batch.most_left());
     }
     serving.finish();
 }
@@ -60,16 +60,25 @@ struct Deferred {
 }
 
 impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
-    fn new(commit: &'a mut Commit<'b, E>, heading: Heading, requests: usize) -> Self {
-        let answers = Vec::with_capacity(if E::HEARD { requests } else { 0 });
-        Self { commit, heading, answers, unpublished: None, deferred: None }
+    fn new(commit: &'a mut Commit<'b, E>, heading: Heading) -> Self {
+        Self { commit, heading, answers: Vec::new(), unpublished: None, deferred: None }
     }
 
     /// Each record is cold, and sending for several in a row lets their cache misses overlap.
-    fn answer_all(&mut self, requests: &[Request]) {
+    fn answer_all(&mut self, requests: &[Request], most_to_follow: usize) {
+        if E::HEARD && self.answers.is_empty() {
+            self.answers.reserve(requests.len() + most_to_follow);
+        }
         let ids = || requests.iter().filter_map(|request| request.operation.object());
         ids().for_each(|id| self.commit.forest.prefetch_position(id));
         ids().for_each(|id| self.commit.forest.prefetch_record(id));
+        for request in requests {
+            if let Operation::Change(it) = &request.operation
+                && it.is_players()
+            {
+                self.commit.forest.prefetch_parts(it.change.id);
+            }
+        }
         for request in requests {
             let answer = self.answer(request);
             if E::HEARD {
@@ -146,12 +155,21 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
     /// the first few.
     fn change_with_replaced(&mut self, request: &Request, submission: &Submission) -> Answer {
         let (writer, born) = (request.writer, Batch::born(self.heading.sent, submission.age_ms));
-        let attempt = Attempt { writer, submission, replaced: None, born };
+        let player = match &submission.asker {
+            Asker::Service => None,
+            Asker::Player(player) => Some(&**player),
+            &Asker::Avatar(pace) => {
+                self.commit.forest.inspect_outfit(submission.change.id);
+                Some(&Player { avatar: Some(submission.change.id), pace, ..Player::default() })
+            }
+        };
+        let attempt = Attempt { writer, submission, player, replaced: None, born };
         let Some(replaced) = &request.replaced else { return self.change(attempt) };
         let mut recalled = Vec::new();
         if let Some(record) = self.commit.forest.get_mut(attempt.id()) {
             record.refuse_before(self.commit.horizon.stamp());
-            recalled = record.receipts.recall_each(attempt.author(), replaced, born);
+            recalled =
+                record.receipts.recall_each(attempt.author(self.commit.rules), replaced, born);
         }
         let rest = replaced.skip(recalled.len());
         let answer = self.change(Attempt { replaced: rest.as_deref(), ..attempt });
@@ -207,7 +225,10 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
         let may_strand =
             || edit.is_deletion() || edit.layer().is_some() || matches!(edit, Edit::Login(..));
         record.links.is_some()
-            && (is_players() && record.has_load() && !absence::under(forest, &[id]).is_empty()
+            && (is_players()
+                && record.has_load()
+                && !record.wears_only_things()
+                && !absence::under(forest, &[id]).is_empty()
                 || may_strand() && !stranding::absent_under(self.commit, id).is_empty())
     }
 

@@ -69,9 +69,7 @@ impl Toll<'_> {
         let is_aboard = |&it: &ObjectId| forest.has(it) && forest.upward(it).any(|it| it.id == id);
         let avatar = self.attempt.player().and_then(|it| it.avatar).filter(is_aboard);
         if let Some(avatar) = self.attempt.submission.as_avatar.then_some(id).or(avatar) {
-            let gait = self.gait(avatar);
-            let after = gait.walk(distance_mm, pace).or_else(|| gait.teleport(pace))?;
-            return Some(smallvec![(avatar, after)]);
+            return Some(smallvec![(avatar, self.gait(avatar).travel(distance_mm, pace)?)]);
         }
         let riders = forest.downward(id).filter(|it| it.record.is_avatar()).map(|it| it.id);
         let riders = riders.filter(|it| !state.left_behind.contains(it));

@@ -112,7 +112,7 @@ fn a_move_that_is_too_fast_is_refused() {
             teleport_gap_s: 60,
             teleport_burst,
         });
-        it.player = Some(Player { pace, ..Player::default() }.into());
+        it.asker = Some(Player { pace, ..Player::default() }).into();
         let Answer::Changed(outcome, _) = serve(world, 1, operation) else { unreachable!() };
         outcome.map(drop)
     });

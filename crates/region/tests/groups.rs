@@ -177,8 +177,8 @@ fn a_cap_on_speed_counts_only_a_riders_own_movement() {
         let mut operation =
             change_to(ObjectId(1), stage.sequence, Edit::Update(patch), Lead::Unknown);
         let Operation::Change(it) = &mut operation else { unreachable!() };
-        (it.as_avatar, it.player) =
-            (true, Some(Player { pace: Some(pace), ..Player::default() }.into()));
+        (it.as_avatar, it.asker) =
+            (true, Some(Player { pace: Some(pace), ..Player::default() }).into());
         matches!(serve(&mut stage.regions, 2, operation), Answer::Changed(Ok(_), _))
     };
     assert!(step(&mut stage, -300));

@@ -74,7 +74,7 @@ fn a_capped_avatars_teleport_is_not_hidden_in_a_merge() {
                 teleport_gap_s: 5,
                 teleport_burst,
             });
-            it.player = Some(Player { pace, ..Player::default() }.into());
+            it.asker = Some(Player { pace, ..Player::default() }).into();
         }
         operation
     };

@@ -240,7 +240,7 @@ fn an_unseen_claim_gets_one_answer_whatever_its_view_said_and_in_whatever_order_
                 let mut operation =
                     change_to(ObjectId(id), sequence, Edit::Update(claim.clone()), Lead::Unknown);
                 let Operation::Change(it) = &mut operation else { unreachable!() };
-                (it.veto, it.player) = (veto, player(ADA).map(Box::new));
+                (it.veto, it.asker) = (veto, player(ADA).into());
                 serve(&mut stage.regions, 7, operation).outcome().unwrap().0
             },
         )
@@ -263,7 +263,7 @@ fn a_claim_that_was_refused_for_want_of_a_view_is_not_told_later_that_it_saw_not
         let mut operation =
             change_to(ObjectId(id), sequence, Edit::Update(claim.clone()), Lead::Unknown);
         let Operation::Change(it) = &mut operation else { unreachable!() };
-        (it.veto, it.player) = (veto, player(ADA).map(Box::new));
+        (it.veto, it.asker) = (veto, player(ADA).into());
         serve(&mut stage.regions, 7, operation).outcome().unwrap().0
     });
     assert_eq!(answers, [Err(Refusal::Unavailable); 2]);
@@ -740,7 +740,7 @@ fn other_players_refused_claims_cost_a_player_no_answer_about_its_avatar_or_its_
             let claim = extras(|it| it.control = Some(ControlChange::Claim(tenure)));
             let mut claim = change_to(hat, 1, Edit::Update(claim), Lead::Unknown);
             let Operation::Change(it) = &mut claim else { unreachable!() };
-            (it.change.expected, it.player) = (Some(Version(0)), player(BOB).map(Box::new));
+            (it.change.expected, it.asker) = (Some(Version(0)), player(BOB).into());
             serve_now(&mut stage.regions[B.index()], 1001 + 2 * session, claim);
         }
         by(stage, ADA, |it| it.edit(ADA, move_to(A))).unwrap();
@@ -762,7 +762,7 @@ fn many_strangers_refusals_on_every_part_of_a_bus_do_not_travel_with_it() {
         let edit = Edit::Update(extras(|it| it.control = Some(ControlChange::Use(tenure))));
         let mut attempt = change_to(ObjectId(bus + part), 1, edit, Lead::Unknown);
         let Operation::Change(it) = &mut attempt else { unreachable!() };
-        it.player = player(stranger).map(Box::new);
+        it.asker = player(stranger).into();
         // So it is for a session that has no view.
         it.veto = (session % 2 == 1).then_some(Refusal::Unavailable);
         serve(&mut stage.regions, 2 * (stranger + session) + 1, attempt).outcome().unwrap().0
@@ -807,7 +807,7 @@ fn nor_do_their_claims_that_expect_a_wrong_version() {
         let edit = Edit::Update(extras(|it| it.control = Some(ControlChange::Claim(tenure))));
         let mut attempt = change_to(ObjectId(bus + part), 1, edit, Lead::Unknown);
         let Operation::Change(it) = &mut attempt else { unreachable!() };
-        (it.player, it.change.expected) = (player(stranger).map(Box::new), Some(Version(3)));
+        (it.asker, it.change.expected) = (player(stranger).into(), Some(Version(3)));
         serve(&mut stage.regions, 2 * (stranger + session) + 1, attempt).outcome().unwrap().0
     };
     for session in (1..=5).flat_map(|n| (0..20).map(move |session| (10_000 * n, session))) {

@@ -185,7 +185,7 @@ impl Requests {
             let (avatar, objects) = (who.grant().avatar, who.grant().objects);
             // The region of an avatar's own record knows its layers.
             let layers = if as_avatar { Layers::NONE } else { layers.clone() };
-            Box::new(Player { avatar, objects, layers, most_carried: caps.carried, pace })
+            Player { avatar, objects, layers, most_carried: caps.carried, pace }
         });
         let is_seen = |it| matches!(it, ControlChange::Claim(_)) && veto.is_none();
         if !who.grant().may_read(change.id) && change.edit.control().is_some_and(|it| !is_seen(it))
@@ -193,8 +193,11 @@ impl Requests {
             self.padding.watch(cx.now, sequence);
         }
         let subject = Subject::Object(change.id);
-        let first = Submission::new(change, sequence);
-        let operation = Operation::Change(Submission { as_avatar, veto, player, ..first });
+        let submission = Submission { as_avatar, veto, ..Submission::new(change, sequence) };
+        let operation = Operation::Change(match player {
+            Some(player) => submission.by(player),
+            None => submission,
+        });
         cx.submit(
             (self.connection, subject),
             Pending::new(operation, sequence, submit.is_resent),

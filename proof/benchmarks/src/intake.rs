@@ -6,18 +6,19 @@
 
 use std::{
     hint::black_box,
+    num::NonZeroU32,
     time::{Duration, Instant},
 };
 
 use anyhow::{Result, ensure};
 use meridian_feed::{Edition, Interest, Mirror, Publisher, ToPublisher};
 use meridian_region::{
-    Admission, Answer, Batch, Command, Effects, Entry, Operation, Region, Request, Submission,
-    Transition, Unheard, WriterId,
+    Admission, Answer, Batch, Command, Effects, Entry, Operation, Pace, Player, Region, Request,
+    Submission, Transition, Unheard, WriterId,
 };
 use meridian_view::{Config, DigestKey, HeldSet, Key, Scratch, View, Viewer};
 use meridian_workloads::{Kind, Recipe, Schedule, Script};
-use meridian_world::{Bounds, Land, Moment, ObjectId, RegionId, ServerId, Stamp, World};
+use meridian_world::{Bounds, HashMap, Land, Moment, ObjectId, RegionId, ServerId, Stamp, World};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -26,6 +27,9 @@ pub struct Args {
     /// How many viewers the mirror serves. Their frames aren't timed, but decide what it must encode.
     #[arg(long, value_name = "N", default_value_t = 50)]
     viewers: usize,
+    /// Have a service make the avatars' changes too, and not a player for each.
+    #[arg(long)]
+    no_players: bool,
 }
 
 const OWNER: ServerId = ServerId(0);
@@ -40,10 +44,10 @@ const SWEPT_BYTES: usize = 16 << 20;
 
 /// Each part's time for a change, in each step. The median leaves out the steps that were interrupted.
 #[derive(Default)]
-struct Times([Vec<f64>; 4]);
+struct Times([Vec<f64>; 5]);
 
 impl Times {
-    const PARTS: [&str; 4] = ["checking", "the owner", "a follower", "a mirror"];
+    const PARTS: [&str; 5] = ["encoding", "checking", "the owner", "a follower", "a mirror"];
 
     fn report(mut self) {
         for (part, times_ns) in Self::PARTS.iter().zip(&mut self.0) {
@@ -65,16 +69,20 @@ pub fn run(args: &Args) -> Result<()> {
     let (mut owner, mut follower) = (Region::new(REGION, land), Region::new(REGION, land));
     let mut publisher = Publisher::new(&world, meridian_feed::Config::default(), 0);
     let mut helper = Helper::new(&world, &mut publisher, &owner);
-    let mut writers = Writers::new(&script);
+    let mut writers = Writers::new(&script, !args.no_players);
     let (mut times, mut swept) = (Times::default(), vec![0; SWEPT_BYTES]);
-    let (mut changes, mut feed_bytes, mut frame_bytes) = (0, 0, 0);
+    let (mut changes, mut log_bytes, mut feed_bytes, mut frame_bytes) = (0, 0, 0, 0);
     let end_ms = WARMUP_MS + script.duration_ms - script.warmup_ms;
     for t_ms in (0..end_ms).step_by(Config::default().step_ms as usize) {
         let now = Moment(u64::from(t_ms) * 1000);
-        let (commands, count) = writers.commands(t_ms, &land);
+        let (batches, count) = writers.batches(t_ms, &land);
+        let began = Instant::now();
+        let commands = Vec::from_iter(batches.iter().map(Command::encode)).concat();
+        let encoding = began.elapsed();
         let entry = Entry::encode(Stamp(now.0 + 1), &commands);
         let (mut is_sound, mut deliveries) = (false, Vec::new());
         let spent = [
+            encoding,
             time_cold(&mut swept, || is_sound = Command::is_sound(&commands, &land)),
             time_cold(&mut swept, || {
                 let mut published = Published(publisher.edition(REGION));
@@ -100,7 +108,7 @@ pub fn run(args: &Args) -> Result<()> {
             for (times_ns, spent) in times.0.iter_mut().zip(spent) {
                 times_ns.push(spent.as_secs_f64() * 1e9 / count as f64);
             }
-            changes += count;
+            (changes, log_bytes) = (changes + count, log_bytes + entry.len());
             feed_bytes += deliveries.iter().map(|it| it.bytes()).sum::<usize>();
         }
     }
@@ -111,6 +119,7 @@ pub fn run(args: &Args) -> Result<()> {
         changes * 1000 / (end_ms - WARMUP_MS) as usize,
         feed_bytes as f64 / changes as f64,
     );
+    println!("{:6.1} bytes a change in the log", log_bytes as f64 / changes as f64);
     times.report();
     let mut snapshot = Vec::new();
     let took = time_cold(&mut swept, || snapshot = owner.snapshot());
@@ -145,32 +154,57 @@ fn time_cold(swept: &mut [u8], work: impl FnOnce()) -> Duration {
     began.elapsed()
 }
 
-/// One service makes all the changes, and has always read the answers to its earlier ones.
+/// Each avatar is a player with caps, who has yet to read the answer to its last change. One service makes
+/// all other changes, and has always read the answers to its earlier ones.
 struct Writers {
     schedule: Schedule,
     sequence: u64,
+    /// Each player's last sequence number.
+    players: HashMap<ObjectId, u64>,
 }
 
 impl Writers {
-    fn new(script: &Script) -> Self {
-        Self { schedule: Schedule::new(script, |_| true), sequence: 0 }
+    fn new(script: &Script, has_players: bool) -> Self {
+        let avatars = script.tracks.iter().filter(|it| has_players && it.kind == Kind::Avatar);
+        let players = avatars.map(|it| (it.id, 0)).collect();
+        Self { schedule: Schedule::new(script, |_| true), sequence: 0, players }
     }
 
-    /// The commands that are due, and how many changes they hold.
-    fn commands(&mut self, t_ms: u32, land: &Land) -> (Vec<u8>, usize) {
+    /// The batches that are due, and how many changes they hold.
+    fn batches(&mut self, t_ms: u32, land: &Land) -> (Vec<Command>, usize) {
+        let sent = Stamp(u64::from(t_ms) * 1000);
+        let pace = Some(Pace {
+            at: Stamp(1_800_000_000_000_000 + sent.0),
+            waited_us: 0,
+            held_up_ms: 0,
+            speed_mm_per_s: const { NonZeroU32::new(125_000).unwrap() },
+            teleport_gap_s: 5,
+            teleport_burst: const { NonZeroU32::new(4).unwrap() },
+        });
         let due = std::iter::from_fn(|| self.schedule.pop_due(t_ms));
         // That leaves out cameras whose areas are made for smaller regions.
         let valid = due.filter(|(_, timed)| timed.change.validate(land).is_ok());
-        let requests = Vec::from_iter(valid.map(|(_, timed)| {
-            self.sequence += 1;
-            let submission = Submission::new(timed.change, self.sequence);
-            Request::new(WriterId::new(2, false), Operation::Change(submission))
+        let mut requests = Vec::from_iter(valid.map(|(_, timed)| {
+            let id = timed.change.id;
+            let Some(sequence) = self.players.get_mut(&id) else {
+                self.sequence += 1;
+                let submission = Submission::new(timed.change, self.sequence);
+                return Request::new(WriterId::new(2, false), Operation::Change(submission));
+            };
+            *sequence += 1;
+            let first = Submission::new(timed.change, *sequence);
+            let player =
+                Player { avatar: Some(id), most_carried: Some(16), pace, ..Player::default() };
+            let submission = Submission { as_avatar: true, retry_depth: 1, ..first }.by(player);
+            let writer = WriterId::new(id.0.wrapping_mul(0x9E37_79B9_7F4A_7C15), true);
+            Request::new(writer, Operation::Change(submission))
         }));
-        let sent = Stamp(u64::from(t_ms) * 1000);
+        // A gateway reads one connection after another.
+        requests.sort_by_key(|it| it.writer == WriterId::new(2, false));
         let batches = requests.chunks(BATCH_REQUESTS).map(|requests| {
             Command::Serve(Batch { gateway: HELPER, number: 0, sent, requests: requests.to_vec() })
         });
-        (batches.flat_map(|it| it.encode()).collect(), requests.len())
+        (batches.collect(), requests.len())
     }
 }
 

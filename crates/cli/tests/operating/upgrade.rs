@@ -128,6 +128,13 @@ fn a_world_in_format_7_that_was_recovered_by_force_opens_with_nothing_lost_and_g
 }
 
 #[test]
+fn a_world_in_format_8_opens_with_nothing_lost_and_goes_on() {
+    let old = Fixture::new(8, "plain").open(4);
+    old.check_control();
+    old.check();
+}
+
+#[test]
 fn one_upgraded_server_changes_neither_its_folder_nor_the_ledger() {
     let fixture = Fixture::new(7, "plain");
     let (folder, untouched) = (fixture.unpack(), fixture.unpack());

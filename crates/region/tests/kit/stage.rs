@@ -50,7 +50,7 @@ impl Stage {
         let Operation::Change(it) = &mut operation else { unreachable!() };
         let avatar = self.player.as_ref().and_then(|player| player.avatar);
         it.as_avatar |= avatar == Some(ObjectId(id));
-        it.player = self.player.clone().map(Box::new);
+        it.asker = self.player.clone().into();
         (avatar.map_or(2, |avatar| 2 * avatar.0 + 1), operation)
     }
 
