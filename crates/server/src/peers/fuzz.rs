@@ -21,7 +21,6 @@ fn links_and_greetings() {
         folder: Some(DataFolder { id: 9, since: 1 }),
         identity: Identity::default(),
         revision: 1,
-        standbys: Vec::new(),
         contact: Contact::Confirmed,
     };
     let mut batch = Batch::default();
