@@ -69,7 +69,7 @@ fn play(obstacle: Obstacle, early_ms: u64, errand: Errand) -> (u64, bool) {
     writer.submit(after_opening(1000), cargo, Edit::Update(Patch::attach(bus)));
     writer.move_to(after_opening(FAILS_MS - 200), ship, spot(port, 1));
     let aboard = Patch::attach_at(ship, Default::default(), Default::default());
-    writer.submit(after_opening(FAILS_MS - early_ms), cargo, Edit::Update(aboard));
+    writer.submit(after_opening(FAILS_MS), cargo, Edit::Update(aboard));
     if obstacle == Obstacle::HomeOfCrate {
         writer.move_to(after_opening(FAILS_MS + 1000), bus, spot(yard, 0));
     }
@@ -81,7 +81,7 @@ fn play(obstacle: Obstacle, early_ms: u64, errand: Errand) -> (u64, bool) {
     scenario.roles = vec![writer];
 
     let seconds = Duration::from_secs;
-    scenario.strike(Blow::Kill, killed, after_opening(FAILS_MS), seconds(for_s));
+    scenario.strike(Blow::Kill, killed, after_opening(FAILS_MS + early_ms), seconds(for_s));
     if obstacle == Obstacle::SlowPort {
         let fault = Fault::SlowDisk { servers: crew.clone(), most_fsync_ms: 400 };
         let [from, until] = [ERRAND_MS - 500, ERRAND_MS + 2000].map(after_opening);
@@ -130,10 +130,16 @@ fn fill_and_board(
     writer.cues.sort_by_key(|(at, _)| *at);
 }
 
-/// Tries each step at which the owner can die, of which some must lose the word.
+/// Tries each step at which the owner can die, of which some must lose the word. It is lost only if the owner
+/// dies between a commit and its own word of that, so the moments in between are tried too if need be.
 fn check(obstacle: Obstacle, errand: Errand, refused_if_lost: u64) {
-    let outcomes = Vec::from_iter((0..48).step_by(2)).into_par_iter();
-    let outcomes: Vec<_> = outcomes.map(|ms| play(obstacle, ms, errand)).collect();
+    let mut outcomes: Vec<(u64, bool)> = Vec::new();
+    for first_ms in [0, 1] {
+        if !outcomes.iter().any(|(_, was_lost)| *was_lost) {
+            let moments = Vec::from_iter((first_ms..48).step_by(2)).into_par_iter();
+            outcomes.par_extend(moments.map(|ms| play(obstacle, ms, errand)));
+        }
+    }
     assert!(outcomes.iter().any(|(_, was_lost)| *was_lost), "the word was never lost");
     let is_right = |&(refused, was_lost)| refused == if was_lost { refused_if_lost } else { 0 };
     assert!(outcomes.iter().all(is_right), "refusals, and whether the word was lost: {outcomes:?}");
