@@ -2,13 +2,15 @@
 //!
 //! Applied as they come, entries find every record cold. Many at a time, they find it in the cache.
 //!
+//! A batch of attachments can take a hundred times as long as a batch of moves. So entries only become due in
+//! batches, and are applied one at a time, as the host's turns have room.
+//!
 //! The newest entries are always left unapplied. If the owner fails, some mirrors will have missed
 //! them, and a follower that takes over can publish them only as it applies them.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
-use meridian_region::{Region, Unheard};
 use meridian_world::{Moment, timing};
 
 /// A few milliseconds of work, which is what this adds to a change of owner.
@@ -28,62 +30,84 @@ const MAX_AGE: Duration = Duration::from_secs(20);
 /// Committed entries that a follower has yet to apply. The log has the same bytes.
 #[derive(Default)]
 pub(crate) struct Unapplied {
-    entries: Vec<Bytes>,
-    /// When each of them came.
-    arrivals: Vec<Moment>,
-    size_bytes: usize,
+    /// The oldest steps, which are to be taken as soon as there is time.
+    due: VecDeque<Step>,
+    /// The later entries, each after when it came.
+    kept: VecDeque<(Moment, Bytes)>,
+    kept_bytes: usize,
     /// When the newest entry came, even if that has been taken.
-    pub last_arrival: Option<Moment>,
+    last_arrival: Option<Moment>,
+}
+
+/// One thing for a follower to do to its copy.
+pub(crate) enum Step {
+    Apply(Bytes),
+    BeginSnapshot,
 }
 
 impl Unapplied {
     pub fn push(&mut self, now: Moment, entry: Bytes) {
-        self.size_bytes += size_of_entry(&entry);
-        self.entries.push(entry);
-        self.arrivals.push(now);
+        self.kept_bytes += size_of_entry(&entry);
+        self.kept.push_back((now, entry));
         self.last_arrival = Some(now);
     }
 
-    /// Removes some of the older entries, if it is time to apply them.
-    pub fn take_batch(&mut self, now: Moment, is_elected: bool) -> Option<Self> {
-        let kept_bytes = if is_elected { KEPT_BYTES_WHEN_ELECTED } else { KEPT_BYTES };
-        if self.size_bytes < BATCH_BYTES + kept_bytes {
-            return (now - *self.arrivals.first()? > MAX_AGE)
-                .then(|| self.take_all_but_recent(now));
+    pub fn last_arrival(&self) -> Option<Moment> {
+        self.last_arrival
+    }
+
+    /// Makes the older entries due, if there is a batch of them or they have waited for long.
+    pub fn release_batch(&mut self, now: Moment, is_elected: bool) {
+        let least_bytes = if is_elected { KEPT_BYTES_WHEN_ELECTED } else { KEPT_BYTES };
+        if self.kept_bytes >= BATCH_BYTES + least_bytes {
+            self.release_while(|_, bytes_after| bytes_after >= least_bytes);
+        } else if self.kept.front().is_some_and(|&(came, _)| now - came > MAX_AGE) {
+            self.release_all_but_recent(now);
         }
-        let mut taken_bytes = 0;
-        let batch = self.entries.iter().take_while(|entry| {
-            let has_room = taken_bytes < BATCH_BYTES;
-            taken_bytes += size_of_entry(entry);
-            has_room && self.size_bytes - taken_bytes >= kept_bytes
-        });
-        Some(self.take_first(batch.count()))
     }
 
-    /// Removes the entries that a new owner needn't publish again.
-    pub fn take_all_but_recent(&mut self, now: Moment) -> Self {
-        self.take_first(self.arrivals.partition_point(|&came| now - came > RECENT))
+    /// Makes the entries due that a new owner needn't publish again.
+    pub fn release_all_but_recent(&mut self, now: Moment) {
+        self.release_while(|came, _| now - came > RECENT);
     }
 
-    fn take_first(&mut self, count: usize) -> Self {
-        let entries = Vec::from_iter(self.entries.drain(..count));
-        let size_bytes = entries.iter().map(size_of_entry).sum();
-        self.size_bytes -= size_bytes;
-        let arrivals = self.arrivals.drain(..count).collect();
-        Self { entries, arrivals, size_bytes, last_arrival: None }
+    pub fn release_all(&mut self) {
+        self.release_while(|_, _| true);
     }
 
-    /// Oldest first.
-    pub fn entries(&self) -> &[Bytes] {
-        &self.entries
+    /// Makes a snapshot due, of the state after all the entries so far.
+    pub fn want_snapshot(&mut self) {
+        self.release_all();
+        self.due.push_back(Step::BeginSnapshot);
     }
 
-    pub fn size_bytes(&self) -> usize {
-        self.size_bytes
+    pub fn has_due(&self) -> bool {
+        !self.due.is_empty()
     }
 
-    pub fn apply_to(self, region: &mut Region) {
-        self.entries.iter().for_each(|entry| region.apply(entry, &mut Unheard));
+    pub fn owes_snapshot(&self) -> bool {
+        self.due.iter().any(|step| matches!(step, Step::BeginSnapshot))
+    }
+
+    pub fn pop_due(&mut self) -> Option<Step> {
+        self.due.pop_front()
+    }
+
+    /// Oldest first. Nothing may be due.
+    pub fn into_entries(self) -> Vec<Bytes> {
+        assert!(self.due.is_empty(), "entries are applied in order");
+        self.kept.into_iter().map(|(_, entry)| entry).collect()
+    }
+
+    /// `is_due` is given when an entry came, and the size of those after it.
+    fn release_while(&mut self, is_due: impl Fn(Moment, usize) -> bool) {
+        while let Some((_, entry)) = self
+            .kept
+            .pop_front_if(|(came, entry)| is_due(*came, self.kept_bytes - size_of_entry(entry)))
+        {
+            self.kept_bytes -= size_of_entry(&entry);
+            self.due.push_back(Step::Apply(entry));
+        }
     }
 }
 
@@ -100,8 +124,8 @@ mod tests {
         let mut unapplied = Unapplied::default();
         let push = |_| {
             unapplied.push(Moment(0), vec![0; 100_000].into());
-            unapplied.take_batch(Moment(0), is_elected);
-            unapplied.entries().len()
+            unapplied.release_batch(Moment(0), is_elected);
+            unapplied.kept.len()
         };
         (0..10).map(push).collect()
     }
@@ -112,19 +136,22 @@ mod tests {
     }
 
     #[test]
-    fn a_backlog_is_applied_a_batch_at_a_time() {
+    fn a_snapshot_is_due_after_just_the_entries_that_came_before_it_was_wanted() {
         let mut unapplied = Unapplied::default();
-        (0..12).for_each(|_| unapplied.push(Moment(0), vec![0; 100_000].into()));
-        let batches = std::iter::from_fn(|| unapplied.take_batch(Moment(0), false));
-        assert!(batches.map(|it| it.entries().len()).eq([4, 4]));
+        (0..2).for_each(|_| unapplied.push(Moment(0), Bytes::new()));
+        unapplied.want_snapshot();
+        unapplied.push(Moment(0), Bytes::new());
+        unapplied.release_all();
+        let steps = std::iter::from_fn(|| unapplied.pop_due());
+        assert!(steps.map(|it| matches!(it, Step::BeginSnapshot)).eq([false, false, true, false]));
     }
 
     #[test]
     fn a_new_owner_publishes_only_the_last_second_again() {
         let mut unapplied = Unapplied::default();
         (0..50).for_each(|at| unapplied.push(Moment(at * 100_000), Bytes::new()));
-        unapplied.take_all_but_recent(Moment(5_600_000));
-        assert_eq!(unapplied.entries().len(), 4);
+        unapplied.release_all_but_recent(Moment(5_600_000));
+        assert_eq!(unapplied.kept.len(), 4);
     }
 
     #[test]

@@ -23,9 +23,7 @@ use meridian_region::{Entry, Region};
 use meridian_replication::{Event, ForceError, KeptCopy, Replicas, Saved, Stored, Write};
 use meridian_routing::Router;
 use meridian_trace::{Commit, Recent};
-use meridian_world::{
-    HashMap, Moment, RegionId, ServerId, Stamp, TimeoutClock, Timings, limits, timing,
-};
+use meridian_world::{HashMap, Moment, RegionId, ServerId, Stamp, TimeoutClock, Timings, timing};
 
 use crate::{
     ForFront, ForHost, Instruction, Message, News, Peers, StampClock, ToFront, ToHost,
@@ -89,8 +87,8 @@ pub struct Host {
     regions: HashMap<RegionId, Region>,
     /// For regions that others own, what has yet to be applied.
     unapplied: BTreeMap<RegionId, Unapplied>,
-    /// The regions whose snapshots are under way.
-    snapshotting: BTreeSet<RegionId>,
+    /// The regions whose snapshots are under way, the oldest first.
+    snapshotting: VecDeque<RegionId>,
     /// How many ids each region's last snapshot has.
     snapshot_ids: HashMap<RegionId, usize>,
     owned: BTreeMap<RegionId, Ownership>,
@@ -124,8 +122,10 @@ pub struct Host {
     /// A shell that takes none loses the oldest.
     commit_times: Recent<Commit, 256>,
     slots: Slots,
-    /// The size of the entries applied since the last timeout.
-    applied_bytes: usize,
+    /// What applying entries has taken since the last timeout.
+    effort: usize,
+    /// False only if nothing in `unapplied` is due.
+    has_due_steps: bool,
     next_tick: Moment,
     next_beat: Moment,
     counters: HostCounters,
@@ -183,7 +183,7 @@ impl Host {
             replicas: Replicas::new(settings.replication.clone(), stored, now),
             regions: HashMap::default(),
             unapplied: BTreeMap::new(),
-            snapshotting: BTreeSet::new(),
+            snapshotting: VecDeque::new(),
             snapshot_ids: HashMap::default(),
             owned: BTreeMap::new(),
             last_recovery: 0,
@@ -210,7 +210,8 @@ impl Host {
             commits: VecDeque::new(),
             commit_times: Recent::default(),
             slots: Slots::new(now, settings.slot),
-            applied_bytes: 0,
+            effort: 0,
+            has_due_steps: false,
             next_tick: now,
             next_beat: now,
             counters: HostCounters::default(),
@@ -325,7 +326,7 @@ impl Host {
 
     /// When to call [`Host::handle_timeout`] next. It may be in the past.
     pub fn next_timeout(&self) -> Moment {
-        if self.applied_bytes >= limits::APPLIED_BYTES_PER_TURN {
+        if !self.has_effort_left() {
             return self.timeouts.real_now();
         }
         let is_cutting = self.cut_participant.is_paused() || self.cut_coordinator.has_schedule();
@@ -341,7 +342,7 @@ impl Host {
             self.clock = self.clock.max(self.stamp_clock.at(now));
         }
         self.wall_clocks.note_own(now, wall_clock);
-        self.applied_bytes = 0;
+        self.effort = 0;
         if now >= self.next_tick {
             self.next_tick = now.next_beat(timing::STEP, timing::SLOT_PHASE + timing::SLOT);
             self.tick();
@@ -628,11 +629,12 @@ impl Host {
     fn catch_up(&mut self) {
         self.tend_cuts();
         while self.cut_participant.may_apply(self.now)
-            && self.applied_bytes < limits::APPLIED_BYTES_PER_TURN
+            && self.has_effort_left()
             && let Some(event) = self.replicas.poll_event()
         {
             self.handle_replication(event);
         }
+        self.follow();
         self.tend_successions();
         self.tend_routes();
         while let Some((to, message)) = self.replicas.poll_message() {

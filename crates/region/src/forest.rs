@@ -11,6 +11,7 @@ use meridian_world::{
     Stamp, Transform, Version,
 };
 use serde::Deserialize;
+use smallvec::SmallVec;
 
 use crate::{
     Departure, Found, Player, Transition, absence,
@@ -88,13 +89,24 @@ impl Forest {
 
     /// The object and all that hangs from it. Each is followed at once by its own descendants.
     pub fn downward(&self, id: ObjectId) -> impl Iterator<Item = Member<'_>> {
-        let mut stack = vec![Member { id, record: &self[id], depth: 0, path_mm: 0 }];
+        let mut next = Some(Member { id, record: &self[id], depth: 0, path_mm: 0 });
+        // For each level, the children that are yet to come, and their parent's path.
+        let mut levels = SmallVec::<[(&[ObjectId], u32); MAX_GROUP_DEPTH + 1]>::new();
         std::iter::from_fn(move || {
-            let above = stack.pop()?;
-            stack.extend(above.record.children().iter().rev().map(|&id| {
-                let path_mm = above.path_mm + self[id].offset_mm();
-                Member { id, record: &self[id], depth: above.depth + 1, path_mm }
-            }));
+            let above = next.take().or_else(|| {
+                while levels.last()?.0.is_empty() {
+                    levels.pop();
+                }
+                let depth = levels.len();
+                let (children, path_mm) = levels.last_mut()?;
+                let id = *children.split_off_first()?;
+                let record = &self[id];
+                Some(Member { id, record, depth, path_mm: *path_mm + record.offset_mm() })
+            })?;
+            if let children @ [_, ..] = above.record.children() {
+                self.0.effort().add_records(children.len());
+                levels.push((children, above.path_mm));
+            }
             Some(above)
         })
     }

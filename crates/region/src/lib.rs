@@ -36,6 +36,7 @@ mod commit;
 mod cut;
 mod doubtful;
 mod effects;
+mod effort;
 mod emitted;
 mod encoding;
 mod exchange;

@@ -8,7 +8,10 @@ use std::{num::NonZeroU32, ops::Range};
 use meridian_index::prefetch;
 use meridian_world::{CutId, CutPage, ObjectId};
 
-use crate::{IdTable, cut::Mark, paged_list::PagedList, record::Record, snapshot::PartialSnapshot};
+use crate::{
+    IdTable, cut::Mark, effort::Effort, paged_list::PagedList, record::Record,
+    snapshot::PartialSnapshot,
+};
 
 pub(crate) type Records = PagedList<(ObjectId, Record)>;
 
@@ -22,6 +25,7 @@ pub(crate) struct RecordTable {
     snapshot: Option<Box<PartialSnapshot>>,
     /// The same goes for these.
     marks: Vec<Mark>,
+    effort: Effort,
 }
 
 /// An index into the records, plus one. That lets the table mark its empty slots in no more room.
@@ -77,6 +81,7 @@ impl RecordTable {
 
     /// This also gives back memory that is no longer needed.
     pub fn retain(&mut self, mut is_kept: impl FnMut(&mut Record) -> bool) {
+        self.effort.add_records(self.records.len());
         for at in (0..self.records.len()).rev() {
             if !is_kept(self.change(at)) {
                 self.remove(self.records[at].0);
@@ -84,6 +89,10 @@ impl RecordTable {
         }
         self.records.shrink();
         self.positions.shrink();
+    }
+
+    pub fn effort(&self) -> &Effort {
+        &self.effort
     }
 
     pub fn records(&self) -> &Records {

@@ -70,6 +70,7 @@ impl Region {
     pub fn apply(&mut self, entry: &[u8], effects: &mut impl Effects) {
         let (proposed, commands) = Entry::open(entry);
         self.stamp = Entry::stamp_after(self.stamp, entry);
+        self.forest.table().effort().add_bytes(entry.len());
         match (commands, self.old.take()) {
             (Stored::Live(rules, mut commands), old) => {
                 old.into_iter().for_each(|old| self.upgrade(old));
@@ -88,6 +89,11 @@ impl Region {
             }
             _ => panic!("formats only rise along a log"),
         }
+    }
+
+    /// About how much work it has done since the last call. The unit is what one byte of plain moves takes.
+    pub fn take_effort(&mut self) -> usize {
+        self.forest.table().effort().take()
     }
 
     /// Does the first of `commands`, and returns the rest.

@@ -26,9 +26,9 @@ pub const MAX_REPEATED_OPERATIONS: usize = 8192;
 pub const MAX_WAITING_COMMAND_BYTES: usize = 32 << 20;
 /// The same for a region that is between two owners.
 pub const MAX_KEPT_COMMAND_BYTES: usize = 4 << 20;
-/// A backlog of entries is applied this much at a time, so that heartbeats go on and load sets off
-/// no election.
-pub const APPLIED_BYTES_PER_TURN: usize = 512 << 10;
+/// A backlog of entries is applied so much at a time, which is a few milliseconds of work. So changes and
+/// heartbeats go on meanwhile. The unit is what one byte of plain moves takes.
+pub const EFFORT_PER_TURN: usize = 256 << 10;
 
 // Between threads and servers.
 

@@ -2,60 +2,110 @@
 //!
 //! This thread also carries its own server's changes and feeds, and they would wait for any long job.
 
-use meridian_world::RegionId;
+use meridian_region::Unheard;
+use meridian_world::{RegionId, limits};
 
 use super::Host;
-use crate::follower::Unapplied;
+use crate::follower::{Step, Unapplied};
 
 impl Host {
-    /// Takes the next part of each snapshot that is under way, and works off any backlog of entries.
+    /// Takes the next part of one snapshot that is under way, and looks for entries that have waited long.
     pub(super) fn tend_copies(&mut self) {
         if self.is_handing_over() {
             return;
         }
         for region in Vec::from_iter(self.unapplied.keys().copied()) {
-            self.apply_batch(region);
+            self.release_batch(region);
         }
-        for region in Vec::from_iter(self.snapshotting.iter().copied()) {
+        if let Some(&region) = self.snapshotting.front() {
             self.continue_snapshot(region);
         }
     }
 
-    /// Applies some entries if they are due.
-    pub(super) fn apply_batch(&mut self, region: RegionId) {
+    pub(super) fn release_batch(&mut self, region: RegionId) {
         let is_elected = self.replicas.leader(region) == Some(self.settings.me);
-        let unapplied = self.unapplied.get_mut(&region);
-        if let Some(batch) = unapplied.and_then(|it| it.take_batch(self.now, is_elected)) {
-            self.paces.note_batch(region, batch.size_bytes());
-            self.apply_unheard(region, batch);
+        // A new owner has yet to publish those.
+        let is_follower = !self.owned.contains_key(&region);
+        let Some(unapplied) = self.unapplied.get_mut(&region).filter(|_| is_follower) else {
+            return;
+        };
+        unapplied.release_batch(self.now, is_elected);
+        self.has_due_steps |= unapplied.has_due();
+    }
+
+    /// Spends what is left of this turn on the copies that it follows.
+    pub(super) fn follow(&mut self) {
+        while self.has_due_steps && self.has_effort_left() && !self.is_handing_over() {
+            let due = self.unapplied.iter().find(|(_, unapplied)| unapplied.has_due());
+            self.has_due_steps = due.is_some();
+            let Some((&region, _)) = due else { return };
+            let mut bytes = 0;
+            while self.has_effort_left()
+                && let Some(size_bytes) = self.take_due_step(region)
+            {
+                bytes += size_bytes;
+            }
+            self.paces.note_batch(region, bytes);
         }
     }
 
-    pub(super) fn bring_up_to_date(&mut self, region: RegionId) {
-        if let Some(unapplied) = self.unapplied.remove(&region) {
-            self.apply_unheard(region, unapplied);
-        }
+    pub(super) fn has_effort_left(&self) -> bool {
+        self.effort < limits::EFFORT_PER_TURN
     }
 
-    pub(super) fn apply_unheard(&mut self, id: RegionId, entries: Unapplied) {
+    /// Takes all the steps that are due after `release`, however long that takes.
+    pub(super) fn bring_up_to_date(
+        &mut self,
+        region: RegionId,
+        release: impl FnOnce(&mut Unapplied),
+    ) {
+        if let Some(unapplied) = self.unapplied.get_mut(&region) {
+            release(unapplied);
+        }
+        while self.take_due_step(region).is_some() {}
+    }
+
+    /// Returns the size of the entry that it applied, or 0, unless nothing is due.
+    fn take_due_step(&mut self, id: RegionId) -> Option<usize> {
+        let Step::Apply(entry) = self.unapplied.get_mut(&id)?.pop_due()? else {
+            self.begin_snapshot(id);
+            return Some(0);
+        };
         let region = self.regions.get_mut(&id).expect("a region is restored before its entries");
-        self.applied_bytes += entries.size_bytes();
-        entries.apply_to(region);
+        region.apply(&entry, &mut Unheard);
+        self.effort += region.take_effort();
         self.notice_shrinkage(id);
+        Some(entry.len())
     }
 
-    pub(super) fn begin_snapshot(&mut self, id: RegionId) {
-        self.bring_up_to_date(id);
+    /// Replication wants a snapshot of the state after all that has been committed.
+    pub(super) fn want_snapshot(&mut self, region: RegionId) {
+        if !self.owned.contains_key(&region)
+            && let Some(unapplied) = self.unapplied.get_mut(&region)
+        {
+            unapplied.want_snapshot();
+            self.has_due_steps = true;
+        } else {
+            self.bring_up_to_date(region, Unapplied::release_all);
+            self.begin_snapshot(region);
+        }
+    }
+
+    fn begin_snapshot(&mut self, id: RegionId) {
         let region = self.regions.get_mut(&id).expect("a region is restored before its entries");
         self.snapshot_ids.insert(id, region.id_count());
         match region.begin_snapshot() {
             Some(whole) => self.replicas.handle_snapshot(id, whole.into()),
-            None => _ = self.snapshotting.insert(id),
+            None if self.snapshotting.contains(&id) => {}
+            None => self.snapshotting.push_back(id),
         }
     }
 
-    /// The copy is about to be replaced or removed, so a snapshot that is under way can't wait.
+    /// The copy is about to be replaced or removed, so a snapshot that is wanted can't wait.
     pub(super) fn finish_snapshot(&mut self, region: RegionId) {
+        if self.unapplied.get(&region).is_some_and(Unapplied::owes_snapshot) {
+            self.bring_up_to_date(region, |_| {});
+        }
         while self.snapshotting.contains(&region) {
             self.continue_snapshot(region);
         }
@@ -64,7 +114,7 @@ impl Host {
     fn continue_snapshot(&mut self, id: RegionId) {
         let region = self.regions.get_mut(&id).expect("its snapshot is finished before it goes");
         if let Some(snapshot) = region.continue_snapshot() {
-            self.snapshotting.remove(&id);
+            self.snapshotting.retain(|&it| it != id);
             self.replicas.handle_snapshot(id, snapshot.into());
         }
     }
