@@ -6,6 +6,7 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod blocks;
+mod copies;
 mod followers;
 mod halt;
 mod history;

@@ -28,6 +28,7 @@ mod time;
 pub mod timing;
 mod timings;
 mod transform;
+pub mod trial;
 mod viewpoint;
 mod workers;
 
