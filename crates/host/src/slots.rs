@@ -33,7 +33,6 @@ pub(crate) struct Slots {
 
 impl Slots {
     pub fn new(now: Moment, length: Duration) -> Self {
-        let length = if *meridian_world::trial::ONE_SLOT { timing::STEP } else { length };
         Self { length, closes_at: None, closed_at: now, writes_at: None, hurried_until: now }
     }
 
@@ -46,7 +45,6 @@ impl Slots {
             Urgency::Hurried => {
                 now.next_beat(timing::HURRIED_SLOT, Duration::ZERO).min(self.slot_for(now))
             }
-            Urgency::Chore if *meridian_world::trial::TWO_SLOTS => self.slot_for(now),
             Urgency::Request => self.slot_for(now),
             // It doesn't close a step's slot ahead of changes that are only a little late.
             Urgency::Chore => now

@@ -6,7 +6,6 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod blocks;
-mod copies;
 mod followers;
 mod halt;
 mod history;

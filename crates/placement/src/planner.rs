@@ -46,11 +46,10 @@ pub fn share_followers(land: Land, sites: &[Site], previous: &[Servers]) -> Vec<
 /// Whether all regions that have one owner have the same followers.
 pub fn are_followers_shared(placement: &[Servers]) -> bool {
     let mut first_of = HashMap::default();
-    *meridian_world::trial::SPREAD
-        || placement.iter().all(|servers| {
-            let first = *first_of.entry(servers.first()).or_insert(servers);
-            first.len() == servers.len() && servers.iter().all(|it| first.contains(it))
-        })
+    placement.iter().all(|servers| {
+        let first = *first_of.entry(servers.first()).or_insert(servers);
+        first.len() == servers.len() && servers.iter().all(|it| first.contains(it))
+    })
 }
 
 /// `cut` makes the blocks, from the number of available servers and the copies that those hold.
@@ -71,11 +70,7 @@ fn place<'a>(
     held.resize(land.region_count(), Vec::new());
 
     let Some(blocks) = cut(available.len(), &held) else { return previous.to_vec() };
-    let mut placement = if *meridian_world::trial::SPREAD {
-        crate::copies::Copies::place(&blocks, &available, &held)
-    } else {
-        Followers::place(&blocks, &available, &held)
-    };
+    let mut placement = Followers::place(&blocks, &available, &held);
     for (servers, before) in placement.iter_mut().zip(previous) {
         keep_irreplaceable(servers, before, sites);
     }

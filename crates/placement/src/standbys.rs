@@ -18,9 +18,6 @@ pub fn standbys(
     members: &BTreeMap<ServerId, Member>,
     placement: &[Servers],
 ) -> Vec<Option<ServerId>> {
-    if *meridian_world::trial::SPREAD || *meridian_world::trial::NO_STANDBYS {
-        return Vec::new();
-    }
     let members = Vec::from_iter(members);
     let position = |id: &ServerId| members.binary_search_by_key(&id, |(id, _)| id).ok();
     let owners = placement.iter().map(|servers| position(servers.first()?));

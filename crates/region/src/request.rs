@@ -135,9 +135,7 @@ impl Submission {
     /// The same change from `player`, in the short form if that says enough.
     #[inline]
     pub fn by(self, player: Player) -> Self {
-        let is_short = !*meridian_world::trial::LONG_FORM
-            && self.is_avatars_move()
-            && player.avatar == Some(self.change.id);
+        let is_short = self.is_avatars_move() && player.avatar == Some(self.change.id);
         let asker = if is_short { Asker::Avatar(player.pace) } else { Some(player).into() };
         Self { asker, ..self }
     }

@@ -28,7 +28,6 @@ mod time;
 pub mod timing;
 mod timings;
 mod transform;
-pub mod trial;
 mod viewpoint;
 mod workers;
 
