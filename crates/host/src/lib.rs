@@ -17,12 +17,14 @@ mod lateness;
 mod message;
 mod ownership;
 mod pace;
+mod renewals;
 mod scans;
 mod slots;
 mod stamp_clock;
 mod stand_ins;
 mod stopwatch;
 mod succession;
+mod verdict;
 mod wall_clocks;
 
 pub use expiry::{RollCall, RollCallAnswer};

@@ -4,8 +4,9 @@
 
 use std::cell::Cell;
 
-/// A plain move takes about 20 ns for each of its bytes, and a walk about 80 ns for each record.
-const BYTES_A_RECORD: usize = 4;
+/// A plain move takes about 20 ns for each of its bytes. A record takes about 80 ns to visit, and 600 to encode.
+const BYTES_A_VISIT: usize = 4;
+const BYTES_AN_ENCODING: usize = 32;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Effort(Cell<usize>);
@@ -16,8 +17,12 @@ impl Effort {
     }
 
     #[inline]
-    pub fn add_records(&self, count: usize) {
-        self.add_bytes(count * BYTES_A_RECORD);
+    pub fn add_visits(&self, records: usize) {
+        self.add_bytes(records * BYTES_A_VISIT);
+    }
+
+    pub fn add_encodings(&self, records: usize) {
+        self.add_bytes(records * BYTES_AN_ENCODING);
     }
 
     pub fn take(&self) -> usize {

@@ -104,7 +104,7 @@ impl Forest {
                 Some(Member { id, record, depth, path_mm: *path_mm + record.offset_mm() })
             })?;
             if let children @ [_, ..] = above.record.children() {
-                self.0.effort().add_records(children.len());
+                self.0.effort().add_visits(children.len());
                 levels.push((children, above.path_mm));
             }
             Some(above)

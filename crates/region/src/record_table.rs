@@ -9,8 +9,12 @@ use meridian_index::prefetch;
 use meridian_world::{CutId, CutPage, ObjectId};
 
 use crate::{
-    IdTable, cut::Mark, effort::Effort, paged_list::PagedList, record::Record,
-    snapshot::PartialSnapshot,
+    IdTable,
+    cut::Mark,
+    effort::Effort,
+    paged_list::PagedList,
+    record::Record,
+    snapshot::{PART_RECORDS, PartialSnapshot},
 };
 
 pub(crate) type Records = PagedList<(ObjectId, Record)>;
@@ -81,7 +85,7 @@ impl RecordTable {
 
     /// This also gives back memory that is no longer needed.
     pub fn retain(&mut self, mut is_kept: impl FnMut(&mut Record) -> bool) {
-        self.effort.add_records(self.records.len());
+        self.effort.add_visits(self.records.len());
         for at in (0..self.records.len()).rev() {
             if !is_kept(self.change(at)) {
                 self.remove(self.records[at].0);
@@ -111,6 +115,7 @@ impl RecordTable {
 
     /// Does a part of that work, and returns the snapshot if it is now whole.
     pub fn continue_snapshot(&mut self) -> Option<Vec<u8>> {
+        self.effort.add_encodings(self.records.len().min(PART_RECORDS));
         self.snapshot.take_if(|it| it.advance(&self.records)).map(|it| it.into_bytes())
     }
 

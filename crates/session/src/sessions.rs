@@ -7,15 +7,15 @@ use meridian_balancer::OverloadLevel;
 use meridian_gateway::{ConnectionId, Gateway, Pending};
 use meridian_region::{Answer, WriterId};
 use meridian_relay::{FromView, ToView, ViewId};
-use meridian_world::{Moment, RegionId, ServerId, World, limits};
+use meridian_world::{Moment, RegionId, ServerId, World, limits, timing};
 
 use crate::{
     Config, Connection, Context, Outlet, SessionCounters, context::Shared, farewell::Farewell,
     line::Line, push_back::Reading, session::Session, table::Table, view_link::ViewLink,
 };
 
-/// So many connections are fetched at a time.
-const LOOKAHEAD: usize = 16;
+/// A connection is fetched so many reviews ahead.
+const LOOKAHEAD: usize = 2;
 
 /// One server's clients.
 pub struct Sessions<O> {
@@ -31,6 +31,10 @@ pub struct Sessions<O> {
     closed: Vec<O>,
     /// How many times the usual silence clients are to put up with.
     patience: u32,
+    /// The silence that they were last asked to put up with.
+    silence: Duration,
+    /// Until then this server's steps may be too slow for it to speak as often as usual.
+    behind_until: Moment,
 }
 
 impl<O: Outlet> Sessions<O> {
@@ -45,6 +49,8 @@ impl<O: Outlet> Sessions<O> {
             scanning: BTreeSet::new(),
             closed: Vec::new(),
             patience: 1,
+            silence: timing::CLIENT_SILENCE,
+            behind_until: Moment(0),
         }
     }
 
@@ -58,8 +64,12 @@ impl<O: Outlet> Sessions<O> {
 
     /// A client has sent a message. If it is bad, the connection ends with the reason.
     pub fn handle_message(&mut self, cx: &mut Context, id: ConnectionId, message: &[u8]) {
-        self.strangers.remove(&id);
         self.act(cx, id, |connection, cx, shared| connection.handle_message(message, cx, shared));
+        if self.strangers.contains(&id)
+            && self.table.get(id).is_some_and(|it| it.session().is_some())
+        {
+            self.strangers.remove(&id);
+        }
         if cx.is_slow_to_read {
             self.handle_wait(id);
         }
@@ -96,11 +106,15 @@ impl<O: Outlet> Sessions<O> {
             FromView::Reopened(_) => it.witness().is_some_and(|(_, view)| view == from.1),
             _ => it.view() == Some(from),
         };
+        let is_frame = matches!(message, FromView::Frame(..));
         if self.table.get(id).is_some_and(is_heard) {
             self.act_on_session(cx, id, |session, line, cx, shared| {
                 session.hear((from.0, message), line, cx, shared)
             });
-        } else if matches!(message, FromView::Frame(..)) {
+            if is_frame {
+                self.table.rest(id, self.shared.me);
+            }
+        } else if is_frame {
             self.shared.to_views.push_back((from, ToView::Close));
         }
     }
@@ -169,22 +183,31 @@ impl<O: Outlet> Sessions<O> {
                 },
             )
         });
-        for ids in self.table.share(turn, of).chunks(LOOKAHEAD) {
-            self.prefetch(ids);
-            for &id in ids {
-                let reading = match self.wants_input(cx.now, id, cx.gateway, cx.overload) {
-                    true if cx.is_slow_to_read => Reading::Slow,
-                    true => Reading::Prompt,
-                    false => Reading::Stopped,
-                };
-                self.act_on_session(cx, id, |session, line, cx, shared| {
-                    session.review(reading, line, cx, shared)
-                });
+        // A late step makes up the turns that it has missed, so that reviews go by the clock.
+        for turn in turn + of - missed.min(of - 1)..=turn + of {
+            for slot in self.table.share(turn, of) {
+                if let Some(id) = self.table.id_in(slot, LOOKAHEAD * of) {
+                    self.review(cx, id);
+                }
             }
+        }
+        if missed > 0 {
+            self.table.wake_all();
         }
         // Slow steps must not slow the writers too.
         self.shared.spare_intake =
             limits::CHANGES_PER_STEP * limits::MAX_STEPS_OF_INTAKE.min(1 + missed);
+    }
+
+    fn review(&mut self, cx: &mut Context, id: ConnectionId) {
+        let reading = match self.wants_input(cx.now, id, cx.gateway, cx.overload) {
+            true if cx.is_slow_to_read => Reading::Slow,
+            true => Reading::Prompt,
+            false => Reading::Stopped,
+        };
+        self.act_on_session(cx, id, |session, line, cx, shared| {
+            session.review(reading, line, cx, shared)
+        });
     }
 
     /// The clock for timeouts now runs so many times slower than real time. Signs of life go by
@@ -196,12 +219,27 @@ impl<O: Outlet> Sessions<O> {
         self.patience = if needed == 1 { 1 } else { self.patience.max(needed) };
     }
 
+    /// This server is behind with its steps. Its clients must not all dial spares on that account.
+    pub fn note_behind(&mut self, now: Moment) {
+        self.behind_until = now + timing::SETTLING_AFTER_OVERLOAD;
+    }
+
     /// Sends what has waited long enough for a frame, and signs of life.
     pub fn end_step(&mut self, now: Moment) {
-        let mut buffer = Vec::new();
-        self.table.iter_mut().for_each(|connection| {
-            connection.end_step((now, self.shared.me), self.patience, &mut buffer)
-        });
+        // Any silence beyond the usual one tells clients to dial no spares.
+        let least = if now < self.behind_until {
+            timing::CLIENT_SILENCE + timing::TICK
+        } else {
+            Duration::ZERO
+        };
+        let silence = least.max(timing::CLIENT_SILENCE * self.patience);
+        if mem::replace(&mut self.silence, silence) != silence {
+            self.table.wake_all();
+        }
+        let Shared { me, buffer, .. } = &mut self.shared;
+        for (connection, rested) in self.table.awake() {
+            connection.end_step((now, *me), (silence, rested), buffer);
+        }
     }
 
     /// Whether to read from this client. Not reading is how writers are pushed back.

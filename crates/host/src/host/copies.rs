@@ -9,7 +9,7 @@ use super::Host;
 use crate::follower::{Step, Unapplied};
 
 impl Host {
-    /// Takes the next part of one snapshot that is under way, and looks for entries that have waited long.
+    /// Takes the next part of the oldest snapshots that are under way, and looks for entries that have waited long.
     pub(super) fn tend_copies(&mut self) {
         if self.is_handing_over() {
             return;
@@ -17,8 +17,11 @@ impl Host {
         for region in Vec::from_iter(self.unapplied.keys().copied()) {
             self.release_batch(region);
         }
-        if let Some(&region) = self.snapshotting.front() {
+        for region in Vec::from_iter(self.snapshotting.iter().copied()) {
             self.continue_snapshot(region);
+            if !self.has_effort_left() {
+                break;
+            }
         }
     }
 
@@ -113,7 +116,9 @@ impl Host {
 
     fn continue_snapshot(&mut self, id: RegionId) {
         let region = self.regions.get_mut(&id).expect("its snapshot is finished before it goes");
-        if let Some(snapshot) = region.continue_snapshot() {
+        let snapshot = region.continue_snapshot();
+        self.effort += region.take_effort();
+        if let Some(snapshot) = snapshot {
             self.snapshotting.retain(|&it| it != id);
             self.replicas.handle_snapshot(id, snapshot.into());
         }
