@@ -70,3 +70,8 @@ It also adds the absent child for which a visitor was sent back, and [leaves eac
 
 A record gains [the version of its creation](respawns.md), and a visitor the names of all the absent children that turned it back. [An ancestor of an absent child may be deleted or hidden again](parents-and-children.md), as in format 5.
 The news of former children and the sole layers are dropped as they are read (`region/src/format7.rs`), since no change ever depended on them. The test replays entries that were recorded in format 7 too.
+
+## Format 9
+
+Batches gain [tables of moves, and a short form for an avatar's](short-moves.md). The items and the variant are added after the old ones, so old entries are read as they are. One rule changes: a player with an avatar and no other ids is named in its receipts.
+Snapshots keep their shape. The test opens a folder that 23b1e360 wrote.

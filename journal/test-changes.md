@@ -826,6 +826,13 @@ These have had no second reading.
 | The courier's test of a census waits for the backstop before the second round | That is now 1.5 s, and was 150 ms. |
 | A mirror's test no longer checks its list of new owners | The list is gone. `routing` has tests of its own. |
 
+## With the same followers for all of an owner's regions
+
+| change | verdict |
+| --- | --- |
+| The test that a dead server's work scatters over three or more servers reads the viewers' standbys, and not the regions' second copies | As strict for viewers. **Weaker for regions**, which now go to exactly two, [by design](fewer-packets.md). |
+| The test that a follower's backlog is cut into batches by size is gone | A turn is now bounded [by its effort](long-turns.md). A new test has the order of entries and snapshots. |
+
 ## Since 0.1.0
 
 Most changes were read with the attempts to break [the identity](identity-check.md), [logs and exports](breaking-logs-upgrades-and-exports.md), and [views and leases](breaking-views-and-leases.md). These are the rest, and the ones that ask less. Each verdict is from reading the change.

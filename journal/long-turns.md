@@ -1,0 +1,24 @@
+# A host's long turns in a town of attached objects
+
+## The problem
+
+A port with 59,000 attached objects missed deadlines some 15 s after it was built, when a host spent 140 ms on one turn.
+
+We played a town of 1,200 vehicles with 50 parts each, built in 4 s, on three servers, and logged each turn's CPU time by its parts. Long after the building had ended, turns of 30 to 48 ms each applied one batch of 390 kB to a copy that the server only followed.
+
+A follower leaves entries unapplied until it has 384 kB of them, "a few milliseconds of work". That is true of moves. An attachment is as small as two moves, and walks its whole group several times.
+So the last of the building waited until quiet traffic had filled the batch, or for 20 s, and then every region's came due at about the same time. A snapshot applied all of a backlog at once, too.
+
+## The options
+
+| option | |
+| --- | --- |
+| Smaller batches | A hundred times smaller would lose what batches are for, which is finding a crowd's records in the cache. |
+| Stop by the clock | The logic has none, and the simulator could not replay it. |
+| **Count the work** | A region counts bytes, the records that its walks visit, and those that it encodes. Entries become due in batches as before, and are applied one at a time while the turn has effort left. A follower's snapshot waits in the same queue. |
+
+The owner's entries and the parts of snapshots use the same allowance. A walk down a group now looks each record up once, and allocates nothing.
+
+## What is left
+
+One entry is still applied whole. So a burst of attachments makes a long turn, of about 50 µs for each in a group of 50. A new owner applies its whole backlog at once. A new mirror's subscription and a scan each go through the whole region.
