@@ -29,6 +29,7 @@ pub struct Replaced {
 impl Replaced {
     /// Has `next` take the place of `queued`, which already stands for `replaced`, if that leaves
     /// the object just as the two would. Otherwise it changes nothing, and gives `next` back.
+    #[expect(clippy::result_large_err, reason = "a box would be an allocation for each move")]
     pub fn merge(
         replaced: &mut Option<Box<Self>>,
         queued: &mut Operation,
