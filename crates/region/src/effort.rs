@@ -2,18 +2,25 @@
 //!
 //! An entry's size won't do. An attachment is as small as two moves, and walks its whole group several times.
 
-use std::cell::Cell;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 /// A plain move takes about 20 ns for each of its bytes. A record takes about 80 ns to visit, and 600 to encode.
 const BYTES_A_VISIT: usize = 4;
 const BYTES_AN_ENCODING: usize = 32;
 
-#[derive(Clone, Debug, Default)]
-pub(crate) struct Effort(Cell<usize>);
+/// Walks only borrow the records, so this can be added to through a shared reference.
+#[derive(Debug, Default)]
+pub(crate) struct Effort(AtomicUsize);
+
+impl Clone for Effort {
+    fn clone(&self) -> Self {
+        Self(self.0.load(Relaxed).into())
+    }
+}
 
 impl Effort {
     pub fn add_bytes(&self, count: usize) {
-        self.0.set(self.0.get().saturating_add(count));
+        self.0.store(self.0.load(Relaxed).saturating_add(count), Relaxed);
     }
 
     #[inline]
@@ -26,6 +33,6 @@ impl Effort {
     }
 
     pub fn take(&self) -> usize {
-        self.0.take()
+        self.0.swap(0, Relaxed)
     }
 }
