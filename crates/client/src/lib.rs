@@ -11,9 +11,11 @@ mod dialer;
 mod error;
 mod event;
 mod holder;
+mod merges;
 mod outbox;
 mod pieces;
 mod pulse;
+mod reports;
 mod roster;
 #[cfg(feature = "tokio")]
 #[expect(clippy::disallowed_methods, reason = "the shell")]

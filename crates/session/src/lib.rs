@@ -16,6 +16,8 @@ mod greeter;
 mod held_changes;
 mod line;
 mod long_watch;
+mod merges;
+mod pacer;
 mod padding;
 mod polls;
 mod push_back;
