@@ -64,6 +64,7 @@ impl Replaced {
     }
 
     /// The same as [`Self::merge`], for a `next` that itself stands for some `more`.
+    #[expect(clippy::result_large_err, reason = "as there")]
     pub fn merge_run(
         replaced: &mut Option<Box<Self>>,
         queued: &mut Operation,
