@@ -19,6 +19,7 @@ mod ownership;
 mod pace;
 mod renewals;
 mod scans;
+mod slots;
 mod stamp_clock;
 mod stand_ins;
 mod stopwatch;

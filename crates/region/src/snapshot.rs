@@ -9,7 +9,7 @@ use std::{hint::black_box, ops::Range};
 use crate::{append, record_table::Records};
 
 /// A millisecond or two of work. An ordinary region is one part.
-const PART_RECORDS: usize = 8192;
+pub(crate) const PART_RECORDS: usize = 8192;
 const USUAL_RECORD_BYTES: usize = 128;
 
 #[derive(Clone, Debug)]
