@@ -40,7 +40,7 @@ Bits for the six fields, with no head, on a model for this motion alone. Each ro
 | without carrying on part of the last miss (acceleration) | 37.8 |
 | without free fields when they are still | 39.9 |
 
-So the best that we found leaves **4.6 bytes** of misses. To say which objects changed takes another 0.3, and enters, insertions and heads about 0.7. **The goal of 4.7 is out of reach on this motion** unless something is rounded.
+So the best that we found leaves **4.6 bytes** of misses. To say which objects changed takes another 0.3, and enters, insertions and heads about 1 more. **The goal of 4.7 is out of reach on this motion** unless something is rounded.
 This is no proof, but nothing that we added gained over 1.1 bits. Angles are 22 of the 38 bits, since a game sends 16 bits of an unsteady hand.
 
 Our wrong guess was that yaw would follow from the course. It gains under half a bit: a body turns toward its velocity at the end of a step, and a place tells only the mean over the step. The three hints need an arctangent in every decoder, and were left out.
@@ -61,10 +61,10 @@ Bits for the fields, with remarks. Each row was tuned by itself, for a weighted 
 | left out: expecting a second surprise after a corner | 4.4 | 28.8 | 40.5 | 39.1 |
 | left out: keeping the stride through one odd change | 4.3 | 28.8 | 40.6 | 39.0 |
 
-The last two rows are without the rule named, and the first row has both rules. Neither was worth its state.
+Each row after the first is without the rule that it names. The last two rules were not worth their state, and the real coder has neither.
 With the choice of style on the server, a decoder has no heuristics, and a better judge needs no new format.
 
-A Rice code with a Golomb tail needs no escape, and is within a bit of the ideal coder. An arithmetic coder would gain that bit, but its output can't be encoded once and joined for each viewer.
+A Rice code with a Golomb tail needs no escape, and on human motion is within a bit of the ideal coder. An arithmetic coder would gain that bit, but its output can't be encoded once and joined for each viewer.
 
 ### The result
 
@@ -85,6 +85,21 @@ An insertion takes about 9 bytes with a new predictor, and 17 with one that has 
 The profile is flat, at about 700 instructions. Changing an entry in its new place, and fixing the fields' order at compile time, took a sixth off decoding. Compiling for x86-64-v3 gained too little to see.
 
 A speed is kept in 16 bits, so that a predictor fits one cache line. Whatever goes over 8.2 m in one version is still exact, but by arithmetic costs about 3 bytes more.
+
+### On real servers
+
+    meridian bench city --side 3 --servers 2 --seconds 10 --seed 7742 --witnesses 40 --slow-time N
+
+One run each, all valid and clean, with N at 3 or 4. Every byte to viewers is counted.
+
+| motion | bytes an update | goal for the whole `city` |
+| --- | --- | --- |
+| straight | 1.75 | 2.0 |
+| `--wobble 20` | 4.82 | 4.7 |
+| `--motion human` | 6.20 | 4.7 |
+
+By their layout, a frame's notice, its head and its WebSocket header take about 55 bytes. That is 0.3 of an update in this small city, whose frames have 190 updates.
+28 of those bytes are the floor. It can't be sent less often, since its tag vouches for the set as this very frame leaves it. Sending only the bytes that differ from the last floor would save about 9, which is 0.04 an update. That was not built.
 
 ## Enters
 
