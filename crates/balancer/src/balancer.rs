@@ -25,7 +25,7 @@ const MAX_FALLBACKS: usize = 8;
 /// from about a half. journal/no-room.md has the measurements.
 const MOST_OVERRUNS_PERCENT: usize = 25;
 /// Fronts that are busier than this on average can't catch up after a late step.
-const MOST_FRONT_BUSY_PERCENT: usize = 75;
+const MOST_FRONT_BUSY_PERCENT: usize = 70;
 
 /// Decides what this server mirrors, and says where any view belongs.
 pub struct Balancer {

@@ -7,7 +7,10 @@
 use meridian_mesh::{Health, Load, Presence, Room};
 use meridian_world::{Moment, ServerId, timing};
 
-use crate::{busy::NOISE, routes::Heard};
+use crate::{
+    busy::{HELPERS_ROOM, NOISE},
+    routes::Heard,
+};
 
 /// A region's views are a crowd if they weigh so many times as much as all of a typical server's own.
 /// The busiest region of an ordinary city stays below this.
@@ -21,7 +24,7 @@ pub(crate) struct Peers {
     typical_weight: u64,
     /// Until then they don't count as at ease.
     uneasy_until: Moment,
-    /// When this server last had room.
+    /// When this server last lacked too little room to be worth a helper.
     had_room_at: Moment,
 }
 
@@ -40,7 +43,7 @@ impl Peers {
         if has_lost_one || 2 * peers().filter(is_at_ease).count() < self.count {
             self.uneasy_until = now + timing::SETTLING_AFTER_OVERLOAD;
         }
-        if heard[&me].room > Room(0) {
+        if heard[&me].room >= Room(-HELPERS_ROOM / 2) {
             self.had_room_at = now;
         }
         weights.sort_unstable();

@@ -72,7 +72,7 @@ pub struct Args {
     /// column of `meridian status`, and not its name. It can be repeated.
     #[arg(long, value_name = "ID=HOST:PORT", value_parser = parse_route)]
     route: Vec<(ServerId, String)>,
-    /// How many threads may write frames at once, and how many may serve sockets. 0 means one for each core, up to 8.
+    /// How many threads may write frames at once, and how many may serve sockets. 0 means one for each core, up to 4.
     #[arg(long, default_value_t = 0)]
     threads: usize,
     /// To how many servers this one writes a crowd's changes. Those pass them on to the rest.

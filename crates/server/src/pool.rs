@@ -1,7 +1,9 @@
 //! Extra threads for a step that one thread would not finish in time.
 
 use std::{
-    cell::Cell,
+    any::type_name_of_val,
+    cell::{Cell, RefCell},
+    collections::BTreeMap,
     sync::Mutex,
     time::{Duration, Instant},
 };
@@ -9,14 +11,14 @@ use std::{
 use meridian_world::{Workers, take_piece};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
-/// A step's work is bounded by what one thread can prepare, so more would only idle.
-const MAX_THREADS: usize = 8;
+/// Each thread has its own working memory and heap. A large machine does better with several servers.
+const MAX_THREADS: usize = 4;
 
 /// Other threads cost a fifth more, in wake-ups and cold caches. So they are woken only for a batch that
 /// would otherwise take longer than this, which leaves the thread time for the rest of its step.
 const SLICE: Duration = Duration::from_millis(9);
-/// The same for a batch that the step's changes wait for. They must be sent before the slot closes.
-const PRESSING_SLICE: Duration = Duration::from_millis(3);
+/// However pressing a batch is, less work than this isn't worth another thread.
+const LEAST_SLICE: Duration = Duration::from_millis(3);
 /// Less work than this part of a slice says little of the rest, and isn't worth waking a thread for.
 const SLICE_OVER_SAMPLE: u32 = 4;
 
@@ -27,6 +29,8 @@ pub struct Pool {
     shared: Cell<(Duration, Duration)>,
     slice: Cell<Duration>,
     is_starved: Cell<bool>,
+    /// What an item took in the last batch of each kind. A kind is named by the function that cuts its pieces.
+    paces: RefCell<BTreeMap<&'static str, Duration>>,
 }
 
 impl Pool {
@@ -41,6 +45,7 @@ impl Pool {
             shared: Cell::default(),
             slice: Cell::new(SLICE),
             is_starved: Cell::new(false),
+            paces: RefCell::default(),
         })
     }
 
@@ -49,9 +54,9 @@ impl Pool {
         self.is_starved.set(is_starved);
     }
 
-    /// Does `work` whose batches the step's changes wait for.
-    pub fn pressing<T>(&self, work: impl FnOnce() -> T) -> T {
-        let usual = self.slice.replace(PRESSING_SLICE);
+    /// Does `work` whose batches should each be done within this `time`, if that is less than usual.
+    pub fn within<T>(&self, time: Duration, work: impl FnOnce() -> T) -> T {
+        let usual = self.slice.replace(time.clamp(LEAST_SLICE, SLICE));
         let result = work();
         self.slice.set(usual);
         result
@@ -101,8 +106,8 @@ impl Workers for Pool {
         });
     }
 
-    /// The calling thread begins alone. From its own pace it can tell how many more are needed, so this
-    /// needs no guess at what an item costs, and no memory of earlier steps.
+    /// The calling thread tells from its own pace how many more are needed. One piece may take a whole
+    /// step, so before such a piece it goes by the pace of the last batch.
     fn share<T: Send, J: Send>(
         &self,
         items: &mut [T],
@@ -115,6 +120,8 @@ impl Workers for Pool {
         };
         let (began, count, pile) = (Instant::now(), items.len(), Mutex::new(items));
         let (slice, may_borrow) = (self.slice.get(), !self.is_starved.get());
+        let kind = type_name_of_val(&piece);
+        let last_pace = self.paces.borrow().get(kind).copied().unwrap_or_default();
         let draw = || {
             let mut pile = pile.lock().ok()?;
             take_piece(&mut pile, &piece).map(|taken| (taken, pile.len()))
@@ -123,11 +130,12 @@ impl Workers for Pool {
             let (mut others, mut threads, mut done) = (others.iter_mut(), 1, 0);
             while let Some((taken, left)) = draw() {
                 let spent = began.elapsed();
-                if may_borrow && spent >= slice / SLICE_OVER_SAMPLE && done > 0 {
-                    let to_come = spent.mul_f32((taken.len() + left) as f32 / done as f32);
-                    let needed = to_come.div_duration_f32(
-                        slice.saturating_sub(spent).max(slice / SLICE_OVER_SAMPLE),
-                    );
+                let sample = slice / SLICE_OVER_SAMPLE;
+                let has_sample = spent >= sample && done > 0;
+                if may_borrow && (has_sample || last_pace * taken.len() as u32 >= sample) {
+                    let pace = if has_sample { spent / done as u32 } else { last_pace };
+                    let to_come = pace * (taken.len() + left) as u32;
+                    let needed = to_come.div_duration_f32(slice.saturating_sub(spent).max(sample));
                     for job in others
                         .by_ref()
                         .take((needed.ceil() as usize).min(1 + left).saturating_sub(threads))
@@ -143,7 +151,41 @@ impl Workers for Pool {
             }
             (began.elapsed(), done)
         });
+        self.paces.borrow_mut().insert(kind, own_time / own_count.max(1) as u32);
         let all_done = count - pile.lock().map_or(0, |left| left.len());
         self.count_batch(own_time, all_done as f32 / own_count.max(1) as f32, began.elapsed());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{
+        sync::atomic::{AtomicUsize, Ordering::SeqCst},
+        thread,
+    };
+
+    use super::*;
+
+    #[test]
+    fn a_batch_of_long_pieces_is_shared_from_its_start_unless_the_process_is_starved() {
+        let pool = Pool::around(2).unwrap();
+        // Whether the second of two pieces began before the first had waited so long for that.
+        let overlaps = |patience: Duration| {
+            let (begun, mut overlapped) = (AtomicUsize::new(0), [false; 2]);
+            let work = |(): &mut (), piece: &mut [bool]| {
+                let (is_first, began) = (begun.fetch_add(1, SeqCst) == 0, Instant::now());
+                while begun.load(SeqCst) < 2 && began.elapsed() < patience {
+                    thread::sleep(LEAST_SLICE);
+                }
+                piece[0] = is_first && begun.load(SeqCst) == 2;
+                thread::sleep(2 * SLICE);
+            };
+            pool.share(&mut overlapped, &mut [(); 2], |_| 1, work);
+            overlapped.contains(&true)
+        };
+        pool.set_starved(true);
+        assert_eq!([SLICE; 2].map(overlaps), [false; 2]);
+        pool.set_starved(false);
+        assert!(overlaps(Duration::from_secs(60)));
     }
 }
