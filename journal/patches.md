@@ -45,3 +45,7 @@ A view stays until it is 6 m outside its server's patches. With 12 m, strips of 
 
 One story failed because a server of half speed ended with 17 views, against at most 23 elsewhere. We had put that down to the lots, and to servers that keep their views for too long. Both were wrong: that server was not in the crowd's team.
 Its 17 views were those of the city's busiest region, and it had room for them. The story now compares the team's members only.
+
+## Patches against lots, on real servers
+
+In [two pairs of runs](the-shell.md#runs), patches took 4% and 9% less CPU, and moved no more views. All four runs were late, so that settles little. Patches stay since they lost in neither.

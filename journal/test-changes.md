@@ -839,3 +839,11 @@ Most changes were read with the attempts to break [the identity](identity-check.
 | A hidden parent's `leaked` counts from its child's enter, if that is later | Stricter than 0.1.0, in which any child excused its parent. |
 | The test of an unknown format changes `membership.json` and its spare copy | As strict, since a later release writes both. This change had no second reading. |
 | The audit finds a hidden parent by its roots' layers, one level at a time | The same rule. Its first form paired every version of every ancestor, and had not finished one short run after 13 minutes. This change had no second reading. |
+
+## With patches of a crowd
+
+| change | what it asks now |
+| --- | --- |
+| The stories of crowds compare the views of slow and fast servers only among those that have any of the crowd | The same bound, on all of a member's views. A server outside the team is still held to its capacity and to every promise. Luck 3 is no longer an expected failure. This change has had no second reading. |
+| The reference concert on eight servers is no longer an expected failure | Stricter. |
+| The balancer's tests of room no longer count a busy host, or read a rate of shedding | Both rules changed. A new test has a busy host ask for no help. |

@@ -22,8 +22,7 @@ So logins were refused for as long as the servers really had no time. Nothing in
 
 ## Tests
 
-These are in `proof/simulator/src/simulation/stories/crowds.rs`. `the_reference_concert_keeps_its_deadlines_on_eight_servers` is expected to fail, and `logins_are_taken_again_two_seconds_after_every_server_was_starved_for_one` passes.
+These are in `proof/simulator/src/simulation/stories/crowds.rs`, and all pass. `the_reference_concert_keeps_its_deadlines_on_eight_servers` has done so since [the views step when their feeds have come](../the-shell.md).
+`and_so_is_the_concert_of_luck_3` [had blamed a server that was not in the crowd's team](../patches.md#d6s-slow-server).
 
-`and_so_is_a_whole_concert` plays a smaller crowd. When we last played lucks 0 to 31, only luck 3 failed, and it broke no promise. It ended with 17 views on a server of half speed and at most 23 on any other, where the test allows two thirds as many.
-Views are dealt by lot, and a server keeps those that it has until it is well over its target. Unrelated fixes changed the lots, and `and_so_is_the_concert_of_luck_3` passed for a while.
-The cause was never fixed, and since feeds list children it shows again, with 17 views against 25. So the test is again expected to fail. It still holds the run to every promise.
+The real concert [still misses deadlines](../the-shell.md#runs). So the bug stays open, and only `meridian bench` shows it.
