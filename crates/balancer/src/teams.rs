@@ -167,7 +167,9 @@ impl Teams {
             (holder.is_decider || said.help_with(region).is_some()).then_some(holder)
         };
         let holders = Vec::from_iter(team.iter().filter_map(holder));
-        self.patches.entry(region).or_default().review(now, &holders);
+        if !meridian_world::x("X_LOT") {
+            self.patches.entry(region).or_default().review(now, &holders);
+        }
     }
 
     /// The best outsiders, as many as a team of this server and its helpers needs if it has this `room`.

@@ -86,7 +86,7 @@ impl Cadence {
         let is_awaited =
             |it: &Streak| it.beats >= STEADY_BEATS && it.last_beat + self.step == self.beat;
         let last_look = self.beat + timing::LAST_LOOK;
-        if now < last_look && now < self.late_until {
+        if now < last_look && (now < self.late_until || meridian_world::x("X_LAST")) {
             self.look = last_look;
         } else if now < last_look && self.publishers.values().any(is_awaited) {
             self.look = last_look.min(now.next_beat(timing::HOP, timing::HOP / 2));

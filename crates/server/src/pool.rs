@@ -39,7 +39,7 @@ impl Pool {
         Ok(Self {
             threads,
             shared: Cell::default(),
-            slice: Cell::new(SLICE),
+            slice: Cell::new(if meridian_world::x("X_EAGER") { PRESSING_SLICE } else { SLICE }),
             is_starved: Cell::new(false),
         })
     }

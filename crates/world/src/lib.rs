@@ -73,3 +73,11 @@ macro_rules! number {
     };
 }
 pub(crate) use number;
+
+/// Whether a trial's switch is named in `MERIDIAN_TRIAL`.
+#[allow(clippy::disallowed_methods)]
+pub fn x(name: &str) -> bool {
+    static ON: std::sync::LazyLock<String> =
+        std::sync::LazyLock::new(|| std::env::var("MERIDIAN_TRIAL").unwrap_or_default());
+    ON.contains(name)
+}
