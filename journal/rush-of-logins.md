@@ -1,0 +1,27 @@
+# A rush of logins
+
+## The problem
+
+With an RSA certificate of 4,096 bits and one core, 1,347 of 1,500 players who came in 2 s never got in. A front did up to 32 handshakes between two steps, and counted that time as load.
+So it took itself for overloaded, and refused as `BUSY` the logins whose handshakes it had just paid for. Each came back for another. It also did the handshakes of callers
+that had given up while they waited in the kernel.
+
+## The design
+
+- **Handshakes take a step's spare time.** A front accepts as many connections at a time as it can serve in 4 ms, from 1 to 32. The rest wait in the kernel.
+  If its steps are slow anyway it may take half a step, so that an overloaded server still lets in the clients of one that has failed.
+- **That time is no load.** Only the steps' own work can get logins refused.
+- **A caller that has hung up gets no handshake.**
+
+## Options
+
+| option | why not |
+| --- | --- |
+| A thread of low priority for handshakes | It would starve in an overload, just when players must change server. Not built. |
+| Serve the newest caller first | It needs a file for every waiting caller, and is unfair. Not built. |
+| Slower redials in the SDKs alone | It was tried, and mended nothing: the refusals were the cause. An attempt that has been dropped now costs next to nothing. |
+| Never answer `BUSY` after a handshake | Only the Hello tells a new login from a player who is changing server, and a full cluster must refuse the first. |
+
+## Figures
+
+RFIGURES
