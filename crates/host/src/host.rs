@@ -24,7 +24,7 @@ use meridian_replication::{Event, ForceError, KeptCopy, Replicas, Saved, Stored,
 use meridian_routing::Router;
 use meridian_trace::{Commit, Recent};
 use meridian_world::{
-    Cause, HashMap, Moment, RegionId, ServerId, Stamp, TimeoutClock, Timings, limits, timing,
+    Cause, HashMap, Moment, RegionId, ServerId, Stamp, TimeoutClock, Timings, timing,
 };
 
 use crate::{
@@ -40,6 +40,7 @@ use crate::{
     pace::Paces,
     renewals::Renewals,
     scans::Scans,
+    slots::{Slots, Urgency},
     stand_ins::StandIns,
     succession::Successions,
     verdict::Verdict,
@@ -88,8 +89,8 @@ pub struct Host {
     regions: HashMap<RegionId, Region>,
     /// For regions that others own, what has yet to be applied.
     unapplied: BTreeMap<RegionId, Unapplied>,
-    /// The regions whose snapshots are under way.
-    snapshotting: BTreeSet<RegionId>,
+    /// The regions whose snapshots are under way, the oldest first.
+    snapshotting: VecDeque<RegionId>,
     /// How many ids each region's last snapshot has.
     snapshot_ids: HashMap<RegionId, usize>,
     owned: BTreeMap<RegionId, Ownership>,
@@ -121,13 +122,11 @@ pub struct Host {
     commits: VecDeque<Event>,
     /// A shell that takes none loses the oldest.
     commit_times: Recent<Commit, 256>,
-    has_waiting: bool,
-    /// The size of the entries applied since the last timeout.
-    applied_bytes: usize,
-    hurried_until: Moment,
-    next_slot: Moment,
-    /// While it is set, nothing goes to the disk.
-    next_write: Option<Moment>,
+    slots: Slots,
+    /// What applying entries has taken since the last timeout.
+    effort: usize,
+    /// False only if nothing in `unapplied` is due.
+    has_due_steps: bool,
     next_tick: Moment,
     next_beat: Moment,
     counters: HostCounters,
@@ -188,7 +187,7 @@ impl Host {
             replicas: Replicas::new(settings.replication.clone(), stored, now),
             regions: HashMap::default(),
             unapplied: BTreeMap::new(),
-            snapshotting: BTreeSet::new(),
+            snapshotting: VecDeque::new(),
             snapshot_ids: HashMap::default(),
             owned: BTreeMap::new(),
             last_recovery: 0,
@@ -214,11 +213,9 @@ impl Host {
             to_front: VecDeque::new(),
             commits: VecDeque::new(),
             commit_times: Recent::default(),
-            has_waiting: false,
-            applied_bytes: 0,
-            hurried_until: now,
-            next_slot: now,
-            next_write: None,
+            slots: Slots::new(now, settings.slot),
+            effort: 0,
+            has_due_steps: false,
             next_tick: now,
             next_beat: now,
             counters: HostCounters::default(),
@@ -347,17 +344,12 @@ impl Host {
 
     /// When to call [`Host::handle_timeout`] next. It may be in the past.
     pub fn next_timeout(&self) -> Moment {
-        if self.applied_bytes >= limits::APPLIED_BYTES_PER_TURN {
+        if !self.has_effort_left() {
             return self.timeouts.real_now();
         }
-        let next_slot = self.has_waiting.then_some(self.next_slot);
         let is_cutting = self.cut_participant.is_paused() || self.cut_coordinator.has_schedule();
         let next_look = is_cutting.then(|| self.timeouts.real_now() + timing::HOP / 2);
-        next_slot
-            .into_iter()
-            .chain(self.next_write)
-            .chain(next_look)
-            .fold(self.next_tick, Moment::min)
+        self.slots.next_timeout().into_iter().chain(next_look).fold(self.next_tick, Moment::min)
     }
 
     /// Does what is due. The wall clock may be wrong, and may jump.
@@ -368,27 +360,19 @@ impl Host {
             self.clock = self.clock.max(self.stamp_clock.at(now));
         }
         self.wall_clocks.note_own(now, wall_clock);
-        self.applied_bytes = 0;
+        self.effort = 0;
         if now >= self.next_tick {
-            self.next_tick = now.next_beat(timing::STEP, timing::SLOT_PHASE + self.settings.slot);
+            self.next_tick = now.next_beat(timing::STEP, timing::SLOT_PHASE + timing::SLOT);
             self.tick();
         }
-        let is_write_due = self.next_write.take_if(|due| now >= *due).is_some();
-        if now >= self.next_slot {
-            let slot = if self.is_hurried() { timing::HURRIED_SLOT } else { self.settings.slot };
-            self.next_slot = now.next_beat(slot, timing::SLOT_PHASE);
-            // A write waits only once, or slots that close on every hop would keep it from the disk.
-            if self.has_waiting && !self.is_hurried() && !is_write_due {
-                // Other servers close their slots now too, and their entries can share the fsync.
-                self.next_write.get_or_insert(now.next_beat(timing::HOP, Duration::ZERO));
-            }
+        if self.slots.handle_timeout(now) {
             self.close_slot();
         }
     }
 
     /// Whether input should be handled the moment it comes, rather than a few packets at a time.
     pub fn is_hurried(&self) -> bool {
-        self.timeouts.real_now() < self.hurried_until
+        self.slots.is_hurried(self.timeouts.real_now())
     }
 
     /// Whether its disk is so much slower than its peers' that its copies are to go to them.
@@ -416,7 +400,7 @@ impl Host {
 
     /// The next thing to write and fsync.
     pub fn poll_write(&mut self) -> Option<Write> {
-        if self.next_write.is_some() {
+        if !self.slots.may_write() {
             return None;
         }
         // The disk can be at work while entries are applied.
@@ -495,8 +479,7 @@ impl Host {
     }
 
     fn hurry(&mut self) {
-        let now = self.timeouts.real_now();
-        (self.hurried_until, self.next_slot, self.next_write) = (now + timing::HURRY, now, None);
+        self.slots.hurry(self.timeouts.real_now());
     }
 
     fn tick(&mut self) {
@@ -522,7 +505,9 @@ impl Host {
             let region = &self.regions[id];
             ownership.do_chores((self.now, real_now), region);
             roll_calls.extend(ownership.call_roll(&self.timeouts, region, &self.reach));
-            self.has_waiting |= ownership.slot.is_some();
+            if ownership.slot.is_some() {
+                self.slots.note_command(real_now, Urgency::Chore);
+            }
             with_handoffs.extend(region.targets().next().map(|_| *id));
         }
         self.handoff_window.used_bytes =
@@ -638,11 +623,12 @@ impl Host {
     fn catch_up(&mut self) {
         self.tend_cuts();
         while self.cut_participant.may_apply(self.now)
-            && self.applied_bytes < limits::APPLIED_BYTES_PER_TURN
+            && self.has_effort_left()
             && let Some(event) = self.replicas.poll_event()
         {
             self.handle_replication(event);
         }
+        self.follow();
         self.tend_successions();
         self.tend_routes();
         while let Some((to, message)) = self.replicas.poll_message() {
@@ -705,8 +691,7 @@ impl Host {
                 self.rush(region, command, quarry)
             }
             Message::Host(ForHost::Claims(claims)) => {
-                self.router.handle_claims(self.now, from, &claims);
-                self.tend_routes();
+                self.router.handle_claims(self.now, from, &claims)
             }
             Message::Host(ForHost::Search(region, search)) => self.search(region, search),
             Message::Host(ForHost::Survey(survey)) => self.answer_survey(from, &survey),
@@ -738,11 +723,10 @@ impl Host {
         !self.replicas.is_relieved(server) && !self.is_giving_regions_away()
     }
 
-    /// A mirror can't tell a publisher that has dropped it from one that has nothing to say.
     fn invite_mirrors(&mut self) {
         let servers = self.reachable.iter().copied().chain([self.settings.me]);
-        let unfed = servers.filter(|&it| !self.publisher.has_subscriber(it) && self.would_feed(it));
-        for server in Vec::from_iter(unfed) {
+        let welcome = Vec::from_iter(servers.filter(|&it| self.would_feed(it)));
+        for server in self.publisher.invitations(self.now, welcome.into_iter()) {
             self.send(server, Message::Front(ForFront::Invitation));
         }
     }

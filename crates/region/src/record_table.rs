@@ -8,7 +8,14 @@ use std::{num::NonZeroU32, ops::Range};
 use meridian_index::prefetch;
 use meridian_world::{CutId, CutPage, ObjectId};
 
-use crate::{IdTable, cut::Mark, paged_list::PagedList, record::Record, snapshot::PartialSnapshot};
+use crate::{
+    IdTable,
+    cut::Mark,
+    effort::Effort,
+    paged_list::PagedList,
+    record::Record,
+    snapshot::{PART_RECORDS, PartialSnapshot},
+};
 
 pub(crate) type Records = PagedList<(ObjectId, Record)>;
 
@@ -22,6 +29,7 @@ pub(crate) struct RecordTable {
     snapshot: Option<Box<PartialSnapshot>>,
     /// The same goes for these.
     marks: Vec<Mark>,
+    effort: Effort,
 }
 
 /// An index into the records, plus one. That lets the table mark its empty slots in no more room.
@@ -77,6 +85,7 @@ impl RecordTable {
 
     /// This also gives back memory that is no longer needed.
     pub fn retain(&mut self, mut is_kept: impl FnMut(&mut Record) -> bool) {
+        self.effort.add_visits(self.records.len());
         for at in (0..self.records.len()).rev() {
             if !is_kept(self.change(at)) {
                 self.remove(self.records[at].0);
@@ -84,6 +93,10 @@ impl RecordTable {
         }
         self.records.shrink();
         self.positions.shrink();
+    }
+
+    pub fn effort(&self) -> &Effort {
+        &self.effort
     }
 
     pub fn records(&self) -> &Records {
@@ -102,6 +115,7 @@ impl RecordTable {
 
     /// Does a part of that work, and returns the snapshot if it is now whole.
     pub fn continue_snapshot(&mut self) -> Option<Vec<u8>> {
+        self.effort.add_encodings(self.records.len().min(PART_RECORDS));
         self.snapshot.take_if(|it| it.advance(&self.records)).map(|it| it.into_bytes())
     }
 
@@ -123,6 +137,16 @@ impl RecordTable {
     #[inline]
     pub fn prefetch_record(&self, id: ObjectId) {
         self.positions.get(id).into_iter().for_each(|it| prefetch(&self.records[it.index()]));
+    }
+
+    /// The same for what a player's move needs besides the record, once that has been sent for.
+    #[inline]
+    pub fn prefetch_parts(&self, id: ObjectId) {
+        let Some(position) = self.positions.get(id) else { return };
+        let (_, record) = &self.records[position.index()];
+        record.gait.as_deref().into_iter().for_each(prefetch);
+        record.links.as_deref().into_iter().for_each(prefetch);
+        record.body.iter().for_each(|body| prefetch(body.data.extras()));
     }
 
     /// A hint that `id` is about to be looked up many times.
