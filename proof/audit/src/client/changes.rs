@@ -49,7 +49,13 @@ impl Changes {
         let submit = |changes: &[Change]| {
             let (timestamp, resent) = heading(&changes[0]);
             let timestamp = timestamp.cloned().unwrap_or_default();
-            Submit { answers_read: 0, changes: changes.to_vec(), timestamp, resent }
+            Submit {
+                answers_read: 0,
+                changes: changes.to_vec(),
+                timestamp,
+                resent,
+                ..Default::default()
+            }
         };
         let runs = changes.chunk_by(|one, next| heading(one) == heading(next));
         let submits = runs.flat_map(|run| run.chunks(CHANGES_PER_SUBMIT)).map(submit).collect();
