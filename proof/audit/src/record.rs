@@ -9,8 +9,10 @@ use std::time::{Instant, SystemTime};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
+use prost::Message;
 use serde::{Deserialize, Serialize};
 
+use crate::wire::{FEATURES, Request, request::Kind};
 use crate::world::World;
 
 pub(crate) const MS: u64 = 1000;
@@ -89,6 +91,18 @@ impl Log {
             Some((_, Entry::RoundTripUs(round_trip_us))) => *round_trip_us,
             _ => 0,
         }
+    }
+
+    /// The features that its Hellos name.
+    pub fn features(&self) -> u64 {
+        let in_hello = |(_, entry): &(u64, Entry)| {
+            let Entry::Sent(message) = entry else { return None };
+            let Kind::Hello(hello) = Request::decode(message.clone()).ok()?.kind? else {
+                return None;
+            };
+            Some(hello.features)
+        };
+        self.entries.iter().find_map(in_hello).unwrap_or(FEATURES)
     }
 
     /// When it began to lie about its set, if it did.

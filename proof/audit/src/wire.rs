@@ -8,6 +8,7 @@ include!(concat!(env!("OUT_DIR"), "/meridian.v2.rs"));
 pub const PROTOCOL: u32 = 2;
 /// `EXTRAS` and `EVENTS`.
 pub const FEATURES: u64 = 0x21;
+pub const PACKED: u64 = 0x80;
 /// The window that holds until the Welcome, and the least that a Welcome may name.
 pub const MIN_WINDOW: u32 = 1024;
 

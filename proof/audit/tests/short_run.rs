@@ -54,6 +54,7 @@ async fn check_faults(founders: Option<u8>, faults: Vec<Mishap>) -> Report {
         links: Links::Fixed(0),
         real_round_trip: 0,
         relayed: 25,
+        plain: 25,
         keep_connections: false,
         seed: 1,
     };
@@ -66,6 +67,8 @@ async fn check_faults(founders: Option<u8>, faults: Vec<Mishap>) -> Report {
         "border crossings",
         "answers given twice",
         "enters, updates and leaves",
+        "predicted updates",
+        "plain frames",
         "settled sets",
         "transfers",
         "new views without a Watch",

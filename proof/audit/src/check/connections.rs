@@ -3,7 +3,8 @@
 use super::report::{Promise, Report};
 use super::transcript::Transcript;
 use crate::record::{Entry, MS, SECOND};
-use crate::wire::{self, FEATURES, MIN_WINDOW, Notice, PROTOCOL, close::Reason};
+use crate::sight::is_packed;
+use crate::wire::{self, MIN_WINDOW, Notice, PACKED, PROTOCOL, close::Reason};
 
 /// The promised 250 ms, and some for the network and for this program's own reading.
 const SILENCE_US: u64 = 350 * MS;
@@ -13,6 +14,7 @@ const TIMESTAMP_US: u64 = 11 * SECOND;
 pub(super) struct Connections<'a> {
     transcript: &'a Transcript<'a>,
     report: &'a Report,
+    features: u64,
     url: &'a str,
     heard_us: Option<u64>,
     timestamp_us: Option<u64>,
@@ -28,6 +30,7 @@ impl<'a> Connections<'a> {
         Self {
             transcript,
             report,
+            features: transcript.log.features(),
             url: "",
             heard_us: None,
             timestamp_us: None,
@@ -56,7 +59,7 @@ impl<'a> Connections<'a> {
                 Entry::Received(message) => {
                     let (notice, frame) = wire::split(message.clone()).unwrap_or_default();
                     self.check_silence(&notice, at_us);
-                    self.check_order(&notice, !frame.is_empty(), at_us);
+                    self.check_order(&notice, &frame, at_us);
                     self.check_redirect(&notice, at_us);
                     self.check_busy(&notice, at_us);
                     self.has_had_frame |= !frame.is_empty();
@@ -94,15 +97,15 @@ impl<'a> Connections<'a> {
         }
     }
 
-    fn check_order(&mut self, notice: &Notice, has_frame: bool, at_us: u64) {
-        let welcome = notice.welcome.as_ref();
+    fn check_order(&mut self, notice: &Notice, frame: &[u8], at_us: u64) {
+        let (welcome, has_frame) = (notice.welcome.as_ref(), !frame.is_empty());
         let has_answers = notice.answered.len() + notice.readings.len() + notice.scans.len() > 0;
         let is_unwelcomed = self.awaits_welcome && welcome.is_none();
         let is_unfit = |it: &wire::Welcome| {
             it.ticket.is_empty()
                 || it.world.is_none()
                 || it.window < MIN_WINDOW
-                || it.features & !FEATURES != 0
+                || it.features & !self.features != 0
         };
         for (is_wrong, what) in [
             (notice.greeting.is_some(), "sent a second Greeting"),
@@ -111,6 +114,7 @@ impl<'a> Connections<'a> {
             (is_unwelcomed && (has_answers || has_frame), "served it before the Welcome"),
             (notice.answered.len() != notice.outcomes.len(), "sent answers that don't pair up"),
             (has_frame && notice.floor.is_empty(), "sent a frame without a floor"),
+            (is_packed(frame) && self.features & PACKED == 0, "sent a packed frame unasked"),
             (has_frame && self.awaits_view && !notice.renumber, "began without `renumber`"),
             (notice.renumber && !has_frame, "sent `renumber` without a frame"),
             ((1..1500).contains(&notice.max_silence_ms), "asked for less patience than usual"),

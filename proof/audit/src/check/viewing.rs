@@ -13,7 +13,7 @@ use super::truth::Truth;
 use crate::eye::{Body, Eye};
 use crate::pose::MAX_ANCESTORS;
 use crate::record::{Ending, Entry};
-use crate::sight::{Event, Sight, eye_version};
+use crate::sight::{Event, Sight, eye_version, is_packed};
 use crate::wire;
 use crate::world::State;
 
@@ -43,6 +43,8 @@ pub(super) struct Viewing<'a> {
     traces: HashMap<u64, Trace>,
     hearing: Hearing<'a>,
     events: usize,
+    predicted_updates: usize,
+    plain_frames: usize,
     attached_states: usize,
     private_states: usize,
     url: &'a str,
@@ -59,6 +61,8 @@ impl<'a> Viewing<'a> {
             traces,
             hearing,
             events,
+            predicted_updates: 0,
+            plain_frames: 0,
             attached_states,
             private_states,
             url,
@@ -113,6 +117,8 @@ impl<'a> Viewing<'a> {
             self.check_convergence(&set.states);
         }
         self.report.tally("enters, updates and leaves", self.events);
+        self.report.tally("predicted updates", self.predicted_updates);
+        self.report.tally("plain frames", self.plain_frames);
         self.report.tally("leaps of versions", set.leaps_seen());
         self.report.tally("states of attached objects", self.attached_states);
         self.report.tally("states on private layers", self.private_states);
@@ -187,6 +193,8 @@ impl<'a> Viewing<'a> {
             }
         }
         self.events += told.len();
+        self.predicted_updates += news.predicted_updates as usize;
+        self.plain_frames += usize::from(!is_packed(frame));
         Ok(())
     }
 

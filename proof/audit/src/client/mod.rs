@@ -111,6 +111,11 @@ impl Session {
         self.note(Entry::RoundTripUs(round_trip_us));
     }
 
+    /// Names optional features, before its first connection.
+    pub fn ask_for(&mut self, features: u64) {
+        self.hello.features |= features;
+    }
+
     pub fn submit(&mut self, mut changes: Vec<Change>) {
         for change in &mut changes {
             self.changes.add(change);

@@ -20,7 +20,7 @@ use tokio::task::JoinSet;
 use self::herder::Herd;
 use crate::client::{Access, Links, Session};
 use crate::record::{Ending, Log, MS, Record, SECOND, now_us};
-use crate::wire::{Change, Place, Property, Rotation, Scan, change::Verb, request::Kind};
+use crate::wire::{Change, PACKED, Place, Property, Rotation, Scan, change::Verb, request::Kind};
 use crate::world::{MAX_DATA_BYTES, MAX_PROPERTY, World};
 
 /// How long to wait for what must happen in the end. It is no timing goal.
@@ -71,6 +71,9 @@ pub struct Load {
     /// The percentage of viewers that ignore transfers, so that their frames go on being relayed
     #[arg(long, value_name = "PERCENT", default_value_t = 25)]
     pub relayed: u8,
+    /// The percentage of viewers that don't ask for packed frames
+    #[arg(long, value_name = "PERCENT", default_value_t = 25)]
+    pub plain: u8,
     /// Viewers never give up a connection that works, which would cost them a round trip
     #[arg(long)]
     pub keep_connections: bool,
@@ -190,8 +193,11 @@ impl Stage {
             access.distance.round_trip_us + u64::from(self.load.real_round_trip) * MS;
         let mut session = Session::new(access, avatar, fork(rng));
         session.note_round_trip(round_trip_us);
-        let percentile = StdRng::seed_from_u64(self.load.seed ^ avatar).random_range(0..100);
-        session.follows_transfers = percentile >= self.load.relayed;
+        let mut habits = StdRng::seed_from_u64(self.load.seed ^ avatar);
+        session.follows_transfers = habits.random_range(0..100) >= self.load.relayed;
+        if habits.random_range(0..100) >= self.load.plain {
+            session.ask_for(PACKED);
+        }
         session
     }
 

@@ -1,9 +1,16 @@
 //! A viewer's set, as the frames of `docs/reference/frames.md` make it.
 
+mod bits;
+mod packed;
+mod predictor;
+#[cfg(test)]
+mod tests;
+
 use anyhow::{Context, Result, bail, ensure};
 use bytes::{Buf, Bytes};
 use foldhash::HashMap;
 
+use self::predictor::Entry;
 use crate::wire::{Control, Place, Property, Rotation};
 use crate::world::{MAX_DATA_BYTES, MAX_PROPERTY, Properties, State};
 
@@ -16,6 +23,7 @@ const PROPERTIES: u8 = 0x83;
 const RESTATEMENT: u64 = 3;
 const SETTINGS: u64 = 3;
 const EVENTS: u64 = 7;
+const TURNS: u64 = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Event {
@@ -34,11 +42,12 @@ impl Event {
     }
 }
 
-/// A frame's emitted events, each an id and a payload, and how many it dropped.
+/// A frame's emitted events, each an id and a payload, how many it dropped, and what its turns brought.
 #[derive(Default)]
 pub struct News {
     pub events: Vec<(u64, Bytes)>,
     pub dropped: u64,
+    pub predicted_updates: u64,
 }
 
 #[derive(Default)]
@@ -47,13 +56,20 @@ pub struct Sight {
     /// The settings that frames last spelled out.
     pub threshold: String,
     pub layers: Vec<u32>,
+    /// The server's time, as packed frames give it.
+    pub time_ms: u64,
     handles: HashMap<u64, u64>,
+    lists: HashMap<i64, Vec<Entry>>,
     positions: Vec<Option<u64>>,
 }
 
 /// The version of the avatar that a frame is seen from.
 pub fn eye_version(frame: &[u8]) -> Result<u64> {
-    Reader(frame).varint()
+    Ok(Reader(frame).head()?.0)
+}
+
+pub fn is_packed(frame: &[u8]) -> bool {
+    frame.first() == Some(&0)
 }
 
 impl Sight {
@@ -72,7 +88,8 @@ impl Sight {
 
     /// Starts a new view.
     pub fn renumber(&mut self) {
-        (self.threshold, self.layers) = Default::default();
+        (self.threshold, self.layers, self.time_ms) = Default::default();
+        self.lists.clear();
         self.handles.clear();
         self.positions = self.ids().into_iter().map(Some).collect();
     }
@@ -84,7 +101,9 @@ impl Sight {
         mut tell: impl FnMut(Event, u64, &State),
     ) -> Result<News> {
         let mut reader = Reader(frame);
-        reader.varint()?;
+        let (_, head) = reader.head()?;
+        self.time_ms = self.time_ms.saturating_add(head.map_or(0, |head| head.elapsed_ms));
+        ensure!(self.time_ms < 1 << 53, "a time of {} ms", self.time_ms);
         for _ in 0..reader.varint()? {
             let id = self.take_position(reader.varint()?)?;
             tell(Event::Drop, id, &self.set.remove(&id).context("a drop out of the set")?);
@@ -98,9 +117,13 @@ impl Sight {
                 tell(event, id, &self.set[&id]);
             }
         }
-        for _ in 0..reader.varint()? {
-            let (handle, id, state) =
-                (reader.varint()?, reader.varint()?, reader.state_and_data()?);
+        let enters = reader.varint()?;
+        let origin = (head.is_some() && enters > 0).then(|| reader.origin()).transpose()?;
+        for _ in 0..enters {
+            let (handle, id, state) = match origin {
+                Some(origin) => reader.packed_enter(origin)?,
+                None => (reader.varint()?, reader.varint()?, reader.state_and_data()?),
+            };
             self.bind(handle, id)?;
             tell(Event::Enter, id, &state);
             ensure!(self.set.insert(id, state).is_none(), "a second enter of object {id}");
@@ -109,7 +132,10 @@ impl Sight {
             let (id, state) = self.update(&mut reader)?;
             tell(Event::Update, id, state);
         }
-        self.read_extensions(reader)
+        let news = self.read_extensions(reader, &mut tell)?;
+        let (least, brought) = (head.map_or(0, |head| head.least_updates), news.predicted_updates);
+        ensure!(brought >= least.into(), "its turns bring {brought} updates, and not {least}");
+        Ok(news)
     }
 
     fn rebind(&mut self, reader: &mut Reader) -> Result<Option<(Event, u64)>> {
@@ -139,7 +165,11 @@ impl Sight {
     }
 
     /// A client would skip an unknown kind. To the audit it means that the documents are behind.
-    fn read_extensions(&mut self, mut reader: Reader) -> Result<News> {
+    fn read_extensions(
+        &mut self,
+        mut reader: Reader,
+        tell: &mut impl FnMut(Event, u64, &State),
+    ) -> Result<News> {
         let mut news = News::default();
         while !reader.0.is_empty() {
             let (kind, mut body) = (reader.varint()?, Reader(reader.counted()?));
@@ -157,6 +187,7 @@ impl Sight {
                         news.events.push((body.varint()?, Bytes::copy_from_slice(body.counted()?)));
                     }
                 }
+                TURNS => news.predicted_updates += self.apply_turns(body.0, tell)?,
                 _ => bail!("an extension of kind {kind}, which is not defined"),
             }
         }
