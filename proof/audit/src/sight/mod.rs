@@ -12,7 +12,7 @@ use foldhash::HashMap;
 
 use self::predictor::Entry;
 use crate::wire::{Control, Place, Property, Rotation};
-use crate::world::{MAX_DATA_BYTES, MAX_PROPERTY, Properties, State};
+use crate::world::{MAX_DATA_BYTES, MAX_PROPERTY, Properties, State, parse_ratio};
 
 const Z: u8 = 0x04;
 const YAW: u8 = 0x08;
@@ -176,6 +176,8 @@ impl Sight {
             match kind {
                 SETTINGS => {
                     self.threshold = String::from_utf8(body.counted()?.to_vec())?;
+                    let is_decimal = parse_ratio(&self.threshold).is_some();
+                    ensure!(is_decimal || self.threshold.is_empty(), "a threshold is no decimal");
                     self.layers.clear();
                     while !body.0.is_empty() {
                         self.layers.push(body.small()?);
