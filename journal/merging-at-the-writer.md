@@ -28,7 +28,20 @@ unsent plain move. The Submit lists the numbers of the moves that were replaced.
 
 ## Figures
 
-MFIGURES
+`city --side 4 --scale 0.35 --servers 4 --tls --faults squeeze:0.125:10`, once each, on four cores that the bots shared. Both runs are invalid, since the bots fell behind,
+and both missed deadlines before the squeeze too. Both have the gateway that repeats nothing on a timer, and steps that go by the clock.
+
+| | nothing merged | merged |
+| --- | --- | --- |
+| longest pause of a near object | 8.2 s | 4.3 s |
+| changes a second for each core, in the overload | 66,000 | 98,000 |
+| last missed deadline, after its end | 6.2 s | 7.1 s |
+
+With a quarter of the CPU and a kill in the middle, on five servers, the pause was 5.4 s. No run lost an avatar or gave a wrong answer.
+
+**The simulator shows no gain.** Of `simulate 940000 --count 60 --overload`, five seeds pause for over 5 s, before and after all of this release's work on overload. The longest pause rose from 7.9 s to 14.1 s.
+Its price for a replaced move, 200 ns, is an estimate. In seed 930000 the cause is not the moves. Nearly every client dials spares 0.3 s into the squeeze, before any server has asked for patience.
+Greeting them makes the next steps last up to 1.3 s, so the clients give their servers up. A real front [bounds that work](rush-of-logins.md), and the simulated one doesn't.
 
 ## What failed
 

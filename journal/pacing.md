@@ -31,13 +31,31 @@ A client without the feature is asked with a ping, which every SDK since 0.1.0 a
 
 ## Figures
 
-Being measured.
+One server with TLS, the TypeScript SDK in Node, and real TCP between network namespaces. The links have a round trip of 80 ms, and drop what would queue for over 200 ms.
+The player walks among 1,000 walkers and 700 props. Each row is one run of 20 s, after 10 s of warming up, on a busy machine. Ages are of the nearest 20 walkers.
+
+| case | age at p99 | own answers at p99 | told that it is no longer throttled, after the cause's end |
+| --- | --- | --- | --- |
+| 300 kbit/s | 285 ms | 242 ms | 2.6 s |
+| the same, behind nginx | 254 ms | 224 ms | 1.6 s |
+| the same, with the SDK of 0.1.0 | 257 ms | 234 ms | over 5 s. It was 1.7 s in three earlier runs |
+| a game that takes 130 ms a frame, on loopback | 189 ms | 174 ms | 0.9 s |
+| the same, with the SDK of 0.1.0 | 540 ms | 536 ms | 1.1 s |
+
+At 3% loss among 1,400 walkers, three players' nearest 20 were over 250 ms old for 0.6% to 0.9% of the time. With plain frames that was 1.4% to 1.9%, and nobody was told `throttled`,
+so that gain is BBR's alone. The near set's change was never measured apart from pacing.
+
+A login at 100 kbit/s still failed when it was last tried, with plain frames. The client took its server for silent while the first set came, and began again.
 
 ## What failed
 
 - **Growing the budget by a fixed factor while frames were quick.** A view that owes for its first set sends far less than its budget, so the budget climbed to three times the link, and then
   one frame of 10 kB lost packets. Behind nginx the p99 was 620 to 670 ms. Growth is now bounded by the measured rate.
 - **Trusting a ping for the round trip.** nginx put the ping in one packet with the frame behind it, so it came 40 ms late, and the link looked twice as fast. Any quicker report now lowers the round trip.
+- **Sending that ping just ahead of a frame.** A server sends all that it has for a socket at once, so the ping waited for the frame. The p99 went from 250 to 790 ms. It now goes when the last report comes.
+- **Letting a frame spend what was saved since the last.** With two frames allowed on the way, a large one and a tiny one went together, and the long gap paid for the next large one.
+  Behind nginx the p99 stayed at 760 ms. A frame now spends at most a tick and a half of the budget.
+- **Lifting the budget at once when a cost looked fixed.** Frames of one size, draining from a queue, look the same. In the model, a link of 8 kB/s then had waits of 2.7 s.
 - **Finding a fixed cost by the quickest of three reports.** An old SDK answers two pings together, so every other frame seemed to take no time. Its budget sank to the least, and its p99 was 3.3 s,
   where no pacing had given 0.66 s. Reports are now judged in pairs.
 - **Waiting for an old client's first pong before pacing it.** That pong stood behind its first set, and the queue was 4.5 s by then. The Welcome now has a ping.

@@ -24,4 +24,7 @@ that had given up while they waited in the kernel.
 
 ## Figures
 
-RFIGURES
+The same 1,500 players in 2 s all got in, the last after 21.0 s. At an even pace they cost the server 18 s of CPU, so that is 1.17 times the work. This is one run, on a shared core.
+The three changes were not measured apart.
+
+They made 12,801 connections, since an SDK still adds an attempt every second while none is answered. Those took the server's CPU from 18 s to 20 s.

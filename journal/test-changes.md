@@ -854,3 +854,12 @@ Most changes were read with the attempts to break [the identity](identity-check.
 | The stories of crowds compare the views of slow and fast servers only among those that have any of the crowd | The same bound, on all of a member's views. A server outside the team is still held to its capacity and to every promise. Luck 3 is no longer an expected failure. This change has had no second reading. |
 | The reference concert on eight servers is no longer an expected failure | Stricter. |
 | The balancer's tests of room no longer count a busy host, or read a rate of shedding | Both rules changed. A new test has a busy host ask for no help. |
+
+## With pacing
+
+Neither change has had a second reading.
+
+| change | why |
+| --- | --- |
+| A client that sleeps for 12 s must find 20 to 30 kB waiting, where it found 32 to 36 | [Pacing](pacing.md) stops its frames before its socket is full. The upper bound is stricter. |
+| The checker takes a restored record with no object as a loss | In `6500009015 --hostile --links internet`, a forced recovery kept a copy from before a player's login. The session was rightly ended as `AVATAR_GONE`, after its 10 s for a login. That was excused only if the whole record had been lost. The seed's course has changed since, so no test has this case. |

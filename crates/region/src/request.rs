@@ -172,11 +172,7 @@ impl Submission {
     /// Its patch, if that sets the place and perhaps the rest of the pose, with no conditions.
     #[inline(always)]
     pub(crate) fn plain_move(&self) -> Option<&Patch> {
-        let Change { edit: Edit::Update(patch), expected: None, id: _ } = &self.change else {
-            return None;
-        };
-        matches!(patch, Patch { place: Some(_), size_mm: _, rotation: _, data: None, extras: None })
-            .then_some(patch)
+        self.change.plain_move()
     }
 
     fn is_avatars_move(&self) -> bool {
