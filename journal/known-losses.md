@@ -39,6 +39,8 @@ Real links are TCP, which is such a channel already.
 
 **Wrong guess:** that handoffs would come twice less often. They do so more often. We think that is because a link that has lost anything now has all its unconfirmed handoffs sent again after 90 ms, and not after 150.
 
+The longest pauses in the simulator are near 1.5 s, which is also the handoffs' backstop. So we ran six seeds again with a backstop of 150 ms. Each pause was the same to the millisecond, the four of about 1.5 s among them.
+
 ## What is still repeated by a timer
 
 - A request that follows an object from region to region may be lost where its gateway can't hear of it. It goes again once it is overdue *and* its first region has answered a later batch.

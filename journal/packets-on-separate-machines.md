@@ -108,6 +108,21 @@ So 1,800 in all needs more than silence.
 | A feed's move is a difference from the last pose | About 6 of its 19 bytes, or 4 for each change in a city | A mirror that had any other pose would invent a state, where today it would only be old. |
 | Packed answers | Under 1 byte for each change | |
 
+### With the new heartbeats and the new write path too
+
+Each is one valid run on 32 quiet cores, on a fresh seed, with no violation. The figures for 0.1.0 are the scoreboard's baseline, and were not run in turn with these.
+
+| run | packets a second, 0.1.0 | now | bytes a change, 0.1.0 | now |
+| --- | --- | --- | --- | --- |
+| `city --servers 16 --seconds 10` | 4,855 | 2,830 | 111 | 65 |
+| `city --side 16 --scale 0.1 --servers 64 --tls --links 40 --wobble 20 --seconds 10` | 5,078 | 2,022 | 196 | 114 |
+| `city --side 32 --scale 0.02 --servers 256 --tls --links 40 --seconds 6 --slow-time 2` | 6,522, in real time | 1,710 | 551 | 173 |
+
+A server of those 256 took 0.155 cores. One of 16, with as few viewers and time slowed alike, took 0.165, and exchanged 1,713 packets. So what a nearly idle server costs doesn't follow the cluster's size.
+At full density that is not shown: a run on 64 servers had not finished its set-up when its time ran out.
+
+On the 64 thin servers a host sent 770 packets a second. 263 had Raft's messages, 143 were heartbeats, 229 had only a delivery, and 48 only a batch. So 1,200 in and out needs one of the designs above.
+
 ## The fleet's cost since 0.1.0
 
 `fleet --servers 6` had risen from 11.9 to 13.5 cores, and we suspected the lists of children in feeds. One profile of each release, of `fleet --side 2 --scale 0.6 --servers 3 --seed 5`, had 25,900 and 27,300 samples.
