@@ -109,7 +109,7 @@ impl Sight {
                     touched.push(passed.len());
                     passed.push(Entry::insert(handle, held, bits)?);
                 }
-                REMOVAL => drop(next()?),
+                REMOVAL => _ = next()?,
                 _ => {
                     ensure!(ahead.is_empty(), "a turn stops short of its list's end");
                     return Ok((passed, touched));
