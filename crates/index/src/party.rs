@@ -9,9 +9,8 @@ use crate::{
     bodies::Bodies,
     cell::Cell,
     each_seat,
-    lanes::with_lanes,
+    lanes::{Lanes, with_lanes},
     mask::{WORD, slots},
-    seats::Head,
 };
 
 /// What some eyes saw when they last looked together.
@@ -46,51 +45,38 @@ impl Party {
     }
 }
 
-/// A slot that has come into view, or gone out of it, for some seats.
-#[derive(Clone, Copy, Debug, Default)]
-struct Flip {
-    slot: Slot,
-    now: Seats,
-    before: Seats,
-}
-
 /// How the sets of a party's settled seats have changed.
 #[derive(Debug)]
 pub(crate) struct Flips {
     /// The round of the party's look before, and the seats whose eyes were as that left them.
     since: Round,
     settled: Seats,
-    /// By seat.
-    entered: [Vec<(Slot, Key)>; SEATS],
-    left: [Vec<(Slot, Key)>; SEATS],
+    /// By seat, what has left and what has entered.
+    lists: [[Vec<(Slot, Key)>; 2]; SEATS],
 }
 
 impl Default for Flips {
     fn default() -> Self {
-        let [entered, left] = [(); 2].map(|()| std::array::from_fn(|_| Vec::new()));
-        Self { since: 0, settled: 0, entered, left }
+        Self { since: 0, settled: 0, lists: std::array::from_fn(|_| Default::default()) }
     }
 }
 
 impl Flips {
     /// Makes `seen` the same as `now`, and notes the differences.
     #[inline(always)]
-    fn find(&mut self, seen: &mut Masks, now: &Masks, cell: &Cell) {
-        let mut flips = [Flip::default(); WORD];
+    fn find(&mut self, lanes: impl Lanes, seen: &mut Masks, now: &Masks, cell: &Cell) {
+        let mut before = [0; WORD];
         for (at, (head, words)) in seen.open(cell.columns.words()).enumerate() {
-            let (new, mut count) = (now.block(at), 0);
-            let old: Head = std::mem::replace(head, new.head);
-            for bit in slots(0, old.some | new.head.some | old.all ^ new.head.all) {
-                let (now, before) = (new.get(bit), old.seats(bit, words[bit % WORD]));
-                words[bit % WORD] = now;
-                flips[count % WORD] = Flip { slot: at * WORD + bit, now, before };
-                count += usize::from((now ^ before) & self.settled != 0);
+            let new = now.block(at);
+            let old = std::mem::replace(head, new.head);
+            if old.some | new.head.some | old.all ^ new.head.all == 0 {
+                continue;
             }
-            for &Flip { slot, now, before } in &flips[..count] {
-                for seat in each_seat((now ^ before) & self.settled) {
-                    let lists =
-                        if now >> seat & 1 == 1 { &mut self.entered } else { &mut self.left };
-                    lists[seat].push((slot, cell.keys[slot]));
+            for slot in slots(at, lanes.replace((old, words), new, self.settled, &mut before)) {
+                let now = words[slot % WORD];
+                for seat in each_seat((now ^ before[slot % WORD]) & self.settled) {
+                    self.lists[seat % SEATS][(now >> seat & 1) as usize]
+                        .push((slot, cell.keys[slot]));
                 }
             }
         }
@@ -122,20 +108,27 @@ impl Candidates<'_> {
     /// The `settled` seats have the eyes that they had at the party's last look, and those [carry on](Self::carries_on).
     pub fn look(self, party: &mut Party, eyes: &[(Seat, &Eye)], settled: Seats, look: &mut Look) {
         let Look { sight, flips, .. } = look;
-        sight.find((self.cell, self.bodies), eyes);
+        sight.find((self.cell, self.bodies), eyes, &party.seen);
         (flips.since, flips.settled) = (party.looked, settled);
         (party.square, party.looked) = (self.cell.square, self.bodies.round);
         if settled == 0 {
             return party.seen.copy(&sight.seen);
         }
-        for seat in each_seat(settled) {
-            flips.entered[seat].clear();
-            flips.left[seat].clear();
-        }
-        with_lanes!(_lanes => flips.find(&mut party.seen, &sight.seen, self.cell));
-        for &(seat, eye) in eyes.iter().filter(|(seat, _)| settled >> seat & 1 == 1) {
-            [&flips.entered[seat], &flips.left[seat]].into_iter().for_each(|it| eye.expect(it));
-        }
+        each_seat(settled).for_each(|seat| flips.lists[seat].iter_mut().for_each(Vec::clear));
+        with_lanes!(lanes => flips.find(lanes, &mut party.seen, &sight.seen, self.cell));
+    }
+
+    /// A hint that one of those eyes will soon catch up. Returns the objects that are known to enter or leave then.
+    #[inline]
+    pub fn expect<'l>(
+        self,
+        seat: Seat,
+        eye: &Eye,
+        look: &'l Look,
+    ) -> impl Iterator<Item = Key> + use<'l> {
+        let lists = &look.flips.lists[seat][..2 * (look.flips.settled >> seat & 1) as usize];
+        lists.iter().for_each(|flips| eye.expect(flips));
+        lists.iter().flatten().map(|&(_, key)| key)
     }
 
     /// Brings one of those eyes' set up to date. Then `look` says how that has changed.
@@ -143,8 +136,9 @@ impl Candidates<'_> {
     pub fn catch_up(self, seat: Seat, eye: &mut Eye, look: &mut Look) {
         look.seat = seat;
         if look.flips.settled >> seat & 1 == 1 {
-            std::mem::swap(&mut look.entered, &mut look.flips.entered[seat]);
-            std::mem::swap(&mut look.left, &mut look.flips.left[seat]);
+            let [left, entered] = &look.flips.lists[seat];
+            look.left.clone_from(left);
+            look.entered.clone_from(entered);
             eye.flip(look);
         } else {
             eye.compare(self, look);

@@ -96,19 +96,24 @@ fn pass_together<L: Lanes, const WIDTH: usize>(
     (order, cutoffs): (Order, &Strip),
     best: &mut Masks,
 ) -> Counter {
+    let mut sets = [0; WORD];
     // A score is a squared distance over this: one more than the sight, or 1.
     let per_sight = f32::from(order == Order::Largest);
     let (widest, mut counter) = (cutoffs.0.into_iter().fold(0.0, f32::max), Counter::default());
     for (at, (block, (head, words))) in columns.blocks().zip(best.open(columns.words())).enumerate()
     {
         let (seen, mut close) = (seen.block(at), 0);
+        *head = Head::default();
+        if seen.head.any() == 0 {
+            continue;
+        }
         for lane in (0..WORD).step_by(L::F32_LANES) {
             let row = block.row(lanes, lane);
             let [least, _] = stance.bounds_squared(lanes, row.place);
             let reach = row.sight.mul_add(lanes.splat(per_sight * widest), lanes.splat(widest));
             close |= least.at_most(reach) << lane;
         }
-        *head = Head::default();
+        let mut count = 0;
         for bit in slots(0, close & seen.head.any()) {
             let ((place, sight), mut within) = (block.candidate(bit), 0 as Seats);
             let scale = lanes.splat(sight * per_sight + 1.0);
@@ -118,8 +123,9 @@ fn pass_together<L: Lanes, const WIDTH: usize>(
             }
             within &= seen.get(bit);
             (words[bit % WORD], head.some) = (within, head.some | u64::from(within != 0) << bit);
-            counter.add(within);
+            (sets[count % WORD], count) = (within, count + 1);
         }
+        counter.add_few(lanes, &sets[..count]);
     }
     counter
 }

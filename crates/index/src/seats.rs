@@ -6,7 +6,7 @@ use bytemuck::Pod;
 
 use crate::{
     Mask, Slot,
-    lanes::{Lanes, with_lanes},
+    lanes::{Lanes, prefetch, with_lanes},
     mask::{WORD, slots},
 };
 
@@ -182,15 +182,26 @@ impl Masks {
     pub fn count(&self, among: &Mask, other: Option<&Self>) -> [u32; SEATS] {
         let (mut counter, mut common) = (Counter::default(), 0);
         let everything = Block { head: Head { all: u64::MAX, some: 0 }, words: &[0; WORD] };
-        with_lanes!(_lanes => for (at, &among) in among.words.iter().enumerate() {
+        let mut words = [0; WORD + 8];
+        with_lanes!(lanes => for (at, &among) in among.words.iter().enumerate() {
             let (mine, theirs) = (self.block(at), other.map_or(everything, |it| it.block(at)));
             let all = mine.head.all & theirs.head.all;
             common += (among & all).count_ones();
-            for bit in slots(0, among & mine.head.any() & theirs.head.any() & !all) {
-                counter.add(mine.get(bit) & theirs.get(bit));
+            let some = among & mine.head.any() & theirs.head.any() & !all;
+            if some != 0 {
+                lanes.common([mine, theirs], some, &mut words);
+                counter.add_few(lanes, &words[..some.count_ones() as usize]);
             }
         });
         counter.counts().map(|count| count + common)
+    }
+
+    #[inline(always)]
+    pub(crate) fn prefetch(&self, at: usize) {
+        let Block { head, words } = self.block(at);
+        if head.some != 0 {
+            prefetch(words);
+        }
     }
 
     #[inline(always)]
@@ -261,7 +272,7 @@ impl Exchange {
 pub struct Counter {
     /// Byte `b` of number `n` counts for seat `8b + n`, until it could overflow.
     recent: [u64; 8],
-    added: u8,
+    added: usize,
     counts: [u32; SEATS],
 }
 
@@ -272,16 +283,21 @@ impl Default for Counter {
 }
 
 impl Counter {
-    /// Counts one for each of `seats`.
+    /// Counts one for each seat of each set.
+    pub fn add(&mut self, sets: &[Seats]) {
+        with_lanes!(lanes => for sets in sets.chunks(WORD) {
+            self.add_few(lanes, sets);
+        });
+    }
+
+    /// The same for a word's worth of sets at most.
     #[inline(always)]
-    pub fn add(&mut self, seats: Seats) {
-        for (shift, bytes) in self.recent.iter_mut().enumerate() {
-            *bytes += seats >> shift & 0x0101_0101_0101_0101;
-        }
-        self.added += 1;
-        if self.added == u8::MAX {
+    pub(crate) fn add_few(&mut self, lanes: impl Lanes, sets: &[Seats]) {
+        if self.added + sets.len() > u8::MAX.into() {
             self.carry_over();
         }
+        self.added += sets.len();
+        self.recent = lanes.add_bits(self.recent, sets);
     }
 
     /// By seat.
@@ -290,9 +306,9 @@ impl Counter {
         self.counts
     }
 
-    #[inline(always)]
+    #[inline(never)]
     fn carry_over(&mut self) {
-        let recent = std::mem::take(&mut self.recent).map(u64::to_le_bytes);
+        let recent: [[u8; 8]; 8] = bytemuck::cast(std::mem::take(&mut self.recent).map(u64::to_le));
         for (seat, count) in self.counts.iter_mut().enumerate() {
             *count += u32::from(recent[seat % 8][seat / 8]);
         }

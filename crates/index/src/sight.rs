@@ -54,7 +54,13 @@ impl Coarseness {
 }
 
 impl Sight {
-    pub fn find(&mut self, (cell, bodies): (&Cell, &Bodies), eyes: &[(Seat, &Eye)]) {
+    /// The tests wait for no memory, so they have the `upcoming` masks fetched meanwhile.
+    pub fn find(
+        &mut self,
+        (cell, bodies): (&Cell, &Bodies),
+        eyes: &[(Seat, &Eye)],
+        upcoming: &Masks,
+    ) {
         self.supporting.clear();
         self.seen.clear();
         if cell.square.is_none() {
@@ -68,7 +74,7 @@ impl Sight {
         let stance = Stance::new(eyes.iter().map(|&(seat, eye)| (seat, eye.place)), cell.origin);
         let coarseness = Coarseness::of(eyes, bodies);
         with_lanes!(lanes => with_width!(stance, WIDTH => {
-            self.test::<_, WIDTH>(lanes, cell, &stance, &coarseness)
+            self.test::<_, WIDTH>(lanes, (cell, upcoming), &stance, &coarseness)
         }));
         let mut by_seat = [None; SEATS];
         eyes.iter().for_each(|&(seat, eye)| by_seat[seat] = Some(eye));
@@ -96,7 +102,7 @@ impl Sight {
     fn test<L: Lanes, const WIDTH: usize>(
         &mut self,
         lanes: L,
-        cell: &Cell,
+        (cell, upcoming): (&Cell, &Masks),
         stance: &Stance,
         coarseness: &Coarseness,
     ) {
@@ -105,6 +111,7 @@ impl Sight {
         let for_any = lanes.splat((1.0 + DOUBT) / coarseness.least);
         let blocks = cell.columns.blocks().zip(self.seen.open(cell.columns.words()));
         for (at, (block, (head, words))) in blocks.enumerate() {
+            upcoming.prefetch(at);
             let (mut by_all, mut by_any) = (0, 0);
             for lane in (0..WORD).step_by(L::F32_LANES) {
                 let row = block.row(lanes, lane);

@@ -221,6 +221,7 @@ impl Views {
     pub fn step(&mut self, real_now: Moment, workers: &impl Workers) {
         let now = self.timeouts.advance(real_now);
         let Cue { health, load, is_overloaded, .. } = self.cue;
+        self.server.view_mut().set_time(real_now);
         self.server.view_mut().set_overload(is_overloaded.then_some(f32::from(load.0) / 100.0));
         self.server.note_step(now, self.clock, health);
         let grants = Vec::from_iter(self.server.mirror().grants());

@@ -80,15 +80,28 @@ pub(crate) struct Updates {
     /// What can't wait for its turn.
     pub urgent: Masks,
     wants: Vec<Want>,
+    /// For each symbol of a script, the seats to which it is an update.
+    by_symbols: Vec<Seats>,
     slots: Mask,
     spare: Mask,
 }
 
 impl Default for Updates {
     fn default() -> Self {
-        let (scripts, aged, urgent, wants, slots, spare) = Default::default();
+        let (scripts, aged, urgent, wants, by_symbols, slots, spare) = Default::default();
         let plain = std::array::from_fn(|_| Default::default());
-        Self { plain, scripts, script_count: 0, news: [0; _], aged, urgent, wants, slots, spare }
+        Self {
+            plain,
+            scripts,
+            script_count: 0,
+            news: [0; _],
+            aged,
+            urgent,
+            wants,
+            by_symbols,
+            slots,
+            spare,
+        }
     }
 }
 
@@ -139,7 +152,6 @@ pub(crate) struct Choice<'a> {
     /// The earliest steps at which any packing seat's fresh and aged objects were last all current.
     pub since: [Step; 2],
     pub updates: &'a mut Updates,
-    pub news: Counter,
 }
 
 impl Choice<'_> {
@@ -151,7 +163,7 @@ impl Choice<'_> {
     ) {
         let (plans, Favourites { nearest, largest }) = (self.plans, favourites);
         let offer = lists.as_ref().and_then(|(listing, _)| listing.offer);
-        self.updates.script_count = 0;
+        (self.updates.script_count, self.updates.news) = (0, [0; _]);
         for seat in each_seat(plans.calm | plans.rationed) {
             self.updates.plain[seat].iter_mut().for_each(Vec::clear);
         }
@@ -168,8 +180,10 @@ impl Choice<'_> {
                 is_chosen,
             );
         }
-        for lot in each_lot(plans.any_lots) {
+        if plans.any_lots != 0 {
             self.owed.any(&mut self.updates.spare);
+        }
+        for lot in each_lot(plans.any_lots) {
             self.candidates.lot(lot, &mut self.updates.slots);
             self.updates.slots.intersect(&self.updates.spare);
             let is_offered = offer.is_some_and(|it| it.lots >> lot & 1 == 1);
@@ -180,7 +194,6 @@ impl Choice<'_> {
         if plans.rationed != 0 {
             self.pay_urgent();
         }
-        self.updates.news = self.news.counts();
     }
 
     /// Pays those debts among `slots` that are chosen for each seat, by a list for the `willing` that can.
@@ -201,8 +214,8 @@ impl Choice<'_> {
         let (encoder, tracks) = listing.open(number, self.view.now);
         let takers = lists[at].begin_turn(tracks, [willing, self.plans.punctual]);
         self.collect(&lists[at], is_chosen);
-        let script = self.compose(number, takers, encoder, tracks);
-        lists[at].end_turn(script);
+        let (script, updates) = self.compose(number, takers, encoder, tracks);
+        lists[at].end_turn(script, updates);
     }
 
     /// Lists what is wanted, and strikes out the debts that this pays.
@@ -211,18 +224,21 @@ impl Choice<'_> {
         let Updates { slots, wants, .. } = self.updates;
         let present = self.plans.calm | self.plans.rationed;
         list.entries().for_each(|(slot, _)| slots.insert(slot));
-        let mut entries = list.entries().peekable();
+        let mut entries = list.entries();
+        let mut next = entries.next();
         wants.clear();
-        slots.iter().for_each(|slot| {
-            let had = entries.next_if(|entry| entry.0 == slot).map_or(0, |entry| entry.1);
+        for slot in slots.iter() {
+            let had = next.take_if(|entry| entry.0 == slot).map_or(0, |(_, seats)| {
+                next = entries.next();
+                seats
+            });
             let seen = self.seen.get(slot) & present;
             let (chosen, owed) = (is_chosen(slot) & seen, self.owed.get(slot) & seen);
             self.owed.set(slot, owed & !chosen);
             let (paid, staying) = (owed & chosen, had & chosen);
-            if paid | had != 0 {
-                wants.push(Want { slot: slot as u32, track: 0, paid, had, staying });
-            }
-        });
+            wants.push(Want { slot: slot as u32, track: 0, paid, had, staying });
+            wants.truncate(wants.len() - usize::from(paid | had == 0));
+        }
         if self.plans.rationed != 0 && self.view.index.has_groups() {
             self.note_parents();
         }
@@ -253,16 +269,18 @@ impl Choice<'_> {
         }
     }
 
-    /// Writes the script of a list's turn for its `takers`, and pays any others plainly.
+    /// Writes the script of a list's turn for its `takers`, and pays any others plainly. Returns it, and how
+    /// many updates its symbols bring.
     fn compose(
         &mut self,
         list: u8,
         takers: Seats,
         encoder: &mut Encoder,
         tracks: &mut Tracks,
-    ) -> &mut Script {
-        let Self { view, candidates, since, ref mut news, .. } = *self;
-        let Updates { wants, plain, aged, scripts, script_count, .. } = self.updates;
+    ) -> (&mut Script, u32) {
+        let Self { view, candidates, since, .. } = *self;
+        let Updates { wants, plain, aged, scripts, script_count, news, by_symbols, .. } =
+            self.updates;
         for want in wants.iter_mut().filter(|it| it.staying | it.paid & takers != 0) {
             want.track = encoder.want(tracks, want.slot as Slot, candidates.key(want.slot as Slot));
         }
@@ -271,6 +289,7 @@ impl Choice<'_> {
         scripts.resize_with(scripts.len().max(*script_count), Script::default);
         let script = &mut scripts[*script_count - 1];
         script.begin(list);
+        by_symbols.clear();
         for &Want { slot, track, paid, had, staying } in &*wants {
             let (slot, mut kept, mut by_symbol) = (slot as Slot, 0, 0);
             if staying | paid & takers != 0 && encoder.symbol(track).is_moving {
@@ -291,14 +310,18 @@ impl Choice<'_> {
                     step if step <= since[0] => paid & takers & !aged.get(slot),
                     _ => 0,
                 };
-                news.add(by_symbol);
+                by_symbols.push(by_symbol);
             }
             script.remove(had & !kept);
             if paid != by_symbol {
                 note_plain(plain, candidates.key(slot), paid & !by_symbol, aged.get(slot));
             }
         }
-        script
+        let mut counter = Counter::default();
+        counter.add(by_symbols);
+        let counts = counter.counts();
+        news.iter_mut().zip(counts).for_each(|(news, count)| *news += count);
+        (script, counts.into_iter().sum())
     }
 }
 

@@ -34,6 +34,9 @@ const FIRST_ENTERS: usize = 200;
 /// A packed frame with fewer plain updates than this doesn't make the view keep shared records for them.
 const WORTH_SHARING: usize = 64;
 
+/// More would push each other out of the cache.
+const FETCHED_MOVES: usize = 256;
+
 /// What a viewer's frame is to say.
 pub(crate) struct Draft<'a> {
     pub avatar: Key,
@@ -137,6 +140,14 @@ impl View {
             now: *now,
             from,
             awaited,
+        }
+    }
+
+    /// A hint that a frame with these moves is about to be written. Their entries have been sent for already.
+    pub(crate) fn expect_moves(&self, Moves { enters, leaves, .. }: &Moves) {
+        enters.iter().take(FETCHED_MOVES).for_each(|&key| self.objects.prefetch_data(key));
+        if self.index.has_groups() {
+            leaves.iter().take(FETCHED_MOVES).for_each(|&key| self.objects.prefetch_parent(key));
         }
     }
 
@@ -309,8 +320,10 @@ impl View {
         if !viewer.packs {
             return Writer::new(out, avatar.version).for_viewer(avatar.id);
         }
-        let steps = self.now - std::mem::replace(&mut viewer.last_packed, self.now);
-        let packing = Packing { elapsed_ms: steps * u64::from(self.config.step_ms), origin: place };
+        let time_ms = self.time_ms.unwrap_or(self.now * u64::from(self.config.step_ms));
+        let elapsed_ms =
+            time_ms.saturating_sub(std::mem::replace(&mut viewer.last_packed_ms, time_ms));
+        let packing = Packing { elapsed_ms, origin: place };
         Writer::packed(out, avatar.version, packing).for_viewer(avatar.id)
     }
 

@@ -299,9 +299,34 @@ impl Groups {
                 None => (Transform::of_root(&pose), MAX_GROUP_DEPTH),
                 Some((_, transform, room)) => (transform.of_child(&pose), room),
             };
-            self.prefetch_children(id, room, index);
-            let ride = self.carry_children((key, id), &own, room, index);
-            self.longest_ride = self.longest_ride.max(ride);
+            self.carry_descendants((key, id), &own, room, index);
+        }
+    }
+
+    /// A hint that a root which has been placed with children is about to move.
+    #[inline]
+    pub fn expect_move(&self, id: ObjectId) {
+        self.children.get(&id).into_iter().for_each(|children| prefetch(children.as_slice()));
+    }
+
+    /// Does what [`Groups::place`] would for such a root, which is still one.
+    pub fn move_root(&mut self, key: Key, id: ObjectId, pose: &Pose, index: &mut Index) {
+        index.carry(key, None, pose.place, pose.size_mm);
+        self.carry_descendants((key, id), &Transform::of_root(pose), MAX_GROUP_DEPTH, index);
+    }
+
+    /// Places all that hangs from an object with this `transform`, below which there is `room` for so many levels.
+    fn carry_descendants(
+        &mut self,
+        (key, id): (Key, ObjectId),
+        transform: &Transform,
+        room: usize,
+        index: &mut Index,
+    ) {
+        if let Some(children) = self.children.get(&id) {
+            self.prefetch_children(children, room, index);
+            self.longest_ride =
+                self.longest_ride.max(self.carry_children((key, children), transform, room, index));
         }
     }
 
@@ -319,25 +344,25 @@ impl Groups {
     }
 
     /// Sends for all that carrying an object's descendants will need, so many `levels` down.
-    fn prefetch_children(&self, id: ObjectId, levels: usize, index: &Index) {
-        let Some(children) = self.children.get(&id).filter(|_| levels > 0) else { return };
-        let parents = || children.iter().filter(|child| child.has_children);
-        // A level at a time, so that one list's cache misses overlap with the next one's.
-        parents().filter_map(|it| self.children.get(&it.id)?.first()).for_each(prefetch);
+    fn prefetch_children(&self, children: &[Child], levels: usize, index: &Index) {
         children.iter().for_each(|child| index.prefetch(child.key));
-        parents().for_each(|child| self.prefetch_children(child.id, levels - 1, index));
+        let parents = children.iter().filter(|child| child.has_children && levels > 1);
+        let lists = || parents.clone().filter_map(|it| self.children.get(&it.id));
+        // A level at a time, so that one list's cache misses overlap with the next one's.
+        lists().filter_map(|list| list.first()).for_each(prefetch);
+        lists().for_each(|list| self.prefetch_children(list, levels - 1, index));
     }
 
     /// Places the children of an object below which there is `room` for so many levels. Returns the
     /// square of the longest way that an avatar was carried.
     fn carry_children(
         &self,
-        (parent, id): (Key, ObjectId),
+        (parent, children): (Key, &[Child]),
         transform: &Transform,
         room: usize,
         index: &mut Index,
     ) -> u64 {
-        let (children, layer, mut ride) = (&self.children[&id], index.layer(parent), 0);
+        let (layer, mut ride) = (index.layer(parent), 0);
         for child in children.iter().filter(|child| child.is_tied) {
             if room == 0 {
                 self.remove_tree(child.key, child.id, MAX_GROUP_DEPTH, index);
@@ -351,9 +376,11 @@ impl Groups {
             }
             index.carry(child.key, Some(parent), place, child.pose.size_mm);
             index.set_layer(child.key, layer);
-            if child.has_children && self.children.contains_key(&child.id) {
+            if child.has_children
+                && let Some(below) = self.children.get(&child.id)
+            {
                 let own = transform.of_child(&child.pose);
-                ride = ride.max(self.carry_children((child.key, child.id), &own, room - 1, index));
+                ride = ride.max(self.carry_children((child.key, below), &own, room - 1, index));
             }
         }
         ride

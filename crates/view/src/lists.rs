@@ -26,7 +26,10 @@ pub(crate) const IDLE_STEPS: Step = 60;
 const MOST_CHURNING_TURNS: u8 = 4;
 const REST_STEPS: Step = 500;
 /// How many tracks ahead of its use an object is fetched.
-const AHEAD: usize = 12;
+const AHEAD: usize = 16;
+
+/// The processor finds the rest of a longer list by itself.
+const FETCHED_ENTRIES: usize = 128;
 
 /// One list, as the clients of a row have it.
 #[derive(Debug, Default)]
@@ -49,19 +52,24 @@ impl List {
         self.followers | willing & may_start
     }
 
+    /// A hint that its turn is coming.
+    pub fn prefetch(&self) {
+        prefetch(&self.entries[..self.entries.len().min(FETCHED_ENTRIES)]);
+    }
+
     /// Its entries, each with the followers that have it.
     pub fn entries(&self) -> impl Iterator<Item = (Slot, Seats)> {
         let entries = if self.followers == 0 { &[] } else { self.entries.as_slice() };
         entries.iter().map(|&(slot, seats)| (slot, seats & self.followers))
     }
 
-    /// Ends the turn, which has left the clients that get `script` with its entries.
-    pub fn end_turn(&mut self, script: &mut Script) {
+    /// Ends the turn, which has left the clients that get `script` with its entries, and brings them so many `updates`.
+    pub fn end_turn(&mut self, script: &mut Script, updates: u32) {
         self.entries.clone_from(&script.entries);
         self.entries.shrink_to(2 * self.entries.len());
         script.restarters = script.audience & !self.followers;
         self.followers |= script.audience;
-        let is_churning = script.insertions > script.carried_on;
+        let is_churning = 2 * script.insertions > updates;
         self.churning_turns = if is_churning { self.churning_turns + 1 } else { 0 };
         if self.churning_turns == MOST_CHURNING_TURNS {
             (self.churning_turns, self.rests_until) = (0, self.turn + REST_STEPS);
@@ -125,7 +133,10 @@ pub(crate) struct Tracks {
 /// What one turn says of an object, to all who have it in the list.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Symbol {
-    /// Where its pieces are. There are none if the track has only just begun, so that no client has a copy.
+    /// Its first two pieces, which are nearly always all. It has none if the track has only just begun, so that
+    /// no client has a copy.
+    first: [Piece; 2],
+    /// Where all its pieces are.
     start: u32,
     count: u8,
     is_wanted: bool,
@@ -137,7 +148,7 @@ pub(crate) struct Symbol {
 }
 
 impl Symbol {
-    pub fn is_for_followers(self) -> bool {
+    pub fn is_for_followers(&self) -> bool {
         self.count > 0
     }
 }
@@ -217,7 +228,9 @@ impl Encoder {
                     *predictor = Predictor::new(*version, pose);
                     false
                 };
+            let piece = |at| self.pieces.get(start + at).copied().unwrap_or_default();
             self.symbols[number as usize] = Symbol {
+                first: [piece(0), piece(1)],
                 start: start as u32,
                 count: (self.pieces.len() - start) as u8,
                 is_wanted: true,
@@ -230,8 +243,8 @@ impl Encoder {
     }
 
     #[inline(always)]
-    pub fn symbol(&self, track: u32) -> Symbol {
-        self.symbols[track as usize]
+    pub fn symbol(&self, track: u32) -> &Symbol {
+        &self.symbols[track as usize]
     }
 
     /// Drops the tracks that no row has wanted.
@@ -246,6 +259,11 @@ impl Encoder {
 }
 
 impl Tracks {
+    /// A hint that its turn is coming.
+    pub fn prefetch(&self) {
+        prefetch(&self.names[..self.names.len().min(2 * FETCHED_ENTRIES)]);
+    }
+
     pub fn predictor(&self, track: u32) -> &Predictor {
         &self.tracks[track as usize].0
     }
@@ -262,9 +280,8 @@ pub(crate) struct Script {
     restarters: Seats,
     /// The list as it will be.
     entries: Vec<(Slot, Seats)>,
-    /// How many entries are new, and how many not, over all seats.
+    /// How many entries are new, over all seats.
     insertions: u32,
-    carried_on: u32,
 }
 
 impl Script {
@@ -272,30 +289,35 @@ impl Script {
         self.pieces.clear();
         self.seats.clear();
         self.entries.clear();
-        (self.list, self.audience, self.insertions, self.carried_on) = (list, 0, 0, 0);
+        (self.list, self.audience, self.insertions) = (list, 0, 0);
     }
 
     /// Takes these seats' next entry on to its symbol.
     #[inline(always)]
-    pub fn carry_on(&mut self, seats: Seats, symbol: Symbol, encoder: &Encoder) {
-        if seats != 0 {
-            for &piece in &encoder.pieces[symbol.start as usize..][..symbol.count.into()] {
-                self.pieces.push(piece);
-                self.seats.push(seats);
-            }
-            self.audience |= if symbol.is_change { seats } else { 0 };
-            self.carried_on += seats.count_ones();
+    pub fn carry_on(&mut self, seats: Seats, symbol: &Symbol, encoder: &Encoder) {
+        self.audience |= seats * Seats::from(symbol.is_change);
+        if symbol.count > 2 {
+            self.pieces.extend(&encoder.pieces[symbol.start as usize..][..symbol.count.into()]);
+            return self.seats.resize(self.pieces.len(), seats);
         }
+        self.push(seats, symbol.first, symbol.count.into());
     }
 
     /// Takes these seats' next entry out.
     #[inline(always)]
     pub fn remove(&mut self, seats: Seats) {
-        if seats != 0 {
-            self.pieces.push(Piece::REMOVE);
-            self.seats.push(seats);
-            self.audience |= seats;
-        }
+        self.audience |= seats;
+        self.push(seats, [Piece::REMOVE; 2], 1);
+    }
+
+    /// Adds the first so many `pieces`, unless they are for nobody. No processor could guess either.
+    #[inline(always)]
+    fn push(&mut self, seats: Seats, pieces: [Piece; 2], count: usize) {
+        let length = self.pieces.len() + count * usize::from(seats != 0);
+        self.pieces.extend_from_slice(&pieces);
+        self.seats.extend_from_slice(&[seats; 2]);
+        self.pieces.truncate(length);
+        self.seats.truncate(length);
     }
 
     /// Gives these seats the entry that `insertion` appends the pieces of.

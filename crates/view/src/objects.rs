@@ -115,6 +115,21 @@ impl Objects {
         prefetch(&self.lives[key as usize]);
     }
 
+    /// Sends for an object's bytes and extras. This reads its entry.
+    #[inline]
+    pub fn prefetch_data(&self, key: Key) {
+        let data = &self.entry(key).object.data;
+        prefetch_at(data.bytes().address(), USUAL_BLOB_BYTES);
+        prefetch(data.extras());
+    }
+
+    /// Sends for what says which parent an object has, and had. This reads its entry.
+    #[inline]
+    pub fn prefetch_parent(&self, key: Key) {
+        prefetch(&self.entry(key).object.data.extras().parent);
+        prefetch(&self.lives[key as usize].reparented);
+    }
+
     /// The entries of `items`, fetched ahead of their use. Few of them are in the cache.
     #[inline]
     pub fn entries<T>(
@@ -132,9 +147,7 @@ impl Objects {
     /// The same, with their data fetched too, as soon as the entries have come to say where it is.
     #[inline]
     pub fn entries_with_data(&self, keys: &[Key]) -> impl ExactSizeIterator<Item = &Entry> {
-        let prefetch_data = |&key: &Key| {
-            prefetch_at(self.entry(key).object.data.bytes().address(), USUAL_BLOB_BYTES)
-        };
+        let prefetch_data = |&key: &Key| self.prefetch_data(key);
         keys.iter().take(AHEAD / 2).for_each(prefetch_data);
         self.entries(keys, |&key| key).enumerate().map(move |(at, entry)| {
             keys.get(at + AHEAD / 2).into_iter().for_each(prefetch_data);

@@ -2,9 +2,7 @@
 
 use std::ops::Range;
 
-use meridian_index::{
-    Candidates, Counter, Key, Look, Mask, Order, SEATS, Seat, Seats, Wish, prefetch,
-};
+use meridian_index::{Candidates, Key, Look, Mask, Order, SEATS, Seat, Seats, Wish, prefetch};
 use meridian_protocol::frame::Piece;
 use meridian_world::{ObjectId, RegionId, Stamp, Viewpoint};
 
@@ -14,7 +12,7 @@ use crate::{
     choice::{Choice, Favourites, Listing, Plans, Updates},
     frame::Draft,
     hearing::Audible,
-    lists::{Encoder, NEAR},
+    lists::{Encoder, List, NEAR, Tracks},
     neighbourhoods::Neighbourhood,
     ration::{LARGEST, Share},
     rota::{Beat, Offer},
@@ -183,6 +181,7 @@ impl Turn<'_> {
             tracks.truncate(usize::from(NEAR) + 1);
             rows.iter_mut().for_each(|row| row.lists.truncate(usize::from(NEAR) + 1));
         }
+        tracks.first().into_iter().for_each(Tracks::prefetch);
         let mut encoders = std::mem::take(&mut self.scratch.encoders);
         let mut listing = Listing { tracks, offer, encoders: &mut encoders, open: Vec::new() };
         let (mut rest, mut last_row) = (&mut *neighbours, None);
@@ -218,6 +217,7 @@ impl Turn<'_> {
         let mut viewers = Vec::from_iter(items.iter_mut().map(T::as_mut));
         let is_guest = shared.is_none();
         if let Some(candidates) = self.look(row, &mut viewers, is_guest) {
+            row.lists.first().into_iter().for_each(List::prefetch);
             self.admit(candidates, row, &mut viewers);
             self.choose(candidates, row, &mut viewers, shared);
             if is_guest {
@@ -225,7 +225,14 @@ impl Turn<'_> {
             }
         }
         let Self { view, desk, scratch, out } = self;
-        for (item, sheet) in items.iter_mut().zip(&mut desk.sheets) {
+        let count = items.len();
+        for (at, item) in items.iter_mut().enumerate() {
+            desk.sheets[..count]
+                .get(at + 1)
+                .into_iter()
+                .filter(|next| next.stand.is_some())
+                .for_each(|next| view.expect_moves(&next.moves));
+            let sheet = &mut desk.sheets[at];
             let Sheet { seat, ref mut moves, since, .. } = *sheet;
             scratch.frames.clear();
             let written = sheet.stand.take().map(|(avatar, from)| {
@@ -309,7 +316,12 @@ impl<'a> Turn<'a> {
         let (settled, mut holders) = (row.debts.holders(), 0);
         let reparented =
             Vec::from_iter(candidates.reparented(look).filter(|&it| changed.contains(it)));
-        for (viewer, sheet) in viewers.iter_mut().zip(sheets) {
+        for at in 0..viewers.len() {
+            if let Some(next) = viewers.get(at + 1) {
+                let keys = candidates.expect(sheets[at + 1].seat, &next.eye, look);
+                keys.for_each(|key| view.objects.prefetch(key));
+            }
+            let (viewer, sheet) = (&mut *viewers[at], &mut sheets[at]);
             let Sheet { seat, ref mut moves, ref mut missing, .. } = *sheet;
             let (Some(stand), bit) = (sheet.stand.take(), 1 << seat) else { continue };
             if settled & bit == 0 {
@@ -393,16 +405,7 @@ impl<'a> Turn<'a> {
         }
         candidates.add_ancestors(&mut favourites.nearest);
         let (view, seen, owed) = (self.view, row.party.seen(), &mut row.debts.owed);
-        let choice = Choice {
-            view,
-            candidates,
-            seen,
-            owed,
-            plans: &plans,
-            since,
-            updates,
-            news: Counter::default(),
-        };
+        let choice = Choice { view, candidates, seen, owed, plans: &plans, since, updates };
         choice.make(favourites, listing.map(|it| (it, &mut row.lists)));
     }
 

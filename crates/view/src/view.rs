@@ -4,8 +4,8 @@ use meridian_feed::{Hanging, Observation, Scene};
 use meridian_index::{Eye, Index, Mask, prefetch};
 use meridian_region::{Emitted, Line};
 use meridian_world::{
-    Data, Extras, Land, Layer, Layers, MAX_GROUP_DEPTH, Object, ObjectId, Place, Pose, RegionId,
-    Stamp, Threshold, Version, Viewpoint, World,
+    Data, Extras, Land, Layer, Layers, MAX_GROUP_DEPTH, Moment, Object, ObjectId, Place, Pose,
+    RegionId, Stamp, Threshold, Version, Viewpoint, World,
 };
 
 use crate::{
@@ -70,6 +70,8 @@ pub struct View {
     pub(crate) came_back_unchanged: Step,
     /// The last step taken.
     pub(crate) now: Step,
+    /// What packed frames give as the time, unless that goes by steps.
+    pub(crate) time_ms: Option<u64>,
     pub(crate) delays: Delays,
     viewer_count: usize,
 }
@@ -98,6 +100,7 @@ impl View {
             has_an_avatar_jumped: false,
             came_back_unchanged: 0,
             now: 0,
+            time_ms: None,
             delays: Delays::default(),
             viewer_count: 0,
         }
@@ -195,6 +198,11 @@ impl View {
         self.delays.overload = slowdown;
     }
 
+    /// Says when the coming step begins, by any clock that doesn't go back. Packed frames tell that to clients.
+    pub fn set_time(&mut self, now: Moment) {
+        self.time_ms = self.time_ms.max(Some((now - Moment(0)).as_millis() as u64));
+    }
+
     /// Some region can't be heard. A low budget lets an update wait for many seconds, which one that
     /// has waited out an outage doesn't have. So soon after the last such call, all that is owed is sent.
     pub fn note_outage(&mut self) {
@@ -248,7 +256,7 @@ impl View {
             is_guest: true,
             order: 0,
             probation_until: 0,
-            last_packed: 0,
+            last_packed_ms: 0,
             turn: None,
             due: 0,
             hurried_until: self.now + self.config.steps_in(HURRY_MS),
@@ -494,6 +502,9 @@ impl Scene for View {
         self.objects.prefetch(key);
         self.index.prefetch(key);
         self.records.prefetch(key);
+        if self.index.has_groups() && self.index.has_cover(key) {
+            self.groups.expect_move(self.objects.entry(key).object.id);
+        }
     }
 
     fn update(&mut self, key: Key, to: Version, pose: &Pose, data: Option<Data>, source: Source) {
@@ -533,8 +544,13 @@ impl Scene for View {
             }
             // An object with children has a cover once it has been placed, which spares a search.
             if parent.is_some() || self.index.has_cover(key) {
-                self.place(key);
                 let id = self.objects.entry(key).object.id;
+                if (parent, old_parent) == (None, None) {
+                    self.index.note_edit(key);
+                    self.groups.move_root(key, id, pose, &mut self.index);
+                } else {
+                    self.place(key);
+                }
                 self.groups.untie_the_absent(id, self.now + 1, &self.objects, &mut self.index);
             } else {
                 self.index.set(key, pose.place, pose.size_mm);

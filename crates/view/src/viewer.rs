@@ -33,8 +33,8 @@ pub struct Viewer {
     pub(crate) order: u64,
     /// Until this step it starts on no list.
     pub(crate) probation_until: Step,
-    /// The step of its last packed frame, or 0.
-    pub(crate) last_packed: Step,
+    /// The time of its last packed frame, or 0.
+    pub(crate) last_packed_ms: u64,
     /// That of its next frame.
     pub(crate) turn: Option<Turn>,
     pub(crate) due: Step,

@@ -119,7 +119,7 @@ impl Transform {
 
     #[inline]
     fn origin_at(&self, Offset { x, y, z }: Offset) -> [i64; 3] {
-        let turned = self.axes.apply([x, y, z].map(i64::from));
+        let turned = self.axes.apply([x.into(), y.into(), z.into()]);
         array::from_fn(|axis| self.origin[axis] + turned[axis])
     }
 }
@@ -134,6 +134,9 @@ struct Matrix([[i64; 3]; 3]);
 
 impl Matrix {
     fn of(Rotation { yaw, pitch, roll }: Rotation) -> Self {
+        if (pitch, roll) == (0, 0) {
+            return Self::of_yaw(yaw);
+        }
         let ([sin_pitch, cos_pitch], [sin_roll, cos_roll]) = (sin_cos(pitch), sin_cos(roll));
         let pitch = Self([[cos_pitch, 0, -sin_pitch], [0, ONE, 0], [sin_pitch, 0, cos_pitch]]);
         let roll = Self([[ONE, 0, 0], [0, cos_roll, -sin_roll], [0, sin_roll, cos_roll]]);
@@ -147,8 +150,9 @@ impl Matrix {
 
     #[inline]
     fn apply(&self, vector: [i64; 3]) -> [i64; 3] {
-        let dot = |row: [i64; 3]| row[0] * vector[0] + row[1] * vector[1] + row[2] * vector[2];
-        self.0.map(|row| (dot(row) + ONE / 2) >> FRACTION_BITS)
+        let ([x, y, z], [first, second, third]) = (vector, self.0);
+        let dot = |row: [i64; 3]| (row[0] * x + row[1] * y + row[2] * z + ONE / 2) >> FRACTION_BITS;
+        [dot(first), dot(second), dot(third)]
     }
 
     fn times(&self, other: &Self) -> Self {

@@ -10,6 +10,8 @@ use std::{
 use bytemuck::{bytes_of, cast_slice, cast_slice_mut, pod_read_unaligned};
 use pulp::Simd;
 
+use crate::seats::{Block, Head};
+
 /// The instructions that the index can work with. All give the same sets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Instructions {
@@ -20,6 +22,9 @@ pub enum Instructions {
     /// With sixteen.
     Avx512,
 }
+
+/// The lowest bit of each byte.
+const LOW_BITS: u64 = 0x0101_0101_0101_0101;
 
 static LIMIT: AtomicU8 = AtomicU8::new(Instructions::Avx512 as u8);
 
@@ -103,6 +108,44 @@ pub(crate) trait Lanes: Simd {
             to[count] = item;
             count + usize::from(mask & bits != 0)
         })
+    }
+
+    /// Makes the `words` under an `old` head the same as a `new` block's. Returns the slots that then differ for
+    /// any of `seats`, and leaves in `before` what those had.
+    #[inline(always)]
+    fn replace(
+        self,
+        (old, words): (Head, &mut [u64; 64]),
+        new: Block,
+        seats: u64,
+        before: &mut [u64; 64],
+    ) -> u64 {
+        let mut differing = 0;
+        for bit in crate::mask::slots(0, old.some | new.head.some | old.all ^ new.head.all) {
+            let (bit, now) = (bit % 64, new.get(bit));
+            before[bit] = old.seats(bit, std::mem::replace(&mut words[bit], now));
+            differing |= u64::from((now ^ before[bit]) & seats != 0) << bit;
+        }
+        differing
+    }
+
+    /// Copies to the front of `to` the seats that two blocks have in common, for the slots `among`.
+    #[inline(always)]
+    fn common(self, [one, other]: [Block; 2], among: u64, to: &mut [u64; 72]) {
+        for (to, bit) in to.iter_mut().zip(crate::mask::slots(0, among)) {
+            *to = one.get(bit) & other.get(bit);
+        }
+    }
+
+    /// Adds bit `8b + n` of each word to byte `b` of sum `n`.
+    #[inline(always)]
+    fn add_bits(self, mut sums: [u64; 8], words: &[u64]) -> [u64; 8] {
+        for word in words {
+            for (shift, sum) in sums.iter_mut().enumerate() {
+                *sum += word >> shift & LOW_BITS;
+            }
+        }
+        sums
     }
 
     /// Spreads the low bits of `bits` over the places that are set in `places`.

@@ -1,6 +1,6 @@
 //! The operations of [`Lanes`] in AVX2 and AVX-512.
 
-use std::arch::x86_64::{__m256i, _CMP_LE_OQ, _MM_HINT_T1, _pdep_u64, _pext_u64};
+use std::arch::x86_64::{__m256i, __m512i, _CMP_LE_OQ, _MM_HINT_T1, _pdep_u64, _pext_u64};
 
 use bytemuck::cast;
 use pulp::{
@@ -9,7 +9,8 @@ use pulp::{
     x86::{V3, V4},
 };
 
-use super::{Instructions, Lanes};
+use super::{Instructions, LOW_BITS, Lanes};
+use crate::seats::{Block, Head};
 
 /// Makes a closure one that can be called only once. Any other is called through a shim, which the compiler
 /// may not inline, and then every SIMD instruction in it becomes a call.
@@ -35,7 +36,59 @@ pub(super) fn prefetch(line: *const i8) {
     }
 }
 
+/// The seats of the `at`-th eight slots of a block.
+#[inline(always)]
+fn eight(V4 { avx512f, .. }: V4, Block { head, words }: Block, at: usize) -> __m512i {
+    let (all, some) = ((head.all >> (8 * at)) as u8, (head.some >> (8 * at)) as u8);
+    let own = avx512f._mm512_maskz_mov_epi64(some, cast(words.as_chunks::<8>().0[at]));
+    avx512f._mm512_mask_mov_epi64(own, all, cast([u64::MAX; 8]))
+}
+
 impl Lanes for V4 {
+    #[inline(always)]
+    fn replace(
+        self,
+        (old, words): (Head, &mut [u64; 64]),
+        new: Block,
+        seats: u64,
+        before: &mut [u64; 64],
+    ) -> u64 {
+        let mut differing = 0;
+        for at in 0..8 {
+            let (had, now) = (eight(self, Block { head: old, words }, at), eight(self, new, at));
+            (words.as_chunks_mut::<8>().0[at], before.as_chunks_mut::<8>().0[at]) =
+                (cast(now), cast(had));
+            let flipped = self.avx512f._mm512_xor_si512(had, now);
+            differing |= u64::from(self.avx512f._mm512_test_epi64_mask(flipped, cast([seats; 8])))
+                << (8 * at);
+        }
+        differing
+    }
+
+    #[inline(always)]
+    fn add_bits(self, sums: [u64; 8], words: &[u64]) -> [u64; 8] {
+        let (mut sums, shifts) = (cast(sums), cast([0_u64, 1, 2, 3, 4, 5, 6, 7]));
+        for &word in words {
+            let shifted = self.avx512f._mm512_srlv_epi64(cast([word; 8]), shifts);
+            sums = self.avx512f._mm512_add_epi64(
+                sums,
+                self.avx512f._mm512_and_si512(shifted, cast([LOW_BITS; 8])),
+            );
+        }
+        cast(sums)
+    }
+
+    #[inline(always)]
+    fn common(self, [one, other]: [Block; 2], among: u64, to: &mut [u64; 72]) {
+        let mut count = 0;
+        for (at, keep) in among.to_le_bytes().into_iter().enumerate() {
+            let both = self.avx512f._mm512_and_si512(eight(self, one, at), eight(self, other, at));
+            let kept = self.avx512f._mm512_mask_compress_epi64(both, keep, both);
+            to[count..count + 8].copy_from_slice(&cast::<_, [u64; 8]>(kept));
+            count += keep.count_ones() as usize;
+        }
+    }
+
     #[inline(always)]
     fn at_most(self, left: Self::f32s, right: Self::f32s) -> u64 {
         self.avx512f._mm512_cmp_ps_mask::<_CMP_LE_OQ>(cast(left), cast(right)).into()
