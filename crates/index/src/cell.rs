@@ -20,6 +20,10 @@ use crate::{
 /// How many rounds an unwatched cell is kept, and a departed candidate's slot reserved.
 pub(crate) const PATIENCE: Round = 32;
 
+/// Keys are dealt into lots so many at a time. Keys in a row mostly have slots in a row, and entries in
+/// one page of the caller's tables, so a lot's turn touches far less memory than if they were dealt singly.
+const KEYS_IN_A_RUN: Key = 16;
+
 #[derive(Debug)]
 pub(crate) struct Cell {
     /// `None` for the one cell that has every object. Eyes that watch an area look from there.
@@ -218,7 +222,7 @@ impl Cell {
             self.groups.set(slot, key, bodies.link(key));
             self.layers.set(slot, bodies.layer(key));
             self.taken.insert(slot);
-            (keys[slot], self.tags[at][slot % WORD]) = (key, key as u8 % LOTS);
+            (keys[slot], self.tags[at][slot % WORD]) = (key, (key / KEYS_IN_A_RUN) as u8 % LOTS);
         }
     }
 }

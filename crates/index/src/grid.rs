@@ -18,11 +18,12 @@ pub struct Tuning {
 }
 
 impl Tuning {
-    /// Cells about as wide as the distance from which a thing of a metre is seen.
+    /// Cells about as wide as the distance from which a thing of two metres is seen. Smaller ones have too few
+    /// viewers to share the work of a turn: see journal/neighbourhoods.md.
     pub fn for_world(world: &World) -> Self {
         let land_mm = world.land.area().max.into_iter().max().unwrap_or(0);
-        let cell_mm = world.threshold.sight(1_000).radius_mm().min(land_mm / 4);
-        Self { cell_mm, padding_mm: cell_mm / 32, max_span: 8 }
+        let cell_mm = world.threshold.sight(2_000).radius_mm().min(land_mm / 4);
+        Self { cell_mm, padding_mm: cell_mm / 64, max_span: 8 }
     }
 }
 

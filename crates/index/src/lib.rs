@@ -65,7 +65,7 @@ pub use lanes::{Instructions, prefetch, prefetch_at};
 pub use mask::{Mask, Slot};
 pub use party::{Candidates, Party};
 pub use rank::{Order, Wish};
-pub use seats::{Counter, Exchange, Masks, SEATS, Seat, Seats, each_seat, select};
+pub use seats::{Counter, Exchange, Masks, Outline, SEATS, Seat, Seats, each_seat, select};
 
 /// The caller's name for an object. Tables are indexed by it, so keep the numbers dense, and under 2^31 − 1.
 pub type Key = u32;

@@ -185,8 +185,7 @@ impl Candidates<'_> {
         look.ranking.pick(self.cell, &party.seen, (order, wishes), best);
     }
 
-    /// Puts in `slots` those whose key's remainder by [`LOTS`](crate::LOTS) is `lot`. An object's lot is the
-    /// same in every cell.
+    /// Puts in `slots` those of one of the [`LOTS`](crate::LOTS). An object's lot goes by its key alone.
     pub fn lot(self, lot: u8, slots: &mut Mask) {
         self.cell.lot(lot, slots);
     }

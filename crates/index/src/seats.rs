@@ -40,6 +40,26 @@ pub(crate) struct Head {
     pub some: u64,
 }
 
+/// Which slots some masks had, without the words. It is far cheaper to keep than a copy.
+#[derive(Debug, Default)]
+pub struct Outline(Vec<Head>);
+
+impl Outline {
+    /// Becomes that of `masks`.
+    pub fn trace(&mut self, masks: &Masks) {
+        self.0.clone_from(&masks.heads);
+    }
+
+    /// Of the seats that now have `slot` in those `masks`: all that had it then, and perhaps more.
+    ///
+    /// Adding slots [to all](Masks::add_to_all) leaves the words as they were, so that adds none.
+    #[inline(always)]
+    pub fn had(&self, masks: &Masks, slot: Slot) -> Seats {
+        let head = self.0.get(slot / WORD).copied().unwrap_or_default();
+        Block { head, ..masks.block(slot / WORD) }.get(slot)
+    }
+}
+
 /// The seats of 64 slots.
 #[derive(Clone, Copy)]
 pub(crate) struct Block<'a> {

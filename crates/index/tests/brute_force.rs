@@ -304,11 +304,11 @@ fn a_small_child_near_its_parent_brings_the_parent_at_any_threshold() {
 fn an_eye_in_its_cells_margin_sees_what_is_beyond_it() {
     let mut scene = Scene::new(world("0.02", 1_000_000), None, 1);
     for out_mm in (0..4_000).step_by(250) {
-        let place = Place::new((3 << 16) - 1 + out_mm, 200_000, 0);
+        let place = Place::new((3 << 17) - 1 + out_mm, 200_000, 0);
         for key in 0..200 {
             scene.set(key, scene.moved(place, [49_999 + 40 * i64::from(key), 0, 0]), 1_000 + key);
         }
-        (scene.viewers[0].place, scene.viewers[0].home) = (place, Some([2, 3]));
+        (scene.viewers[0].place, scene.viewers[0].home) = (place, Some([2, 1]));
         scene.check(|_| true);
     }
 }

@@ -5,7 +5,7 @@
 //! symbols, and any other gets plain records. Either pays the debt, so no version is sent twice as a record.
 
 use meridian_index::{
-    Candidates, Counter, Key, LOTS, Mask, Masks, SEATS, Seat, Seats, Slot, each_seat,
+    Candidates, Counter, Key, LOTS, Mask, Masks, Outline, SEATS, Seat, Seats, Slot, each_seat,
 };
 
 use crate::{
@@ -60,6 +60,8 @@ struct Want {
     track: u32,
     /// They are sent its newest state now.
     paid: Seats,
+    /// They may have been owed it at their last frames already.
+    aged: Seats,
     /// They have an entry for it, and some of them would keep that.
     had: Seats,
     staying: Seats,
@@ -75,8 +77,9 @@ pub(crate) struct Updates {
     script_count: usize,
     /// By seat, how many updates only a symbol brings.
     pub news: [u32; SEATS],
-    /// What each seat was owed before its last frame already.
-    pub aged: Masks,
+    /// What was owed after the last turn already, and the seats for which that can't be told.
+    pub aged: Outline,
+    pub all_aged: Seats,
     /// What can't wait for its turn.
     pub urgent: Masks,
     wants: Vec<Want>,
@@ -95,6 +98,7 @@ impl Default for Updates {
             scripts,
             script_count: 0,
             news: [0; _],
+            all_aged: 0,
             aged,
             urgent,
             wants,
@@ -221,7 +225,7 @@ impl Choice<'_> {
     /// Lists what is wanted, and strikes out the debts that this pays.
     #[inline(always)]
     fn collect(&mut self, list: &List, is_chosen: impl Fn(Slot) -> Seats) {
-        let Updates { slots, wants, .. } = self.updates;
+        let Updates { slots, wants, aged, all_aged, .. } = self.updates;
         let present = self.plans.calm | self.plans.rationed;
         list.entries().for_each(|(slot, _)| slots.insert(slot));
         let mut entries = list.entries();
@@ -234,9 +238,10 @@ impl Choice<'_> {
             });
             let seen = self.seen.get(slot) & present;
             let (chosen, owed) = (is_chosen(slot) & seen, self.owed.get(slot) & seen);
+            let aged = aged.had(self.owed, slot) | *all_aged;
             self.owed.set(slot, owed & !chosen);
             let (paid, staying) = (owed & chosen, had & chosen);
-            wants.push(Want { slot: slot as u32, track: 0, paid, had, staying });
+            wants.push(Want { slot: slot as u32, track: 0, paid, aged, had, staying });
             wants.truncate(wants.len() - usize::from(paid | had == 0));
         }
         if self.plans.rationed != 0 && self.view.index.has_groups() {
@@ -263,9 +268,9 @@ impl Choice<'_> {
     }
 
     fn pay_plainly(&mut self) {
-        let Updates { wants, plain, aged, .. } = self.updates;
-        for &Want { slot, paid, .. } in &*wants {
-            note_plain(plain, self.candidates.key(slot as Slot), paid, aged.get(slot as Slot));
+        let Updates { wants, plain, .. } = self.updates;
+        for &Want { slot, paid, aged, .. } in &*wants {
+            note_plain(plain, self.candidates.key(slot as Slot), paid, aged);
         }
     }
 
@@ -279,8 +284,7 @@ impl Choice<'_> {
         tracks: &mut Tracks,
     ) -> (&mut Script, u32) {
         let Self { view, candidates, since, .. } = *self;
-        let Updates { wants, plain, aged, scripts, script_count, news, by_symbols, .. } =
-            self.updates;
+        let Updates { wants, plain, scripts, script_count, news, by_symbols, .. } = self.updates;
         for want in wants.iter_mut().filter(|it| it.staying | it.paid & takers != 0) {
             want.track = encoder.want(tracks, want.slot as Slot, candidates.key(want.slot as Slot));
         }
@@ -290,7 +294,7 @@ impl Choice<'_> {
         let script = &mut scripts[*script_count - 1];
         script.begin(list);
         by_symbols.clear();
-        for &Want { slot, track, paid, had, staying } in &*wants {
+        for &Want { slot, track, paid, aged, had, staying } in &*wants {
             let (slot, mut kept, mut by_symbol) = (slot as Slot, 0, 0);
             if staying | paid & takers != 0 && encoder.symbol(track).is_moving {
                 let symbol = encoder.symbol(track);
@@ -298,7 +302,7 @@ impl Choice<'_> {
                 script.carry_on(kept, symbol, encoder);
                 let inserted = paid & takers & !kept;
                 if inserted != 0 {
-                    let (key, is_aged) = (candidates.key(slot), aged.get(slot) & inserted != 0);
+                    let (key, is_aged) = (candidates.key(slot), aged & inserted != 0);
                     let age = view.records.age(view.now - since[usize::from(is_aged)]);
                     let drift = view.objects.entry(key).history.drift(age);
                     script.insert(inserted, |to| tracks.predictor(track).insertion(key, drift, to));
@@ -307,14 +311,14 @@ impl Choice<'_> {
                 // New data needs a record, and then the symbol is no news.
                 by_symbol = match symbol.data_changed {
                     step if step <= since[1] => paid & takers,
-                    step if step <= since[0] => paid & takers & !aged.get(slot),
+                    step if step <= since[0] => paid & takers & !aged,
                     _ => 0,
                 };
                 by_symbols.push(by_symbol);
             }
             script.remove(had & !kept);
             if paid != by_symbol {
-                note_plain(plain, candidates.key(slot), paid & !by_symbol, aged.get(slot));
+                note_plain(plain, candidates.key(slot), paid & !by_symbol, aged);
             }
         }
         let mut counter = Counter::default();

@@ -35,7 +35,7 @@ const FIRST_ENTERS: usize = 200;
 const WORTH_SHARING: usize = 64;
 
 /// More would push each other out of the cache.
-const FETCHED_MOVES: usize = 256;
+const FETCHED_MOVES: usize = 128;
 
 /// What a viewer's frame is to say.
 pub(crate) struct Draft<'a> {
@@ -143,7 +143,12 @@ impl View {
         }
     }
 
-    /// A hint that a frame with these moves is about to be written. Their entries have been sent for already.
+    /// A hint that a frame with these moves will soon be written.
+    pub(crate) fn expect_entries(&self, Moves { enters, leaves, .. }: &Moves) {
+        enters.iter().chain(leaves).take(FETCHED_MOVES).for_each(|&key| self.objects.prefetch(key));
+    }
+
+    /// A hint that it is about to be.
     pub(crate) fn expect_moves(&self, Moves { enters, leaves, .. }: &Moves) {
         enters.iter().take(FETCHED_MOVES).for_each(|&key| self.objects.prefetch_data(key));
         if self.index.has_groups() {

@@ -227,11 +227,15 @@ impl Turn<'_> {
         let Self { view, desk, scratch, out } = self;
         let count = items.len();
         for (at, item) in items.iter_mut().enumerate() {
-            desk.sheets[..count]
-                .get(at + 1)
-                .into_iter()
-                .filter(|next| next.stand.is_some())
-                .for_each(|next| view.expect_moves(&next.moves));
+            // In two stages, since an entry must be read to find the rest of its object.
+            let moves = |ahead: usize| {
+                desk.sheets[..count]
+                    .get(at + ahead)
+                    .filter(|it| it.stand.is_some())
+                    .map(|it| &it.moves)
+            };
+            moves(2).into_iter().for_each(|later| view.expect_entries(later));
+            moves(1).into_iter().for_each(|next| view.expect_moves(next));
             let sheet = &mut desk.sheets[at];
             let Sheet { seat, ref mut moves, since, .. } = *sheet;
             scratch.frames.clear();
@@ -303,7 +307,8 @@ impl<'a> Turn<'a> {
             row.debts.owed.clear();
         }
         row.debts.owed.intersect(in_view);
-        updates.aged.copy(&row.debts.owed);
+        updates.aged.trace(&row.debts.owed);
+        updates.all_aged = 0;
         updates.urgent.clear();
         row.debts.owed.add_to_all(changed);
         Some(candidates)
@@ -350,13 +355,14 @@ impl<'a> Turn<'a> {
                 sheet.tally = Tally::Together { entered };
             } else {
                 sheet.tally = view.own_debts(viewer, look, spare);
-                let (aged, own) = (&spare[1], std::mem::take(&mut viewer.owed));
-                for (masks, mask) in [(&mut updates.aged, aged), (owed, &own)] {
-                    if settled | holders == 0 {
-                        masks.add_to_all(mask)
-                    } else {
-                        masks.assign(seat, mask)
-                    }
+                let own = std::mem::take(&mut viewer.owed);
+                if settled | holders == 0 {
+                    owed.add_to_all(&spare[1]);
+                    updates.aged.trace(owed);
+                    owed.add_to_all(&own);
+                } else {
+                    owed.assign(seat, &own);
+                    updates.all_aged |= bit;
                 }
                 if viewer.seating.is_some_and(|it| it.since < view.now) {
                     viewer.probation_until = view.now + PROBATION_TICKS * viewer.ration.tick();
