@@ -1,5 +1,7 @@
 # The edge index: large cells, and parties within them
 
+Parties and the size of cells have since changed: see [neighbourhoods](neighbourhoods.md).
+
 ## Problem
 
 Every viewer needs its exact set ten times a second, among objects from 1 mm to 500 m. Seo and

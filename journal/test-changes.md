@@ -826,6 +826,16 @@ These have had no second reading.
 | The courier's test of a census waits for the backstop before the second round | That is now 1.5 s, and was 150 ms. |
 | A mirror's test no longer checks its list of new owners | The list is gone. `routing` has tests of its own. |
 
+## With neighbourhoods
+
+These had no second reading.
+
+| change | why |
+| --- | --- |
+| The index's brute force has each cell's eyes look as one party, and adds parents, margins and all three instruction sets | Stricter. The test of an ancestor among the nearest now uses that same check. |
+| The test of listing a mask is gone, and that of the instruction sets has other operations | The code that they tested is gone. |
+| Three in four of the view's test clients read packed frames, and one in four of the simulator's plain ones | Both kinds are served by default. |
+
 ## Since 0.1.0
 
 Most changes were read with the attempts to break [the identity](identity-check.md), [logs and exports](breaking-logs-upgrades-and-exports.md), and [views and leases](breaking-views-and-leases.md). These are the rest, and the ones that ask less. Each verdict is from reading the change.

@@ -245,10 +245,13 @@ impl View {
         !viewer.packs || keys.len() >= WORTH_SHARING
     }
 
-    /// Sends for those records, which come while other work is done.
+    /// Sends for those records, or else for the objects, which come while other work is done.
     fn expect_records(&self, viewer: &Viewer, Draft { plain, since, .. }: &Draft) {
-        for (keys, since) in plain.iter().zip(since).filter(|it| Self::shares_records(viewer, it.0))
-        {
+        for (keys, since) in plain.iter().zip(since) {
+            if !Self::shares_records(viewer, keys) {
+                keys.iter().for_each(|&key| self.objects.prefetch(key));
+                continue;
+            }
             let records = self.records.table(self.records.age(self.now - since), keys);
             keys.iter().for_each(|&key| prefetch(&records[key as usize]));
         }

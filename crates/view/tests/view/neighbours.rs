@@ -10,7 +10,7 @@ use proptest::prelude::*;
 use crate::stage::{Client, Stage};
 
 /// The corner of four cells.
-const CORNER_MM: u32 = 8 << 16;
+const CORNER_MM: u32 = 4 << 17;
 
 /// Walkers around a corner of the grid. The first so many are viewers.
 struct Square {

@@ -9,12 +9,17 @@ use meridian_checker::{ChangeLog, Contact, Player, Recorder, Run, SightLog};
 use meridian_client::{
     Action, CloseReason, Config, ConnectionId, Error, Event as News, Scan, Session, Status,
 };
-use meridian_protocol::frame::Event as Sight;
+use meridian_protocol::{
+    Features,
+    frame::Event as Sight,
+    wire::{Request, request::Kind},
+};
 use meridian_workloads::Terms;
 use meridian_world::{
     Change, ControlChange, Edit, HashMap, Moment, Object, ObjectId, Outcome, Refusal, RegionId,
     Version,
 };
+use prost::Message;
 
 use super::{
     Simulation,
@@ -29,6 +34,9 @@ use crate::scenario::{
     players,
     workload::{Cue, Role},
 };
+
+/// One client in so many reads only plain frames, as an older one does.
+const ONE_PLAIN_IN: usize = 4;
 
 /// The path taken by a player that gives up.
 pub(super) const GAVE_UP: &str = "logins refused with a time to retry, and given up";
@@ -370,6 +378,9 @@ impl Simulation<'_> {
                     self.clients.all[index].pipes.insert(id, pipe);
                     continue;
                 }
+                Action::Send(id, message) if index % ONE_PLAIN_IN == ONE_PLAIN_IN - 1 => {
+                    (id, Segment::Message(asking_for_plain_frames(message)))
+                }
                 Action::Send(id, message) => (id, Segment::Message(message)),
                 Action::Close(id) => (id, Segment::Close),
             };
@@ -509,5 +520,16 @@ fn in_words(sight: &Sight) -> Option<Told> {
         Sight::Emitted(id, payload) => Some(format!("Heard {payload:?} from {id}")),
         Sight::Dropped(count) => Some(format!("Dropped {count}")),
         Sight::Leave(_) | Sight::Settings(_) => None,
+    }
+}
+
+/// A client's message, as it would be from one that knew nothing of packed frames.
+fn asking_for_plain_frames(message: Vec<u8>) -> Vec<u8> {
+    match Request::decode(message.as_slice()) {
+        Ok(Request { kind: Some(Kind::Hello(mut hello)) }) => {
+            hello.features &= !Features::PACKED.bits();
+            Request { kind: Some(Kind::Hello(hello)) }.encode_to_vec()
+        }
+        _ => message,
     }
 }
