@@ -6,12 +6,20 @@ use meridian_protocol::{
     Features, PROTOCOL,
     wire::{self, Notice, close::Reason},
 };
-use meridian_region::WriterId;
+use meridian_region::{Replaced, WriterId};
 use meridian_world::{Moment, ObjectId, Place, Refusal};
 
 use crate::{
-    Context, avatar::Avatar, context::Shared, farewell::Farewell, round_trip::RoundTrip,
-    session::Session, signer::Ticket, viewing::Viewing,
+    Context,
+    avatar::Avatar,
+    context::Shared,
+    farewell::Farewell,
+    merges::Credit,
+    pacer::{Pacer, Reporting},
+    round_trip::RoundTrip,
+    session::Session,
+    signer::Ticket,
+    viewing::Viewing,
 };
 
 /// Puts the Greeting in `notice`.
@@ -69,6 +77,7 @@ pub(crate) fn welcome(
         return Err(Farewell::new(Reason::Busy, "the server is overloaded; try again shortly"));
     }
 
+    let stride_mm = shared.caps.speed_mm_per_s.filter(|_| who.is_player()).map(Replaced::stride_mm);
     notice.servers = cx.urls(cx.balancer.fallbacks());
     notice.welcome = Some(wire::Welcome {
         ticket: shared.signer.sign_ticket(Ticket { bearer: Some(bearer), ..ticket }),
@@ -77,13 +86,18 @@ pub(crate) fn welcome(
         server: Some(shared.me.0),
         copies: cx.map.copies() as u32,
         features: Features::known(hello.features).bits(),
+        stride_mm: stride_mm.map_or(0, |it| it.max(1) as u32),
     });
     let writer = WriterId::new(shared.signer.writer(ticket.number, bearer), who.is_player());
     let mut viewing = avatar.map(|avatar| {
         shared.attendance.arrive(writer);
         let round_trip = RoundTrip::new(cx.now, cx.now - greeted_at);
         let avatar = Avatar::new(cx.now, avatar, near);
-        let mut viewing = Viewing::new(cx.now, (id, writer), avatar, round_trip);
+        let reports = Features::known(hello.features).has(Features::REPORTS);
+        let reporting = if reports { Reporting::Reports } else { Reporting::Silent };
+        let mut pacer = Pacer::new(reporting, cx.now - greeted_at);
+        pacer.greet(notice);
+        let mut viewing = Viewing::new(cx.now, (id, writer), avatar, round_trip, pacer);
         viewing.restrict_to(who.grant());
         viewing.fit_tick(&shared.view);
         viewing.set_features(Features::known(hello.features));
@@ -92,7 +106,8 @@ pub(crate) fn welcome(
     viewing.iter_mut().zip(transfer).for_each(|(viewing, it)| viewing.adopt(it, shared));
     shared.accounts.connect(cx.now, &who);
     cx.gateway.open(id, writer);
-    Ok(Session::new(cx.now, id, who, viewing))
+    let credit = Features::known(hello.features).has(Features::MERGES).then(Credit::default);
+    Ok(Session::new(cx.now, id, who, viewing, credit))
 }
 
 /// Whether the cluster has no room for a new player, or else this server or the one that would compute

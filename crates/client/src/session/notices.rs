@@ -3,15 +3,15 @@
 use std::time::Duration;
 
 use meridian_protocol::{
-    Malformed, PROTOCOL, split_message,
+    Features, Malformed, PROTOCOL, split_message,
     wire::{self, Part, request::Kind},
 };
 use meridian_world::{Land, Moment, Refusal, RegionId};
 
 use super::{Current, Session, request};
 use crate::{
-    Action, CloseReason, ConnectionId, Error, Event, Holder, Status, pieces::Pieces, pulse::Pulse,
-    spare::Spare, transfer::Transfer,
+    Action, CloseReason, ConnectionId, Error, Event, Holder, Status, merges::Rules, pieces::Pieces,
+    pulse::Pulse, reports::Reports, spare::Spare, transfer::Transfer,
 };
 
 /// Close codes from this one up are about one server. Those below it are final.
@@ -57,7 +57,7 @@ impl<S: Holder> Session<S> {
             avatar: self.config.avatar.map_or(0, |(avatar, _)| avatar.0),
             near: self.config.avatar.map(|(_, near)| near.into()),
             transfer: self.transfer.iter().flat_map(Transfer::key).copied().collect(),
-            features: meridian_protocol::Features::ALL.bits(),
+            features: Features::ALL.bits(),
         };
         self.actions.push_back(request(id, Kind::Hello(hello)));
         if let Some(transfer) = &mut self.transfer {
@@ -83,6 +83,7 @@ impl<S: Holder> Session<S> {
             pulse,
             spare: None,
             pieces: Pieces::default(),
+            reports: Reports::default(),
             is_renewed: false,
             is_stale: false,
         });
@@ -128,6 +129,14 @@ impl<S: Holder> Session<S> {
         }
         let (redirect, has_moved, close) =
             (notice.redirect.take(), notice.moved, notice.close.take());
+        if let Some(Current { reports, .. }) = &mut self.current {
+            if !frame.is_empty() {
+                reports.note_frame();
+            }
+            if notice.report {
+                reports.handle_request();
+            }
+        }
         self.take_news(notice)?;
         if !frame.is_empty() {
             on_frame(&mut self.set, frame)?;
@@ -147,6 +156,12 @@ impl<S: Holder> Session<S> {
         let land = self.world.insert(world).land;
         (self.ticket, self.copies) = (welcome.ticket, welcome.copies);
         self.outbox.set_window(welcome.window);
+        let (features, rules) =
+            (Features::known(welcome.features), Rules { land, stride_mm: welcome.stride_mm });
+        self.outbox.set_rules(features.has(Features::MERGES).then_some(rules))?;
+        if let Some(Current { reports, .. }) = &mut self.current {
+            reports.set_wanted(features.has(Features::REPORTS));
+        }
         self.current.iter_mut().for_each(|it| it.spare = welcome.server.map(Spare::new));
         self.refuse_scans_off(land);
         self.tell_connected();
@@ -240,6 +255,9 @@ impl<S: Holder> Session<S> {
                 self.outbox.answer_query(scanned.request)?;
                 self.events.push_back(scanned.into());
             }
+        }
+        if let Some(credit) = notice.credit {
+            self.outbox.set_credit(credit);
         }
         if notice.ping != 0 {
             self.send(Kind::Pong(wire::Pong { ping: notice.ping }));
