@@ -20,7 +20,7 @@ Outfits were the second problem. Each viewer walked over every child in its set 
 
 ## Choice
 
-- A **neighbourhood** is up to 512 viewers of one cell with one turn in the tick. It is one job, and owns the predictors.
+- A **neighbourhood** is up to 256 viewers of one cell with one turn in the tick, or 128 in a crowd. It is one job, and owns the predictors.
 - A **row** is 64 of them. It has a word for each candidate, for what is seen and for what is owed. Two rows swap viewers who are nearer to each other's, and no client notices.
 - **A viewer still owns its set**, as a mask that is told only the flips. Admission, events and exports read that, and did not change.
   So a viewer can miss a turn or join any row for the price of one comparison, and a **guest** is just a row of one.
@@ -51,10 +51,12 @@ and each encoded change reads an entry of 128 bytes from a page of its own.
 | closures that can be called only once, so that SIMD is inlined | 9 to 11 | 42 to 59 |
 | whole blocks compared and counted with AVX-512, and scripts composed without branches | no gain that showed | no gain that showed |
 | keys dealt into lots 16 at a time, and no copy of the debts | 9.1 | 34 to 49 |
-| cells of 131 m, where they were 65 | 6.9 | 32, beside 34 |
+| cells of 131 m, where they are 65, not kept | 6.9 | 32, beside 34 |
 | cells of 262 m, not kept | 6.6 | not run |
 
-The trial of cells was one factor in `Tuning::for_world`. Larger cells used to lose because every viewer walked their longer masks. They cost memory in a crowd, where a row has two words for each candidate.
+Cells of 131 m are in commit 9b23d99d. Larger cells used to lose because every viewer walked their longer masks, and now they gain in a city.
+They lost again to the length of a job. With neighbourhoods of 512, real concerts missed their deadlines while no thread was busy, since one job took 20 to 50 ms.
+A crowd's neighbourhoods now have 128, and each of those spreads over its whole cell. So the cell must be small, or a row would test nearly every candidate.
 
 | bytes an update | plain | packed |
 | --- | --- | --- |

@@ -97,6 +97,12 @@ impl Candidates<'_> {
         self.cell.keys[slot]
     }
 
+    /// A hint that it is about to be asked for.
+    #[inline(always)]
+    pub fn expect_key(self, slot: Slot) {
+        crate::prefetch(&self.cell.keys[slot]);
+    }
+
     /// Whether an eye that was in the party's last look can carry on from that.
     #[inline]
     pub fn carries_on(self, party: &Party, eye: &Eye) -> bool {

@@ -94,6 +94,14 @@ impl Masks {
         self.block(slot / WORD).get(slot)
     }
 
+    /// A hint that those are about to be asked for.
+    #[inline(always)]
+    pub fn expect(&self, slot: Slot) {
+        if let Some(words) = self.words.as_flattened().get(slot) {
+            prefetch(words);
+        }
+    }
+
     /// Gives `slot` to just these `seats`.
     #[inline(always)]
     pub fn set(&mut self, slot: Slot, seats: Seats) {

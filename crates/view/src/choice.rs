@@ -228,6 +228,11 @@ impl Choice<'_> {
         let Updates { slots, wants, aged, all_aged, .. } = self.updates;
         let present = self.plans.calm | self.plans.rationed;
         list.entries().for_each(|(slot, _)| slots.insert(slot));
+        // The slots are far apart, so their waits for memory had better overlap.
+        for slot in slots.iter() {
+            self.seen.expect(slot);
+            self.owed.expect(slot);
+        }
         let mut entries = list.entries();
         let mut next = entries.next();
         wants.clear();
@@ -285,6 +290,10 @@ impl Choice<'_> {
     ) -> (&mut Script, u32) {
         let Self { view, candidates, since, .. } = *self;
         let Updates { wants, plain, scripts, script_count, news, by_symbols, .. } = self.updates;
+        for want in wants.iter().filter(|it| it.staying | it.paid != 0) {
+            encoder.expect(tracks, want.slot as Slot);
+            candidates.expect_key(want.slot as Slot);
+        }
         for want in wants.iter_mut().filter(|it| it.staying | it.paid & takers != 0) {
             want.track = encoder.want(tracks, want.slot as Slot, candidates.key(want.slot as Slot));
         }

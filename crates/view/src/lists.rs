@@ -184,6 +184,16 @@ impl Encoder {
         &mut self.numbers[slot]
     }
 
+    /// A hint that the symbol for `slot` is about to be asked for.
+    #[inline(always)]
+    pub fn expect(&self, tracks: &Tracks, slot: Slot) {
+        let number = self.numbers.get(slot).map_or(0, |&it| it as usize);
+        if let Some((name, symbol)) = tracks.names.get(number).zip(self.symbols.get(number)) {
+            prefetch(name);
+            prefetch(&symbol.is_wanted);
+        }
+    }
+
     /// Asks for the symbol of the object `key` in `slot`. Returns the number of its track.
     #[inline(always)]
     pub fn want(&mut self, tracks: &mut Tracks, slot: Slot, key: Key) -> u32 {

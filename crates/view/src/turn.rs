@@ -430,7 +430,10 @@ impl<'a> Turn<'a> {
         if sheets[..viewers.len()].iter().any(|it| matches!(it.tally, Tally::Together { .. })) {
             owed.any(older);
             older.subtract(changed);
-            counts = [seen.count(changed, None), seen.count(older, Some(owed))];
+            counts = [seen.count(changed, None), [u32::from(!older.is_empty()); SEATS]];
+            if viewers.iter().any(|viewer| viewer.ration.weighs_debts(view.delays)) {
+                counts[1] = seen.count(older, Some(owed));
+            }
         }
         for (viewer, sheet) in viewers.iter_mut().zip(sheets) {
             sheet.share = None;
