@@ -74,6 +74,7 @@ These count frames alone, without notices. In a crowd three quarters of the byte
 - We expected the first build to be faster than the old engine. A closure that could be called many times went through a shim that was not inlined, so each SIMD instruction was a call.
 - We meant to encode an enter once for a row. But an object crosses one viewer's boundary at a time, so there is nothing to share but at a login.
 - We took the misses of the branch predictor for the cost of composing. It was the misses of the cache.
+- Sparing a copy of the debts left a respawned object owed to a guest, which then got one version twice. The property test of neighbours caught that before it was merged.
 - A walker whose changes came two at a time counted as riding, which was harmless while that only shortened one tick. Now it would change neighbourhood, so the stride is measured for each change.
 
 ## Not done

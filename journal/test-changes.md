@@ -826,7 +826,6 @@ These have had no second reading.
 | The courier's test of a census waits for the backstop before the second round | That is now 1.5 s, and was 150 ms. |
 | A mirror's test no longer checks its list of new owners | The list is gone. `routing` has tests of its own. |
 
-<<<<<<< HEAD
 ## With neighbourhoods
 
 These had no second reading.
@@ -836,14 +835,13 @@ These had no second reading.
 | The index's brute force has each cell's eyes look as one party, and adds parents, margins and all three instruction sets | Stricter. The test of an ancestor among the nearest now uses that same check. |
 | The test of listing a mask is gone, and that of the instruction sets has other operations | The code that they tested is gone. |
 | Three in four of the view's test clients read packed frames, and one in four of the simulator's plain ones | Both kinds are served by default. |
-=======
+
 ## With the same followers for all of an owner's regions
 
 | change | verdict |
 | --- | --- |
 | The test that a dead server's work scatters over three or more servers reads the viewers' standbys, and not the regions' second copies | As strict for viewers. **Weaker for regions**, which now go to exactly two, [by design](fewer-packets.md). |
 | The test that a follower's backlog is cut into batches by size is gone | A turn is now bounded [by its effort](long-turns.md). A new test has the order of entries and snapshots. |
->>>>>>> main
 
 ## Since 0.1.0
 

@@ -485,7 +485,7 @@ impl View {
         let changed = reparented.len();
         viewer.owed.unite(reparented);
         self.index.keep_reparented(&viewer.eye, look, reparented);
-        viewer.owed.subtract(reparented);
+        [&mut viewer.owed, aged].into_iter().for_each(|mask| mask.subtract(reparented));
         Tally::Own { changed, owed: viewer.owed.len() }
     }
 
