@@ -18,7 +18,8 @@ pub struct Tuning {
 }
 
 impl Tuning {
-    /// Cells about as wide as the distance from which a thing of a metre is seen.
+    /// Cells about as wide as the distance from which a thing of a metre is seen. Twice that is cheaper in a
+    /// city, and dearer in a crowd: see journal/neighbourhoods.md.
     pub fn for_world(world: &World) -> Self {
         let land_mm = world.land.area().max.into_iter().max().unwrap_or(0);
         let cell_mm = world.threshold.sight(1_000).radius_mm().min(land_mm / 4);
