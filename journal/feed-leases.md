@@ -43,6 +43,8 @@ The answer is only as good as the Raft lease behind it, and reading that showed 
 
 A transfer that was given up still restored the lease, though the word to stand could yet arrive. That was [closed later](breaking-views-and-leases.md#what-broke).
 
+The owner's lease has since given way to [a read index](liveness.md#a-lease-would-have-held-up-every-election), which has none of these holes.
+
 ## Whatever else was counted in heartbeats
 
 | what | in a large cluster | now |

@@ -826,6 +826,19 @@ These have had no second reading.
 | The courier's test of a census waits for the backstop before the second round | That is now 1.5 s, and was 150 ms. |
 | A mirror's test no longer checks its list of new owners | The list is gone. `routing` has tests of its own. |
 
+## Failures that are known at once
+
+A killed server's peers now know within milliseconds ([liveness](liveness.md)), and several stories had relied on the 0.7 s that this took. These changes have had no second reading yet.
+
+| change | why |
+| --- | --- |
+| Three stories of a crate in doubt, the expected failure of D21 among the stopped regions, and the lost words whose port stops, cut the power where they killed. What they demand is the same | They need the crate to set out for a region whose stop is not yet known. After a kill it stays, and its own change is refused. A new story has the bus drive on after a kill, and the story of its viewer has both faults. |
+| The planted bug that admits a handoff twice is caught after a power loss | After a kill the second admission comes before the giant moves on, and the checker reports `replayed`, where the test expects `two_owners`. The same faults without the bug still include kills. |
+| The bystanders' story no longer demands that a kill hurts somebody | That was its proof that the fault struck, and a kill can now miss no deadline. The other three faults still must hurt. |
+| The tests of an owner's lease ask whether a new probe is confirmed within 100 ms | The lease is gone. They keep their faults. The test of an overtaken word to stand now demands that the term stays the same, and two tests of a sudden election are new. |
+| A disk of 80 ms was expected to keep its copies. Now one of 30 ms must lose them, and one of 20 ms keep them | The rule has changed on purpose. |
+| The mesh's unit tests run on a small cluster in virtual time | They called `beat` to make time pass. Each old case is kept. |
+
 ## Since 0.1.0
 
 Most changes were read with the attempts to break [the identity](identity-check.md), [logs and exports](breaking-logs-upgrades-and-exports.md), and [views and leases](breaking-views-and-leases.md). These are the rest, and the ones that ask less. Each verdict is from reading the change.

@@ -60,7 +60,7 @@ pub const FEED_LEASE: Duration = ms(300);
 pub const ELECTION_TIMEOUT: Duration = times(6, HEARTBEAT);
 /// Views wait this long for a late front, and then take one step without it.
 pub const WAIT_FOR_FRONT: Duration = times(2, TICK);
-/// After a gap between steps of this length, publishers may have given the mirror up.
+/// After a gap between steps of this length, a mirror counts as old, and repeats its subscriptions.
 pub const MIRROR_STALL: Duration = PEER_SILENCE.saturating_sub(HEARTBEAT);
 /// Any other server is gone once its answer is this late.
 pub const PEER_SILENCE: Duration = times(7, HEARTBEAT);

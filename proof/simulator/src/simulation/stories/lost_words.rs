@@ -35,7 +35,7 @@ enum Errand {
     Boarding,
 }
 
-/// The owner of the ship's region loses power `early_ms` after the crate is sent. Returns how many changes of the
+/// The owner of the ship's region dies `early_ms` after the crate is sent. Returns how many changes of the
 /// `errand` were refused, and whether the word was missing before.
 fn play(obstacle: Obstacle, early_ms: u64, errand: Errand) -> (u64, bool) {
     let mut scenario = Scenario::strip(12, SERVERS, 0);
@@ -81,8 +81,9 @@ fn play(obstacle: Obstacle, early_ms: u64, errand: Errand) -> (u64, bool) {
     scenario.roles = vec![writer];
 
     let seconds = Duration::from_secs;
-    // A kill would be known before the crate had set out.
-    scenario.strike(Blow::PowerLoss, killed, after_opening(FAILS_MS + early_ms), seconds(for_s));
+    // If a kill stopped the ship's region, that would be known before the crate had set out.
+    let blow = if killed.len() > 1 { Blow::PowerLoss } else { Blow::Kill };
+    scenario.strike(blow, killed, after_opening(FAILS_MS + early_ms), seconds(for_s));
     if obstacle == Obstacle::SlowPort {
         let fault = Fault::SlowDisk { servers: crew.clone(), most_fsync_ms: 400 };
         let [from, until] = [ERRAND_MS - 500, ERRAND_MS + 2000].map(after_opening);

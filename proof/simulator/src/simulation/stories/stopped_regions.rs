@@ -321,6 +321,25 @@ fn and_it_may_cross_borders_whichever_step_the_crate_had_got_to() {
     });
 }
 
+/// After a kill the crate may never set out. Its own change is then refused, and the bus's are not.
+#[test]
+fn and_so_it_may_if_the_stop_is_known_at_once() {
+    journey::with_luck((0..60).step_by(12).collect(), |_, early_ms| {
+        let mut outage = Outage::new();
+        let (roles, bus) = cross_borders(Patch::attach, &outage, early_ms);
+        outage.scenario.roles = roles;
+        let mut simulation = Simulation::new(&outage.scenario);
+        simulation.open();
+        for (ms, region) in [(750, 1), (1250, 0)] {
+            simulation.play_until(after_opening(LATER_MS + ms));
+            let place = simulation.commits.stock.object(bus).map(|it| it.pose.place);
+            assert_eq!(place, Some(spot(outage.running[region], 500)), "{early_ms} ms");
+        }
+        let verdict = simulation.finish();
+        assert!(verdict.harms().iter().all(|it| *it == crate::Harm::MissedDeadline), "{verdict}");
+    });
+}
+
 /// The bus's writer, a viewer that sees the bus and its crate, and the bus.
 fn cross_borders(
     patch: fn(ObjectId) -> Patch,
@@ -397,8 +416,7 @@ enum Route {
 
 /// A bus drives on while its crate is in doubt. A viewer holds both. After the fault's first 5 s only the crate
 /// and the stopped region are excused.
-fn watch_the_bus(route: Route, early_ms: u64, distance_mm: u32) -> Report {
-    let mut outage = Outage::unnoticed();
+fn watch_the_bus(mut outage: Outage, route: Route, early_ms: u64, distance_mm: u32) -> Report {
     let [west, east] = *outage.running.array_windows().find(|[a, b]| a.0 + 1 == b.0).unwrap();
     let far = *outage.running.iter().max_by_key(|it| it.0.abs_diff(west.0)).unwrap();
     outage.running = vec![west, east];
@@ -429,8 +447,10 @@ fn a_viewer_sees_the_bus_drive_on() {
     let routes = [Route::BesideBorder, Route::OverBorder];
     let cases = routes.into_iter().flat_map(|route| [0, 10, 20].map(|ms| (route, ms)));
     journey::with_luck(cases.collect(), |_, (route, early_ms)| {
-        let report = watch_the_bus(route, early_ms, 0);
-        assert!(report.broken().next().is_none(), "{route:?}, {early_ms} ms early: {report}");
+        for outage in [Outage::new(), Outage::unnoticed()] {
+            let report = watch_the_bus(outage, route, early_ms, 0);
+            assert!(report.broken().next().is_none(), "{route:?}, {early_ms} ms early: {report}");
+        }
     });
 }
 
@@ -439,7 +459,7 @@ fn a_viewer_sees_the_bus_drive_on() {
 #[should_panic(expected = "known issue D21")]
 fn and_one_that_has_the_bus_only_for_the_sake_of_the_crate_keeps_no_old_state_of_it() {
     let are_fresh = [Route::BesideBorder, Route::OverBorder, Route::FarAndBack].map(|route| {
-        let report = watch_the_bus(route, 0, 20_000);
+        let report = watch_the_bus(Outage::unnoticed(), route, 0, 20_000);
         let is_right = report.broken().all(|it| it == meridian_checker::Promise::Stale);
         assert!(is_right, "{route:?}: {report}");
         report.broken().count() == 0
@@ -451,7 +471,7 @@ fn and_one_that_has_the_bus_only_for_the_sake_of_the_crate_keeps_no_old_state_of
 fn a_player_that_loses_the_layer_of_the_bus_drops_it_and_the_crate() {
     const ROOM: Layer = Layer(7);
     let edit = |patch: ExtrasPatch| Edit::Update(patch.into());
-    let mut outage = Outage::unnoticed();
+    let mut outage = Outage::new();
     let (depot, (mut writer, bus)) = (outage.running[0], crate_in_doubt(&outage, 0));
     let [cargo, avatar] = [2, 3].map(|nth| outage.scenario.ids_of(depot).nth(nth).unwrap());
     writer.submit(
