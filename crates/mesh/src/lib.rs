@@ -13,6 +13,7 @@ mod packet;
 mod peer;
 mod presence;
 mod round_trip;
+mod server_set;
 
 pub use duplicates::{Arrival, DuplicateFilter};
 pub use load::{BusyMeter, Load, LoadMeter, OverrunMeter, Room};

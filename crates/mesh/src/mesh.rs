@@ -27,6 +27,7 @@ use crate::{
     pacemaker::longest_stall,
     packet::Beat,
     peer::{Clocks, Peer},
+    server_set::ServerSet,
 };
 
 /// With each heartbeat, a server speaks to about so many peers that it has nothing else for.
@@ -387,7 +388,9 @@ impl<M: Payload> Mesh<M> {
 
     fn renew_beat(&mut self) {
         let those = |is_meant: fn(&Peer<M>) -> bool| {
-            self.peers.iter().filter(|(_, peer)| is_meant(peer)).map(|(id, _)| *id).collect()
+            ServerSet::from_rising(
+                self.peers.iter().filter(|(_, it)| is_meant(it)).map(|(id, _)| *id),
+            )
         };
         let silent = those(|peer| peer.detector.liveness() != Liveness::Heard);
         (self.beat.cut_from, self.beat.silent) = (those(|peer| !peer.is_linked()), silent);
@@ -404,8 +407,7 @@ impl<M: Payload> Mesh<M> {
     }
 
     fn suspect_newly_silent(&mut self, from: ServerId, beat: &Beat) {
-        let is_new = |it: &&ServerId| self.peers[&from].beat.silent.binary_search(it).is_err();
-        for server in Vec::from_iter(beat.silent.iter().filter(is_new).copied()) {
+        for server in Vec::from_iter(beat.silent.without(&self.peers[&from].beat.silent)) {
             self.suspect(server);
         }
     }
@@ -482,8 +484,7 @@ impl<M: Payload> Mesh<M> {
         }
         let first = peer.first_relay;
         let mut hops = self.peers.range(first..).chain(self.peers.range(..first));
-        let leads_there =
-            |hop: &Peer<M>| hop.is_linked() && hop.beat.cut_from.binary_search(&to).is_err();
+        let leads_there = |hop: &Peer<M>| hop.is_linked() && !hop.beat.cut_from.contains(to);
         hops.find(|(_, hop)| leads_there(hop)).map(|(hop, _)| *hop)
     }
 }

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use meridian_world::{ServerId, Stamp};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{Presence, round_trip::Echo};
+use crate::{Presence, round_trip::Echo, server_set::ServerSet};
 
 /// Room for an envelope, or for what a message has besides its bulk.
 const USUAL_BYTES: usize = 256;
@@ -71,10 +71,10 @@ pub(crate) struct Header {
 /// What a server says to all the others alike.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Beat {
-    /// Servers that the sender no longer hears on any path, in rising order.
-    pub silent: Vec<ServerId>,
-    /// Servers with which it has no direct link that works both ways, in rising order.
-    pub cut_from: Vec<ServerId>,
+    /// Servers that the sender no longer hears on any path.
+    pub silent: ServerSet,
+    /// Servers with which it has no direct link that works both ways.
+    pub cut_from: ServerSet,
     /// The revision of the sender's map.
     pub revision: u64,
     pub presence: Presence,

@@ -31,14 +31,20 @@ pub(super) enum Event {
 }
 
 /// Events of the same moment happen in the order in which they were added.
-#[derive(Default)]
 pub(super) struct Agenda {
     pub now: Moment,
     events: BTreeMap<(Moment, u64), Event>,
     added: u64,
+    most_events: u64,
 }
 
 impl Agenda {
+    /// As they start, each two of so many `servers` exchange some dozens of packets.
+    pub fn new(servers: usize) -> Self {
+        let most_events = 20_000_000 + 100 * (servers as u64).pow(2);
+        Self { now: Moment(0), events: BTreeMap::new(), added: 0, most_events }
+    }
+
     pub fn at(&mut self, moment: Moment, event: Event) {
         self.added += 1;
         self.events.insert((moment.max(self.now), self.added), event);
@@ -52,7 +58,7 @@ impl Agenda {
     pub fn next_until(&mut self, limit: Moment) -> Option<Event> {
         let due = self.events.first_entry().filter(|next| next.key().0 <= limit);
         self.now = due.as_ref().map_or(limit.max(self.now), |next| next.key().0);
-        assert!(self.added < 20_000_000, "the run spins without getting anywhere");
+        assert!(self.added < self.most_events, "the run spins without getting anywhere");
         due.map(|next| next.remove())
     }
 }

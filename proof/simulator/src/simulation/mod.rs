@@ -76,7 +76,7 @@ impl<'a> Simulation<'a> {
         let recorder = Recorder::in_memory();
         Self {
             scenario,
-            agenda: Agenda::default(),
+            agenda: Agenda::new(count),
             map: Arc::new(map),
             servers: (0..count).map(|_| Server::new(&mut dice)).collect(),
             network: Network::new(count),

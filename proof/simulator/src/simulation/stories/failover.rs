@@ -76,14 +76,15 @@ fn pause_ms(blow: Blow, servers: u32, luck: u64) -> f64 {
     }
     let verdict = scenario.run();
     assert!(verdict.is_clean(), "{scenario}{verdict}");
-    verdict.report.unwrap().longest_pause_ms
+    let pause_ms = verdict.report.unwrap().longest_pause_ms;
+    println!("{blow:?} on {servers} servers: {pause_ms:.0} ms");
+    pause_ms
 }
 
 fn check_pauses(servers: u32, lucks: u64) {
     let runs = Vec::from_iter((0..lucks).flat_map(|luck| Blow::ALL.map(|blow| (blow, luck))));
     let pauses: Vec<_> =
         runs.par_iter().map(|&(blow, luck)| (blow, pause_ms(blow, servers, luck))).collect();
-    println!("{servers} servers: {pauses:.0?}");
     let is_short =
         |&(blow, ms): &(Blow, f64)| ms <= if matches!(blow, Blow::Kill) { 600.0 } else { 1000.0 };
     assert!(pauses.iter().all(is_short), "{pauses:.0?}");
