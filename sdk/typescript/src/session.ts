@@ -21,7 +21,7 @@ import { Sender } from "./sender.js";
 import { ObjectSet } from "./set.js";
 import { Spare } from "./spare.js";
 import { Transfer } from "./transfer.js";
-import type { Place, Scan, World, WorldObject } from "./world.js";
+import type { Change, Place, Scan, World, WorldObject } from "./world.js";
 
 const MAX_UNANSWERED = 1 << 16;
 
@@ -124,6 +124,14 @@ export class Session {
     if (!this.#isFlushDue) queueMicrotask(() => this.#flush());
     this.#isFlushDue = true;
     return outbox.push(subject, encode);
+  }
+
+  /** Queues a change. While the server is overloaded, a move may stand for the last one. */
+  submit(change: Change): Promise<number> {
+    const answer = this.ask(this.changes, `object ${change.id}`, (n) => requests.change(n, change));
+    const earlier = this.#current?.sender.merges.push(this.changes.lastNumber, change);
+    if (earlier) this.changes.replace(earlier);
+    return answer;
   }
 
   setBudget(bytesPerS: number): void {
@@ -236,7 +244,9 @@ export class Session {
     if (pulse.isSteady) current.spare?.start();
     if (notice.welcome) {
       ({ ticket: this.#ticket, world: this.world, window: sender.window } = notice.welcome);
+      sender.takeFeatures(notice.welcome);
     }
+    sender.merges.credit = notice.credit ?? sender.merges.credit;
     for (const answer of notice.answers) this.changes.answer(answer);
     const scans = notice.scans.flatMap((page) => pieces.addPage(page) ?? []);
     for (const answer of [...notice.readings, ...scans]) this.queries.answer(answer);
@@ -256,7 +266,9 @@ export class Session {
       if (whole && !this.#end) this.#handleMessage(connection, whole);
       return;
     }
-    if (!frame.isDone) this.listeners.tell("frame", this.set.apply(frame));
+    const hasFrame = !frame.isDone;
+    if (hasFrame) this.listeners.tell("frame", this.set.apply(frame));
+    sender.reports.note(hasFrame, notice.report);
 
     // A listener may have closed the client by now.
     if (this.#end) return;
