@@ -28,6 +28,7 @@ pub(crate) struct RoundTrip {
     /// The peer's last `sent_ms`, and when it came.
     to_return: Option<(u16, Moment)>,
     samples: VecDeque<(Moment, Duration)>,
+    quickest: Duration,
     /// What has crossed the link either way since the last echo came, and in the span before that.
     bytes: [usize; 2],
 }
@@ -53,12 +54,13 @@ impl RoundTrip {
             let sample_ms = (millis(now).wrapping_sub(returned_ms) as i16).max(0);
             while self.samples.pop_front_if(|(then, _)| now - *then > WINDOW).is_some() {}
             self.samples.push_back((now, Duration::from_millis(sample_ms as u64)));
+            self.quickest = self.samples.iter().map(|(_, it)| *it).min().unwrap_or_default();
         }
     }
 
     /// How much longer to wait for this peer's answers than for those of one next door.
     pub fn allowance(&self) -> Duration {
-        self.quickest().unwrap_or_default().min(LONGEST_ALLOWANCE)
+        self.quickest.min(LONGEST_ALLOWANCE)
     }
 
     /// Whether the peer's last heartbeat is recent.
@@ -72,11 +74,7 @@ impl RoundTrip {
         let is_known = self.samples.len() >= LEAST_SAMPLES
             && last - first >= WINDOW / 2
             && now - last <= WINDOW;
-        self.quickest().filter(|_| is_known)
-    }
-
-    fn quickest(&self) -> Option<Duration> {
-        self.samples.iter().map(|(_, sample)| *sample).min()
+        is_known.then_some(self.quickest)
     }
 }
 
