@@ -221,7 +221,7 @@ impl<O: Outlet> Sessions<O> {
 
     /// This server is behind with its steps. Its clients must not all dial spares on that account.
     pub fn note_behind(&mut self, now: Moment) {
-        self.behind_until = now + timing::SETTLING_AFTER_OVERLOAD;
+        self.behind_until = now + timing::CLIENT_SILENCE;
     }
 
     /// Sends what has waited long enough for a frame, and signs of life.
