@@ -839,6 +839,13 @@ A killed server's peers now know within milliseconds ([liveness](liveness.md)), 
 | A disk of 80 ms was expected to keep its copies. Now one of 30 ms must lose them, and one of 20 ms keep them | The rule has changed on purpose. |
 | The mesh's unit tests run on a small cluster in virtual time | They called `beat` to make time pass. Each old case is kept. |
 
+## With the same followers for all of an owner's regions
+
+| change | verdict |
+| --- | --- |
+| The test that a dead server's work scatters over three or more servers reads the viewers' standbys, and not the regions' second copies | As strict for viewers. **Weaker for regions**, which now go to exactly two, [by design](fewer-packets.md). |
+| The test that a follower's backlog is cut into batches by size is gone | A turn is now bounded [by its effort](long-turns.md). A new test has the order of entries and snapshots. |
+
 ## Since 0.1.0
 
 Most changes were read with the attempts to break [the identity](identity-check.md), [logs and exports](breaking-logs-upgrades-and-exports.md), and [views and leases](breaking-views-and-leases.md). These are the rest, and the ones that ask less. Each verdict is from reading the change.
@@ -852,3 +859,11 @@ Most changes were read with the attempts to break [the identity](identity-check.
 | A hidden parent's `leaked` counts from its child's enter, if that is later | Stricter than 0.1.0, in which any child excused its parent. |
 | The test of an unknown format changes `membership.json` and its spare copy | As strict, since a later release writes both. This change had no second reading. |
 | The audit finds a hidden parent by its roots' layers, one level at a time | The same rule. Its first form paired every version of every ancestor, and had not finished one short run after 13 minutes. This change had no second reading. |
+
+## With patches of a crowd
+
+| change | what it asks now |
+| --- | --- |
+| The stories of crowds compare the views of slow and fast servers only among those that have any of the crowd | The same bound, on all of a member's views. A server outside the team is still held to its capacity and to every promise. Luck 3 is no longer an expected failure. This change has had no second reading. |
+| The reference concert on eight servers is no longer an expected failure | Stricter. |
+| The balancer's tests of room no longer count a busy host, or read a rate of shedding | Both rules changed. A new test has a busy host ask for no help. |

@@ -11,6 +11,7 @@ use meridian_world::{
     Stamp, Transform, Version,
 };
 use serde::Deserialize;
+use smallvec::SmallVec;
 
 use crate::{
     Departure, Found, Player, Transition, absence,
@@ -88,13 +89,24 @@ impl Forest {
 
     /// The object and all that hangs from it. Each is followed at once by its own descendants.
     pub fn downward(&self, id: ObjectId) -> impl Iterator<Item = Member<'_>> {
-        let mut stack = vec![Member { id, record: &self[id], depth: 0, path_mm: 0 }];
+        let mut next = Some(Member { id, record: &self[id], depth: 0, path_mm: 0 });
+        // For each level, the children that are yet to come, and their parent's path.
+        let mut levels = SmallVec::<[(&[ObjectId], u32); MAX_GROUP_DEPTH + 1]>::new();
         std::iter::from_fn(move || {
-            let above = stack.pop()?;
-            stack.extend(above.record.children().iter().rev().map(|&id| {
-                let path_mm = above.path_mm + self[id].offset_mm();
-                Member { id, record: &self[id], depth: above.depth + 1, path_mm }
-            }));
+            let above = next.take().or_else(|| {
+                while levels.last()?.0.is_empty() {
+                    levels.pop();
+                }
+                let depth = levels.len();
+                let (children, path_mm) = levels.last_mut()?;
+                let id = *children.split_off_first()?;
+                let record = &self[id];
+                Some(Member { id, record, depth, path_mm: *path_mm + record.offset_mm() })
+            })?;
+            if let children @ [_, ..] = above.record.children() {
+                self.0.effort().add_visits(children.len());
+                levels.push((children, above.path_mm));
+            }
             Some(above)
         })
     }
@@ -277,6 +289,10 @@ impl Forest {
                 record.children().is_sorted_by(|a, b| a < b),
                 "{id}'s children are not in order"
             );
+            assert!(
+                !record.wears_only_things() || self.has_only_things(id),
+                "{id} carries more than it remembers"
+            );
             for &child in record.children() {
                 assert_eq!(self[child].parent(), Some(id), "{child} names its parent");
             }
@@ -307,6 +323,11 @@ impl Forest {
     #[inline]
     pub fn prefetch_record(&self, id: ObjectId) {
         self.0.prefetch_record(id);
+    }
+
+    #[inline]
+    pub fn prefetch_parts(&self, id: ObjectId) {
+        self.0.prefetch_parts(id);
     }
 
     #[inline]
@@ -356,6 +377,7 @@ impl Forest {
         if from == to {
             return;
         }
+        [Some(id), from, to].into_iter().flatten().for_each(|it| self.forget_outfit(it));
         let anchor = self[id].links.as_mut().and_then(|links| links.anchor.take());
         let from = from.filter(|_| anchor.is_none());
         from.into_iter().for_each(|it| self[it].links_mut().children.retain(|&it| it != id));
@@ -428,6 +450,7 @@ impl Forest {
         if self[root].links.is_none() {
             return;
         }
+        self.forget_outfit(root);
         let (size_mm, radius_mm) = absence::with_stand_ins(self, &[root], |forest| {
             forest.downward(root).skip(1).fold((0, 0), |(size_mm, radius_mm), it| {
                 let own_mm = it.record.pose().map_or(0, |pose| pose.size_mm);
