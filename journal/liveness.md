@@ -41,7 +41,9 @@ The longest pause of six players who are 40 ms away, in milliseconds, in the sim
 | 6, without the spare | 206 to 270 | 1,682 to 1,744 | 1,711 to 1,762 | 528 to 591 |
 | 6 | 207 to 271 | 512 to 562 | 511 to 562 | 528 to 590 |
 | 36 | 242 | 562 | 562 | 722 |
-BIGROWS
+| 256 | 252 | 652 | 653 | 733 |
+
+The run on 1,000 servers was stopped before its end, so that size is not measured.
 
 Over 150 seeds from 8800000, the median pause after one machine's failure fell from 773 ms to 387 ms.
 
@@ -68,6 +70,9 @@ A partner is still sent about three packets a step: a batch, entries, their ackn
   Switching off the pacemaker, the quick elections, or the partners' heartbeats with the answers left 4, 7 and 6 stopped. What helped was to gather all that goes to a host that has stopped answering, for a third of its silence and up to 400 ms. Then none of the eight stayed stopped, and without the pacemaker three did.
 - **That turning off quick acknowledgements would save packets.** Once a pair shares a connection, the kernel delays them by itself.
 - **That a heartbeat's size didn't matter once heartbeats were rare.** Each listed the servers that its sender couldn't reach, which at a start is all of them. Two simulations of 1,000 servers took 28 GB and were still starting after three minutes. As bits, a list takes under 200 bytes.
+
+- **That a spare costs an overloaded cluster nothing.** In a sudden squeeze the first long step comes before any warning, and every client dials. In `simulate 930000 --overload`, near objects paused for 13.1 s with spares and 9.5 s without.
+  Warning from the first step that is 25 ms late gave 9.6 s. Over 20 other seeds the three didn't differ in the median, and the longest recovery was 3.6 s, 0.7 s and 7.1 s. The simulator charges for each handshake at once, where a real front does them in its spare time.
 
 ## Left
 

@@ -103,7 +103,7 @@ impl Dialer {
     /// Dials one server other than `silent`. If there is none, that address may be a load balancer's.
     pub fn dial_spare(&mut self, now: Moment, silent: &str) {
         let url = self.roster.choose(now, &[silent]).unwrap_or_else(|| silent.to_owned());
-        self.open(now, url);
+        self.follow(now, vec![url]);
     }
 
     /// Drops every attempt, and stops looking.

@@ -210,7 +210,9 @@ export class Session {
 
   /** Dials one server other than `silent`. If there is none, that may be a load balancer. */
   #dialSpare(silent: Connection): boolean {
-    if (this.#dialer.isSearching || this.#dialer.isDialling || this.#transfer) return false;
+    if (this.#dialer.isSearching) return false;
+    // Only the silent server could finish a move that is under way.
+    this.#stopDialling();
     this.#dialer.follow([this.#roster.choose([silent.url]) ?? silent.url]);
     return true;
   }

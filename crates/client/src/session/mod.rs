@@ -259,11 +259,13 @@ impl<S: Holder> Session<S> {
         if self.transfer.as_ref().is_some_and(|transfer| transfer.deadline() <= now) {
             self.abandon_transfer();
         }
-        if self.spare_due().is_some_and(|due| due <= now)
-            && let Some(Current { url, spare: Some(spare), .. }) = &mut self.current
-        {
-            spare.note_dialled();
-            self.dialer.dial_spare(now, url);
+        if self.spare_due().is_some_and(|due| due <= now) {
+            // Only the silent server could finish a move that is under way.
+            self.abandon_transfer();
+            if let Some(Current { url, spare: Some(spare), .. }) = &mut self.current {
+                spare.note_dialled();
+                self.dialer.dial_spare(now, url);
+            }
         }
         if self.silence_deadline().is_some_and(|deadline| deadline <= now)
             && let Some(current) = &self.current
@@ -364,9 +366,7 @@ impl<S: Holder> Session<S> {
     }
 
     fn spare_due(&self) -> Option<Moment> {
-        let is_busy =
-            self.dialer.is_searching() || self.dialer.is_dialling() || self.transfer.is_some();
-        let current = self.current.as_ref().filter(|_| !is_busy)?;
+        let current = self.current.as_ref().filter(|_| !self.dialer.is_searching())?;
         current.spare?.due(current.pulse.steady_since()?)
     }
 

@@ -228,3 +228,12 @@ fn no_spare_is_dialled_while_the_server_says_that_it_is_behind() {
     stage.wait(1590);
     assert_eq!(stage.open(), ["a"]);
 }
+
+#[test]
+fn a_transfer_gives_way_to_a_spare_if_the_old_server_falls_silent() {
+    let mut stage = asking();
+    stage.say("a", transfer("c", "key"));
+    stage.welcome("c");
+    stage.wait(600);
+    assert_eq!(stage.open(), ["a", "b"]);
+}
