@@ -19,6 +19,19 @@ So the last of the building waited until quiet traffic had filled the batch, or 
 
 The owner's entries and the parts of snapshots use the same allowance. A walk down a group now looks each record up once, and allocates nothing.
 
+## The numbers
+
+The same town afterwards, in one run on four cores of a machine that was three times oversubscribed. These are turns by the clock, so they include waits for a core, and can't be compared with the CPU times above.
+
+| | turns over 20 ms, for each server | over 50 ms |
+| --- | --- | --- |
+| The 7 s of the building and its backlog | 115 to 121 | 30 to 39 |
+| The 36 s after that | 21 to 24 | 2 to 4 |
+
+So **no turn over 20 ms has not been shown**, and surely doesn't hold during such a burst. The gain after the building has yet to be measured on a quiet machine.
+
+In an earlier run, creations under moving parents were still waiting at a collection. The checker then called first versions of 5 `replayed` and `lost`. From reading, it is wrong: a home that drops an unused record raises the floor of new ones.
+
 ## What is left
 
 One entry is still applied whole. So a burst of attachments makes a long turn, of about 50 µs for each in a group of 50. A new owner applies its whole backlog at once. A new mirror's subscription and a scan each go through the whole region.

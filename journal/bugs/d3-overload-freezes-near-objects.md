@@ -171,3 +171,12 @@ In one such run its host also fell silent for so long that its regions changed o
 
 **Tests.** In `proof/simulator/src/simulation/stories/overload.rs`, five tests pass: two slow servers at a tenth, at a twentieth and at a fiftieth, one at a hundredth, and the seed 7300201. Three are expected to fail: two servers at 3%, all at an eighth, and a failure during a squeeze.
 The elections, the relief and what a starved server leaves undone are tested in `replication/src/tests/slow_servers.rs`. `the_busiest_server_is_not_slow_while_its_idle_peers_are_kept_waiting_too` is in `mesh/src/outlier.rs`.
+
+## Two servers at a twentieth, after the write path became cheaper
+
+That story's first city now pauses for 6.7 s, and the others for 2.2 and 4.0. It also failed with spread followers (5.9 s) and with two slots (5.8 s). Its allowance is a twentieth of the CPU that was in use, so every saving makes it smaller.
+
+The throttle begins at 7.05 s. One slow server hands over at 8.2. The other's host takes turns of about 2 s, and finds itself slow only at 10.84. Its peers begin to change the voters at 12.88, and have finished 0.4 s later.
+It seems that the verdict is reached after a turn's input, and leaves only after that turn's work. Announcing it ahead of a long turn has not been tried.
+
+The simulator also prices a follower's work by the byte of log. [Moves now take fewer bytes](../short-moves.md), so that price is too low, and should be measured again.
