@@ -826,6 +826,28 @@ These have had no second reading.
 | The courier's test of a census waits for the backstop before the second round | That is now 1.5 s, and was 150 ms. |
 | A mirror's test no longer checks its list of new owners | The list is gone. `routing` has tests of its own. |
 
+## With neighbourhoods
+
+These had no second reading.
+
+| change | why |
+| --- | --- |
+| The index's brute force has each cell's eyes look as one party, and adds parents, margins and all three instruction sets | Stricter. The test of an ancestor among the nearest now uses that same check. |
+| The test of listing a mask is gone, and that of the instruction sets has other operations | The code that they tested is gone. |
+| Three in four of the view's test clients read packed frames, and one in four of the simulator's plain ones | Both kinds are served by default. |
+## Failures that are known at once
+
+A killed server's peers now know within milliseconds ([liveness](liveness.md)), and several stories had relied on the 0.7 s that this took. These changes have had no second reading yet.
+
+| change | why |
+| --- | --- |
+| Three stories of a crate in doubt, the expected failure of D21 among the stopped regions, and the lost words whose port stops, cut the power where they killed. What they demand is the same | They need the crate to set out for a region whose stop is not yet known. After a kill it stays, and its own change is refused. A new story has the bus drive on after a kill, and the story of its viewer has both faults. |
+| The planted bug that admits a handoff twice is caught after a power loss | After a kill the second admission comes before the giant moves on, and the checker reports `replayed`, where the test expects `two_owners`. The same faults without the bug still include kills. |
+| The bystanders' story no longer demands that a kill hurts somebody | That was its proof that the fault struck, and a kill can now miss no deadline. The other three faults still must hurt. |
+| The tests of an owner's lease ask whether a new probe is confirmed within 100 ms | The lease is gone. They keep their faults. The test of an overtaken word to stand now demands that the term stays the same, and two tests of a sudden election are new. |
+| A disk of 80 ms was expected to keep its copies. Now one of 30 ms must lose them, and one of 20 ms keep them | The rule has changed on purpose. |
+| The mesh's unit tests run on a small cluster in virtual time | They called `beat` to make time pass. Each old case is kept. |
+
 ## With the same followers for all of an owner's regions
 
 | change | verdict |

@@ -34,6 +34,9 @@ const FIRST_ENTERS: usize = 200;
 /// A packed frame with fewer plain updates than this doesn't make the view keep shared records for them.
 const WORTH_SHARING: usize = 64;
 
+/// More would push each other out of the cache.
+const FETCHED_MOVES: usize = 128;
+
 /// What a viewer's frame is to say.
 pub(crate) struct Draft<'a> {
     pub avatar: Key,
@@ -140,6 +143,19 @@ impl View {
         }
     }
 
+    /// A hint that a frame with these moves will soon be written.
+    pub(crate) fn expect_entries(&self, Moves { enters, leaves, .. }: &Moves) {
+        enters.iter().chain(leaves).take(FETCHED_MOVES).for_each(|&key| self.objects.prefetch(key));
+    }
+
+    /// A hint that it is about to be.
+    pub(crate) fn expect_moves(&self, Moves { enters, leaves, .. }: &Moves) {
+        enters.iter().take(FETCHED_MOVES).for_each(|&key| self.objects.prefetch_data(key));
+        if self.index.has_groups() {
+            leaves.iter().take(FETCHED_MOVES).for_each(|&key| self.objects.prefetch_parent(key));
+        }
+    }
+
     /// Writes the frames of a viewer whose enters, leaves and updates are decided.
     pub(crate) fn write_changes(
         &self,
@@ -229,10 +245,13 @@ impl View {
         !viewer.packs || keys.len() >= WORTH_SHARING
     }
 
-    /// Sends for those records, which come while other work is done.
+    /// Sends for those records, or else for the objects, which come while other work is done.
     fn expect_records(&self, viewer: &Viewer, Draft { plain, since, .. }: &Draft) {
-        for (keys, since) in plain.iter().zip(since).filter(|it| Self::shares_records(viewer, it.0))
-        {
+        for (keys, since) in plain.iter().zip(since) {
+            if !Self::shares_records(viewer, keys) {
+                keys.iter().for_each(|&key| self.objects.prefetch(key));
+                continue;
+            }
             let records = self.records.table(self.records.age(self.now - since), keys);
             keys.iter().for_each(|&key| prefetch(&records[key as usize]));
         }
@@ -309,8 +328,10 @@ impl View {
         if !viewer.packs {
             return Writer::new(out, avatar.version).for_viewer(avatar.id);
         }
-        let steps = self.now - std::mem::replace(&mut viewer.last_packed, self.now);
-        let packing = Packing { elapsed_ms: steps * u64::from(self.config.step_ms), origin: place };
+        let time_ms = self.time_ms.unwrap_or(self.now * u64::from(self.config.step_ms));
+        let elapsed_ms =
+            time_ms.saturating_sub(std::mem::replace(&mut viewer.last_packed_ms, time_ms));
+        let packing = Packing { elapsed_ms, origin: place };
         Writer::packed(out, avatar.version, packing).for_viewer(avatar.id)
     }
 
