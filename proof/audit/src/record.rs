@@ -83,6 +83,8 @@ pub(crate) enum Entry {
     Lied(String),
     /// A viewer's first entry: its round trip to the servers, without jitter.
     RoundTripUs(u64),
+    /// The viewer's game takes no frames for a while. So it may be paced, and is no witness.
+    Dawdled,
 }
 
 impl Log {
@@ -108,6 +110,10 @@ impl Log {
     /// When it began to lie about its set, if it did.
     pub fn lied_us(&self) -> Option<u64> {
         self.entries.iter().find(|it| matches!(it.1, Entry::Lied(_))).map(|it| it.0)
+    }
+
+    pub fn has_dawdled(&self) -> bool {
+        self.entries.iter().any(|it| matches!(it.1, Entry::Dawdled))
     }
 
     /// What its round trip has over the 120 ms that the deadlines include.

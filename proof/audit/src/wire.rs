@@ -9,6 +9,8 @@ pub const PROTOCOL: u32 = 2;
 /// `EXTRAS` and `EVENTS`.
 pub const FEATURES: u64 = 0x21;
 pub const PACKED: u64 = 0x80;
+pub const REPORTS: u64 = 0x200;
+pub const MERGES: u64 = 0x400;
 /// The window that holds until the Welcome, and the least that a Welcome may name.
 pub const MIN_WINDOW: u32 = 1024;
 

@@ -69,6 +69,7 @@ async fn check_faults(founders: Option<u8>, faults: Vec<Mishap>) -> Report {
         "enters, updates and leaves",
         "predicted updates",
         "plain frames",
+        "merges",
         "settled sets",
         "transfers",
         "new views without a Watch",

@@ -1,10 +1,13 @@
 //! Whether a session's connections kept to the order of the protocol, spoke often, and lasted.
 
+use prost::Message;
+
 use super::report::{Promise, Report};
 use super::transcript::Transcript;
 use crate::record::{Entry, MS, SECOND};
 use crate::sight::is_packed;
 use crate::wire::{self, MIN_WINDOW, Notice, PACKED, PROTOCOL, close::Reason};
+use crate::wire::{MERGES, REPORTS, Request, request::Kind};
 
 /// The promised 250 ms, and some for the network and for this program's own reading.
 const SILENCE_US: u64 = 350 * MS;
@@ -69,7 +72,9 @@ impl<'a> Connections<'a> {
                     self.report.disconnected(url, at_us, || self.describe(url, why));
                 }
                 Entry::Stayed(_) => self.report.tally("redirects that came to nothing", 1),
-                Entry::Scheduled(_) | Entry::Sent(_) | Entry::RoundTripUs(_) | Entry::Lied(_) => {}
+                Entry::Dawdled => self.report.tally("pauses of a game", 1),
+                Entry::Sent(message) => self.count_merges(message),
+                Entry::Scheduled(_) | Entry::RoundTripUs(_) | Entry::Lied(_) => {}
             }
         }
     }
@@ -82,6 +87,15 @@ impl<'a> Connections<'a> {
         let is_right = greeting.is_some_and(|it| it.protocol == PROTOCOL && !it.ticket.is_empty());
         if !is_right || notice.timestamp.is_empty() || !frame.is_empty() {
             self.broken(Promise::Protocol, at_us, &format!("began with {notice:?}"));
+        }
+    }
+
+    fn count_merges(&self, message: &[u8]) {
+        if let Ok(Request { kind: Some(Kind::Submit(submit)) }) = Request::decode(message)
+            && !submit.merges.is_empty()
+        {
+            let what = if submit.resent { "merges resent" } else { "merges" };
+            self.report.tally(what, submit.merges.len());
         }
     }
 
@@ -115,6 +129,11 @@ impl<'a> Connections<'a> {
             (notice.answered.len() != notice.outcomes.len(), "sent answers that don't pair up"),
             (has_frame && notice.floor.is_empty(), "sent a frame without a floor"),
             (is_packed(frame) && self.features & PACKED == 0, "sent a packed frame unasked"),
+            (
+                notice.report && self.features & REPORTS == 0,
+                "wanted a report, which was not offered",
+            ),
+            (notice.credit.is_some() && self.features & MERGES == 0, "sent credit unasked"),
             (has_frame && self.awaits_view && !notice.renumber, "began without `renumber`"),
             (notice.renumber && !has_frame, "sent `renumber` without a frame"),
             ((1..1500).contains(&notice.max_silence_ms), "asked for less patience than usual"),
@@ -126,6 +145,9 @@ impl<'a> Connections<'a> {
         }
         if notice.max_silence_ms > 1500 {
             self.report.tally("requests to put up with longer silences", 1);
+        }
+        if notice.credit.is_some_and(|credit| credit != 0) {
+            self.report.tally("credits", 1);
         }
         if notice.renumber && !self.awaits_view {
             self.report.tally("new views without a Watch", 1);

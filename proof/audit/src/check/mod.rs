@@ -55,8 +55,9 @@ pub fn check(record: &Record, scope: Scope) -> Report {
         Answers { transcript, truth: &truth, report: &report, is_builder: transcript.is_builder() }
             .check();
         Connections::new(transcript, &report).check();
-        let is_witness =
-            !scope.safety_only && (transcript.session % stride == 0 || transcript.is_rare());
+        let is_witness = !scope.safety_only
+            && (transcript.session % stride == 0 || transcript.is_rare())
+            && !transcript.log.has_dawdled();
         let deadlines = is_witness.then(|| Deadlines::new(transcript, &truth, &report)).flatten();
         Viewing::new(transcript, &truth, &report).check(deadlines);
     });

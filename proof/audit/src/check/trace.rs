@@ -75,6 +75,7 @@ fn trace_view(log: &Log, id: u64, tell: &mut impl FnMut(u64, String)) {
                 tell(at_us, format!("gives up a redirect, leaving {close:?} unread"));
             }
             Entry::Lied(how) => tell(at_us, format!("begins to lie: {how}")),
+            Entry::Dawdled => tell(at_us, "takes no frames for a while".into()),
             Entry::Received(message) => {
                 let (notice, frame) = wire::split(message.clone()).unwrap_or_default();
                 if let Some(Redirect { urls, transfer, .. }) = &notice.redirect {

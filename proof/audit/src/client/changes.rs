@@ -3,14 +3,20 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use foldhash::{HashMap, HashSet};
 
-use crate::wire::{Change, Submit};
+use super::merging::Merging;
+use crate::wire::{Change, Merge, Submit};
 
 const CHANGES_PER_SUBMIT: usize = 1000;
 
 #[derive(Default)]
 pub(super) struct Changes {
     unanswered: BTreeMap<u64, Change>,
+    /// By the sequence number of the move that is sent.
+    merges: HashMap<u64, Merge>,
+    /// The moves that are sent only in one of those.
+    replaced: HashSet<u64>,
     last_sequence: u64,
     /// The highest sequence number that has been put on any connection.
     last_sent: u64,
@@ -27,6 +33,8 @@ impl Changes {
     }
 
     pub fn remove(&mut self, sequence: u64) -> Option<Change> {
+        self.merges.remove(&sequence);
+        self.replaced.remove(&sequence);
         self.unanswered.remove(&sequence)
     }
 
@@ -38,23 +46,38 @@ impl Changes {
         self.timestamps.insert(self.last_sent + 1, timestamp);
     }
 
-    /// Packs up to `room` changes, numbered `first` or later, for the caller to send.
-    pub fn pack(&mut self, first: u64, room: usize) -> Vec<Submit> {
-        let changes = self.unanswered.range(first..).take(room);
-        let changes: Vec<_> = changes.map(|(_, change)| change.clone()).collect();
+    /// Packs up to `room` changes, numbered `first` or later, for the caller to send. Those that
+    /// have been replaced count too.
+    pub fn pack(&mut self, first: u64, room: usize, merging: Option<Merging>) -> Vec<Submit> {
+        let mut count = 0;
+        let changes = self.unanswered.range(first..).map(|(_, change)| change);
+        let mut changes: Vec<_> = changes
+            .filter(|change| !self.replaced.contains(&change.sequence))
+            .take_while(|change| {
+                count += 1 + self.merges.get(&change.sequence).map_or(0, |it| it.replaced.len());
+                count <= room
+            })
+            .collect();
+        let unsent = &changes[changes.partition_point(|it| it.sequence <= self.last_sent)..];
+        for merge in merging.map(|it| it.among(unsent)).unwrap_or_default() {
+            self.replaced.extend(&merge.replaced);
+            self.merges.insert(merge.sequence, merge);
+        }
+        changes.retain(|change| !self.replaced.contains(&change.sequence));
+
         let heading = |change: &Change| {
             let timestamp = self.timestamps.range(..=change.sequence).next_back();
             (timestamp.map(|it| it.1), change.sequence <= self.last_sent)
         };
-        let submit = |changes: &[Change]| {
-            let (timestamp, resent) = heading(&changes[0]);
-            let timestamp = timestamp.cloned().unwrap_or_default();
+        let submit = |changes: &[&Change]| {
+            let (timestamp, resent) = heading(changes[0]);
+            let merges = changes.iter().filter_map(|change| self.merges.get(&change.sequence));
             Submit {
-                answers_read: 0,
-                changes: changes.to_vec(),
-                timestamp,
+                changes: changes.iter().copied().cloned().collect(),
+                merges: merges.cloned().collect(),
+                timestamp: timestamp.cloned().unwrap_or_default(),
                 resent,
-                ..Default::default()
+                ..Submit::default()
             }
         };
         let runs = changes.chunk_by(|one, next| heading(one) == heading(next));
@@ -73,11 +96,11 @@ mod tests {
         let mut changes = Changes::default();
         changes.note_timestamp("old".into());
         (0..3).for_each(|_| changes.add(&mut Change::default()));
-        changes.pack(1, 1);
+        changes.pack(1, 1, None);
         changes.note_timestamp("new".into());
-        changes.pack(2, 1);
+        changes.pack(2, 1, None);
 
-        let submits = changes.pack(1, 10);
+        let submits = changes.pack(1, 10, None);
 
         let heading = |it: &Submit| (it.changes[0].sequence, it.timestamp.clone(), it.resent);
         let expected = [(1, "old".into(), true), (2, "new".into(), true), (3, "new".into(), false)];

@@ -4,7 +4,9 @@ mod changes;
 mod distance;
 mod lie;
 mod link;
+mod merging;
 mod redirection;
+mod reports;
 mod search;
 
 use std::collections::BTreeMap;
@@ -18,13 +20,13 @@ use rand::rngs::StdRng;
 pub(crate) use self::lie::Lie;
 use self::link::{Greeted, Link};
 use self::redirection::{Outcome, Redirection};
-use self::{changes::Changes, search::Search};
+use self::{changes::Changes, merging::Merging, reports::Reports, search::Search};
 pub use self::{distance::Links, link::Access};
 use crate::record::{Ending, Entry, Log, MS, now_us};
 use crate::sight::Sight;
 use crate::wire::{self, Change, Close, Hello, Notice, Pong, Redirect, Submit, Watch};
-use crate::wire::{FEATURES, MIN_WINDOW, PROTOCOL, request::Kind};
-use crate::world::State;
+use crate::wire::{FEATURES, MERGES, MIN_WINDOW, PROTOCOL, request::Kind};
+use crate::world::{State, World};
 
 const SILENCE_US: u64 = 1500 * MS;
 /// Half of what the protocol allows.
@@ -43,6 +45,9 @@ struct Connection {
     answers_read: u64,
     /// The lowest sequence number that has yet to be put on it.
     next_sequence: u64,
+    /// Unless this is 0, the server has read only the changes below it.
+    credit: u64,
+    reports: Reports,
     /// From this moment it looks for another connection. Until it has one, it mislays answers.
     forget_until_us: Option<u64>,
     /// Where the last Redirect with a transfer pointed.
@@ -71,6 +76,9 @@ pub(crate) struct Session {
     sight: Sight,
     lie: Option<Lie>,
     changes: Changes,
+    merging: Option<Merging>,
+    /// Until then its game takes no frames.
+    dawdle_until_us: u64,
     next_request: u64,
     questions: BTreeMap<u64, Bytes>,
 }
@@ -101,6 +109,8 @@ impl Session {
             sight: Sight::default(),
             lie: None,
             changes: Changes::default(),
+            merging: None,
+            dawdle_until_us: 0,
             next_request: 0,
             questions: BTreeMap::new(),
         }
@@ -154,6 +164,10 @@ impl Session {
         self.sight.set.get(&id)
     }
 
+    pub fn avatar(&self) -> u64 {
+        self.log.avatar
+    }
+
     pub fn is_viewer(&self) -> bool {
         self.log.avatar != 0
     }
@@ -168,6 +182,12 @@ impl Session {
         if let Some(connection) = &mut self.connection {
             connection.forget_until_us.get_or_insert(now_us() + 300 * MS);
         }
+    }
+
+    /// Acts as a game that hangs for a while, though its connection is still read.
+    pub fn dawdle(&mut self, period_us: u64) {
+        self.dawdle_until_us = now_us() + period_us;
+        self.note(Entry::Dawdled);
     }
 
     /// Closes its connection, and sends a false Watch on every later one. It must hold something.
@@ -205,6 +225,7 @@ impl Session {
                 () = tokio::time::sleep(pause) => self.search_if_due(),
             }
         }
+        self.send_changes();
         self.log.ticks += 1;
         self.log.late_ticks += u64::from(now_us() > until_us + 20 * MS);
     }
@@ -290,6 +311,8 @@ impl Session {
             changes_sent: 0,
             answers_read: 0,
             next_sequence: 0,
+            credit: 0,
+            reports: Reports::default(),
             forget_until_us: None,
             transfer_urls: Vec::new(),
         });
@@ -313,6 +336,8 @@ impl Session {
         }
         (connection.silent_us, connection.has_spoken) =
             (now_us() + connection.max_silence_us, true);
+        connection.reports.note_message(!frame.is_empty(), notice.report);
+        connection.credit = notice.credit.unwrap_or(connection.credit);
         if std::mem::take(&mut connection.is_silent) {
             self.search.finish();
         }
@@ -332,6 +357,11 @@ impl Session {
         if let (Some(welcome), Some(connection)) = (&notice.welcome, &mut self.connection) {
             (self.hello.ticket, self.world) = (welcome.ticket.clone(), welcome.world.clone());
             connection.window = welcome.window.into();
+            connection.reports.is_on = welcome.features & wire::REPORTS != 0;
+            let world = welcome.world.as_ref().filter(|_| welcome.features & MERGES != 0);
+            self.merging = world
+                .and_then(|world| World::parse(world).ok())
+                .map(|world| Merging { world, stride_mm: welcome.stride_mm });
         }
         self.take_answers(&notice);
         if !notice.timestamp.is_empty() {
@@ -398,15 +428,23 @@ impl Session {
         }
     }
 
-    /// Sends as many as the window has room for.
+    /// Sends as many as the window and the credit have room for, and any report that is due.
     fn send_changes(&mut self) {
         let Some(connection) = &mut self.connection else { return };
         let answers_read = connection.answers_read;
         let room = (connection.window + answers_read).saturating_sub(connection.changes_sent);
-        let submits = self.changes.pack(connection.next_sequence, room as usize);
+        let is_held = (1..connection.next_sequence).contains(&connection.credit);
+        let room = if is_held { 0 } else { room as usize };
+        let mut submits = self.changes.pack(connection.next_sequence, room, self.merging);
         for change in submits.iter().flat_map(|submit| &submit.changes) {
             connection.changes_sent += 1;
             connection.next_sequence = change.sequence + 1;
+        }
+        for merge in submits.iter().flat_map(|submit| &submit.merges) {
+            connection.changes_sent += merge.replaced.len() as u64;
+        }
+        if now_us() >= self.dawdle_until_us {
+            connection.reports.add_to(&mut submits);
         }
         for submit in submits {
             self.send(wire::encode(Kind::Submit(Submit { answers_read, ..submit })));

@@ -20,7 +20,9 @@ use tokio::task::JoinSet;
 use self::herder::Herd;
 use crate::client::{Access, Links, Session};
 use crate::record::{Ending, Log, MS, Record, SECOND, now_us};
-use crate::wire::{Change, PACKED, Place, Property, Rotation, Scan, change::Verb, request::Kind};
+use crate::wire::{
+    Change, MERGES, PACKED, Place, Property, REPORTS, Rotation, Scan, change::Verb, request::Kind,
+};
 use crate::world::{MAX_DATA_BYTES, MAX_PROPERTY, World};
 
 /// How long to wait for what must happen in the end. It is no timing goal.
@@ -28,6 +30,8 @@ const PATIENCE_US: u64 = 90 * SECOND;
 /// About 3 s of a server that is alive and has nothing more to say.
 const QUIET_MESSAGES: u32 = 15;
 const HERD: usize = 250;
+/// One walker in so many has a game that often hangs.
+const DAWDLERS_APART: u64 = 10;
 const RIVALS: u64 = 12;
 const VANISHERS: u64 = 3;
 const LIARS: u64 = 1;
@@ -71,7 +75,7 @@ pub struct Load {
     /// The percentage of viewers that ignore transfers, so that their frames go on being relayed
     #[arg(long, value_name = "PERCENT", default_value_t = 25)]
     pub relayed: u8,
-    /// The percentage of viewers that don't ask for packed frames
+    /// The percentage of clients that ask for no packed frames, make no reports and merge no moves
     #[arg(long, value_name = "PERCENT", default_value_t = 25)]
     pub plain: u8,
     /// Viewers never give up a connection that works, which would cost them a round trip
@@ -186,7 +190,11 @@ impl Stage {
             access.become_player(&self.world_name, avatar, &plaza::TOKEN_LAYERS);
         }
         if avatar == 0 {
-            return Session::new(access, avatar, fork(rng));
+            let mut session = Session::new(access, avatar, fork(rng));
+            if rng.random_range(0..100) >= self.load.plain {
+                session.ask_for(MERGES);
+            }
+            return session;
         }
         access.distance = self.load.links.distance(self.load.seed.rotate_left(32) ^ avatar);
         let round_trip_us =
@@ -196,7 +204,7 @@ impl Stage {
         let mut habits = StdRng::seed_from_u64(self.load.seed ^ avatar);
         session.follows_transfers = habits.random_range(0..100) >= self.load.relayed;
         if habits.random_range(0..100) >= self.load.plain {
-            session.ask_for(PACKED);
+            session.ask_for(PACKED | REPORTS | MERGES);
         }
         session
     }
@@ -206,6 +214,12 @@ impl Stage {
         let keeps_connection = self.load.keep_connections && session.is_viewer();
         if rng.random_bool(period_us as f64 / (20 * SECOND) as f64) && !keeps_connection {
             session.mislay_answers();
+        }
+        if session.avatar() >= FIRST_AVATAR
+            && session.avatar().is_multiple_of(DAWDLERS_APART)
+            && rng.random_bool(period_us as f64 / (3 * SECOND) as f64)
+        {
+            session.dawdle(rng.random_range(200 * MS..3 * SECOND));
         }
         session.run_for(period_us).await;
         wait_until(session, PATIENCE_US, Session::has_room).await;
