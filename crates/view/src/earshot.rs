@@ -95,7 +95,9 @@ impl Earshot<'_> {
             self.may_have_been_near(logged) || self.has_boarded_from_in_range(key, &logged.event)
         };
         let was_near = || self.has_ridden_in_range(&logged.event) || is_emitter && has_followed();
-        (is_in_sight && !self.enters(key) && was_near()).then_some(distance)
+        // A new life enters too, though its key is held.
+        let is_new = || self.enters(key) || is_emitter && self.moves.respawned.contains(&key);
+        (is_in_sight && was_near() && !is_new()).then_some(distance)
     }
 
     /// Whether the mirror's state may be from before the event, which another region's feed has brought.

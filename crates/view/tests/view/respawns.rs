@@ -86,3 +86,16 @@ fn last_words_carry_from_where_they_were_said_and_not_from_the_new_life() {
         assert_eq!(client.heard.len(), heard);
     }
 }
+
+#[test]
+fn a_viewer_that_held_the_earlier_life_has_not_come_with_the_new_one() {
+    for (radius_mm, heard) in [(2999, 0), (3000, 1)] {
+        let (mut stage, mut client) = scene();
+        respawn(&mut stage);
+        let cry = Emitted { radius_mm: Some(radius_mm), ..stage.emission(MONSTER, 10, None) };
+        stage.view.hear(ObjectId(MONSTER), cry, false);
+        [MONSTER, AVATAR].into_iter().for_each(|id| stage.put(id, east(43)));
+        stage.step([&mut client]);
+        assert_eq!(client.heard.len(), heard);
+    }
+}
