@@ -40,17 +40,20 @@ struct Crowd {
     real_fans: u32,
     /// Whether the arena has the concert's 50,000 moving objects too.
     has_stage: bool,
+    /// Whether to leave out the servers that have none of the crowd, when slow ones are held against fast ones.
+    compares_only_the_team: bool,
 }
 
 /// So many that the slow servers must help.
-const FANS_ALONE: Crowd = Crowd { servers: 9, real_fans: 15_000, has_stage: false };
-const CONCERT: Crowd = Crowd { servers: 12, real_fans: 10_000, has_stage: true };
+const FANS_ALONE: Crowd =
+    Crowd { servers: 9, real_fans: 15_000, has_stage: false, compares_only_the_team: false };
+const CONCERT: Crowd = Crowd { servers: 12, real_fans: 10_000, has_stage: true, ..FANS_ALONE };
 /// These servers would be late with about half as many.
-const TOO_MANY: Crowd = Crowd { servers: 3, real_fans: 15_000, has_stage: false };
+const TOO_MANY: Crowd = Crowd { servers: 3, ..FANS_ALONE };
 /// They have room for all the fans who come within this long.
 const SURELY_ROOM: Duration = Duration::from_secs(4);
 
-fn script(Crowd { servers, real_fans, has_stage }: Crowd, luck: u64) -> Scenario {
+fn script(Crowd { servers, real_fans, has_stage, .. }: Crowd, luck: u64) -> Scenario {
     let (doors_open, fans) = (after_opening(DOORS_OPEN_MS), real_fans / WEIGHT);
     let wait = |fan: u32| Duration::from_secs(1) * fan * WEIGHT / LOGINS_A_SECOND;
     let quiet = doors_open + wait(fans) + SHOW;
@@ -131,14 +134,13 @@ fn play(crowd: Crowd, luck: u64) -> Result<(), String> {
     assert!(viewers > most_views(), "one server would do: {story}");
     // A few may be between two servers.
     assert!(views.iter().sum::<usize>() + 5 >= viewers, "views are missing: {views:?}, {story}");
-    // A server that has none of the crowd has only the viewers that the map gives it.
     let has_fans = |server: &usize| {
         let front = &simulation.servers[*server].process.as_ref().unwrap().front;
         front.balancer().presence().part_of(ARENA).is_some()
     };
     let [fast, slow] = [1, 2].map(|kind| {
-        let team = (0..servers).filter(has_fans).filter(|&it| slowness(it) == kind);
-        team.map(|it| views[it]).max().unwrap_or(0)
+        let compared = (0..servers).filter(|it| !crowd.compares_only_the_team || has_fans(it));
+        compared.filter(|&it| slowness(it) == kind).map(|it| views[it]).max().unwrap()
     });
 
     let verdict = simulation.finish();
@@ -160,12 +162,12 @@ fn and_so_is_a_whole_concert() {
 /// Here a slow server outside the team has the city's busiest region.
 #[test]
 fn and_so_is_the_concert_of_luck_3() {
-    check(CONCERT, 3);
+    check(Crowd { compares_only_the_team: true, ..CONCERT }, 3);
 }
 
 #[test]
 fn the_reference_concert_keeps_its_deadlines_on_eight_servers() {
-    let mut scenario = script(Crowd { servers: 8, real_fans: 20_000, has_stage: true }, 0);
+    let mut scenario = script(Crowd { servers: 8, real_fans: 20_000, ..CONCERT }, 0);
     scenario.roles.iter_mut().for_each(|role| role.gives_up = true);
     let verdict = scenario.run();
     assert!(verdict.is_clean(), "{verdict}");

@@ -176,8 +176,10 @@ fn a_fault_at_any_step_of_a_giants_handoff_breaks_no_promise() {
 
 #[test]
 fn nor_does_killing_either_owner_of_a_giant_that_48_servers_mirror() {
-    [(SOURCE, 0), (TARGET, 1)].into_par_iter().for_each(|(victim, luck)| {
-        check(MANY_SERVERS, None, Fate::Moves, &[victim], Blow::Kill, luck)
+    // A kill is known at once. Only after a loss of power do the others go on sending to the owner.
+    let cases = [Blow::Kill, Blow::PowerLoss].map(|blow| [(SOURCE, blow, 0), (TARGET, blow, 1)]);
+    cases.concat().into_par_iter().for_each(|(victim, blow, luck)| {
+        check(MANY_SERVERS, None, Fate::Moves, &[victim], blow, luck)
     });
 }
 
