@@ -40,6 +40,25 @@ For a concert's frame on one core, with everything in the cache: 950 symbols to 
 The engine is far from that. The profile has most of the rest in waits for memory: a row of a crowd touches over 2 MB, in arrays of which it uses one word in ten,
 and each encoded change reads an entry of 128 bytes from a page of its own.
 
+## Result
+
+**The bytes fell by half or more, and a frame became half as dear again, unless the crowd is dressed.** `meridian-benchmarks view` on quiet cores of an EPYC, with the old engine (6866aeb2) and the new (2d3d7337) in turn.
+Each figure is the median of three runs, with their range. The workloads ran side by side.
+
+| workload | old, µs a frame | new | old, bytes an update | new |
+| --- | --- | --- | --- | --- |
+| `city --wobble 20 --side 4 --servers 4` | 4.0 (3.3–4.2) | 6.4 (6.4–6.6) | 11.45 | 4.51 |
+| `quiet --side 3 --servers 2` | 2.0 (1.8–2.0) | 2.9 (2.8–4.3) | 7.97 | 1.54 |
+| `concert --wobble 20 --servers 16 --only 3` | 17.6 (17.1–18.9) | 27.1 (26.7–27.3) | 12.01 | 6.33 |
+| the same with `--lanes avx2` | | 26.7 (26.6–26.8) | | |
+| the same with `--lanes portable` | | 56 (54–60) | | |
+| `concert --wobble 20 --outfits 10 --servers 24 --only 4` | 119 (117–130) | 57 (55–62) | 12.91 | 6.88 |
+| `crowd-spot --wobble 20 --servers 1 --viewers 600` | 19.6 (16.4–20.7) | 29.4 (29.0–29.8) | 11.04 | 6.37 |
+
+Taking in the dressed concert's changes took 0.10 cores a server, against 0.14. In `meridian-benchmarks index city --side 4` a tick of the index alone took 7.4 ms and 31 MB,
+against 6.2 ms and 24 MB before, and 19 ms for the point grid that keeps no sets. So a word for each object is no faster than masks by itself. It is what lets 64 viewers share a script.
+AVX2 is as fast as AVX-512, which also says that memory is the limit.
+
 ## Each change's gain
 
 `meridian-benchmarks view`, in single runs on a machine at a load of 50 to 100, where the same run differed by 40%. Bytes are exact. Trust the times only as a guide.
