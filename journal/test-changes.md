@@ -835,6 +835,18 @@ These had no second reading.
 | The index's brute force has each cell's eyes look as one party, and adds parents, margins and all three instruction sets | Stricter. The test of an ancestor among the nearest now uses that same check. |
 | The test of listing a mask is gone, and that of the instruction sets has other operations | The code that they tested is gone. |
 | Three in four of the view's test clients read packed frames, and one in four of the simulator's plain ones | Both kinds are served by default. |
+## Failures that are known at once
+
+A killed server's peers now know within milliseconds ([liveness](liveness.md)), and several stories had relied on the 0.7 s that this took. These changes have had no second reading yet.
+
+| change | why |
+| --- | --- |
+| Three stories of a crate in doubt, the expected failure of D21 among the stopped regions, and the lost words whose port stops, cut the power where they killed. What they demand is the same | They need the crate to set out for a region whose stop is not yet known. After a kill it stays, and its own change is refused. A new story has the bus drive on after a kill, and the story of its viewer has both faults. |
+| The planted bug that admits a handoff twice is caught after a power loss | After a kill the second admission comes before the giant moves on, and the checker reports `replayed`, where the test expects `two_owners`. The same faults without the bug still include kills. |
+| The bystanders' story no longer demands that a kill hurts somebody | That was its proof that the fault struck, and a kill can now miss no deadline. The other three faults still must hurt. |
+| The tests of an owner's lease ask whether a new probe is confirmed within 100 ms | The lease is gone. They keep their faults. The test of an overtaken word to stand now demands that the term stays the same, and two tests of a sudden election are new. |
+| A disk of 80 ms was expected to keep its copies. Now one of 30 ms must lose them, and one of 20 ms keep them | The rule has changed on purpose. |
+| The mesh's unit tests run on a small cluster in virtual time | They called `beat` to make time pass. Each old case is kept. |
 
 ## With the same followers for all of an owner's regions
 
@@ -864,3 +876,12 @@ Most changes were read with the attempts to break [the identity](identity-check.
 | The stories of crowds compare the views of slow and fast servers only among those that have any of the crowd | The same bound, on all of a member's views. A server outside the team is still held to its capacity and to every promise. Luck 3 is no longer an expected failure. This change has had no second reading. |
 | The reference concert on eight servers is no longer an expected failure | Stricter. |
 | The balancer's tests of room no longer count a busy host, or read a rate of shedding | Both rules changed. A new test has a busy host ask for no help. |
+
+## With pacing
+
+Neither change has had a second reading.
+
+| change | why |
+| --- | --- |
+| A client that sleeps for 12 s must find 20 to 30 kB waiting, where it found 32 to 36 | [Pacing](pacing.md) stops its frames before its socket is full. The upper bound is stricter. |
+| The checker takes a restored record with no object as a loss | In `6500009015 --hostile --links internet`, a forced recovery kept a copy from before a player's login. The session was rightly ended as `AVATAR_GONE`, after its 10 s for a login. That was excused only if the whole record had been lost. The seed's course has changed since, so no test has this case. |
