@@ -60,6 +60,7 @@ The valid runs were late with no thread over 75% busy. We think that the pool wa
 ## Counting no wait in steps
 
 Each step now reads every client, serves every viewer whose turn has passed, and makes up the reviews that it missed. A starved server wakes no pool.
-**By itself this is slightly worse.** Of `simulate 7800000 --count 150 --overload`, 13 seeds missed a deadline against 10 before, and the median pause of near objects rose from 1.7 s to 2.1. A slow server then reads more of a backlog that nobody merges. It is meant to go with writers that merge their own moves.
+**By itself this is slightly worse.** Of `simulate 7800000 --count 150 --overload`, 13 seeds missed a deadline against 10 before, and the median pause of near objects rose from 1.7 s to 2.1. A slow server then reads more of a backlog that nobody merges. It is meant to go with writers that merge their own moves, and with no retry on a timer.
+With all three, the same seeds had 11 that missed, a median pause of 1.7 s, and a longest of 15.6 s against 24.6. So the simulator shows a shorter worst case, and no cure.
 
 Three [control loops](control-loops.md) went: reading a fifth of the clients, dropping steps, and beginning on a heavy feed sooner. The owner's reserve of room went too. Three came: cutting patches, moving strays, and keeping a heavy step late. So the count is unchanged.
