@@ -47,6 +47,16 @@ The run on 1,000 servers was stopped before its end, so that size is not measure
 
 Over 150 seeds from 8800000, the median pause after one machine's failure fell from 773 ms to 387 ms.
 
+On real processes, with `city --side 4 --servers 6 --links 40 --tls --seconds 18` and `--faults kill` or `pause`, one run each:
+
+| | kill | freeze |
+| --- | --- | --- |
+| At full speed on ten quiet cores, while a client in the middle of a transfer dialled no spare | 817 ms, in an invalid run | 1,787 ms |
+| With that mended: `--scale 0.1 --slow-time 2 --seed 7`, on four cores of a busy machine | 482 ms | 726 ms |
+| The same at full speed and `--scale 0.12`, on three of those cores | 4,746 ms, invalid | 3,166 ms, invalid |
+
+The last row's bots fell behind, and deadlines were missed. The 1,787 ms were not traced: the transfers are a guess from reading, and the full load has not been run since. `--faults hiccups --uneven` displaced no view in 8 s.
+
 ## Packets
 
 `city --side 6 --servers 9 --scale 0.05 --seconds 6 --seed 5`, in real time on four cores of a busy machine. Each row is one valid run. The last three also have the routing table, and one entry a step with the same two followers.
@@ -61,6 +71,8 @@ Over 150 seeds from 8800000, the median pause after one machine's failure fell f
 
 **The rise after 0.1.0 was of acknowledgements alone.** Both releases sent 870 packets of data a second. Two servers that dial each other at once have two connections, and each sent on its newest.
 In 0.1.0 some pairs disagreed on which that was. Since callers are dialled back, every pair that we looked at did, and so no acknowledgement could ride on data.
+
+With the other changes of the same day (2daf4ab4), a server of the scoreboard's runs exchanged 2,022 packets a second among 64 servers, and 1,710 among 256. The goals are 1,200 and 1,800. `city` on 16 servers, at full density, had 2,830.
 
 A partner is still sent about three packets a step: a batch, entries, their acknowledgement, and the feed with the answers. Each waits for the one before, so joining any two would cost a step.
 
