@@ -14,7 +14,7 @@ ones are in [docs/testing/benchmarks.md](../docs/testing/benchmarks.md). Start w
 6. [One identity](identity.md) lets an operator say which cluster is the true one, so no server guesses.
 7. [Attachments](attachments.md) own a group as one thing, so a border can't split a bus.
 8. [Threads and teams](threads-and-teams.md) share a crowd among servers without moving ownership.
-9. [Frame encoding](frame-encoding.md) encodes each change once for every viewer.
+9. [Predicted updates](predicted-updates.md) send only what a client could not have guessed, encoded once for its neighbours.
 10. [Simulation](simulation.md) runs the real logic under faults, in virtual time.
 
 [The bugs' stories](bugs/README.md) have a folder of their own.
@@ -41,12 +41,19 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Pursuit](pursuit.md) | Regions pass a change on after its object, from the first miss. | simulated |
 | [Replication](replication.md) | The Raft library votes and matches logs. Time, the disk and learners are ours. | argued; the choice is measured |
 | [Rejoining](rejoining.md) | No replica outlives its process, since a disk may lie. | model-checked |
+| [Seats](seats.md) | After an orderly stop, the directory hands a server's votes to its next process, once. | three rivals argued; the choice is tested with random faults |
 | [Damaged logs](damaged-logs.md) | Each copy is judged by itself, and kept only if it has provably lost nothing. | argued; the choice is tested with random damage |
 | [Trying to break logs, upgrades and exports](breaking-logs-upgrades-and-exports.md) | The margin of a cut grows on an uneven cluster, and both kinds of formats 4 and 5 open. | tested on real processes |
 | [Upgrades](upgrades.md) | A server converts nothing until no older one runs, and most run its release. | argued |
 | [Fitting into etcd](etcd-capacity.md) | Long lists leave the reports, and history lasts a minute. | measured |
 | [Forced recovery](forced-recovery.md) | The world begins a new epoch, and each home takes a census of its ids. | simulated for versions, argued for the rest; the choice is model-checked |
 | [The write path](write-path.md) | Followers apply in batches, a slot has one fsync, and small writers spread out. | measured together; two rivals argued |
+| [Fewer packets from Raft](fewer-packets.md) | An owner's regions share two followers, and a step has one entry unless a client waits. | measured |
+| [Short moves](short-moves.md) | Plain moves are rows of bits, and a player's own has a short path. | measured |
+| [Long turns](long-turns.md) | Followers apply entries by a count of their work. | measured |
+| [The routing table](routing-table.md) | Owners say what they own, and quiet feeds say nothing. | argued; the choice is measured |
+| [One locator](one-locator.md) | A track has one state, and one way to find what it seeks. | argued; the choice is simulated |
+| [Known losses](known-losses.md) | A batch is lost only once a later one has been answered. | simulated against one reliable channel |
 | [Partial partitions](partial-partitions.md) | Relay through a third server. | argued |
 | [Lost letters](lost-letters.md) | Retries back off for silence, but not for a known loss. | simulated |
 | **Serving viewers** | | |
@@ -55,6 +62,14 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Held objects](held-objects.md) | A new server drops what a viewer holds only once every region has spoken. | measured; three rivals argued |
 | [The edge index](edge-index.md) | Large cells, with parties of viewers inside them. | measured |
 | [Frame encoding](frame-encoding.md) | Updates carry low bits, so one record serves every viewer. | measured |
+| [Predicted updates](predicted-updates.md) | Clients keep lists of moving objects, with a predictor for each. | measured |
+| [Neighbourhoods](neighbourhoods.md) | Neighbours take one turn, with a word for each object. It halves the bytes, and costs CPU unless they are dressed. | measured |
+| [Smooth motion](smooth-motion.md) | A glide keeps the pace of its object's versions. | modelled |
+| [Pacing](pacing.md) | A client reports the frames that its game has taken. | measured, one run each |
+| [Merging at the writer](merging-at-the-writer.md) | Without credit, an SDK keeps only each object's newest move. | measured in small, invalid runs |
+| [A rush of logins](rush-of-logins.md) | Handshakes take spare time, and don't count as load. | measured |
+| [The shell around the views](the-shell.md) | Local views are polled on news, and step when their feeds have come. | measured, one run each |
+| [Patches](patches.md) | A crowd is cut along a curve, and only a crowd gets helpers. | measured against lots, in runs that were all late |
 | [Rationing](rationing.md) | In a crowd, distant objects go by lots in turn, not by priority. | measured |
 | [Crowds](crowds.md) | A crowd is split between servers by load, not by area. | measured |
 | [A cluster with no room](no-room.md) | Logins are refused once no server has room and a quarter of all steps overrun. | measured against mean load and four other shares |
@@ -97,6 +112,8 @@ Not every rival was built, so the last column says what each choice rests on.
 | [The directory](directory.md) | Three operations, no leases, and nothing waits for it. | argued; the choice is measured |
 | [One identity for a cluster](identity.md) | The directory alone judges a folder, and a caller is dialled back. | argued; the choice is measured, and played at random |
 | [Mistakes against that identity](identity-check.md) | A folder counts its seconds of work, so that an old copy can't take its name. | argued; the choice is played on real processes |
+| [Liveness](liveness.md) | Partners watch each other, and announce a death. | simulated, and measured on six servers |
+| [One verdict on health](one-verdict.md) | CPU, disk and network are each compared with the peers'. | simulated |
 | [Placement](placement.md) | Mend the blocks, and cut afresh only when they get ragged. | measured |
 | [Planned moves](planned-moves.md) | Regions, copies and viewers move a few at a time, and commands are passed on. | measured step by step, one run each |
 | [Carrying on](carrying-on.md) | A planned change of owner sends no snapshots. | argued; the choice is simulated |

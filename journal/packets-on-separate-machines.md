@@ -127,3 +127,8 @@ On the 64 thin servers a host sent 770 packets a second. 263 had Raft's messages
 
 `fleet --servers 6` had risen from 11.9 to 13.5 cores, and we suspected the lists of children in feeds. One profile of each release, of `fleet --side 2 --scale 0.6 --servers 3 --seed 5`, had 25,900 and 27,300 samples.
 Of the 1,400 more, the index's kernels and groups had 520, the rest of the view 160, and feeds 160. Feeds were 2.5% of the whole, and the index and the view 30%. So the rise is spread thin, and the fleet's cost is in its frames and not in its mirrors.
+
+## Side 16 again, after the redesign
+
+**The question that one machine can't answer:** with half the packets and the new balancer, do 64 servers at full density hold a fresh seed at full speed? And how long do a kill, a freeze and a cut pause them there?
+One machine runs that world only thinned or slowed, and a failover's pause doesn't scale with either.
