@@ -3,14 +3,14 @@
 use std::fs;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use rand::{RngExt, seq::SliceRandom};
 use rustix::process::Signal;
 use tokio::task::block_in_place;
 use tokio::time::{sleep, timeout};
 
-use super::{ADMIN_PORTS, Cluster, disk, name, relics::DIRECTORY};
+use super::{ADMIN_PORTS, Cluster, RECOVERY_LIMIT, disk, name, relics::DIRECTORY};
 use crate::record::{Fault, now_us};
 
 /// A kind of fault.
@@ -206,6 +206,9 @@ impl Cluster {
                     self.start_directory()?;
                 }
                 self.start_server(victim)?;
+                if self.is_relic_replaced {
+                    return self.await_end_of_relic().await;
+                }
             }
             Mishap::SafeRecovery => self.recover_safely_without(victim, others).await?,
             Mishap::ForcedRecovery => self.force_recovery_without([victim, others[0]]).await?,
@@ -219,6 +222,7 @@ impl Cluster {
 
     fn spoil_disk(&mut self, mishap: Mishap, victim: usize) -> Result<()> {
         let data = self.data(victim);
+        self.is_relic_replaced |= mishap == Mishap::Wipe && victim == 0;
         match mishap {
             Mishap::Wipe => fs::remove_dir_all(data)?,
             Mishap::Rollback => {
@@ -268,6 +272,15 @@ impl Cluster {
         self.spoil_disk(Mishap::Wipe, victim)?;
         sleep(Duration::from_secs(self.plan.fault_s)).await;
         self.call(&format!("{drain} --undo")).await.map(drop)
+    }
+
+    /// A folder that another has replaced must end by itself, once the directory is back.
+    async fn await_end_of_relic(&mut self) -> Result<()> {
+        let mut relic = self.servers[0].take().context("the server isn't running")?;
+        sleep(Duration::from_secs(self.plan.fault_s)).await;
+        self.heal()?;
+        timeout(RECOVERY_LIMIT, relic.wait()).await.context("a replaced folder serves on")??;
+        Ok(())
     }
 
     fn heal(&mut self) -> Result<()> {

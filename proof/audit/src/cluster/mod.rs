@@ -89,6 +89,8 @@ struct Cluster {
     network: Network,
     faults: Vec<Fault>,
     casualties: Vec<String>,
+    /// Whether an empty folder has taken the place of the one that the first server was founded with.
+    is_relic_replaced: bool,
     rng: StdRng,
     folder: TempDir,
 }
@@ -109,6 +111,7 @@ impl Cluster {
             network: Network::default(),
             faults: Vec::new(),
             casualties: Vec::new(),
+            is_relic_replaced: false,
             rng: StdRng::seed_from_u64(seed),
             folder: TempDir::with_prefix("meridian-audit-")?,
         };

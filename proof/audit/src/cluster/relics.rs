@@ -51,6 +51,7 @@ impl Cluster {
         bystander: usize,
     ) -> Result<()> {
         self.stop(&[victim], Signal::KILL).await?;
+        self.is_relic_replaced |= victim == 0;
         let elsewhere = self.folder.path().join("elsewhere");
         fs::rename(self.data(victim), &elsewhere)?;
         self.servers[victim] = Some(self.spawn_server(victim, "elsewhere", self.servers.len())?);
