@@ -816,7 +816,7 @@ In `400040975 --hostile --links internet`, the simulator complained of a right r
 
 ## Routing, and retries on evidence
 
-These have had no second reading.
+[The second reading](#the-second-reading-of-the-rewrite) is below.
 
 | change | why |
 | --- | --- |
@@ -837,7 +837,7 @@ These had no second reading.
 | Three in four of the view's test clients read packed frames, and one in four of the simulator's plain ones | Both kinds are served by default. |
 ## Failures that are known at once
 
-A killed server's peers now know within milliseconds ([liveness](liveness.md)), and several stories had relied on the 0.7 s that this took. These changes have had no second reading yet.
+A killed server's peers now know within milliseconds ([liveness](liveness.md)), and several stories had relied on the 0.7 s that this took. [The second reading](#the-second-reading-of-the-rewrite) is below.
 
 | change | why |
 | --- | --- |
@@ -873,15 +873,36 @@ Most changes were read with the attempts to break [the identity](identity-check.
 
 | change | what it asks now |
 | --- | --- |
-| The stories of crowds compare the views of slow and fast servers only among those that have any of the crowd | The same bound, on all of a member's views. A server outside the team is still held to its capacity and to every promise. Luck 3 is no longer an expected failure. This change has had no second reading. |
+| The stories of crowds compare the views of slow and fast servers only among those that have any of the crowd | The same bound, on all of a member's views. A server outside the team is still held to its capacity and to every promise. Luck 3 is no longer an expected failure. [The second reading](#the-second-reading-of-the-rewrite) kept this for luck 3 alone. |
 | The reference concert on eight servers is no longer an expected failure | Stricter. |
 | The balancer's tests of room no longer count a busy host, or read a rate of shedding | Both rules changed. A new test has a busy host ask for no help. |
 
 ## With pacing
 
-Neither change has had a second reading.
+[The second reading](#the-second-reading-of-the-rewrite) is below.
 
 | change | why |
 | --- | --- |
 | A client that sleeps for 12 s must find 20 to 30 kB waiting, where it found 32 to 36 | [Pacing](pacing.md) stops its frames before its socket is full. The upper bound is stricter. |
 | The checker takes a restored record with no object as a loss | In `6500009015 --hostile --links internet`, a forced recovery kept a copy from before a player's login. The session was rightly ended as `AVATAR_GONE`, after its 10 s for a login. That was excused only if the whole record had been lost. The seed's course has changed since, so no test has this case. |
+
+## The second reading of the rewrite
+
+It read every change since 23b1e360 to the checker, the stories, the tests of replication, the front and the gateway, and those of a slow disk. It did not read the rewritten tests of the mesh, the index, the balancer or the placement line by line.
+
+| change | verdict |
+| --- | --- |
+| `crowds.rs` compared slow and fast servers only within the team | **Weaker, and restored.** In the concert of luck 1 no slow server is in the team, so the bound compared 0 with 23 and asked nothing. All six runs of lucks 0 to 2 keep the old bound over every server (at most 14 views against 33), so they are held to it again. Only luck 3, which used to be an expected failure, is judged by its team: 9 against 23, while a slow server outside it has 17. A team with no slow or no fast member now fails. |
+| The reference concert is no longer an expected failure | Stricter. |
+| The planted second admission is caught after a power loss, and not a kill | As strict for that test. But it shows that a kill no longer leaves the others sending to a dead owner, so the story of 48 servers, which only killed, had **lost its force. Restored:** it now cuts the power too, and passes. |
+| Stories of a crate in doubt cut the power | As strict. They demand the same, and a kill would not reach the state that they are about. Kills are kept in two stories beside them. **One case is gone:** a bus that is deleted or hidden after a *known* stop, for which no crate is in doubt. |
+| Lost words: the moment of death varies, a port that stops loses power, and odd milliseconds are tried if need be | As strict. The same 24 gaps between the change and the death are played, every outcome is judged, and the story still fails if no word is lost. |
+| A kill need not hurt anybody in the bystanders' story | As strict on the servers: the bystanders are held to the same deadlines. The assertion only proved that the fault had struck, and the three other faults still prove that with the same code. |
+| The forwarders' story sets `tree_bytes` to 0 | As strict. Without it nothing would be forwarded, and the story would be empty. |
+| Leases: no probe that is drawn after a successor leads is confirmed, for 1 s | As strict for what replaced the lease, with the same faults and the same span. Where a lease had to hold at each 10 ms, a probe now has 100 ms, since it needs a round trip. |
+| The overtaken word to stand now runs under load | As strict. Without the load it fails, with a new term, and rightly: no entry overtakes the word any more, so the successor may stand. That case is the test before it, which demands that the old leader confirms nothing. The new assertion allows no election at all, where the old one allowed any after the lease. |
+| `Health` replaces six setters in the tests of slow servers and domains | The same values and assertions. |
+| A disk of 30 ms crawls, and one of 20 ms doesn't, where one of 80 ms didn't | The rule changed, and the test follows it on both sides. It now asks whether the disk *ever* crawled, which is stricter for the five cases that must not, and the same for the others, since the old verdict was latched. |
+| A sleeping client finds 20 to 30 kB | Stricter in what it bounds. But its socket no longer fills, so **this test no longer reaches the last defence**, which is all that a client has if it answers no pings. |
+| The gateway's backlog answers the light writer too | As strict: all 5,000 are answered, within the same window. |
+| The checker takes a restored record with no object as a loss | **Slightly weaker, and kept.** It also matches an avatar that had logged out before the copy was made. It excuses only a `refused` login of that one id, within 10 s of a forced recovery's restoring it, which is the allowance that a lost record already had. It has no test. |
