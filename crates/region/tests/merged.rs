@@ -57,16 +57,17 @@ fn a_run_that_its_client_has_merged_joins_the_moves_that_wait_before_it() {
     let mut home = regions().remove(HOME.index());
     commit(&mut home, &batch(2, [change(1, create_in(HOME))]));
     let mut request = merge(&[step(2, 1), step(4, 2)]).remove(0);
-    let mut join = |replaced: &[u64], sequence| {
+    let mut joins = |replaced: &[u64], sequence| {
         let run = Replaced::of(replaced, sequence).unwrap();
         Replaced::merge_run(
             &mut request.replaced,
             &mut request.operation,
             (step(sequence, 9), &run),
         )
+        .is_ok()
     };
-    assert!(join(&[4, 6], 9).is_err(), "its numbers overlap the queued move's");
-    assert!(join(&[5, 8], 9).is_ok());
+    assert!(!joins(&[4, 6], 9), "its numbers overlap the queued move's");
+    assert!(joins(&[5, 8], 9));
     assert!(request.replaced.as_ref().unwrap().sequences().eq([2, 4, 5, 8]));
     let batch = Batch { gateway: ServerId(0), number: 0, sent: Stamp(0), requests: vec![request] };
     let versions = [2, 3, 4, 5, 6].map(|it| Ok(Version(it)));

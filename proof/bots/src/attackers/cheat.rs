@@ -140,7 +140,8 @@ fn replay_watch(round: &mut Round) -> Result<bool> {
     round.service.write(hidden, set_layer(HIDDEN_LAYER))?;
     round.service.write(deleted, Edit::Delete)?;
     round.player.wait(SHOWING, |_| false);
-    let introduction = Introduction { claim: Claim::Kept(seen), ..round.reintroduction() };
+    let introduction =
+        Introduction { claim: Claim::Kept(Box::new(seen)), ..round.reintroduction() };
     let mut replay = Puppet::connect(round.targets, 0, introduction)?;
     let began = Instant::now();
     let has_dropped = |it: &mut Puppet| !it.connection.holds(hidden);

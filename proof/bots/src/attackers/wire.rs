@@ -39,7 +39,7 @@ pub enum Claim {
     /// Exactly this.
     Watch(wire::Watch),
     /// What a client held at some time.
-    Kept(Seen),
+    Kept(Box<Seen>),
 }
 
 /// A set, and the floor that was signed for it.
@@ -241,7 +241,7 @@ impl Connection {
         }
         let watch = match std::mem::take(&mut self.introduction.claim) {
             Claim::Watch(watch) => watch,
-            Claim::Kept(seen) => self.seen.insert(seen).watch(),
+            Claim::Kept(seen) => self.seen.insert(*seen).watch(),
             Claim::MadeUp { count, floor } => {
                 let (held_ids, held_versions) = ((1..=count as u64).collect(), vec![1; count]);
                 wire::Watch { floor, held_ids, held_versions, held_parents: Vec::new() }
