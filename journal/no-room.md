@@ -72,6 +72,12 @@ These are runs of the first command, with 20,000 fans, on ten cores of a shared 
 The rush into 24 servers had no refusal in its timed part (seed 3429708904), and at most 8% of its steps overran. It had 347 misses, and had had 3,144 without the rule. The rule did not act in either run, so that difference is chance.
 `churn --servers 6 --seconds 20 --server-load 60` had no refusal either, and 75 misses (seed 3580456234).
 
+## An empty cluster that called itself full
+
+On 32 cores with a load average of 170, a test's one server had a single viewer, and refused the second as `BUSY`. A step that is only woken late overruns too, and overruns also take a server's room, so both signs
+can come from the machine alone. Refusing players then relieves nothing. So a cluster is full only if its views weigh as much as 50 empty ones for each server. That figure was not tuned: it is far below the thousands at which the runs
+above were full. A server that is far behind still refuses logins, however few it has.
+
 ## Memory in an over-full cluster
 
 The bench's set-up logs everybody in before anything moves, when viewers are cheap. So the rule does not keep `concert --servers 8` from being overloaded, and that run's memory had risen from 4.2 to 6.2 GB since the views had their own thread.

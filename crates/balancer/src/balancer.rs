@@ -10,7 +10,7 @@ use meridian_placement::Map;
 use meridian_world::{Moment, Place, RegionId, ServerId, timing};
 
 use crate::{
-    Busy, Headcount, Routes, TeamCounters,
+    Busy, Headcount, OWN_WEIGHT, Routes, TeamCounters,
     assignment::Assignment,
     availability::{Availability, serves},
     busy::{NOISE, spare_room},
@@ -26,6 +26,9 @@ const MAX_FALLBACKS: usize = 8;
 const MOST_OVERRUNS_PERCENT: usize = 25;
 /// Fronts that are busier than this on average can't catch up after a late step.
 const MOST_FRONT_BUSY_PERCENT: usize = 70;
+/// Servers that have fewer views than this on average are late for some other reason, which refusing
+/// players would not cure. A view with a large set counts as several.
+const FEWEST_VIEWS_WHEN_FULL: usize = 50;
 
 /// Decides what this server mirrors, and says where any view belongs.
 pub struct Balancer {
@@ -199,9 +202,13 @@ impl Balancer {
         let exceeds = |percent: usize, of: fn(&Presence) -> Load| {
             healthy().map(|it| usize::from(of(it).0)).sum::<usize>() > percent * healthy().count()
         };
+        let weight =
+            |it: &Presence| it.own_weight.max(it.parts.iter().map(|part| part.weight).sum());
+        let least_weight = FEWEST_VIEWS_WHEN_FULL * OWN_WEIGHT * healthy().count();
         (exceeds(MOST_OVERRUNS_PERCENT, |it| it.overruns)
             || exceeds(MOST_FRONT_BUSY_PERCENT, |it| it.front_busy))
             && !healthy().any(|it| spare_room(it.steady_room, it) > Room(NOISE))
+            && healthy().map(weight).sum::<u64>() >= least_weight as u64
     }
 
     /// Whether `server`'s views are running well, as far as this one can tell.

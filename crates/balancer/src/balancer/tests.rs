@@ -185,18 +185,22 @@ fn servers_that_were_drained_are_not_missed() {
 #[test]
 fn a_cluster_is_full_once_no_server_has_room_and_many_steps_overrun() {
     // For each server: the shares of its time for frames and for arrivals, and of its steps that overrun.
-    let is_full = |servers: [[u16; 3]; 3]| {
+    let is_full_with = |views: usize, servers: [[u16; 3]; 3]| {
+        let own_weight = (views * crate::OWN_WEIGHT) as u64;
         let said = |(server, shares): (u32, [u16; 3])| {
             let [frames, arrivals, overruns] = shares.map(Load);
             let busy = Busy { frames, arrivals, overruns, ..Busy::default() };
             let mut balancer = Balancer::new(ServerId(server), placed([0, 1, 2]));
             balancer.note_step(Moment(0), frames, busy, false);
-            (ServerId(server), Presence { health: Health::Healthy, ..balancer.presence().clone() })
+            let said = balancer.presence().clone();
+            (ServerId(server), Presence { health: Health::Healthy, own_weight, ..said })
         };
         let mut balancer = Balancer::new(ServerId(4), placed([0, 1, 2]));
         balancer.set_peers((0..).zip(servers).map(said).collect());
         balancer.is_cluster_full()
     };
+    let is_full = |servers| is_full_with(1000, servers);
+    assert!(!is_full_with(3, [[1, 0, 60]; 3]), "they are all but idle, and are woken late");
     assert!(is_full([[80, 0, 30], [80, 0, 30], [80, 0, 20]]));
     assert!(is_full([[95, 0, 90], [55, 0, 0], [55, 0, 0]]), "nobody can relieve the slow one");
     assert!(!is_full([[90, 0, 10], [90, 0, 10], [90, 0, 10]]), "they are busy, and on time");
