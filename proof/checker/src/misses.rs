@@ -81,11 +81,14 @@ impl MissedChange {
         let (in_world, from) = (track.in_world(), track.states[version].from);
         let [before, after] = [from - 1, from].map(|at| in_world.states[in_world.version_at(at)]);
         let answered = version.checked_sub(1).and_then(|replaced| track.replaced.get(replaced));
+        // A child whose parent is in doubt has only its offset, which may be off the land.
+        let places = before.is_present().then_some(before.place).into_iter();
+        let place = places.chain([after.place]).find(|&it| land.contains(it));
         Self {
             id: track.id,
             scheduled: moment(track.start(version).counted),
             answered: answered.filter(|at| **at < NEVER).map(|at| moment(*at)),
-            region: land.region_at(if before.is_present() { before.place } else { after.place }),
+            region: place.map_or(land.home_of(track.id), |it| land.region_at(it)),
             round_trip: track.round_trip.duration(),
         }
     }
