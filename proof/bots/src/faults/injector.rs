@@ -320,6 +320,11 @@ impl FaultInjector {
         &self.injected.faults
     }
 
+    /// The servers reach each other through it, so it must last as long as they are needed.
+    pub fn take_proxy(&mut self) -> Option<Proxy> {
+        self.proxy.take()
+    }
+
     pub fn finish(mut self) -> Result<Injected> {
         if let Some(chore) = self.operator.unfinished() {
             bail!("the run ended before the plan's operations did, at {chore}");
