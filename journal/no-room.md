@@ -75,8 +75,8 @@ The rush into 24 servers had no refusal in its timed part (seed 3429708904), and
 ## An empty cluster that called itself full
 
 On 32 cores with a load average of 170, a test's one server had a single viewer, and refused the second as `BUSY`. A step that is only woken late overruns too, and overruns also take a server's room, so both signs
-can come from the machine alone. Refusing players then relieves nothing. So a cluster is full only if its views weigh as much as 50 empty ones for each server. That figure was not tuned: it is far below the thousands at which the runs
-above were full. A server that is far behind still refuses logins, however few it has.
+can come from the machine alone. Refusing players then relieves nothing. So a cluster is not full while its views weigh less than 50 empty ones for each server, and its fronts are at most a quarter busy. Neither figure was tuned.
+The count alone was wrong: the simulator's full cluster has about 35 views on a server, each as costly as a hundred, and refused nobody until it was far behind. A server that is far behind still refuses logins, however few it has.
 
 ## Memory in an over-full cluster
 

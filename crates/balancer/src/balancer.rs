@@ -26,9 +26,10 @@ const MAX_FALLBACKS: usize = 8;
 const MOST_OVERRUNS_PERCENT: usize = 25;
 /// Fronts that are busier than this on average can't catch up after a late step.
 const MOST_FRONT_BUSY_PERCENT: usize = 70;
-/// Servers that have fewer views than this on average are late for some other reason, which refusing
-/// players would not cure. A view with a large set counts as several.
-const FEWEST_VIEWS_WHEN_FULL: usize = 50;
+/// Servers with fewer views than this on average, and whose fronts are no busier than that, are all but
+/// idle. Refusing players would not cure their lateness. A view with a large set counts as several.
+const IDLE_VIEWS: usize = 50;
+const IDLE_FRONT_PERCENT: usize = 25;
 
 /// Decides what this server mirrors, and says where any view belongs.
 pub struct Balancer {
@@ -204,11 +205,13 @@ impl Balancer {
         };
         let weight =
             |it: &Presence| it.own_weight.max(it.parts.iter().map(|part| part.weight).sum());
-        let least_weight = FEWEST_VIEWS_WHEN_FULL * OWN_WEIGHT * healthy().count();
+        let idle_weight = (IDLE_VIEWS * OWN_WEIGHT * healthy().count()) as u64;
+        let is_idle = healthy().map(weight).sum::<u64>() < idle_weight
+            && !exceeds(IDLE_FRONT_PERCENT, |it| it.front_busy);
         (exceeds(MOST_OVERRUNS_PERCENT, |it| it.overruns)
             || exceeds(MOST_FRONT_BUSY_PERCENT, |it| it.front_busy))
             && !healthy().any(|it| spare_room(it.steady_room, it) > Room(NOISE))
-            && healthy().map(weight).sum::<u64>() >= least_weight as u64
+            && !is_idle
     }
 
     /// Whether `server`'s views are running well, as far as this one can tell.
