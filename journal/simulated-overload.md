@@ -74,6 +74,9 @@ Each row is seeds 0 to 599. The first is the server of 90e1464, with today's pri
 
 One cause was found and removed. A server that was too slow to keep in touch counted as cut off, and not as slow. So it sent only a fifth of its clients away in a step,
 and that step's sign of life kept the rest for 1.5 s more (seed 130). Now any unfit server whose steps are late sends them all away at once.
+That seed later failed again, with a pause of 5.2 s. The front heard that its server was slow as a step began, and then read a backlog for 2.1 s before it told anyone.
+Now a late front reads no client in that one step, and the pause is 4.6 s. Over the 60 seeds from 100 to 900 that throttle one server to 12% or less, the mean pause went from 1.89 s to 1.86.
+Redirecting as soon as the news came changed nothing, since a step's output leaves only after its reading.
 
 Six of the other seven new failures in the first row are pauses of 5.0 to 5.8 s in a general squeeze, where 5 s are allowed. In the seventh (seed 291), two of six servers are throttled, and a pause lasts as long as that does.
 The six are the tail of a general shift. In seeds 0 to 399, the geometric mean of a run's longest pause rose from 1.31 s to 1.52 in a squeeze, and from 2.43 s to 2.80 in one with a crash.
