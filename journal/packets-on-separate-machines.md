@@ -132,3 +132,20 @@ Of the 1,400 more, the index's kernels and groups had 520, the rest of the view 
 
 **The question that one machine can't answer:** with half the packets and the new balancer, do 64 servers at full density hold a fresh seed at full speed? And how long do a kill, a freeze and a cut pause them there?
 One machine runs that world only thinned or slowed, and a failover's pause doesn't scale with either.
+
+**The answer is not yet.** Two runs of `city --side 16 --links 40 --wobble 20 --seconds 45`, at a13d0e16, used 64 machines of 8 cores, with etcd and TLS, and the bots beside their servers.
+We didn't screen the machines, and both runs were invalid. Neither lost a change or gave a wrong answer, and neither collapsed.
+
+| | No faults, seed 1464614668 | A kill, a freeze and a cut, seed 1464614669 |
+|---|---|---|
+| Machines whose network was full | 15 | 4 |
+| Cores for 75,000 viewers | 57.4 | 55.1 |
+| Bytes an update | 4.9 | 4.9 |
+| Packets a second between a server and its peers | 6,958 | 6,752 |
+| Sight lag at p50, p99 and p99.9, in ms | 112, 240, 358 | 109, 233, 410 |
+| States that missed their deadline | 1.1% | 1.3% |
+
+- **Packets** fell from about 12,200 a server. That is far more than the 2,022 of thin servers on one machine.
+- **The balancer enlisted 34 helpers for 13 servers** in the calm run, and 21,000 views were shed. Of the 16 servers that shed most, 11 were on machines with full networks, whose steps began late half of the time or more. So most of it answered starved machines. Relaying then raised the busiest machine to 117,000 packets a second, which fills a network in turn.
+- **The trouble after the kill, the freeze and the cut lasted 3.3, 1.6 and 5.2 s.** That counts whatever else was late meanwhile, and the run had 105,000 late states before its first fault. So these are upper bounds.
+- **Deadlines were missed again 5 to 8 s after each of the three,** when the lost server's copies are replaced. After the cut, with two servers gone, server 63 took three copies, added three voters and gave away two regions. A change to one of its regions took 3.7 s to commit, and 7,976 changes went unanswered for over a second. Its disk and threads were nearly idle. We haven't found what it waited for.
