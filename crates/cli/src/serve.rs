@@ -35,6 +35,8 @@ const PULSE: Duration = Duration::from_millis(250);
 const HANDOVER_PATIENCE: Duration = Duration::from_secs(20);
 /// Time enough for an election, and for the new leader to find a voter silent.
 const VOTERS_PATIENCE: Duration = Duration::from_secs(6);
+/// Time enough for the last two writes of any disk that isn't crawling.
+const DISK_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -240,9 +242,7 @@ impl Running {
         if self.server.is_running() {
             self.hand_over()?;
             self.wait_for_silent_voters_to_be_dropped();
-            if let Some(seats) = self.server.probe().with_host(|host| host.vacate()) {
-                self.membership.leave_note(&seats);
-            }
+            self.leave_seats();
         }
         // That may be what has stopped it.
         self.membership.next_map(Duration::ZERO).map(drop)
@@ -313,6 +313,19 @@ impl Running {
             let (regions, clients) = left.unzip();
             tracing::warn!(regions, clients, "stopping without a full hand-over, since {obstacle}");
             return Ok(());
+        }
+    }
+
+    /// A seat may name entries that were committed without this disk, and only a log that has them can fill it.
+    fn leave_seats(&self) {
+        let probe = self.server.probe();
+        let Some(seats) = probe.with_host(|host| host.vacate()) else { return };
+        self.membership.leave_note(&seats);
+        let deadline = Instant::now() + DISK_PATIENCE;
+        while probe.with_host(|host| host.replicas().has_saved_all()) == Some(false)
+            && Instant::now() < deadline
+        {
+            std::thread::sleep(PULSE / 25);
         }
     }
 

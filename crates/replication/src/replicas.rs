@@ -95,6 +95,7 @@ pub struct Replicas {
     downloads: Downloads,
     last_call: Moment,
     next_quotas: Moment,
+    has_vacated: bool,
 }
 
 impl Replicas {
@@ -119,6 +120,7 @@ impl Replicas {
             downloads: Downloads::default(),
             last_call: now,
             next_quotas: Moment(0),
+            has_vacated: false,
         }
     }
 
@@ -200,9 +202,17 @@ impl Replicas {
     }
 
     /// Gives up every vote, just before an orderly stop. The next process can take them up again,
-    /// if it is [given the result](Stored::with_seats).
+    /// if it is [given the result](Stored::with_seats), and this one has first [saved all](Self::has_saved_all).
+    ///
+    /// From now on it takes no part. If it rejoined, its leaders would drop the very voters that it has left seats for.
     pub fn vacate(&mut self) -> Vec<Seat> {
+        self.has_vacated = true;
         self.replicas.values_mut().filter_map(|it| it.vacate(&mut self.context)).collect()
+    }
+
+    /// Whether no write is waiting for the disk.
+    pub fn has_saved_all(&self) -> bool {
+        self.context.writes.are_all_saved()
     }
 
     /// Names some regions' first choices of leader, in order. Those of the placement come after them.
@@ -311,7 +321,9 @@ impl Replicas {
     /// Takes a message from the server `from`.
     pub fn handle_message(&mut self, now: Moment, from: ServerId, message: Message) {
         self.advance_clock(now);
-        if message.from.server() != from || message.to.server() != self.context.config.me {
+        let is_astray =
+            message.from.server() != from || message.to.server() != self.context.config.me;
+        if is_astray || self.has_vacated {
             return;
         }
         self.context.roster.note_message(self.context.now, from, message.sender);
@@ -344,6 +356,9 @@ impl Replicas {
     /// Keeps time. Call it several times a heartbeat; every 20 ms is good.
     pub fn handle_timeout(&mut self, now: Moment) {
         self.advance_clock(now);
+        if self.has_vacated {
+            return;
+        }
         if self.context.now >= self.next_quotas {
             self.next_quotas = self.context.now + self.context.config.heartbeat;
             self.context.transfers = Quota::for_replicas(self.replicas.len());

@@ -60,6 +60,10 @@ impl Writes {
         Some(region)
     }
 
+    pub fn are_all_saved(&self) -> bool {
+        self.unsaved.is_empty()
+    }
+
     pub fn unsaved_bytes(&self) -> usize {
         self.unsaved_bytes
     }

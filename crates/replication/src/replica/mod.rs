@@ -154,7 +154,9 @@ impl Replica {
             cx.fork.get_or_insert(Fork { region: self.region, server: message.from.server() });
             return;
         }
-        self.take_seat_if_group_lives(cx, &message);
+        if self.review_seat(cx, &message) {
+            return;
+        }
         self.note_progress(cx, &message);
         if message.payload_bytes() > 0 && (cx.is_disk_behind() || self.sheds_entries(cx)) {
             cx.counters.appends_shed += 1;

@@ -9,18 +9,22 @@
 //!
 //! - **A seat is given to one process at most**, which the shell sees to. A second would not know
 //!   what the first had acknowledged.
-//! - **It is taken only in a group that has gone on living.** After a stop of all, the folders and
-//!   their seats may have been copied, so the group must restart with a leap (see `fork.rs`).
+//! - **It is taken only when a living voter speaks to its id.** After a stop of all, the folders and
+//!   their seats may have been copied, so the group must restart with a leap (see `fork.rs`). And a
+//!   process that wasn't given the seat may have had a vote since, which this disk knows nothing of.
 
 use std::mem;
 
-use meridian_world::RegionId;
+use meridian_world::{Moment, RegionId};
 use serde::{Deserialize, Serialize};
 
 use super::{Replica, new_raft};
 use crate::{
     Message, context::Context, entry::Position, message::Body, record::Header, voters::ReplicaId,
 };
+
+/// For so long a leader that has enrolled a stranger is given to speak to that one's seat.
+const HEARTBEATS_TO_WAIT: u32 = 3;
 
 /// What one region's voter had when its process stopped in order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,11 +45,13 @@ impl Seat {
     }
 }
 
-/// A seat that waits for a sign of its group's life.
+/// A seat that waits to be spoken to.
 pub(super) struct HeldSeat {
     seat: Seat,
     /// The id and the log that the replica started with. Once either changes, it has gone its own way.
     started_as: (ReplicaId, Position),
+    /// When a leader first spoke to that id.
+    enrolled_at: Option<Moment>,
 }
 
 impl Replica {
@@ -67,22 +73,28 @@ impl Replica {
 
     /// Gives a replica that has just started the seat that its server's last process left.
     pub fn hold_seat(&mut self, seat: Seat) {
-        self.held_seat = Some(HeldSeat { seat, started_as: (self.id(), self.log().last()) });
+        let started_as = (self.id(), self.log().last());
+        self.held_seat = Some(HeldSeat { seat, started_as, enrolled_at: None });
     }
 
-    /// Takes the seat that it holds, if `message` comes from a voter that still bears its id.
-    pub(super) fn take_seat_if_group_lives(&mut self, cx: &mut Context, message: &Message) {
-        let is_from_voter = |held: &HeldSeat| {
-            self.voters().contains(&message.from)
-                || (message.to == held.seat.id && matches!(message.body, Body::Raft(_)))
-        };
-        if !self.held_seat.as_ref().is_some_and(is_from_voter) {
-            return;
+    /// Takes the seat that it holds, if `message` is the library's and is for the seat's id. Returns whether
+    /// to ignore the message, since it would make this replica a learner while the seat may yet be called for.
+    pub(super) fn review_seat(&mut self, cx: &mut Context, message: &Message) -> bool {
+        let is_from_raft = matches!(message.body, Body::Raft(_));
+        let Some(mut held) = self.held_seat.take_if(|_| is_from_raft) else { return false };
+        if held.started_as != (self.id(), self.log().last()) || !self.can_fill(cx, &held.seat) {
+            return false;
+        } else if message.to == held.seat.id {
+            self.take_seat(cx, &held.seat);
+            return false;
         }
-        let Some(HeldSeat { seat, started_as }) = self.held_seat.take() else { return };
-        if started_as != (self.id(), self.log().last()) || !self.can_fill(cx, &seat) {
-            return;
-        }
+        let is_early = |at: &mut Moment| cx.now - *at < cx.config.heartbeat * HEARTBEATS_TO_WAIT;
+        let waits = message.to == self.id() && is_early(held.enrolled_at.get_or_insert(cx.now));
+        self.held_seat = Some(held);
+        waits
+    }
+
+    fn take_seat(&mut self, cx: &mut Context, seat: &Seat) {
         let commit = self.committed().max(seat.applied);
         let header = Header { term: seat.term, commit, ..self.header };
         let (applied, log) = (self.applied(), mem::take(self.raft.mut_store()));
@@ -90,6 +102,8 @@ impl Replica {
         self.raft.raft_log.applied = applied;
         // It may have voted in this term, so it gives no other vote in it.
         self.raft.vote = seat.id.0;
+        // Its whole log is on the disk, so at most a snapshot of that is being saved.
+        self.unsaved.clear();
         self.search.begin_life();
         self.wait_for_election(cx);
         self.save_header(cx);
@@ -106,7 +120,6 @@ impl Replica {
             && seat.lineage == self.header.lineage
             && seat.term >= self.raft.term
             && self.leader_state.is_none()
-            && self.unsaved.is_empty()
             && !self.is_passed_over(cx)
     }
 }

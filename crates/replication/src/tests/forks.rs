@@ -13,6 +13,7 @@ use rand::{RngExt, seq::IndexedRandom};
 use super::{
     cluster::{Cluster, IN_PARTS, USUAL, ids},
     faults::{Trial, check_seeds, wait_at_random},
+    seats::stop_in_order,
     tree::Tree,
 };
 use crate::MemoryDisk;
@@ -123,6 +124,47 @@ fn run(seed: u64) -> BTreeMap<&'static str, u64> {
 #[test]
 fn restored_sites_harm_no_copy_that_has_forked_from_theirs() {
     check_seeds(REGRESSIONS, run);
+}
+
+/// The same, but the directory is backed up and restored too, with the seats that it then has.
+fn run_with_seats(seed: u64) -> BTreeMap<&'static str, u64> {
+    let mut trial = Trial::new(seed, USUAL);
+    trial.cluster.tree = Some(Tree::default());
+    let (mut backups, count) = (Vec::new(), trial.cluster.servers.len());
+    for _ in 0..ROUNDS {
+        for _ in 0..FAULTS_A_ROUND {
+            wait_at_random(&mut trial.cluster);
+            match trial.cluster.rng.random_range(0..2 * count) {
+                server if server < count => stop_in_order(&mut trial.cluster, server),
+                _ => trial.inject(),
+            }
+            let seats = Vec::from_iter(trial.cluster.servers.iter().map(|it| it.seats.clone()));
+            backups.push((disks(&trial.cluster), seats));
+        }
+        trial.move_region();
+        trial.heal();
+        wait_at_random(&mut trial.cluster);
+        let cluster = &mut trial.cluster;
+        let (disks, seats) = backups.choose(&mut cluster.rng).unwrap().clone();
+        let share = *[0.7, 1.0].choose(&mut cluster.rng).unwrap();
+        (0..count).for_each(|server| cluster.kill(server));
+        for (server, (disk, seats)) in disks.into_iter().zip(seats).enumerate() {
+            cluster.servers[server].seats = seats;
+            if cluster.rng.random_bool(share) {
+                cluster.servers[server].disk = disk;
+            }
+            cluster.start(server);
+        }
+    }
+    trial.cluster.run(10_000);
+    let has_fork = has_fork(&trial.cluster);
+    assert!(!has_fork || is_fork_reported(&trial.cluster), "a fork went unreported");
+    trial.cluster.totals()
+}
+
+#[test]
+fn nor_do_they_with_the_seats_of_a_restored_directory() {
+    check_seeds(&[], run_with_seats);
 }
 
 /// Server 3 had the region for a while, and has only the first world's term left of it.

@@ -8,9 +8,9 @@ use super::{
     cluster::{Cluster, USUAL},
     faults::{Trial, check_seeds, wait_at_random},
 };
-use crate::{MemoryDisk, Seat};
+use crate::{MemoryDisk, Role, Seat};
 
-fn stop_in_order(cluster: &mut Cluster, server: usize) {
+pub fn stop_in_order(cluster: &mut Cluster, server: usize) {
     let Some(process) = &mut cluster.servers[server].process else { return };
     cluster.servers[server].seats = process.replicas.vacate();
     let span_ms = cluster.rng.random_range(0..20);
@@ -46,6 +46,35 @@ fn a_crash_at_any_moment_of_a_restart_stops_the_region_only_until_that_is_over()
     }
 }
 
+/// Its process lives on until the directory has its seats.
+#[test]
+fn a_seat_is_kept_however_long_the_stop_takes() {
+    for span_ms in [20, 40, 80, 160, 2_000] {
+        let mut cluster = three_servers();
+        cluster.servers[1].seats = cluster.replicas(1).vacate();
+        cluster.run(span_ms);
+        (0..2).for_each(|server| cluster.kill(server));
+        cluster.start(1);
+        assert!(cluster.commits_within(3_000), "the stop took {span_ms} ms");
+    }
+}
+
+#[test]
+fn a_slow_disk_can_fill_a_seat_if_the_stop_has_waited_for_it() {
+    for stop_at_ms in (100..300).step_by(20) {
+        let mut cluster = three_servers();
+        cluster.servers[1].fsync_ms = 100;
+        cluster.run(stop_at_ms);
+        cluster.servers[1].seats = cluster.replicas(1).vacate();
+        assert!(cluster.run_until(300, |it| {
+            it.servers[1].process.as_ref().is_some_and(|it| it.replicas.has_saved_all())
+        }));
+        (0..2).for_each(|server| cluster.kill(server));
+        cluster.start(1);
+        assert!(cluster.commits_within(3_000), "it stopped at {stop_at_ms} ms");
+    }
+}
+
 #[test]
 fn an_old_or_empty_disk_cannot_fill_a_seat() {
     for is_empty in [false, true] {
@@ -60,6 +89,35 @@ fn an_old_or_empty_disk_cannot_fill_a_seat() {
         assert!(!cluster.commits_within(10_000));
         cluster.start(0);
         cluster.converge(5_000);
+    }
+}
+
+/// The second process couldn't reach the directory, and has had a vote of its own.
+#[test]
+fn a_seat_whose_voter_has_been_replaced_does_not_make_an_old_disk_a_voter() {
+    let mut cluster = three_servers();
+    stop_in_order(&mut cluster, 1);
+    let (seats, old) = (mem::take(&mut cluster.servers[1].seats), cluster.servers[1].disk.clone());
+    cluster.start(1);
+    cluster.converge(3_000);
+    cluster.kill(0);
+    cluster.servers[1].seats = seats;
+    cluster.restart_with(1, old);
+    cluster.run(5_000);
+    assert_eq!(cluster.status(1, 0).unwrap().role, Role::Learner);
+    cluster.start(0);
+    cluster.converge(5_000);
+}
+
+#[test]
+fn a_restart_beside_a_leader_changes_no_voter() {
+    for away_ms in (1_000..1_100).step_by(10) {
+        let mut cluster = three_servers();
+        stop_in_order(&mut cluster, 1);
+        cluster.run(away_ms);
+        cluster.start(1);
+        cluster.converge(3_000);
+        assert_eq!((cluster.totals()["seats_taken"], cluster.totals()["voters_removed"]), (1, 0));
     }
 }
 
@@ -83,7 +141,8 @@ fn play(seed: u64, gives_seats_twice: bool) -> BTreeMap<&'static str, u64> {
         trial.review_disks();
         let cluster = &mut trial.cluster;
         let server = cluster.rng.random_range(0..count);
-        match cluster.rng.random_range(0..12) {
+        let step = cluster.rng.random_range(0..12);
+        match step {
             0..3 => {
                 stop_in_order(cluster, server);
                 last_seats[server].clone_from(&cluster.servers[server].seats);
@@ -104,6 +163,7 @@ fn play(seed: u64, gives_seats_twice: bool) -> BTreeMap<&'static str, u64> {
             }
             _ => trial.inject(),
         }
+        trial.cluster.trace(format_args!("step {step} on {server}"));
     }
     trial.heal();
     trial.cluster.converge(30_000);

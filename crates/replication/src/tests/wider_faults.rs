@@ -21,6 +21,7 @@ use super::{
     faults::{check_seeds, wait_at_random},
     ledger::Chain,
     map::Map,
+    seats,
 };
 use crate::{ForceError, MemoryDisk, Risk, Role, entry::Payload};
 
@@ -78,11 +79,11 @@ impl Trial {
         trial
     }
 
-    fn run(mut self) -> BTreeMap<&'static str, u64> {
+    fn run(mut self, inject: fn(&mut Self)) -> BTreeMap<&'static str, u64> {
         for _ in 0..FAULTS_A_RUN {
             wait_at_random(&mut self.cluster);
             self.review();
-            self.inject();
+            inject(&mut self);
         }
         while self.cluster.map().servers.len() < self.servers().len() {
             self.admit();
@@ -166,6 +167,34 @@ impl Trial {
             _ => self.heal(),
         }
         self.cluster.trace(format_args!("fault {fault} on {server}, liar {:?}", self.liar));
+    }
+
+    /// Half of these faults are steps of planned restarts, which leave seats.
+    fn inject_among_restarts(&mut self) {
+        let server = self.cluster.rng.random_range(0..self.cluster.servers.len());
+        match self.cluster.rng.random_range(0..12) {
+            // A replaced process can't reach the directory.
+            0..3 if self.double.is_none() || self.liar != Some(server) => {
+                self.leave_seats(server);
+                self.back_up(server);
+            }
+            3..5 => self.servers().for_each(|server| self.start(server)),
+            5 => {
+                let seats = mem::take(&mut self.cluster.servers[server].seats);
+                self.cluster.start_on_saved_map(server);
+                self.cluster.servers[server].seats = seats;
+            }
+            _ => self.inject(),
+        }
+    }
+
+    fn leave_seats(&mut self, server: usize) {
+        let Some(process) = &mut self.cluster.servers[server].process else { return };
+        if self.cluster.rng.random() {
+            process.replicas.prepare_to_stop();
+            wait_at_random(&mut self.cluster);
+        }
+        seats::stop_in_order(&mut self.cluster, server);
     }
 
     fn note(&mut self, what: &'static str) {
@@ -475,5 +504,10 @@ impl Cluster {
 
 #[test]
 fn random_faults_in_a_changing_cluster_lose_nothing_and_heal() {
-    check_seeds(REGRESSIONS, |seed| Trial::new(seed).run());
+    check_seeds(REGRESSIONS, |seed| Trial::new(seed).run(Trial::inject));
+}
+
+#[test]
+fn so_do_they_among_planned_restarts() {
+    check_seeds(&[], |seed| Trial::new(seed).run(Trial::inject_among_restarts));
 }
