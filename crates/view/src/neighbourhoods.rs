@@ -11,14 +11,17 @@ use std::{
     sync::{Mutex, MutexGuard},
 };
 
-use meridian_index::{Mask, Seat, each_seat};
-use meridian_world::{HashMap, Place};
+use meridian_index::{Eye, Mask, Seat, each_seat};
+use meridian_world::HashMap;
 use slab::Slab;
 
 use crate::{Step, Viewer, lists::Tracks, rota::Beat, row::Row, stagger::Turn};
 
-/// More would make one job too long for the threads to finish together.
-const MOST_ROWS: usize = 8;
+/// A job must be short beside a step, or the threads can't finish together. So a neighbourhood has at most so many
+/// rows, and fewer if its viewers' sets are large.
+const MOST_ROWS: usize = 4;
+const MOST_ROWS_IN_A_CROWD: usize = 2;
+const CROWDED_SET: usize = 3_000;
 const UNPOISONED: &str = "no holder panics";
 
 /// Where a viewer sits.
@@ -108,7 +111,7 @@ impl Neighbourhoods {
             Some(seating) => seating,
             None => {
                 self.leave(viewer);
-                *viewer.seating.insert(self.find_seat(turn, viewer.eye.place(), now))
+                *viewer.seating.insert(self.find_seat(turn, &viewer.eye, now))
             }
         };
         let neighbourhood = self.get_mut(seating.neighbourhood);
@@ -123,15 +126,17 @@ impl Neighbourhoods {
     }
 
     /// A free seat in the nearest row.
-    fn find_seat(&mut self, turn: Turn, place: Place, now: Step) -> Seating {
+    fn find_seat(&mut self, turn: Turn, eye: &Eye, now: Step) -> Seating {
+        let most_rows = if eye.count() < CROWDED_SET { MOST_ROWS } else { MOST_ROWS_IN_A_CROWD };
+        let place = eye.place();
         let mut nearest = None;
         let mut with_room = None;
         for &number in self.by_turn.get(&turn).into_iter().flatten() {
             let rows = &self.all[number].get_mut().expect(UNPOISONED).rows;
-            let free = rows.iter().enumerate().filter(|(_, row)| row.has_room());
+            let free = rows.iter().take(most_rows).enumerate().filter(|(_, row)| row.has_room());
             let free = free.map(|(at, row)| (row.distance_squared(place), number, at));
             nearest = free.chain(nearest).min();
-            with_room = with_room.or((rows.len() < MOST_ROWS).then_some((number, rows.len())));
+            with_room = with_room.or((rows.len() < most_rows).then_some((number, rows.len())));
         }
         let nearest = nearest.map(|(_, number, row)| (number, row));
         let (neighbourhood, row) = nearest.or(with_room).unwrap_or_else(|| {
