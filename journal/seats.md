@@ -20,7 +20,7 @@ Three details were needed.
 
 - **A restarting server keeps its votes.** Leaders used to drop any silent voter that the map gave no work, after five election timeouts. That would have removed the seat while its server was away. The map now tells a restart from a drain.
   The price: if a second server *crashes* and returns while the first is still away, their regions wait for the first, or for 30 s until it is lost and only if they have a leader. Before, they waited for the second.
-- **No seat is taken after a stop of all.** A copy of the whole site, with its directory, would go on in the same terms as the original, and a fork between them could not be seen. So a seat waits for a message from a voter that still bears its id.
+- **No seat is taken after a stop of all.** A copy of the whole site, with its directory, would go on in the same terms as the original, and a fork between them could not be seen. So a seat waits until a living voter speaks to its id.
 - **The vote isn't recorded.** The successor acts as if it had voted in the last term. A note that comes back with an old directory is then harmless beside a true disk.
 
 ## Evidence
@@ -28,8 +28,23 @@ Three details were needed.
 `crates/replication/src/tests/seats.rs` crashes a second server at 44 moments of a restart, in three roles. Its random faults add orderly stops, backups of the stopped disk, and starts without the directory.
 `SEEDS=100000..120000` passed, with 116,731 seats taken. With a seat given out twice, the same faults lose a committed entry, so they can see that.
 
+## What broke the first version
+
+Each has a test that failed before its fix. The first three only wasted the seat, so that a second crash stopped the region as if there had been none.
+
+| fault | cause | fix |
+| --- | --- | --- |
+| A stop that took 20 ms more lost the seat. | The process lived on as a stranger while it wrote its note. It rejoined, and its leader dropped the old id. The tests had killed it within 20 ms. | After `vacate` it takes no part. |
+| So did a slow disk. | A seat may name entries that were committed without that disk, and the process didn't wait for its last write. | It waits, for up to 2 s. |
+| So did a snapshot. | Replaying a log may ask for one, and a replica with any write in flight gave its seat up. | That write doesn't matter, since the whole log is on the disk already. |
+| An old disk was shown as a voter before it had caught up. | A process had run without the directory, and so left the note there. Its folder was then put back from that stop, and any word from an old partner made it take the seat. That alone lost nothing. But the random faults took it for mended, wiped another disk, and lost entries (one seed in 12,000). An operator might do the same. | Only a Raft message for the seat's own id will do. A partner that has dropped that id sends none. A leader's first words to the stranger are ignored for three heartbeats, so that its next heartbeat to the old id comes in time. |
+| **A copy was given a garbled snapshot.** | A large snapshot crosses in parts, under its sender's id and a number that each process counted from 1. A successor bears the same id, so a receiver joined its parts to those of its predecessor's snapshot, up to 20 s later. Seed 7296 of `so_do_they_among_planned_restarts` shows it. | The numbers start at random. Anything else that is named by a replica's id must allow for a seat too. |
+
+Seats are now among the faults of a changing cluster too (`wider_faults.rs`), and are restored with whole sites (`forks.rs`).
+
 ## Limits
 
 - The directory must be up at the stop and at the start, and an embedded one must not restart in between. Otherwise the server rejoins as a stranger, as before.
 - Putting back both etcd and the server's folder, from copies made during that one stop, gives a seat twice.
+- A partner whose own voters are out of date can still call for a seat whose id has been replaced. To Raft that voter has only slept, but it is shown as a voter.
 - The simulator has no orderly restarts, so only replication's own faults and real processes cover this.

@@ -61,7 +61,7 @@ impl Context {
             rng: SmallRng::seed_from_u64(config.seed),
             counters: Counters::default(),
             messages: VecDeque::new(),
-            uploads: Uploads::new(config.part_bytes),
+            uploads: Uploads::new(config.part_bytes, config.seed),
             events: VecDeque::new(),
             writes: Writes::new(config.max_write_bytes),
             kept: KeptCopies::default(),

@@ -49,7 +49,7 @@ pub(crate) struct Receipt {
 pub(crate) struct Uploads {
     part_bytes: usize,
     queues: BTreeMap<ServerId, Queue>,
-    count: u64,
+    last_number: u64,
 }
 
 /// Those for one server, oldest first.
@@ -69,8 +69,10 @@ struct Upload {
 }
 
 impl Uploads {
-    pub fn new(part_bytes: usize) -> Self {
-        Self { part_bytes, queues: BTreeMap::new(), count: 0 }
+    /// `seed` is random for each process. One that takes up a [seat](crate::Seat) has its predecessor's id,
+    /// and a receiver must not join its parts to those that it has had from that one.
+    pub fn new(part_bytes: usize, seed: u64) -> Self {
+        Self { part_bytes, queues: BTreeMap::new(), last_number: seed >> 1 }
     }
 
     /// Takes over `message` if it has a large snapshot, and otherwise gives it back.
@@ -82,11 +84,16 @@ impl Uploads {
             _ => return Some(message),
         };
         if !self.has(message.region, message.to) {
-            self.count += 1;
+            self.last_number += 1;
             let empty = || Queue { uploads: VecDeque::new(), waiting_since: now, resends: 0 };
             let queue = self.queues.entry(message.to.server()).or_insert_with(empty);
-            let upload =
-                Upload { number: self.count, message, state, sent_bytes: 0, received_bytes: 0 };
+            let upload = Upload {
+                number: self.last_number,
+                message,
+                state,
+                sent_bytes: 0,
+                received_bytes: 0,
+            };
             queue.uploads.push_back(upload);
         }
         None

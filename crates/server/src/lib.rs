@@ -15,6 +15,7 @@ mod clients;
 mod clock;
 mod disk_delay;
 mod early_marks;
+mod feed_queue;
 mod folder;
 mod forks;
 mod front_thread;

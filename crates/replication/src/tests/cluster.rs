@@ -15,8 +15,8 @@ use super::{
     tree::Tree,
 };
 use crate::{
-    Config, Counters, Event, MemoryDisk, Message, Replicas, Role, Saved, Seat, Status, Write,
-    entry::Payload, message::Body, voters::ReplicaId,
+    Config, Counters, Event, MemoryDisk, Message, Probe, Replicas, Role, Saved, Seat, Status,
+    Write, entry::Payload, message::Body, voters::ReplicaId,
 };
 
 const TICK_MS: u64 = 20;
@@ -57,6 +57,8 @@ pub struct Cluster {
     pub padding_bytes: usize,
     /// Whether to insist that each entry is on two disks when it is first committed.
     pub checks_disks: bool,
+    /// Whether leaders keep probing, and must have all that was committed before each probe that they confirm.
+    pub checks_probes: bool,
     /// The longest that any region has gone without a commit, since the test last zeroed this.
     pub longest_pause_ms: u64,
     /// The counters of all processes so far, by name.
@@ -104,6 +106,8 @@ pub struct Process {
     pub heard_at_ms: BTreeMap<usize, u64>,
     /// The regions that it leads, and the lineage to mark their entries with.
     pub leading: BTreeMap<RegionId, u64>,
+    /// Each region's open probe, and how many entries had been committed when it was drawn.
+    probes: BTreeMap<RegionId, (Probe, usize)>,
     /// The states of the leaders that have dismissed it from any region.
     dismissed_from: Vec<Chain>,
     /// The write that the disk is busy with, and when it will be done.
@@ -182,6 +186,7 @@ impl Cluster {
             load: 1.0,
             padding_bytes: 0,
             checks_disks: false,
+            checks_probes: false,
             longest_pause_ms: 0,
             totals: BTreeMap::new(),
             committed_at_ms: vec![0; map.placement.len()],
@@ -224,6 +229,7 @@ impl Cluster {
             states: BTreeMap::new(),
             heard_at_ms: BTreeMap::new(),
             leading: BTreeMap::new(),
+            probes: BTreeMap::new(),
             dismissed_from: Vec::new(),
             writing: None,
         });
@@ -474,6 +480,9 @@ impl Cluster {
         while let Some(event) = process.replicas.poll_event() {
             self.handle_event(server, process, event);
         }
+        if self.checks_probes {
+            self.check_probes(process);
+        }
         if process.writing.is_none() {
             let fsync_ms = self.servers[server].fsync_ms;
             let timed =
@@ -489,6 +498,20 @@ impl Cluster {
                 dismissed.dismissed_from.extend(process.states.get(&message.region));
             }
             self.send(server, to.0 as usize, message);
+        }
+    }
+
+    fn check_probes(&mut self, Process { replicas, states, leading, probes, .. }: &mut Process) {
+        for &region in leading.keys() {
+            if let Some(&(probe, length)) = probes.get(&region) {
+                if !replicas.is_confirmed(region, probe) {
+                    continue;
+                }
+                assert!(states[&region].length >= length, "a deposed leader confirmed a probe");
+                *self.totals.entry("probes confirmed").or_default() += 1;
+            }
+            let length = self.ledgers[region.index()].head().length;
+            probes.insert(region, (replicas.probe(region).expect("it leads"), length));
         }
     }
 

@@ -23,6 +23,7 @@ mod model;
 mod moves;
 mod old_folders;
 mod orderings;
+mod probes;
 mod seats;
 mod slow_servers;
 mod stories;

@@ -141,7 +141,7 @@ fn play(seed: u64, gives_seats_twice: bool) -> BTreeMap<&'static str, u64> {
         trial.review_disks();
         let cluster = &mut trial.cluster;
         let server = cluster.rng.random_range(0..count);
-        let step = cluster.rng.random_range(0..12);
+        let step = cluster.rng.random_range(0..13);
         match step {
             0..3 => {
                 stop_in_order(cluster, server);
@@ -155,7 +155,14 @@ fn play(seed: u64, gives_seats_twice: bool) -> BTreeMap<&'static str, u64> {
                 cluster.start(server);
                 cluster.servers[server].seats = seats;
             }
-            7 => {
+            7 | 8 => {
+                if step == 8 {
+                    // Of three copies, only the leader's and the one that is about to lie get the newest entries.
+                    cluster.isolate((server + 1) % count);
+                    cluster.run(200);
+                    cluster.kill((server + 2) % count);
+                    cluster.network.cuts.clear();
+                }
                 if gives_seats_twice {
                     cluster.servers[server].seats.clone_from(&last_seats[server]);
                 }

@@ -509,5 +509,5 @@ fn random_faults_in_a_changing_cluster_lose_nothing_and_heal() {
 
 #[test]
 fn so_do_they_among_planned_restarts() {
-    check_seeds(&[], |seed| Trial::new(seed).run(Trial::inject_among_restarts));
+    check_seeds(&[7296], |seed| Trial::new(seed).run(Trial::inject_among_restarts));
 }
