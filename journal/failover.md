@@ -98,3 +98,9 @@ About as many missed a deadline as before.
 ## What is left
 
 - A killed process's links close at once, yet its followers wait out the whole election timeout.
+
+## Probes under random faults
+
+`replication/src/tests/probes.rs` has every leader probe without a pause, among false alarms, late echoes, congested links, seats and the usual faults. A leader that confirms a probe must have all that was committed before it drew that. None failed to.
+
+But 2 seeds of 1,000 never healed. A leader was dropping one of three voters when the other restarted. It could commit nothing, and should have stepped down. But on a congested link the leaving voter's signs of life still counted as a majority, though its other answers didn't. Now none do.

@@ -47,3 +47,8 @@ The longest pauses in the simulator are near 1.5 s, which is also the handoffs' 
 - A mirror's rewinds and questions are repeated until they are answered. They are a few bytes, and go only to the owners that it needs.
 - So are subscriptions, invitations and requests for claims. At first those went every 100 ms, to any server that had not answered. As 256 servers started on four cores, each then sent about 1,000 a second to peers that were too busy to read them.
   The pause is now half the time for which a question has gone unanswered, up to a second.
+
+## A loss inside one server
+
+The host's queue to the views drops batches once it is full, which takes a stall of several seconds. The mesh can't report that loss, and a quiet publisher sends nothing that would show it, so a mirror could lack a last change until it asked, 2 to 25 s later.
+Now the newest delivery of each publisher is kept until there is room (`server/src/feed_queue.rs`). This was found by reading, and only the queue itself is tested.

@@ -40,6 +40,8 @@ Each has a test that failed before its fix. The first three only wasted the seat
 | An old disk was shown as a voter before it had caught up. | A process had run without the directory, and so left the note there. Its folder was then put back from that stop, and any word from an old partner made it take the seat. That alone lost nothing. But the random faults took it for mended, wiped another disk, and lost entries (one seed in 12,000). An operator might do the same. | Only a Raft message for the seat's own id will do. A partner that has dropped that id sends none. A leader's first words to the stranger are ignored for three heartbeats, so that its next heartbeat to the old id comes in time. |
 | **A copy was given a garbled snapshot.** | A large snapshot crosses in parts, under its sender's id and a number that each process counted from 1. A successor bears the same id, so a receiver joined its parts to those of its predecessor's snapshot, up to 20 s later. Seed 7296 of `so_do_they_among_planned_restarts` shows it. | The numbers start at random. Anything else that is named by a replica's id must allow for a seat too. |
 
+On three real servers with etcd, under writes, one was restarted and another killed while it was away, three times. Before the fixes, two of the three rounds each left 2 of 16 regions stopped. After them none did. That is one run each, on a busy machine.
+
 Seats are now among the faults of a changing cluster too (`wider_faults.rs`), and are restored with whole sites (`forks.rs`).
 
 ## Limits

@@ -885,3 +885,8 @@ Neither change has had a second reading.
 | --- | --- |
 | A client that sleeps for 12 s must find 20 to 30 kB waiting, where it found 32 to 36 | [Pacing](pacing.md) stops its frames before its socket is full. The upper bound is stricter. |
 | The checker takes a restored record with no object as a loss | In `6500009015 --hostile --links internet`, a forced recovery kept a copy from before a player's login. The session was rightly ended as `AVATAR_GONE`, after its 10 s for a login. That was excused only if the whole record had been lost. The seed's course has changed since, so no test has this case. |
+
+## Seats
+
+`play` in `replication/src/tests/seats.rs` has one more fault, and the same assertions: a disk lies just after it alone has shared the newest entries with a leader that then dies. Once a seat was taken only when spoken to, the old faults no longer
+showed the harm of a seat that is given twice within 3,000 seeds. With this one, seed 45 does.

@@ -36,8 +36,10 @@ impl Replica {
         if term != self.raft.term {
             return;
         }
+        // Such a voter can help to commit nothing, so it mustn't keep its leader in office.
+        let counts = !self.is_being_dropped(from);
         if let Some(leader_state) = &mut self.leader_state {
-            if let Some(peer) = leader_state.peers.iter_mut().find(|peer| peer.id == from) {
+            if let Some(peer) = leader_state.peers.iter_mut().find(|it| counts && it.id == from) {
                 peer.heard_at = cx.now;
                 peer.note_echo(&probe);
             }
