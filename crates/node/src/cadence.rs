@@ -19,6 +19,8 @@ pub(crate) struct Cadence {
     look: Moment,
     /// When the last step began.
     began: Moment,
+    /// When the front's last step had begun, as of then.
+    cued: Option<Moment>,
     publishers: BTreeMap<ServerId, Streak>,
     /// Until then, the views step only at their last look.
     late_until: Moment,
@@ -40,13 +42,23 @@ pub(crate) struct Stride {
     pub lateness: Duration,
     /// The beats that have gone by with no step.
     pub missed: u32,
+    /// Whether the front has taken a step since the step before.
+    pub is_cued: bool,
 }
 
 impl Cadence {
     pub fn new(now: Moment, step: Duration) -> Self {
         let beat = now.next_beat(step, Duration::ZERO);
         let look = beat + timing::FIRST_LOOK;
-        Self { step, beat, look, began: now, publishers: BTreeMap::new(), late_until: now }
+        Self {
+            step,
+            beat,
+            look,
+            began: now,
+            cued: None,
+            publishers: BTreeMap::new(),
+            late_until: now,
+        }
     }
 
     /// A delivery has come, which `publisher` had `sent` then.
@@ -101,7 +113,8 @@ impl Cadence {
         let missed = (micros(now - (self.beat + timing::FIRST_LOOK)) / micros(self.step)) as u32;
         let front_lateness = Some(cued - self.beat).filter(|it| *it < self.step);
         let lateness = (now - self.look) + front_lateness.unwrap_or_default();
-        let stride = Stride { length: now - self.began, lateness, missed };
+        let is_cued = self.cued.replace(cued) != Some(cued);
+        let stride = Stride { length: now - self.began, lateness, missed, is_cued };
         let served = self.beat + self.step * missed;
         self.publishers.retain(|_, it| it.last_beat + self.step >= served);
         (self.began, self.beat) = (now, served + self.step);

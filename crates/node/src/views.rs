@@ -11,7 +11,7 @@ use meridian_relay::ToView;
 use meridian_routing::RoutingTable;
 use meridian_session::Signer;
 use meridian_view::Config;
-use meridian_view_server::{Conditions, Review, ViewCounters, ViewServer};
+use meridian_view_server::{Conditions, Review, Served, ViewCounters, ViewServer};
 use meridian_world::{Moment, ServerId, Stamp, TimeoutClock, Timings, Workers, timing};
 
 use crate::{
@@ -237,7 +237,13 @@ impl Views {
             let review = Review::new(&self.cue.routes, STEPS_PER_REVIEW, each);
             self.server.review(now, review, turn, is_overloaded);
         }
-        self.server.write_frames(now, workers, load < Load::FULL);
+        let served = match (self.stride.is_cued, load < Load::FULL) {
+            // Frames would only wait for the front, and take the CPU that it is waiting for.
+            (false, _) => Served::Nobody,
+            (true, false) => Served::AllButLogins,
+            (true, true) => Served::All,
+        };
+        self.server.write_frames(now, workers, served);
         self.report = Some(self.make_report());
     }
 

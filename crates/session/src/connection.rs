@@ -202,6 +202,13 @@ impl<O: Outlet> Connection<O> {
         if self.line.is_watched() { 0 } else { self.steps_between_frames(me) as u8 }
     }
 
+    /// Has its client put up with this much `silence`.
+    pub(crate) fn ask_for_patience(&mut self, now: Moment, silence: Duration) {
+        if let Stage::Session(_) = &self.stage {
+            self.line.ask_for_patience(now, silence);
+        }
+    }
+
     /// Sends what has waited long enough for a frame, or a sign of life.
     pub(crate) fn end_step(
         &mut self,

@@ -125,6 +125,9 @@ pub(crate) struct Shared {
     pub spare_redirects: usize,
     /// How many more changes heavy writers may bring before the next step.
     pub spare_intake: usize,
+    /// Whether most servers are overloaded. Hosts see that within a few heartbeats. A front's own load
+    /// shows it only after two slow steps, which may be seconds.
+    pub is_cluster_overloaded: bool,
     /// Scratch space for encoding a notice.
     pub buffer: Vec<u8>,
     last_number: u64,
@@ -148,6 +151,7 @@ impl Shared {
             to_views: VecDeque::new(),
             spare_redirects: 0,
             spare_intake: usize::MAX,
+            is_cluster_overloaded: false,
             buffer: Vec::new(),
             last_number: seed,
         }

@@ -212,11 +212,19 @@ impl<O: Outlet> Sessions<O> {
 
     /// The clock for timeouts now runs so many times slower than real time. Signs of life go by
     /// that clock, so clients are told to put up with longer silences.
-    pub fn set_stretch(&mut self, stretch: f32) {
+    pub fn set_stretch(&mut self, now: Moment, stretch: f32) {
         self.shared.accounts.set_stretch(stretch);
         // In few steps, and down only at the end, since each costs a message to every client.
         let needed = (stretch.ceil() as u32).next_power_of_two();
+        if needed > self.patience {
+            // The end of the next step may be further off than they would wait.
+            self.table.wake_all();
+            for (connection, _) in self.table.awake() {
+                connection.ask_for_patience(now, timing::CLIENT_SILENCE * needed);
+            }
+        }
         self.patience = if needed == 1 { 1 } else { self.patience.max(needed) };
+        self.shared.is_cluster_overloaded = needed > 1;
     }
 
     /// This server is behind with its steps. Its clients must not all dial spares on that account.

@@ -16,4 +16,4 @@ mod server;
 mod view_table;
 
 pub use review::Review;
-pub use server::{Conditions, ViewCounters, ViewServer};
+pub use server::{Conditions, Served, ViewCounters, ViewServer};

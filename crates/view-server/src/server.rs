@@ -30,6 +30,17 @@ const LONGEST_LINE: usize = 256;
 /// A longer wait would take up half of the second that a login has.
 const LONGEST_LOGIN_WAIT: Duration = Duration::from_millis(500);
 
+/// Which views may write frames in a step.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Served {
+    /// The front has yet to come back for more. Each view keeps its turn until it does.
+    Nobody,
+    /// Logins wait.
+    AllButLogins,
+    /// Any that is due.
+    All,
+}
+
 /// How the server stands just now.
 #[derive(Clone, Copy)]
 pub struct Conditions<'a> {
@@ -256,8 +267,8 @@ impl ViewServer {
     }
 
     /// Takes a step: writes the frames of the running views that are due, and ends the views that can't
-    /// or shouldn't go on. New views wait for [`Self::admit`], and logins wait unless it `takes_logins`.
-    pub fn write_frames(&mut self, now: Moment, workers: &impl Workers, takes_logins: bool) {
+    /// or shouldn't go on. New views wait for [`Self::admit`].
+    pub fn write_frames(&mut self, now: Moment, workers: &impl Workers, served: Served) {
         let state = &mut self.state;
         let checks_all =
             state.view.take_has_an_avatar_jumped() | mem::take(&mut self.has_coverage_changed);
@@ -276,6 +287,7 @@ impl ViewServer {
                     || state.view.is_overdue(view.viewer());
                 ending.extend(ends.then(|| (name_of(view.session()), footing)));
                 let is_ready = is_due
+                    && served != Served::Nobody
                     && footing == Footing::Firm
                     && view.has_credit()
                     && view.is_cleared(now, state);
@@ -291,7 +303,7 @@ impl ViewServer {
         }
         self.oldest_login = logins.into_iter().min();
         self.unserved = new.iter().filter(|(_, view)| view.is_kept_waiting()).count();
-        new.retain(|(_, view)| takes_logins || !view.is_login());
+        new.retain(|(_, view)| served == Served::All || !view.is_login());
         new.sort_unstable_by_key(|(slot, view)| (view.place_in_line(), *slot));
         new.truncate(LONGEST_LINE);
         self.line = new.iter().map(|(slot, _)| *slot).collect();
@@ -559,7 +571,7 @@ mod tests {
         let object = Object { id: avatar, version, pose, data: Default::default() };
         server.state.view.insert(object, Source { region: Some(RegionId(0)), stamp: Stamp(1) });
         let is_full_after_a_step_without_time = |_| {
-            server.write_frames(now, &Inline, true);
+            server.write_frames(now, &Inline, Served::All);
             server.admit(now, &Inline, || false);
             server.is_line_full(now + 2 * LONGEST_LOGIN_WAIT)
         };
@@ -622,7 +634,7 @@ mod tests {
         /// Takes a step, and returns the numbers of the views that wrote their first frames.
         fn step(&mut self) -> Vec<u64> {
             self.now = self.now + timing::STEP;
-            self.server.write_frames(self.now, &Inline, true);
+            self.server.write_frames(self.now, &Inline, Served::All);
             self.server.admit(self.now, &Inline, || true);
             let messages = std::iter::from_fn(|| self.server.poll_message());
             let frames =
