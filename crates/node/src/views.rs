@@ -264,7 +264,10 @@ impl Views {
     /// A step has ended. It `took` so long without its arrivals, which only fill spare time.
     pub fn handle_step_times(&mut self, now: Moment, took: Duration, costs: StepTimes) {
         let (StepTimes { feeds, frames, arrivals }, meters) = (costs, &mut self.meters);
-        meters.load.record(self.stride.length, took);
+        // A step without frames says nothing of how long they take.
+        if self.stride.is_cued {
+            meters.load.record(self.stride.length, took);
+        }
         meters.overruns.record(self.stride.lateness, took);
         meters.feeds.record(now, feeds);
         meters.frames.record(now, frames);

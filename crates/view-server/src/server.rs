@@ -287,7 +287,6 @@ impl ViewServer {
                     || state.view.is_overdue(view.viewer());
                 ending.extend(ends.then(|| (name_of(view.session()), footing)));
                 let is_ready = is_due
-                    && served != Served::Nobody
                     && footing == Footing::Firm
                     && view.has_credit()
                     && view.is_cleared(now, state);
@@ -296,14 +295,18 @@ impl ViewServer {
                 if view.is_in_line() {
                     logins.extend((was_passed_over && view.is_login()).then(|| view.opened_at()));
                     new.push((*slot, &mut **view));
-                } else if is_ready && view.frames() > 0 {
+                } else if is_ready && view.frames() > 0 && served != Served::Nobody {
                     due.push(Due { is_fed: state.is_fed(view, delivered), view });
                 }
             }
         }
         self.oldest_login = logins.into_iter().min();
         self.unserved = new.iter().filter(|(_, view)| view.is_kept_waiting()).count();
-        new.retain(|(_, view)| served == Served::All || !view.is_login());
+        new.retain(|(_, view)| match served {
+            Served::Nobody => false,
+            Served::AllButLogins => !view.is_login(),
+            Served::All => true,
+        });
         new.sort_unstable_by_key(|(slot, view)| (view.place_in_line(), *slot));
         new.truncate(LONGEST_LINE);
         self.line = new.iter().map(|(slot, _)| *slot).collect();
@@ -641,6 +644,23 @@ mod tests {
                 messages.filter(|(_, it)| matches!(it, FromView::Frame(it, _) if it.number == 0));
             frames.map(|((_, view), _)| view.number).collect()
         }
+    }
+
+    #[test]
+    fn a_view_keeps_its_turn_through_steps_that_serve_nobody() {
+        let mut hall = Hall::new();
+        hall.add_avatar(1, 0);
+        hall.open(1, 0, vec![]);
+        let mut turns_after = |steps, served| {
+            for _ in 0..steps {
+                hall.server.write_frames(hall.now, &Inline, served);
+                hall.server.admit(hall.now, &Inline, || true);
+            }
+            hall.server.counters().turns
+        };
+        let stages = [(12, Served::Nobody), (1, Served::All)];
+        let turns = [stages, stages].map(|it| it.map(|(steps, served)| turns_after(steps, served)));
+        assert_eq!(turns, [[0, 1], [1, 2]]);
     }
 
     #[test]
