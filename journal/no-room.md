@@ -72,6 +72,23 @@ These are runs of the first command, with 20,000 fans, on ten cores of a shared 
 The rush into 24 servers had no refusal in its timed part (seed 3429708904), and at most 8% of its steps overran. It had 347 misses, and had had 3,144 without the rule. The rule did not act in either run, so that difference is chance.
 `churn --servers 6 --seconds 20 --server-load 60` had no refusal either, and 75 misses (seed 3580456234).
 
+## A warning that made a full server late
+
+The story of a full cluster began to miss deadlines once fronts warned their clients against spares after a step that was 25 ms late. We first suspected the thresholds of "full". A trace of each thread's turns showed two other causes.
+
+- The warning is a message to every client. It took a front with 4,000 of them 42 ms, straight after its hiccup.
+- A slow server whose front was 75% busy was still dealt new views, up to 88%. A rush counts four times against a server's room, so the fast servers, which had the rush, seemed as full as it was.
+
+| the warning comes after | a member that is 20 over its target is | lucks of 0 to 13 that miss no deadline |
+| --- | --- | --- |
+| 25 ms | dealt to by its room | 4 |
+| 25 ms | dealt to last | 8 |
+| 50 ms | dealt to by its room | 12 |
+| **50 ms** | **dealt to last** | **14** |
+
+Warning after 75 ms did the same as after 50 on lucks 0 to 5. The trace also showed that a simulated server has up to 17 of its 40 views in one step of the tick, since the stagger's batch of 128 is not scaled by the simulator's weight.
+A batch of 1 mended the last of those six lucks too. We left the model as it is, which is the harsher.
+
 ## An empty cluster that called itself full
 
 On 32 cores with a load average of 170, a test's one server had a single viewer, and refused the second as `BUSY`. A step that is only woken late overruns too, and overruns also take a server's room, so both signs

@@ -61,7 +61,12 @@ impl Crowd {
         let servers = helpers.iter().copied().filter(|&it| Some(it) != usual).chain(usual);
         let mut members = Vec::from_iter(servers.filter_map(member));
         // One that is behind would keep a view waiting, so it is the last resort.
-        let offer = |it: &Member| if it.is_behind { i16::MIN } else { it.room };
+        // In a rush all seem short of room for a while. One that will stay far too busy comes after those.
+        let offer = |it: &Member| match (it.is_behind, it.excess > TOLERANCE) {
+            (true, _) => i16::MIN,
+            (false, true) => it.room.saturating_sub(TARGET),
+            (false, false) => it.room,
+        };
         let best = members.iter().map(offer).max()?;
         for member in &mut members {
             let closeness = TARGET - best.saturating_sub(offer(member)).min(TARGET);
