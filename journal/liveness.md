@@ -84,7 +84,7 @@ A partner is still sent about three packets a step: a batch, entries, their ackn
 - **That a heartbeat's size didn't matter once heartbeats were rare.** Each listed the servers that its sender couldn't reach, which at a start is all of them. Two simulations of 1,000 servers took 28 GB and were still starting after three minutes. As bits, a list takes under 200 bytes.
 
 - **That a spare costs an overloaded cluster nothing.** In a sudden squeeze the first long step comes before any warning, and every client dials. In `simulate 930000 --overload`, near objects paused for 13.1 s with spares and 9.5 s without.
-  Warning from the first step that is 25 ms late gave 9.6 s. Over 20 other seeds the three didn't differ in the median, and the longest recovery was 3.6 s, 0.7 s and 7.1 s. The simulator charges for each handshake at once, where a real front does them in its spare time.
+  Warning from the first step that is 25 ms late gave 9.6 s. Over 20 other seeds the three didn't differ in the median, and the longest recovery was 3.6 s, 0.7 s and 7.1 s. (It is 50 ms now: see [a cluster with no room](no-room.md#a-warning-that-made-a-full-server-late).) The simulator charges for each handshake at once, where a real front does them in its spare time.
 
 ## Left
 
