@@ -113,19 +113,12 @@ impl Bench {
         let (attacks, attackers_excuse) = attackers.map(Attackers::finish).transpose()?.unzip();
         let (end, unsettled_changes) = conductor.settle(timed.end + self.idle)?;
 
+        let _proxy = conductor.injector.as_mut().and_then(FaultInjector::take_proxy);
         let Conductor {
-            crew,
-            map,
-            mut injector,
-            meter,
-            scraper,
-            usage: usage_log,
-            server_cores,
-            ..
+            crew, map, injector, meter, scraper, usage: usage_log, server_cores, ..
         } = conductor;
         watcher(Progress::at(Stage::Collecting))?;
         let Returns { mut totals, machines, clock_error_us } = crew.finish()?;
-        let _proxy = injector.as_mut().and_then(FaultInjector::take_proxy);
         let Injected { faults, mut excuses, splits, hiccups } =
             self.injected(injector, &clock, start)?;
         excuses.extend(attackers_excuse);
