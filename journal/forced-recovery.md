@@ -107,3 +107,10 @@ counter. But a recovered region's counter has gone back too, so it could join an
 - An id is listed as gone only if its home remembers it.
 - A census costs a message for each pair of regions. While it is sent, which takes about 3 s with 1,024 regions, handoffs wait their turn among those messages.
   It has not been run under a heavy load.
+
+## An order that an election voids
+
+Regions that are out of step still hold elections, and those now begin after 200 ms of silence. An order names the leader's copy, so it was void if that leader fell before taking it up.
+A test met this once on a very busy machine. With one server in six paused for 300 ms twice a second, 4 of 12 runs stayed stopped until the command was run again by hand, and 3 more were still waiting when we looked.
+So `recover` now repeats a lapsed order, but only for a region whose risk is still that it is out of step. With the same pauses, 14 of 16 runs ended within 50 s.
+A server that has claimed an order and misses the directory's answer leaves its copy *passed over*. That is another risk, so it is still left to the operator.

@@ -6,7 +6,7 @@ mod plan;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use meridian_directory::{Order, Recovery, Status};
+use meridian_directory::{ORDERS_LAPSE_AFTER, Order, Recovery, Status};
 use meridian_world::{RegionId, ServerId};
 
 use self::plan::Plan;
@@ -79,6 +79,9 @@ fn carry_out(console: &Console, plan: &Plan, old_epoch: u64) -> Result<()> {
     console.give(&Order::Recover(plan.orders().iter().map(Recovery::abridged).collect()))?;
     // The census may show that the regions which were running are out of step too.
     let was_out_of_step = plan.is_for_regions_out_of_step();
+    if was_out_of_step {
+        repeat_lapsed_orders(console, plan)?;
+    }
     let wait_for = |console, problem, is_done: &dyn Fn(&Status) -> bool| {
         let is_news = |status: &Status| status.is_out_of_step() && !was_out_of_step;
         let status = wait_for(console, problem, |status| is_done(status) || is_news(status))?;
@@ -98,6 +101,25 @@ fn carry_out(console: &Console, plan: &Plan, old_epoch: u64) -> Result<()> {
     let problem = "the regions have yet to agree on their objects; see `meridian status`";
     let is_done = |status: &Status| status.epoch() > old_epoch && status.is_reconciled();
     aftermath::print(&wait_for(console, problem, &is_done)?);
+    Ok(())
+}
+
+/// A region that is out of step still holds elections, and an order is void once its copy has lost one.
+/// The new leader has all that was acknowledged too, so the operator has agreed to the very same risk.
+fn repeat_lapsed_orders(console: &Console, plan: &Plan) -> Result<()> {
+    let (deadline, mut ordered_at) = (Instant::now() + PATIENCE / 2, Instant::now());
+    while Instant::now() < deadline {
+        let status = console.status()?;
+        let stopped: Vec<_> = stopped_regions(&status).filter(|it| plan.covers(*it)).collect();
+        if stopped.is_empty() {
+            break;
+        }
+        let orders = plan::orders_for_out_of_step(&status, &stopped);
+        if ordered_at.elapsed() > ORDERS_LAPSE_AFTER && !orders.is_empty() {
+            console.give(&Order::Recover(orders.iter().map(Recovery::abridged).collect()))?;
+            ordered_at = Instant::now();
+        }
+    }
     Ok(())
 }
 

@@ -116,6 +116,12 @@ pub fn objection(status: &Status, region: RegionId) -> Option<String> {
     })
 }
 
+/// The orders for those of `regions` whose only risk is that they are out of step.
+pub fn orders_for_out_of_step(status: &Status, regions: &[RegionId]) -> Vec<Recovery> {
+    let orders = regions.iter().filter_map(|&region| Some(best_copy(status, region)?.1));
+    orders.filter(|order| order.stopped.risk == Risk::OutOfStep).collect()
+}
+
 fn best_copy(status: &Status, region: RegionId) -> Option<(ServerId, Recovery)> {
     let copy_on = |server: &ServerStatus| {
         let stopped = server.health.as_ref()?.stopped.iter().find(|copy| copy.region == region)?;
