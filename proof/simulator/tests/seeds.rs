@@ -1,14 +1,21 @@
 //! The seeds that every change must pass, and proof that the simulator can catch a bug.
 
+use std::{
+    fmt::Display,
+    io::{Write, stderr},
+};
+
 use meridian_checker::Promise;
 use meridian_simulator::{
     Bug, FIRST_SEED_WITH_BUSY_DOCKS, FIRST_SEED_WITH_CROWDS, FIRST_SEED_WITH_DOCKS,
     FIRST_SEED_WITH_FEATURES, FIRST_SEED_WITH_FORCED_RECOVERY, FIRST_SEED_WITH_GROUPS,
-    FIRST_SEED_WITH_LARGE_FEEDS, FIRST_SEED_WITH_REVOCATION, Harm, Recipe, Scenario, Weather,
-    giveaway,
+    FIRST_SEED_WITH_LARGE_FEEDS, FIRST_SEED_WITH_REVOCATION, Recipe, Scenario, Weather, giveaway,
     known_failures::{Failure, KnownFailure, entries},
 };
 use rayon::prelude::*;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn late_seeds() -> Vec<Recipe> {
     entries(include_str!("late-seeds.txt")).unwrap()
@@ -18,13 +25,18 @@ fn known_failures() -> Vec<KnownFailure> {
     entries(include_str!("known-failures.txt")).unwrap()
 }
 
+/// Shows a failure at once. The harness would keep it back until the last test has ended.
+fn announce(failure: &impl Display) {
+    _ = writeln!(stderr(), "seed {failure}");
+}
+
 fn check(seeds: Vec<u64>) {
     check_recipes(seeds.into_iter().map(Recipe::plain).collect());
 }
 
 fn check_recipes(recipes: Vec<Recipe>) {
-    let failures: Vec<_> =
-        recipes.into_par_iter().filter_map(Failure::of).map(|it| it.to_string()).collect();
+    let failures = recipes.into_par_iter().filter_map(Failure::of).map(|it| it.to_string());
+    let failures: Vec<_> = failures.inspect(announce).collect();
     assert!(failures.is_empty(), "see each with `cargo run --bin simulate SEED`: {failures:#?}");
 }
 
@@ -47,7 +59,8 @@ fn every_seed_that_was_late_passes_or_fails_as_it_is_known_to() {
             Some(failure) => (Some(&failure) != expected).then(|| failure.to_string()),
         }
     };
-    let surprises: Vec<_> = late_seeds().into_par_iter().filter_map(surprise).collect();
+    let surprises: Vec<_> =
+        late_seeds().into_par_iter().filter_map(surprise).inspect(announce).collect();
     assert!(surprises.is_empty(), "the top of known-failures.txt says what to do: {surprises:#?}");
 }
 
@@ -96,19 +109,9 @@ fn and_so_do_those_that_failed_once() {
     check_recipes(recipes.map(|it| it.parse().unwrap()).collect());
 }
 
-/// The list of known failures can't hold a seed that leaves a change unanswered for long, or that never rests.
 #[test]
-#[should_panic(expected = "known issue D3")]
 fn a_cluster_is_soon_itself_again_after_several_disks_have_been_slow_for_a_moment() {
-    let recipes = ["5400030819 --hostile"];
-    let failures = Vec::from_iter(recipes.iter().filter_map(|it| Failure::of(it.parse().unwrap())));
-    let is_slow = |it: &Failure| {
-        it.harm == Harm::MissedDeadline
-            || it.harm == Harm::Complaint
-                && it.symptoms.starts_with("the cluster never came to rest")
-    };
-    assert!(failures.iter().all(is_slow), "{failures:#?}");
-    assert!(failures.is_empty(), "known issue D3: {failures:#?}");
+    check_recipes(vec!["5400030819 --hostile".parse().unwrap()]);
 }
 
 #[test]
@@ -362,10 +365,8 @@ fn forgetting_whose_children_a_viewer_holds_is_caught() {
 /// In seed 130, one that was too slow to keep in touch sent only a fifth of its clients away in a step.
 #[test]
 fn every_seed_with_overload_that_was_fixed_passes() {
-    [101, 130, 162, 178, 259, 281, 322, 483].into_par_iter().for_each(|seed| {
-        let verdict = Scenario::with_overload(seed).run();
-        assert!(verdict.is_clean(), "{seed} --overload: {verdict}");
-    });
+    let seeds = [101, 130, 162, 178, 259, 281, 322, 483];
+    check_recipes(seeds.map(|seed| Recipe { overload: true, ..Recipe::plain(seed) }).into());
 }
 
 #[test]
