@@ -25,6 +25,7 @@ After a visit in vain, the gateway's next search also *summons* the parent (`reg
 They wait no longer than the gateway has asked: six of its round trips to a region, at least 100 ms, more after each further miss, and at most 3 s. A player can ask for only 120 ms, since the group may be somebody else's.
 
 A summons ends if the parent is deleted. At first it didn't, and held up the next creation of that id (`nor_does_it_hold_up_a_new_life_of_its_id`, in `region/tests/excursions.rs`).
+It also ends if anything in the group leaves its parent. The summons is kept on the root, so a parent that got off used to leave its old root waiting for the whole time. In `34 --tumble` that held a plain move up for 200 ms.
 
 The wait that breaks rings applies only if the parent is found in the very region where it was just missed.
 

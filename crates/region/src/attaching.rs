@@ -88,6 +88,7 @@ fn set_out(commit: &mut Commit<impl Effects>, attempt: Attempt, target: RegionId
         }
         // The player's avatar may be in the group that stays.
         visit.set_layers(rights::layers_of(attempt, commit.forest, &commit.land, commit.rules));
+        hold::note_leaving(commit, id);
         excursion::begin(commit, id);
     }
     commit.send_away(Before::of(commit.forest, id), id, target, Some(visit));
@@ -223,6 +224,9 @@ fn make(
         hold::dismiss(commit.forest, parent);
     }
     if let Ok(permit) = &permit {
+        if commit.forest[id].parent().is_some_and(|it| permit.parent() != Some(it)) {
+            hold::note_leaving(commit, id);
+        }
         let record = &commit.forest[id];
         let stays = permit.parent().is_some() && permit.parent() == record.parent();
         if before.is_empty() && stays && !permit.leaves_riders_behind() {

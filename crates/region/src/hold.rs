@@ -53,6 +53,13 @@ pub(crate) fn dismiss(forest: &mut Forest, parent: ObjectId) {
     forest[root].links.iter_mut().for_each(|links| links.stay = None);
 }
 
+/// An object is leaving its parent. If it was summoned, its old root would wait for a child that goes elsewhere.
+pub(crate) fn note_leaving(commit: &mut Commit<impl Effects>, id: ObjectId) {
+    if commit.rules.are_since_9() {
+        dismiss(commit.forest, id);
+    }
+}
+
 /// Whether an `edit` of the object `id` must wait.
 #[inline]
 pub(crate) fn delays(commit: &mut Commit<impl Effects>, id: ObjectId, edit: &Edit) -> bool {

@@ -366,6 +366,15 @@ fn a_summoned_parent_stays_in_its_region_until_its_child_has_come_or_the_time_is
 }
 
 #[test]
+fn its_root_is_free_to_go_once_it_has_left_the_group() {
+    let (mut stage, [bus, cargo, _]) = harbour();
+    serve(&mut stage.regions, 2, Operation::Summon { id: ObjectId(cargo), for_ms: 100 });
+    assert_eq!(without_port(&mut stage, bus, move_to(HOME)), Answer::Elsewhere(B));
+    assert_eq!(outcome(without_port(&mut stage, cargo, Edit::Delete)), Ok(()));
+    assert_eq!(outcome(without_port(&mut stage, bus, move_to(HOME))), Ok(()));
+}
+
+#[test]
 fn nor_does_it_hold_up_a_new_life_of_its_id() {
     let mut stage = Stage::new();
     let bus = (1..).find(|&it| LAND.home_of(ObjectId(it)) == B).unwrap();
