@@ -67,6 +67,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Smooth motion](smooth-motion.md) | A glide keeps the pace of its object's versions. | modelled |
 | [Pacing](pacing.md) | A client reports the frames that its game has taken. | measured, one run each |
 | [Merging at the writer](merging-at-the-writer.md) | Without credit, an SDK keeps only each object's newest move. | measured in small, invalid runs |
+| [The first seconds of a squeeze](sudden-squeezes.md) | Views write no frames for a front that has not come back, and clients are warned at once. | simulated |
 | [A rush of logins](rush-of-logins.md) | Handshakes take spare time, and don't count as load. | measured |
 | [The shell around the views](the-shell.md) | Local views are polled on news, and step when their feeds have come. | measured, one run each |
 | [Patches](patches.md) | A crowd is cut along a curve, and only a crowd gets helpers. | measured against lots, in runs that were all late |
