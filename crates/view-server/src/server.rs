@@ -30,6 +30,17 @@ const LONGEST_LINE: usize = 256;
 /// A longer wait would take up half of the second that a login has.
 const LONGEST_LOGIN_WAIT: Duration = Duration::from_millis(500);
 
+/// Which views may write frames in a step.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Served {
+    /// The front has yet to come back for more. Each view keeps its turn until it does.
+    Nobody,
+    /// Logins wait.
+    AllButLogins,
+    /// Any that is due.
+    All,
+}
+
 /// How the server stands just now.
 #[derive(Clone, Copy)]
 pub struct Conditions<'a> {
@@ -256,8 +267,8 @@ impl ViewServer {
     }
 
     /// Takes a step: writes the frames of the running views that are due, and ends the views that can't
-    /// or shouldn't go on. New views wait for [`Self::admit`], and logins wait unless it `takes_logins`.
-    pub fn write_frames(&mut self, now: Moment, workers: &impl Workers, takes_logins: bool) {
+    /// or shouldn't go on. New views wait for [`Self::admit`].
+    pub fn write_frames(&mut self, now: Moment, workers: &impl Workers, served: Served) {
         let state = &mut self.state;
         let checks_all =
             state.view.take_has_an_avatar_jumped() | mem::take(&mut self.has_coverage_changed);
@@ -284,14 +295,18 @@ impl ViewServer {
                 if view.is_in_line() {
                     logins.extend((was_passed_over && view.is_login()).then(|| view.opened_at()));
                     new.push((*slot, &mut **view));
-                } else if is_ready && view.frames() > 0 {
+                } else if is_ready && view.frames() > 0 && served != Served::Nobody {
                     due.push(Due { is_fed: state.is_fed(view, delivered), view });
                 }
             }
         }
         self.oldest_login = logins.into_iter().min();
         self.unserved = new.iter().filter(|(_, view)| view.is_kept_waiting()).count();
-        new.retain(|(_, view)| takes_logins || !view.is_login());
+        new.retain(|(_, view)| match served {
+            Served::Nobody => false,
+            Served::AllButLogins => !view.is_login(),
+            Served::All => true,
+        });
         new.sort_unstable_by_key(|(slot, view)| (view.place_in_line(), *slot));
         new.truncate(LONGEST_LINE);
         self.line = new.iter().map(|(slot, _)| *slot).collect();
@@ -559,7 +574,7 @@ mod tests {
         let object = Object { id: avatar, version, pose, data: Default::default() };
         server.state.view.insert(object, Source { region: Some(RegionId(0)), stamp: Stamp(1) });
         let is_full_after_a_step_without_time = |_| {
-            server.write_frames(now, &Inline, true);
+            server.write_frames(now, &Inline, Served::All);
             server.admit(now, &Inline, || false);
             server.is_line_full(now + 2 * LONGEST_LOGIN_WAIT)
         };
@@ -622,13 +637,30 @@ mod tests {
         /// Takes a step, and returns the numbers of the views that wrote their first frames.
         fn step(&mut self) -> Vec<u64> {
             self.now = self.now + timing::STEP;
-            self.server.write_frames(self.now, &Inline, true);
+            self.server.write_frames(self.now, &Inline, Served::All);
             self.server.admit(self.now, &Inline, || true);
             let messages = std::iter::from_fn(|| self.server.poll_message());
             let frames =
                 messages.filter(|(_, it)| matches!(it, FromView::Frame(it, _) if it.number == 0));
             frames.map(|((_, view), _)| view.number).collect()
         }
+    }
+
+    #[test]
+    fn a_view_keeps_its_turn_through_steps_that_serve_nobody() {
+        let mut hall = Hall::new();
+        hall.add_avatar(1, 0);
+        hall.open(1, 0, vec![]);
+        let mut turns_after = |steps, served| {
+            for _ in 0..steps {
+                hall.server.write_frames(hall.now, &Inline, served);
+                hall.server.admit(hall.now, &Inline, || true);
+            }
+            hall.server.counters().turns
+        };
+        let stages = [(12, Served::Nobody), (1, Served::All)];
+        let turns = [stages, stages].map(|it| it.map(|(steps, served)| turns_after(steps, served)));
+        assert_eq!(turns, [[0, 1], [1, 2]]);
     }
 
     #[test]
