@@ -38,6 +38,8 @@ These are 120 seeds that nothing was tuned on, from `simulate 9610000 --count 12
 | the pause: median and longest | 1.4 and 15.4 s | 1.4 and 6.5 s |
 | the longest recovery | 1.6 s | 3.3 s |
 
+With all four rules, the same seven of `simulate 9620000 --count 100 --overload` paused for over 5 s as at 23b1e360, and the longest pause fell from 10.1 to 7.3 s. So the rules shorten the worst pauses, and don't make them rarer.
+
 ## What was left out
 
 | trial | result |
