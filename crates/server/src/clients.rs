@@ -441,3 +441,57 @@ fn say_why(socket: &mut Socket, reason: Reason, message: String) {
     join_notice(&Notice { close: Some(close), ..Notice::default() }, &mut message);
     socket.send(&message);
 }
+
+#[cfg(test)]
+mod tests {
+    use std::{net::TcpStream, sync::Arc};
+
+    use meridian_node::Settings;
+    use meridian_placement::{Map, Member, Standing};
+    use meridian_world::{ServerId, Stamp, World};
+
+    use super::*;
+
+    const NOW: Moment = Moment(0);
+
+    fn lone_front() -> Front<Client> {
+        let world = "name = 'town'\nregions = [1, 1]\nregion_side_m = 100\nthreshold = 0.02";
+        let (me, (peer_address, client_url, domain)) = (ServerId(0), Default::default());
+        let member = Member { peer_address, client_url, domain, standing: Standing::Serving };
+        let map = Map::found(
+            7,
+            World::from_toml(world).unwrap(),
+            [(me, member)].into(),
+            [(me, 0)].into(),
+        );
+        Front::new(&Settings::new(me, 0, [7; 32]), Arc::new(map), NOW, Stamp(0))
+    }
+
+    #[test]
+    fn a_connection_that_ends_while_a_flush_is_out_of_time_is_freed_once() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let connect = || TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (_staying, leaving) = (connect(), connect());
+        let mut clients = Clients::new(listener, None, Origins::Any).unwrap();
+        let (mut front, pool) = (lone_front(), Pool::around(1).unwrap());
+        let serve_until = |clients: &mut Clients, front: &mut _, is_done: fn(&Clients) -> bool| {
+            while !is_done(clients) {
+                clients.wait(Duration::from_millis(10)).unwrap();
+                clients.serve_arrivals(NOW, front, &pool);
+            }
+        };
+        serve_until(&mut clients, &mut front, |it| it.slots.len() == 2);
+        clients.sockets.outbox.push(0, b"notice", Bytes::new());
+        clients.flush(NOW, &mut front, &pool, || false);
+        assert!(!clients.sockets.outbox.is_empty());
+
+        drop(leaving);
+        serve_until(&mut clients, &mut front, |it| !it.ended.is_empty());
+        clients.flush(NOW, &mut front, &pool, || false);
+        // As if the step before had left some of its input unread.
+        clients.unread.push(1);
+        clients.serve_batch(NOW, &mut front, &pool).unwrap();
+        clients.flush(NOW, &mut front, &pool, || true);
+        assert_eq!(clients.slots.len(), 1);
+    }
+}
