@@ -45,7 +45,8 @@ The player walks among 1,000 walkers and 700 props. Each row is one run of 20 s,
 At 3% loss among 1,400 walkers, three players' nearest 20 were over 250 ms old for 0.6% to 0.9% of the time. With plain frames that was 1.4% to 1.9%, and nobody was told `throttled`,
 so that gain is BBR's alone. The near set's change was never measured apart from pacing.
 
-A login at 100 kbit/s still failed when it was last tried, with plain frames. The client took its server for silent while the first set came, and began again.
+**A login at 100 kbit/s is not reliable.** A client hears only whole messages, and one of 8 to 16 kB can take over its 1.5 s there. With 1,700 objects and packed frames, all six logins took their server for silent at least twice.
+Five had their sets after 7 to 8 s. One of the three that had other servers to try took 21 s. A server could ask for patience just before a large frame, or cut frames and TLS records smaller. Neither is built.
 
 ## What failed
 
@@ -62,6 +63,8 @@ A login at 100 kbit/s still failed when it was last tried, with plain frames. Th
 - **Holding frames back altogether.** A view keeps events for a second, so a hitch of two would have lost chat that the socket used to keep. A silent client gets a small frame every 0.6 s.
   So a game that needs longer than that for every frame still falls behind, until its socket fills.
 - **Reporting at each poll in C**, on paper. A service that polls once a second finds the newest state today, and would have found one a second old. Only a game whose batches grow is paced.
+- **Going by growing batches alone**, also on paper. Batches of 1, 9, 10 and 11 made that service count as behind, and it never has the idle poll that would end that. So the verdict is undone when batches
+  of half the size take as long. A game that was behind and then showed a loading screen would have been closed after 15 s, so one that hasn't polled for 5 s holds no report back.
 
 ## Limits
 

@@ -26,6 +26,7 @@ pub struct Client {
     state: State,
     inbox: Inbox,
     lag: Lag,
+    polled_at: Instant,
     avatar: Option<ObjectId>,
     last_request: u64,
     unanswered: usize,
@@ -64,6 +65,7 @@ impl Client {
             state: State::Running(network),
             inbox,
             lag: Lag::default(),
+            polled_at: Instant::now(),
             avatar: plan.login.as_ref().map(|login| login.id),
             last_request: 0,
             unanswered: 0,
@@ -125,8 +127,10 @@ impl Client {
         if let State::Panicked = self.state {
             self.end(&Error::Panicked);
         }
-        self.lag.note_poll(self.inbox.waiting_frames());
-        let was_behind = self.inbox.set_behind(self.lag.is_behind());
+        let now = Instant::now();
+        let gap = now - std::mem::replace(&mut self.polled_at, now);
+        self.lag.note_poll(self.inbox.waiting_frames(), gap);
+        let was_behind = self.inbox.set_behind(now, self.lag.is_behind());
         let mut left = self.inbox.waiting().max(1);
         while left > 0
             && let State::Running(_) = self.state

@@ -4,7 +4,7 @@ use std::{
     mem,
     sync::{
         Arc, Mutex, MutexGuard, PoisonError,
-        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
         mpsc::{self, Receiver, Sender, TryRecvError},
     },
     time::Instant,
@@ -15,6 +15,8 @@ use meridian_client::{
 };
 use meridian_world::HashSet;
 use tokio::sync::oneshot;
+
+use crate::lag::SET_ASIDE_AFTER;
 
 /// Changes of status are queued even while frames are skipped, until the queue is this far over
 /// its bound. That leaves room for the largest frame, and for all answers.
@@ -70,12 +72,17 @@ impl Message {
 struct Gauge {
     waiting: AtomicUsize,
     waiting_frames: AtomicU64,
-    is_game_behind: AtomicBool,
+    /// While the game is behind: when it last polled.
+    lagging_poll: Mutex<Option<Instant>>,
     /// While frames are skipped: which of the set have entered in those. Only the network's thread uses it.
     skipped_enters: Mutex<Option<HashSet<ObjectId>>>,
 }
 
 impl Gauge {
+    fn lagging_poll(&self) -> MutexGuard<'_, Option<Instant>> {
+        self.lagging_poll.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
     fn skipped_enters(&self) -> MutexGuard<'_, Option<HashSet<ObjectId>>> {
         self.skipped_enters.lock().unwrap_or_else(PoisonError::into_inner)
     }
@@ -111,9 +118,9 @@ impl Inbox {
     }
 
     /// While the game is behind, the server is told of a frame only once a poll has taken it.
-    /// Returns whether it was.
-    pub fn set_behind(&self, is_behind: bool) -> bool {
-        self.gauge.is_game_behind.swap(is_behind, Relaxed)
+    /// Returns whether it was, before the poll that is `now`.
+    pub fn set_behind(&self, now: Instant, is_behind: bool) -> bool {
+        mem::replace(&mut *self.gauge.lagging_poll(), is_behind.then_some(now)).is_some()
     }
 
     /// The next message and its weight. A thread that ended without saying why has panicked.
@@ -212,13 +219,30 @@ impl Observer for Gatherer {
     }
 
     fn untaken_frames(&self) -> u64 {
-        let Gauge { waiting_frames, is_game_behind, .. } = &*self.outlet.gauge;
-        if is_game_behind.load(Relaxed) { waiting_frames.load(Relaxed) } else { 0 }
+        let gauge = &*self.outlet.gauge;
+        let is_polling = gauge.lagging_poll().is_some_and(|at| at.elapsed() < SET_ASIDE_AFTER);
+        if is_polling { gauge.waiting_frames.load(Relaxed) } else { 0 }
     }
 
     fn on_end(&mut self, error: &Error) {
         if let Some(end) = self.end.take() {
             _ = end.send(error.clone());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_game_that_was_behind_and_stops_polling_holds_no_report_back() {
+        let (outlet, inbox) = inbox(100);
+        let mut gatherer = Gatherer::new(outlet, oneshot::channel().0);
+        gatherer.on_frame(Version(1));
+        for (ago, untaken) in [(std::time::Duration::ZERO, 1), (SET_ASIDE_AFTER, 0)] {
+            inbox.set_behind(Instant::now() - ago, true);
+            assert_eq!(gatherer.untaken_frames(), untaken);
         }
     }
 }
