@@ -95,6 +95,9 @@ These count frames alone, without notices. In a crowd three quarters of the byte
 - We took the misses of the branch predictor for the cost of composing. It was the misses of the cache.
 - Sparing a copy of the debts left a respawned object owed to a guest, which then got one version twice. The property test of neighbours caught that before it was merged.
 - A walker whose changes came two at a time counted as riding, which was harmless while that only shortened one tick. Now it would change neighbourhood, so the stride is measured for each change.
+- We held that a leave needs no rule, since an entry may outlive its object's stay. But a crowd's list has a turn only every 1.6 s, and in that time a viewer can take a coarser threshold and drop it again.
+  Its set is then filled by a run of frames, whose first had symbols for objects that only a later one brought, and the client refused it. Such a viewer now starts its lists again.
+  Sending the turns in the run's last frame would have kept the lists, but the nearest objects and the avatar would have waited for the whole run.
 
 ## Not done
 

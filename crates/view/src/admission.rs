@@ -339,7 +339,7 @@ impl Admission {
                 if !brought.is_outlived && is_current((key, entry), Some(known), self.floor, gate) {
                     let lacks = lack(known, entry);
                     moves.rebinds.push((brought.position, key, lacks));
-                    if lacks == Carry::StateAndData && known.is_before(gate.objects.created(key)) {
+                    if lacks == Carry::StateAndData && brought.has_new_life(key, &self.held, gate) {
                         moves.respawned.push(key);
                     }
                     brought.is_rebound = true;
@@ -460,6 +460,12 @@ impl Brought {
             }
             known => known,
         }
+    }
+
+    /// Whether the mirror's object is of a later life than the client's. Being carried doesn't change that.
+    #[inline]
+    fn has_new_life(&self, key: Key, held: &HeldObjects, gate: &Gate) -> bool {
+        held.known(self.position as usize).is_before(gate.objects.created(key))
     }
 
     /// Whether the last view's news puts it out of sight, and this mirror has not brought it into view.

@@ -1,7 +1,7 @@
 //! Tells what a viewer's client holds, when its view ends.
 
 use meridian_protocol::frame::Carry;
-use meridian_world::{Stamp, Version};
+use meridian_world::Stamp;
 
 use crate::{HeldSet, Key, Known, Step, View, Viewer, objects::Entry};
 
@@ -78,7 +78,7 @@ impl View {
         match (last.pose, lacks) {
             // One that has no place may be anywhere, so the next view must find out.
             (None, Carry::Nothing) => Known::AtLeast(last.version),
-            (None, _) if !is_gone => Known::AtLeast(Version(0)),
+            (None, _) if !is_gone => Known::AtLeast(self.objects.created(key)),
             _ => Known::Observed { last, lacks },
         }
     }

@@ -361,6 +361,20 @@ impl View {
         turns.finish(draft.news)
     }
 
+    /// Whether the enters are most of the set, or too large for one frame.
+    fn fills_in_order(&self, viewer: &Viewer, Moves { enters, .. }: &Moves) -> bool {
+        let (filling, count) =
+            (Filling { objects: &self.objects, index: &self.index }, enters.len());
+        count > 1 && 2 * count > viewer.eye.count()
+            || count > FIRST_ENTERS && filling.count_to_fill(enters, count) < count
+    }
+
+    /// Whether some of the enters may come after the frame that has the updates.
+    #[inline]
+    pub(crate) fn may_take_a_run(&self, viewer: &Viewer, moves: &Moves) -> bool {
+        moves.enters.len() > FIRST_ENTERS && self.fills_in_order(viewer, moves)
+    }
+
     fn write(
         &self,
         viewer: &mut Viewer,
@@ -388,9 +402,7 @@ impl View {
         let moves = &mut *draft.moves;
         let filling = Filling { objects: &self.objects, index: &self.index };
         let mut count = moves.enters.len();
-        let is_large =
-            || count > FIRST_ENTERS && filling.count_to_fill(&moves.enters, count) < count;
-        if (count > 1 && 2 * count > viewer.eye.count()) || is_large() {
+        if self.fills_in_order(viewer, moves) {
             let urgent = filling.sort(moves, viewpoint);
             count = filling.cut(&moves.enters, urgent + FIRST_ENTERS);
         }

@@ -341,6 +341,10 @@ impl<'a> Turn<'a> {
             } else if !viewer.admission.is_complete() {
                 row.party.correct(seat, &viewer.eye);
             }
+            // A list may still have an entry from before an object left, and can't speak of it until it is back.
+            if view.may_take_a_run(viewer, moves) {
+                row.lists.iter_mut().for_each(|list| list.lose_followers(bit));
+            }
             let (owed, mut entered) = (&mut row.debts.owed, 0);
             if settled & bit != 0 {
                 for &(slot, _) in look.entered_slots() {

@@ -5,7 +5,7 @@
 //! the child is *lost*: it leaves in the same frame as the parent, and enters again when the mirror can place it.
 
 use meridian_feed::Observation;
-use meridian_world::{HashSet, ObjectId};
+use meridian_world::{HashSet, MAX_GROUP_DEPTH, ObjectId};
 
 use super::{Admission, Gate, Moves};
 use crate::{Known, Step};
@@ -31,18 +31,17 @@ impl Admission {
         parents.retain(|&at| {
             let parent = &mut self.brought[at];
             parent.is_outlived = false;
-            let known = parent.known(&self.held);
-            parent.find(gate).is_some_and(|key| known.is_before(gate.objects.created(key)))
+            parent.find(gate).is_some_and(|key| parent.has_new_life(key, &self.held, gate))
         });
         parents
     }
 
     /// A `respawned` parent waits for its children as a deleted one does, or they would hang from its new life.
+    /// If the viewer sees from that parent, so do its frames.
     #[cold]
     pub(super) fn hold_back_new_lives(&mut self, respawned: &[usize], gate: &mut Gate) {
-        // The avatar can't wait, and a child that has its news must not be taken for lost.
-        let mut needed = HashSet::from_iter(gate.index.upward(gate.avatar));
-        let mut waiting = Vec::new();
+        // A child that has its news must not be taken for lost.
+        let (mut needed, mut waiting) = (HashSet::default(), Vec::new());
         for at in self.unnamed_children() {
             let child = &mut self.brought[at];
             if let Some(key) = child.find(gate).filter(|_| child.is_settled) {
@@ -51,12 +50,40 @@ impl Admission {
                 waiting.push(child.id);
             }
         }
-        let pinned = self.pinned_by(waiting);
+        let pinned = self.pinned_by(waiting.iter().copied());
         for &at in respawned {
-            let parent = &mut self.brought[at];
-            parent.is_outlived = pinned.contains(&parent.id)
-                && parent.find(gate).is_some_and(|key| !needed.contains(&key));
+            let parent = &self.brought[at];
+            let Some(key) = parent.find(gate).filter(|_| pinned.contains(&parent.id)) else {
+                continue;
+            };
+            let is_own = gate.index.upward(gate.avatar).any(|it| it == key);
+            if !is_own && !needed.contains(&key) {
+                self.brought[at].is_outlived = true;
+            } else if !self.give_up_children_of(parent.id, &waiting, gate) {
+                self.brought[at].is_outlived = is_own;
+            }
         }
+    }
+
+    /// Gives up the `waiting` children that only others of those link to a parent that has ended, if they
+    /// are all lost. Returns whether they are.
+    fn give_up_children_of(&mut self, parent: ObjectId, waiting: &[ObjectId], gate: &Gate) -> bool {
+        let mut line = vec![parent];
+        for _ in 0..MAX_GROUP_DEPTH {
+            let is_next = |(child, above): &(ObjectId, ObjectId)| {
+                line.contains(above) && !line.contains(child) && waiting.contains(child)
+            };
+            line.extend(Vec::from_iter(self.unnamed_parents().filter(is_next).map(|it| it.0)));
+        }
+        let is_lost =
+            |&child: &ObjectId| gate.is_cut_off && self.wait_of(child, gate.now) >= PATIENCE_STEPS;
+        let are_lost = line[1..].iter().all(is_lost);
+        for &child in line[1..].iter().filter(|_| are_lost) {
+            if let Some(at) = self.position_of(child) {
+                self.brought[at].is_settled = true;
+            }
+        }
+        are_lost
     }
 
     /// Gives up those of the `waiting` children that are lost, and takes them off that list.

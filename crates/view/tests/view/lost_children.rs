@@ -289,3 +289,34 @@ fn that_life_enters_with_the_news_of_a_child_that_was_only_late() {
         assert_current(&stage, &client, VAN);
     }
 }
+
+#[test]
+fn a_late_child_is_not_hung_on_the_new_life_of_the_viewers_own_vehicle() {
+    for is_cut_off in [false, true] {
+        let (mut stage, _) = ride(Layer::PUBLIC);
+        let (mut client, floor) = (watch(&mut stage, AVATAR), stage.source.stamp);
+        let first_life = stage.live[&VAN].1.clone();
+        stage.tick_clock();
+        lose_the_friend(&mut stage);
+        stage.edit(AVATAR, |it| {
+            (it.pose.place, it.data) = (east(2), it.data.clone().with_parent(None))
+        });
+        stage.remove(VAN);
+        stage.put(VAN, east(300));
+        hang(&mut stage, AVATAR, VAN, 0);
+        reconnect(&mut stage, &mut client, floor);
+        stage.view.set_cut_off(is_cut_off);
+        for _ in 0..40 {
+            pass(&mut stage, &mut client, 1);
+            let is_new = client.set.get(first_life.id) != Some(&first_life);
+            assert_eq!(client.ids().contains(&FRIEND), !is_new, "cut off: {is_cut_off}");
+        }
+        assert_eq!(client.ids().contains(&FRIEND), !is_cut_off);
+        for _ in 0..12 {
+            size_after_a_step(&mut stage, &mut client);
+            stage.answer_reads();
+        }
+        assert_eq!(client.ids(), [AVATAR, VAN]);
+        assert_current(&stage, &client, VAN);
+    }
+}

@@ -11,5 +11,6 @@ mod properties;
 mod rationing;
 mod respawns;
 mod riders;
+mod rows;
 mod stage;
 mod subscriptions;

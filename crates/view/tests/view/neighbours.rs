@@ -7,10 +7,13 @@ use meridian_protocol::frame::Set;
 use meridian_world::{Place, Version};
 use proptest::prelude::*;
 
-use crate::stage::{Client, Stage};
+use crate::{
+    riders::step,
+    stage::{Client, Stage},
+};
 
 /// The corner of four cells.
-const CORNER_MM: u32 = 4 << 17;
+pub const CORNER_MM: u32 = 4 << 17;
 
 /// Walkers around a corner of the grid. The first so many are viewers.
 struct Square {
@@ -23,7 +26,7 @@ struct Square {
     pace_mm: u64,
 }
 
-fn mix(numbers: [u64; 3]) -> u64 {
+pub fn mix(numbers: [u64; 3]) -> u64 {
     numbers
         .into_iter()
         .fold(1, |all: u64, it| (all ^ all >> 29 ^ it).wrapping_mul(0x9E37_79B9_7F4A_7C15))
@@ -156,6 +159,26 @@ fn a_version_that_a_forced_recovery_gives_another_place_reaches_those_that_have_
         square.clients.iter().for_each(|client| square.stage.assert_exact(client));
         square.play(5, |_, _| true);
         square.settle();
+    }
+}
+
+#[test]
+fn no_list_speaks_of_an_object_that_comes_back_in_a_later_frame_of_a_run() {
+    let mut square = Square::new(1, 2_500, 30, 10);
+    square.clients[0].viewer.set_packs(true);
+    square.play(70, |_, _| true);
+    for threshold in ["0.5", ""] {
+        let threshold = threshold.parse().ok();
+        square.stage.edit(1, |it| it.data.edit_extras(|it| it.settings.threshold = threshold));
+        square.walk(|_| true);
+        // The stage's own checks know of no settings.
+        let Square { stage, clients, .. } = &mut square;
+        for _ in 0..4 {
+            stage.view.step(&mut []);
+        }
+        let Client { viewer, set, .. } = &mut clients[0];
+        step(stage, viewer, set);
+        assert_eq!(set.len() < 1_000, threshold.is_some());
     }
 }
 

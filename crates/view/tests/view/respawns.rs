@@ -1,6 +1,6 @@
 //! An id that is deleted and created again between two frames leaves and enters.
 
-use meridian_feed::Scene;
+use meridian_feed::{Observation, Scene};
 use meridian_region::Emitted;
 use meridian_world::{ObjectId, Stamp, Version};
 
@@ -47,6 +47,40 @@ fn a_new_life_is_no_move_whatever_becomes_of_the_view() {
         go_on(&mut stage, &mut client);
         assert_eq!(story_of_a_step(&mut stage, &mut client), [(MONSTER, Some(4))]);
     }
+}
+
+#[test]
+fn nor_if_it_was_a_child_without_a_place_when_the_view_moved() {
+    let (mut stage, mut client) = scene();
+    stage.put(CLUB, east(1));
+    hang(&mut stage, MONSTER, CLUB, 0);
+    story_of_a_step(&mut stage, &mut client);
+    let mut state = stage.live[&MONSTER].1.clone();
+    state.version = state.version.next();
+    stage.tell_of_trip(state);
+    let held = stage.export(&client);
+    stage.tick_clock();
+    respawn(&mut stage);
+    stage.open(&mut client, &held);
+    assert_eq!(story_of_a_step(&mut stage, &mut client), [(MONSTER, None)]);
+    assert_current(&stage, &client, MONSTER);
+}
+
+#[test]
+fn nor_if_it_was_a_late_child_whose_parent_has_been_sent_since() {
+    let (mut stage, mut client) = scene();
+    stage.put(CLUB, east(1));
+    hang(&mut stage, MONSTER, CLUB, 0);
+    story_of_a_step(&mut stage, &mut client);
+    hang(&mut stage, MONSTER, CLUB, 5);
+    let held = stage.export(&client);
+    let (key, _) = stage.live.remove(&MONSTER).unwrap();
+    stage.view.remove_as_read(key, Observation::of(None), stage.source.stamp);
+    stage.open(&mut client, &held);
+    assert_eq!(story_of_a_step(&mut stage, &mut client), []);
+    stage.tick_clock();
+    stage.put(MONSTER, east(40));
+    assert_eq!(story_of_a_step(&mut stage, &mut client), [(MONSTER, None)]);
 }
 
 #[test]

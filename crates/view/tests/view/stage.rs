@@ -70,7 +70,7 @@ pub fn digest_of(set: &Set) -> u64 {
 }
 
 /// No frame repeats a subscriber's area.
-fn as_sent(object: &Object) -> Object {
+pub fn as_sent(object: &Object) -> Object {
     let mut object = object.clone();
     object.data.edit_extras(|extras| extras.area = None);
     object
