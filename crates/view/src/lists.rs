@@ -227,7 +227,10 @@ impl Encoder {
             if let Some(later) = self.pending.get(at + AHEAD) {
                 fetch(tracks, later);
             }
-            let (entry, start) = (objects.entry(names[number as usize].1), self.pieces.len());
+            let key = names[number as usize].1;
+            let (entry, start) = (objects.entry(key), self.pieces.len());
+            // An insertion copies all that a predictor has learnt.
+            let carries_on = carries_on && !objects.may_have_been_hidden(key, *turn_before);
             let (Object { version, pose, .. }, Track(predictor)) =
                 (&entry.object, &mut tracks[number as usize]);
             // A forced recovery can give a version another pose, and a key can pass to another object.

@@ -45,6 +45,8 @@ struct Life {
     respawned: Step,
     /// When it last got another parent or lost the one that it had, or 0.
     reparented: Step,
+    /// When it last went to another layer of its own, or 0.
+    relayered: Step,
     exposure: Exposure,
 }
 
@@ -253,6 +255,7 @@ impl Objects {
             created: None,
             respawned: 0,
             reparented: 0,
+            relayered: 0,
             exposure: Exposure::Secret,
         };
         if (key as usize) < self.entries.len() {
@@ -271,6 +274,17 @@ impl Objects {
 
     pub fn note_new_parent(&mut self, key: Key, now: Step) {
         self.lives[key as usize].reparented = now;
+    }
+
+    pub fn note_new_layer(&mut self, key: Key, now: Step) {
+        self.lives[key as usize].relayered = now;
+    }
+
+    /// Whether an object has had another layer or another parent after step `then`.
+    #[inline]
+    pub fn may_have_been_hidden(&self, key: Key, then: Step) -> bool {
+        let step = |life: &Life| life.relayered.max(life.reparented);
+        self.entry(key).history.data_changed > then && step(&self.lives[key as usize]) > then
     }
 
     /// The version at which an object was created, or 0 if that is not known.

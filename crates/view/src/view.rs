@@ -404,6 +404,9 @@ impl View {
         // One that has a parent is on that one's layer.
         let (None, layer) = (data.parent(), data.extras().layer) else { return };
         self.note_exposure(key, layer);
+        if layer != self.index.layer(key) {
+            self.objects.note_new_layer(key, self.now + 1);
+        }
         #[cfg(feature = "planted-bugs")]
         if self.config.bug == Some(crate::Bug::ShowCameras) && layer == Layer::CAMERA {
             return self.index.set_layer(key, Layer::PUBLIC);
