@@ -99,12 +99,11 @@ impl Fair {
     }
 
     fn attach(&mut self, id: u64, parent: u64) {
-        let height = |id| self.children(id).iter().any(|&it| !self.children(it).is_empty());
+        let is_tall = |id| self.children(id).iter().any(|&it| !self.children(it).is_empty());
         let line = Vec::from_iter(self.line(parent).map(|it| it.id.0));
         let is_camera = |id| self.layer_of(id) == Layer::CAMERA;
-        if line.is_empty() || line.len() >= DEEPEST || line.contains(&id) {
-            return;
-        } else if height(id) || is_camera(id) || is_camera(parent) {
+        let has_room = (1..DEEPEST).contains(&line.len()) && !line.contains(&id) && !is_tall(id);
+        if !has_room || is_camera(id) || is_camera(parent) {
             return;
         }
         let reach_mm = self.pick(&[100, 2_000, 30_000]);
