@@ -4,13 +4,17 @@
 
 use meridian_feed::Scene;
 use meridian_protocol::frame::Set;
-use meridian_world::{Place, Version};
+use meridian_view::Viewer;
+use meridian_world::{Layer, Place, Version};
 use proptest::prelude::*;
 
-use crate::stage::{Client, Stage};
+use crate::{
+    riders::{ROOM, step},
+    stage::{Client, Stage, east},
+};
 
 /// The corner of four cells.
-const CORNER_MM: u32 = 4 << 17;
+pub const CORNER_MM: u32 = 4 << 17;
 
 /// Walkers around a corner of the grid. The first so many are viewers.
 struct Square {
@@ -23,7 +27,7 @@ struct Square {
     pace_mm: u64,
 }
 
-fn mix(numbers: [u64; 3]) -> u64 {
+pub fn mix(numbers: [u64; 3]) -> u64 {
     numbers
         .into_iter()
         .fold(1, |all: u64, it| (all ^ all >> 29 ^ it).wrapping_mul(0x9E37_79B9_7F4A_7C15))
@@ -157,6 +161,57 @@ fn a_version_that_a_forced_recovery_gives_another_place_reaches_those_that_have_
         square.play(5, |_, _| true);
         square.settle();
     }
+}
+
+#[test]
+fn no_list_speaks_of_an_object_that_comes_back_in_a_later_frame_of_a_run() {
+    let mut square = Square::new(1, 2_500, 30, 10);
+    square.clients[0].viewer.set_packs(true);
+    square.play(70, |_, _| true);
+    for threshold in ["0.5", ""] {
+        let threshold = threshold.parse().ok();
+        square.stage.edit(1, |it| it.data.edit_extras(|it| it.settings.threshold = threshold));
+        square.walk(|_| true);
+        // The stage's own checks know of no settings.
+        let Square { stage, clients, .. } = &mut square;
+        for _ in 0..4 {
+            stage.view.step(&mut []);
+        }
+        let Client { viewer, set, .. } = &mut clients[0];
+        step(stage, viewer, set);
+        assert_eq!(set.len() < 1_000, threshold.is_some());
+    }
+}
+
+/// All that a packing viewer's neighbours are sent, if it walks unseen at this pace and then shows itself.
+fn frames_after_a_hidden_walk(pace_mm: i32) -> Vec<Vec<u8>> {
+    const HIDDEN: u64 = 2;
+    let Square { mut stage, mut clients, .. } = Square::new(40, 40, 1, 0);
+    (1..=40).filter(|&id| id != HIDDEN).for_each(|id| stage.put(id, east(10)));
+    let mut frames = Vec::new();
+    for tick in -20..5 {
+        stage.edit(HIDDEN, |it| {
+            let (way_mm, layer) = if tick < 0 { (pace_mm, ROOM) } else { (100, Layer::PUBLIC) };
+            it.pose.place.x = east(10).x.strict_add_signed(tick * way_mm);
+            it.data.edit_extras(|it| it.layer = layer);
+        });
+        for _ in 0..5 {
+            let viewers = clients.iter_mut().map(|it| &mut it.viewer);
+            let mut due = Vec::from_iter(viewers.filter(|it| stage.view.is_due(it)));
+            stage.view.step(&mut due);
+            due.sort_by_key(|it| it.neighbourhood());
+            let keep = |viewer: &mut &mut Viewer, _, _: &mut _, out: &mut Vec<u8>| {
+                frames.extend(Some(std::mem::take(out)).filter(|_| viewer.avatar().0 != HIDDEN));
+            };
+            stage.view.write_frames(&mut due, (&mut stage.scratch, &mut Vec::new()), keep);
+        }
+    }
+    frames
+}
+
+#[test]
+fn a_predictor_tells_nothing_of_how_its_object_moved_while_it_was_hidden() {
+    assert!(frames_after_a_hidden_walk(100) == frames_after_a_hidden_walk(99));
 }
 
 /// Has a little of everything happen to the objects and the viewers, by the luck of `seed`.
