@@ -46,6 +46,13 @@ pub(crate) struct Stride {
     pub is_cued: bool,
 }
 
+impl Stride {
+    /// How many beats' viewers it serves. Nobody is served twice, so that is at most a `tick`.
+    pub fn beats(self, tick: u32) -> u32 {
+        (1 + self.missed).min(tick)
+    }
+}
+
 impl Cadence {
     pub fn new(now: Moment, step: Duration) -> Self {
         let beat = now.next_beat(step, Duration::ZERO);

@@ -228,7 +228,7 @@ impl Views {
         self.tell_feeds(grants);
         self.stride = self.cadence.begin(real_now, self.cue.began);
         // Steps are the view's clock, so everyone whose turn has passed is served in this one.
-        let made_up = self.stride.missed.min(self.config.steps_per_tick - 1) as usize;
+        let made_up = self.stride.beats(self.config.steps_per_tick) as usize - 1;
         (0..made_up).for_each(|_| self.server.view_mut().step(&mut []));
         let turns = self.turn + 1..=self.turn + 1 + made_up;
         self.turn = *turns.end();
@@ -266,7 +266,9 @@ impl Views {
         let (StepTimes { feeds, frames, arrivals }, meters) = (costs, &mut self.meters);
         // A step without frames says nothing of how long they take.
         if self.stride.is_cued {
-            meters.load.record(self.stride.length, took);
+            // A late step has done the work of several, and had all their time for it.
+            let beats = self.stride.beats(self.config.steps_per_tick);
+            meters.load.record(self.stride.length, took / beats);
         }
         meters.overruns.record(self.stride.lateness, took);
         meters.feeds.record(now, feeds);
@@ -365,14 +367,17 @@ mod tests {
     use super::*;
     use crate::town::WORLD;
 
-    /// How many steps the views take in two seconds, and their load then, if the front steps so seldom.
-    fn beside_a_front(stride_ms: u64) -> (usize, Load) {
+    fn lone_views() -> Views {
         let [peer_address, client_url, domain] = [(); 3].map(|()| "here".to_owned());
         let member = Member { peer_address, client_url, domain, standing: Standing::Serving };
         let world = World::from_toml(WORLD).unwrap();
         let map = Map::found(7, world, [(ServerId(0), member)].into(), BTreeMap::new());
-        let mut views = Views::new(&Settings::new(ServerId(0), 0, [7; 32]), &map, Moment(0));
-        let mut steps = 0;
+        Views::new(&Settings::new(ServerId(0), 0, [7; 32]), &map, Moment(0))
+    }
+
+    /// How many steps the views take in two seconds, and their load then, if the front steps so seldom.
+    fn beside_a_front(stride_ms: u64) -> (usize, Load) {
+        let (mut views, mut steps) = (lone_views(), 0);
         for ms in 1..2020 {
             let now = Moment(1000 * ms);
             if ms % stride_ms == 0 {
@@ -395,5 +400,28 @@ mod tests {
         assert!(steps <= 20 && load < Load::FULL, "{steps} steps at {load:?}");
         let (steps, load) = beside_a_front(10_000);
         assert!((5..=20).contains(&steps) && load < Load::FULL, "{steps} steps at {load:?}");
+    }
+
+    /// The load after many steps in a row that each took so long.
+    fn load_after_steps_of(ms: u64) -> Load {
+        let (mut views, took) = (lone_views(), Duration::from_millis(ms));
+        let mut now = views.earliest_step();
+        for _ in 0..100 {
+            let cue = Cue { began: now, ..views.cue.clone() };
+            views.handle_front(now, ToViews(Request::Cue(cue)));
+            views.step(now, &Inline);
+            now = now + took;
+            views.handle_step_times(now, took, StepTimes::default());
+        }
+        views.meters.load.load()
+    }
+
+    #[test]
+    fn late_steps_are_no_overload_while_every_viewer_has_a_frame_in_each_tick() {
+        for ms in [20, 60, 100] {
+            let load = load_after_steps_of(ms);
+            assert!((Load(90)..=Load::FULL).contains(&load), "{load:?} at {ms} ms");
+        }
+        assert!(load_after_steps_of(300) >= Load::OVERLOADED);
     }
 }
