@@ -889,7 +889,8 @@ Most changes were read with the attempts to break [the identity](identity-check.
 ## Seats
 
 `play` in `replication/src/tests/seats.rs` has one more fault, and the same assertions: a disk lies just after it alone has shared the newest entries with a leader that then dies. Once a seat was taken only when spoken to, the old faults no longer
-showed the harm of a seat that is given twice within 3,000 seeds. With this one, seed 45 does.
+showed the harm of a seat that is given twice within 3,000 seeds. With this one, seed 45 does. A second reading found it as strict: it only adds a fault.
+
 ## The second reading of the rewrite
 
 It read every change since 23b1e360 to the checker, the stories, the tests of replication, the front and the gateway, and those of a slow disk. It did not read the rewritten tests of the mesh, the index, the balancer or the placement line by line.
