@@ -125,6 +125,11 @@ fn no_crate_leaves_a_set_as_a_stopped_region_comes_back() {
 }
 
 #[test]
+fn no_change_is_forgotten_for_a_timestamp_from_a_server_that_has_been_down_for_long() {
+    check_recipes(vec!["88300015 --hostile --links internet".parse().unwrap()]);
+}
+
+#[test]
 fn no_change_is_refused_for_a_region_that_its_object_has_left() {
     check_recipes(vec!["262006927 --hostile".parse().unwrap()]);
 }
