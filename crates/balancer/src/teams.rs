@@ -8,7 +8,7 @@
 #[cfg(test)]
 mod tests;
 
-use std::{cmp::Reverse, collections::BTreeMap};
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 use meridian_mesh::{Division, Health, Load, Presence, Room};
 use meridian_world::{Moment, RegionId, ServerId, timing};
@@ -142,8 +142,11 @@ impl Teams {
             true => self.recruit(region, team.room, (me, &helpers), heard),
             false => Vec::new(),
         };
-        let retired =
-            if self.has_been_calm(now, region, !spare.is_empty()) { spare } else { Vec::new() };
+        // The others carry a slow server's work while it rests, and have little room for moving views.
+        let is_one_resting = heard.values().any(|it| it.health == Health::Slow);
+        let calm = if is_one_resting { timing::FIRST_REST_WHEN_SLOW } else { timing::HELPER_CALM };
+        let is_calm = self.has_been_calm((now, calm), region, !spare.is_empty());
+        let retired = if is_calm { spare } else { Vec::new() };
         self.counters.added += new.len() as u64;
         self.counters.retired += retired.len() as u64;
         helpers.retain(|it| !retired.contains(it));
@@ -207,10 +210,15 @@ impl Teams {
         fit.into_iter().take(wanted).map(|(server, _)| *server).collect()
     }
 
-    /// Whether a team has had helpers to spare for long enough. If so, the wait begins again.
-    fn has_been_calm(&mut self, now: Moment, region: RegionId, has_spare: bool) -> bool {
+    /// Whether a team has had helpers to spare for as long as `calm`. If so, the wait begins again.
+    fn has_been_calm(
+        &mut self,
+        (now, calm): (Moment, Duration),
+        region: RegionId,
+        has_spare: bool,
+    ) -> bool {
         let since = self.spare_since.remove(&region).unwrap_or(now);
-        let is_waiting = has_spare && now - since < timing::HELPER_CALM;
+        let is_waiting = has_spare && now - since < calm;
         self.spare_since.extend(is_waiting.then_some((region, since)));
         has_spare && !is_waiting
     }

@@ -21,6 +21,8 @@ pub(crate) struct Cadence {
     began: Moment,
     /// When the front's last step had begun, as of then.
     cued: Option<Moment>,
+    /// Whether the next cue starts a step, however late it is.
+    is_hurried: bool,
     publishers: BTreeMap<ServerId, Streak>,
     /// Until then, the views step only at their last look.
     late_until: Moment,
@@ -56,6 +58,7 @@ impl Cadence {
             look,
             began: now,
             cued: None,
+            is_hurried: false,
             publishers: BTreeMap::new(),
             late_until: now,
         }
@@ -80,12 +83,18 @@ impl Cadence {
         self.late_until = now + timing::DEADLINE;
     }
 
+    /// Has the views take their next step on any cue that they have not used yet, even a late one.
+    pub fn hurry(&mut self) {
+        self.is_hurried = true;
+    }
+
     /// When to call [`Self::is_due`] next, if the front's last step began at `cued`.
     ///
     /// A late front is waited for, but only for so much `patience`. It has to send every frame, so frames that
     /// were written meanwhile would only grow old. And if the whole process was paused, the feeds have yet to be read.
     pub fn next_look(&self, cued: Moment, patience: Duration) -> Moment {
-        if cued >= self.beat { self.look } else { self.look.max(self.began + patience) }
+        let is_cued = cued >= self.beat || self.is_hurried && self.cued != Some(cued);
+        if is_cued { self.look } else { self.look.max(self.began + patience) }
     }
 
     /// When the next step begins at the earliest.
@@ -114,6 +123,7 @@ impl Cadence {
         let front_lateness = Some(cued - self.beat).filter(|it| *it < self.step);
         let lateness = (now - self.look) + front_lateness.unwrap_or_default();
         let is_cued = self.cued.replace(cued) != Some(cued);
+        self.is_hurried &= !is_cued;
         let stride = Stride { length: now - self.began, lateness, missed, is_cued };
         let served = self.beat + self.step * missed;
         self.publishers.retain(|_, it| it.last_beat + self.step >= served);
