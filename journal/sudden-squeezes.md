@@ -53,9 +53,27 @@ With all four rules, the same seven of `simulate 9620000 --count 100 --overload`
 
 **Wrong guesses.** That the slow server's late verdict was what failed the story: its turns were long because its views took a third of its CPU. And that spares were the main cause in a general squeeze: with none, the three worst seeds still paused for 9 to 11 s.
 
+## Two kept seeds that had come to fail
+
+In seed 12 a server dies as all are squeezed to a quarter, and a viewer's new view is on another server than its session. Its Open waited 1.4 s for that server's front, which read its peers only between steps, and 0.55 s more for the views' next step.
+
+- A front that is a whole step late reads its peers as that step begins.
+- While timeouts are stretched, a view that brings a set has the views step on a late cue.
+
+| the longest pause, in seconds | 12 | 17 | 33 |
+| --- | --- | --- | --- |
+| before | 5.76 | 7.06 | 5.48 |
+| the first rule | 5.34 | 6.15 | 5.20 |
+| the second | 5.58 | 7.06 | 5.48 |
+| both | 4.96 | 6.15 | 5.20 |
+
+The rules were chosen on seed 12, which passes by 43 ms. Over the 56 kept seeds with overload the mean pause fell from 1.96 s to 1.86. Neither rule has been measured on real processes, where a front's time between steps is shorter.
+
+In seed 217 a helper was let go while a slow server rested, and two of its three views went to a server that carried that one's work. While any server rests, a team now waits 30 s before it shrinks, and not 3.
+
 ## Left
 
-- In a deep squeeze each hop between threads or servers takes half a second or more, and a view that opens on another server needs about six. Seed 12 pauses for 5.5 s in that way, after a crash.
+- In a deep squeeze each hop between threads or servers takes half a second or more, and a view that opens on another server needs about six.
 - A view that is stopped for a teleport took 4 s to end in seed 951194, which pauses for 9.3 s.
 - Clients still give up a server whose very first slow step outlasts 1.5 s.
 - The simulated front holds all its messages back until it has paid for the last. It also caps a service's reads by messages, where a real one counts changes, and has no cap on arrivals. All three are harsher than a real front, and none was changed.

@@ -911,3 +911,12 @@ It read every change since 23b1e360 to the checker, the stories, the tests of re
 | A sleeping client finds 20 to 30 kB | Stricter in what it bounds. But its socket no longer fills, so **this test no longer reaches the last defence**, which is all that a client has if it answers no pings. |
 | The gateway's backlog answers the light writer too | As strict: all 5,000 are answered, within the same window. |
 | The checker takes a restored record with no object as a loss | **Slightly weaker, and kept.** It also matches an avatar that had logged out before the copy was made. It excuses only a `refused` login of that one id, within 10 s of a forced recovery's restoring it, which is the allowance that a lost record already had. It has no test. |
+
+## The kept seeds, after the rewrite
+
+| change | why |
+| --- | --- |
+| Simulated fronts are given their machines' wall clocks | Real fronts always were. Without one, a server that had been down for 40 s gave its clients timestamps from before its crash, and their changes were refused as `Forgotten` (`88300015 --hostile --links internet`, now kept). The checker is unchanged. |
+| Eleven lines have left `known-failures.txt`, and `5400030819 --hostile` is no longer an expected failure | Stricter: they must pass from now on. Most have only taken new courses, which proves no cure. |
+| `2000022004750 --links internet` is listed as `stale` alone | It is the same visit in vain, and a state is 7 ms late. |
+| A seed's failure is printed as it comes, and the test uses the allocator that `simulate` does | The seeds and the assertions are the same. |

@@ -78,9 +78,9 @@ Relief for as long as a server is behind did no better than relief while a regio
 **What is left.** A server finds itself slow only after three of its turns, which may be 6 s. Until the second has said so, its regions have no relief, and may change owner again and again.
 And slow servers are now and then found slow once more as they take their work back.
 
-**The others may have too little room while a slow server rests.** That is [an old cause](../overload-rules.md), and `217 --overload` shows it again. One of four servers that are 60% busy is slow for 3.6 s, and then rests for 30 s.
+**The others may have too little room while a slow server rests.** That is [an old cause](../overload-rules.md), and `217 --overload` showed it again. One of four servers that are 60% busy is slow for 3.6 s, and then rests for 30 s.
 About 6 s after it is well, a server that had been helping hands three views back at once, to one that also has part of the resting server's work. That one is then overloaded for over a second, and states are up to 180 ms late.
-The seed passes when the views come back one at a time, which is a matter of luck.
+Helpers now [stay while a server rests](../sudden-squeezes.md#two-kept-seeds-that-had-come-to-fail).
 
 The handover and the move take about eight of a slow server's turns, and at a thirtieth of its CPU a turn takes seconds.
 With only three failure domains, and no healthy server in either slow one, a copy has nowhere to go. And where the two healthy servers of four are overloaded by all that they take on, the extra copies make that a little worse, as the last row shows.
