@@ -95,9 +95,7 @@ impl Earshot<'_> {
             self.may_have_been_near(logged) || self.has_boarded_from_in_range(key, &logged.event)
         };
         let was_near = || self.has_ridden_in_range(&logged.event) || is_emitter && has_followed();
-        // A new life enters too, though its key is held.
-        let is_new = || self.enters(key) || is_emitter && self.moves.respawned.contains(&key);
-        (is_in_sight && was_near() && !is_new()).then_some(distance)
+        (is_in_sight && was_near() && !self.enters(key, &logged.event)).then_some(distance)
     }
 
     /// Whether the mirror's state may be from before the event, which another region's feed has brought.
@@ -148,8 +146,9 @@ impl Earshot<'_> {
             && self.objects.last_key(id).is_some_and(|key| self.has_handle(key))
     }
 
-    fn has_object_of(&self, &Logged { id, came, is_repeat, .. }: &Logged) -> bool {
-        let is_named = |key| match (is_repeat || came <= self.latecomer_until) && self.enters(key) {
+    fn has_object_of(&self, &Logged { id, came, is_repeat, ref event, .. }: &Logged) -> bool {
+        let is_old = is_repeat || came <= self.latecomer_until;
+        let is_named = |key| match is_old && self.enters(key, event) {
             true => false,
             false => self.admission.is_complete() && self.is_in_sight(key) || self.has_handle(key),
         };
@@ -164,9 +163,12 @@ impl Earshot<'_> {
             && self.objects.observe_key(key, self.index).is_visible(self.from)
     }
 
-    fn enters(&self, key: Key) -> bool {
+    /// Whether the object that emitted `event` enters. A new life does, though the viewer holds its key.
+    fn enters(&self, key: Key, event: &Emitted) -> bool {
         let all = || mask_of(self.moves.enters.iter().copied());
         self.lists[0].get_or_init(all).contains(key as usize)
+            || self.objects.created(key) <= event.origin.version
+                && self.moves.respawned.contains(&key)
     }
 
     fn has_handle(&self, key: Key) -> bool {

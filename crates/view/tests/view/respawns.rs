@@ -133,3 +133,18 @@ fn a_viewer_that_held_the_earlier_life_has_not_come_with_the_new_one() {
         assert_eq!(client.heard.len(), heard);
     }
 }
+
+#[test]
+fn a_viewer_that_has_missed_frames_is_a_latecomer_to_the_new_life_but_not_to_the_old() {
+    let (mut stage, mut client) = scene();
+    let cry = |stage: &mut Stage, stamp: u8| {
+        let event = stage.emission(MONSTER, stamp.into(), None);
+        stage.view.hear(ObjectId(MONSTER), Emitted { payload: [stamp][..].into(), ..event }, false);
+    };
+    cry(&mut stage, 10);
+    respawn(&mut stage);
+    cry(&mut stage, 11);
+    (0..15).for_each(|_| _ = stage.step([]));
+    stage.step([&mut client]);
+    assert_eq!(Vec::from_iter(client.heard.iter().map(|(_, payload)| payload[0])), [10]);
+}
