@@ -94,7 +94,15 @@ impl<'a> Hearing<'a> {
             }
         }
         let after_us = trace.entered_us.saturating_sub(emission.answered_us);
-        if version.is_some() && after_us > DEADLINE_US + self.transcript.log.excess_us() / 2 {
+        // One frame may bring a paced viewer an object's last words, its leave, and its next life.
+        let is_of_earlier_life = |emitted: u64| {
+            let history = &self.truth.histories[&id];
+            let is_gone = |version| history.get(version).is_none_or(|it| it.state().is_none());
+            self.transcript.log.has_dawdled() && (emitted..trace.version).any(is_gone)
+        };
+        if after_us > DEADLINE_US + self.transcript.log.excess_us() / 2
+            && version.is_some_and(|it| !is_of_earlier_life(it))
+        {
             let what = format!("got an event of {id}, which entered {} ms after it", after_us / MS);
             return Err((Promise::Leaked, what));
         }
