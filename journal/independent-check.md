@@ -235,3 +235,53 @@ the count of updates in a frame's head, and the zeros after an enter.
 | `expected` was "as before the change", which might have meant before the remark's new stride and its clearing of the lag. We guessed after, rightly | It says after the remark |
 | "age is 1", for an angle's surprise, might have meant the age before x and y were read. We guessed after, rightly | It says the new age |
 | An enter's flag was called "turns", which is also the name of the extension | Renamed |
+
+### What is promised now
+
+[The audit's page](../docs/testing/audit.md) lists the older promises. These are new, and the audit's clients were taught the first four.
+
+| promise | checked |
+| --- | --- |
+| A packed frame gives exactly the accepted state, in any mix with plain ones | Every state |
+| A move that a client replaces still takes a version and gets its answer, also when it is resent | Three clients in four merge every move that they may. Each answer is judged as any other |
+| A client that keeps to its credit loses nothing | In a run whose five servers shared one core |
+| A client that falls behind is paced, and its set stays right | One walker in ten withholds its reports for up to 3 s. Its deadlines, its budget and the order of its updates are not checked |
+| No feature is used unasked | Every notice |
+| A crash during a rolling restart stops regions only until the restarted server is back | A second outside client, and scripts, on real servers |
+| A spare finds a frozen server sooner | No. The audit dials none, so its pause after a freeze is 1.7 s, as it was |
+| The server's time in a frame, patches, BBR, the causes that `status` names, and handshakes in spare time | No |
+
+### The runs
+
+All shared a machine whose load was 60 to 340 on 32 cores. So they judge answers, and only the last three rows judge deadlines.
+
+| commit | run | whatever fails | deadlines |
+| --- | --- | --- | --- |
+| about fdf452bf | The audit, all 25 faults: 1.6 million changes, 5.8 million states | kept | |
+| | A crowd of 1,500 with 100 fans, five faults: 70 million states, 44 million of them predicted | kept | |
+| | Five servers on one core, three faults: 45,000 merges, 536 credits | kept | |
+| | The second client, three storms of overlapping faults | **one wrong event** | |
+| a little later | The audit from one founder, with far viewers and eight faults | kept, but for a false alarm | |
+| | The second client: storms, rolling restarts, blackouts, bad disks, wrong clocks and drains | kept | void |
+| 0a11e8a9 | The audit, all 25 faults, with merges and pacing | kept | |
+| d0cb2b46 | The audit, all 25 faults: 2.9 million changes, 13 million states | kept | void, by 1.00% of late ticks. 1,525 misses, in bursts. **Late events** for paced viewers |
+| | The second client: eight runs of storms, joins, rolling restarts, partitions, failure domains and a power cut | kept. After the power cut, regions waited for a lost disk, as [the limits](../docs/concepts/limits.md) say | Up to 600 misses in a run, and 13,000 in the densest. There was no control |
+| d0cb2b46 | The audit on four cores with priority: 100 viewers that keep their connections, and kill, pause and isolate | kept | **10 late events**, all for paced viewers |
+| 23b1e360 | The same, as a control | kept | kept. The last excuses were 839, 1,711 and 997 ms after the faults |
+| with both fixes | The same | kept | kept: 337, 1,721 and 1,029 ms |
+
+**One cause was behind both kinds of event.** An id that is deleted and created again between two frames leaves and enters, but the view keeps its key, and the test of who hears an event knew only of ordinary enters.
+So a viewer that had held the earlier life "came with" the new one, and heard it from 12 m when the radius was 3 m. And a viewer that had missed frames was no latecomer to the new life, and heard it up to 0.8 s late.
+The code is older than the rewrite, but only pacing makes a viewer miss so many frames. We saw the second path while mending the first, guessed that it didn't matter, and left it until the audit's paced viewers met it.
+`respawns.rs` has a test of each, and both failed first.
+
+**False alarms.**
+
+- The audit took it for a crash when a folder from the founding ended by itself, after an empty one had taken its name. It now demands that.
+- A paced viewer may get an earlier life's last words in the frame that brings the next life. The audit now allows that to those viewers alone.
+- The second client objected to one `AVATAR_GONE`. By the versions, the session's own logout had been made through an earlier connection. The session was closed without that answer, which was waiting behind an attachment
+  for its view's word. A session doesn't count such changes when it waits for its last answers. That is allowed, but untidy, and is unchanged.
+
+**Scripts of old bugs.** Of 124, 116 passed on the first build, and one more once it had its simulator. Four that missed a time passed when they were run again, three of them beside 23b1e360 and with its figures.
+One shows the known wait after a power cut. Two prove nothing here: the rush of handshakes failed its own control, and the 1,600 clients of a stopped region couldn't all connect, on 23b1e360 either.
+That last script also needed a new layout, since all of an owner's regions now stop together.

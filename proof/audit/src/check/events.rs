@@ -96,7 +96,7 @@ impl<'a> Hearing<'a> {
         let after_us = trace.entered_us.saturating_sub(emission.answered_us);
         // One frame may bring a paced viewer an object's last words, its leave, and its next life.
         let is_of_earlier_life = |emitted: u64| {
-            let history = &self.truth.histories[&id];
+            let history = &self.truth.histories[id];
             let is_gone = |version| history.get(version).is_none_or(|it| it.state().is_none());
             self.transcript.log.has_dawdled() && (emitted..trace.version).any(is_gone)
         };
