@@ -144,7 +144,7 @@ fn a_viewer_that_has_missed_frames_is_a_latecomer_to_the_new_life_but_not_to_the
     cry(&mut stage, 10);
     respawn(&mut stage);
     cry(&mut stage, 11);
-    (0..15).for_each(|_| _ = stage.step([]));
+    (0..15).for_each(|_| stage.step([]));
     stage.step([&mut client]);
     assert_eq!(Vec::from_iter(client.heard.iter().map(|(_, payload)| payload[0])), [10]);
 }
