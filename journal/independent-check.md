@@ -253,7 +253,7 @@ the count of updates in a frame's head, and the zeros after an enter.
 
 ### The runs
 
-All shared a machine whose load was 60 to 340 on 32 cores. So they judge answers, and only the last three rows judge deadlines.
+All shared a machine whose load was 40 to 340 on 32 cores. So they judge answers, and only the runs with priority, from the eleventh row on, judge deadlines well.
 
 | commit | run | whatever fails | deadlines |
 | --- | --- | --- | --- |
@@ -265,10 +265,13 @@ All shared a machine whose load was 60 to 340 on 32 cores. So they judge answers
 | | The second client: storms, rolling restarts, blackouts, bad disks, wrong clocks and drains | kept | void |
 | 0a11e8a9 | The audit, all 25 faults, with merges and pacing | kept | |
 | d0cb2b46 | The audit, all 25 faults: 2.9 million changes, 13 million states | kept | void, by 1.00% of late ticks. 1,525 misses, in bursts. **Late events** for paced viewers |
-| | The second client: eight runs of storms, joins, rolling restarts, partitions, failure domains and a power cut | kept. After the power cut, regions waited for a lost disk, as [the limits](../docs/concepts/limits.md) say | Up to 600 misses in a run, and 13,000 in the densest. There was no control |
+| | The second client: eight runs of storms, joins, rolling restarts, partitions, failure domains and a power cut | kept. After the power cut, regions waited for a lost disk, as [the limits](../docs/concepts/limits.md) say | Up to 600 misses in a run, and 14,000 in the densest. There was no control |
 | d0cb2b46 | The audit on four cores with priority: 100 viewers that keep their connections, and kill, pause and isolate | kept | **10 late events**, all for paced viewers |
 | 23b1e360 | The same, as a control | kept | kept. The last excuses were 839, 1,711 and 997 ms after the faults |
 | with both fixes | The same | kept | kept: 337, 1,721 and 1,029 ms |
+| | The same, with nine other faults | kept | **161 misses**, not traced. Two came just after a server's return with an old disk, and 159 in the 4 s from 5 s into a drain that followed a blackout. There was no control |
+| | The same, with three drains, and 23b1e360 as a control | kept | kept by both |
+| | The second client's three storms, without priority | kept | kept |
 
 **One cause was behind both kinds of event.** An id that is deleted and created again between two frames leaves and enters, but the view keeps its key, and the test of who hears an event knew only of ordinary enters.
 So a viewer that had held the earlier life "came with" the new one, and heard it from 12 m when the radius was 3 m. And a viewer that had missed frames was no latecomer to the new life, and heard it up to 0.8 s late.
@@ -283,5 +286,5 @@ The code is older than the rewrite, but only pacing makes a viewer miss so many 
   for its view's word. A session doesn't count such changes when it waits for its last answers. That is allowed, but untidy, and is unchanged.
 
 **Scripts of old bugs.** Of 124, 116 passed on the first build, and one more once it had its simulator. Four that missed a time passed when they were run again, three of them beside 23b1e360 and with its figures.
-One shows the known wait after a power cut. Two prove nothing here: the rush of handshakes failed its own control, and the 1,600 clients of a stopped region couldn't all connect, on 23b1e360 either.
-That last script also needed a new layout, since all of an owner's regions now stop together.
+One shows the known wait after a power cut. The rush of handshakes failed its own control at first, and passed later. That makes 122. One proves nothing here: the 1,600 clients of a stopped region couldn't all connect, on 23b1e360 either.
+That last script also needed a new layout, since all of an owner's regions now stop together. Of the scripts, 18 were run on one of the last builds, and the rest only on earlier ones.
