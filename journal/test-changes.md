@@ -920,3 +920,6 @@ It read every change since 23b1e360 to the checker, the stories, the tests of re
 | Eleven lines have left `known-failures.txt`, and `5400030819 --hostile` is no longer an expected failure | Stricter: they must pass from now on. Most have only taken new courses, which proves no cure. |
 | `2000022004750 --links internet` is listed as `stale` alone | It is the same visit in vain, and a state is 7 ms late. |
 | A seed's failure is printed as it comes, and the test uses the allocator that `simulate` does | The seeds and the assertions are the same. |
+
+A second reading found the wall clocks faithful to `front_thread.rs`. It also read three changes to the audit, and found none weaker for the clients that it had before:
+a founding folder that was replaced must now exit, and only the new paced walkers are excused their deadlines and may hear an earlier life's last events.
