@@ -114,6 +114,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [One identity for a cluster](identity.md) | The directory alone judges a folder, and a caller is dialled back. | argued; the choice is measured, and played at random |
 | [Mistakes against that identity](identity-check.md) | A folder counts its seconds of work, so that an old copy can't take its name. | argued; the choice is played on real processes |
 | [Liveness](liveness.md) | Partners watch each other, and announce a death. | simulated, and measured on six servers |
+| [The redesign, measured](the-redesign-measured.md) | A late step's load is divided by the beats that it served. | three pairs of runs; one run for each variant |
 | [One verdict on health](one-verdict.md) | CPU, disk and network are each compared with the peers'. | simulated |
 | [Placement](placement.md) | Mend the blocks, and cut afresh only when they get ragged. | measured |
 | [Planned moves](planned-moves.md) | Regions, copies and viewers move a few at a time, and commands are passed on. | measured step by step, one run each |
