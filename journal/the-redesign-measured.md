@@ -90,6 +90,7 @@ The last column is how long the machine's CPUs waited for its host's, over each 
 - **The mixed faults' misses are the servers' own.** All began in one second, and the worst was 289 ms past its excuse, waiting in a feed. They are not traced.
 - **`attackers` and `hiccups` failed again** at df21d0a1, on the same seed: 69,812 and 879,910 violations, both invalid, with waits of 15 and 64 s. The scoreboard has these second runs.
   Nearly all of the first's began as the attack did. The old servers were not run beside them, so the host is not shown to be the cause. In `hiccups`, fronts took 6.3 cores and bots 8.1.
+- **One pair of `hiccups`, of 10 s, on another machine** whose CPUs waited 285 and 271 s: old and new both failed, with 2.4 million `stale` each. New left 653,000 changes unanswered for over a second, and old 193,000. So a starved machine is enough to fail it, and a regression isn't ruled out.
 - When the dressed concert was stopped, eight threads of the bench were each using a whole core, and the busiest server's views 63% of one. The stage that it had reached was not kept.
 - The full concert has no result with the cure.
 
