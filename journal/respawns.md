@@ -35,4 +35,4 @@ Each now has a test that failed.
 - **A child that respawned during a change of server came as an update.** A child with no place, or one whose parent had been sent since, was known only to be at version 0 or later, and that says nothing of its life.
   A view now hands on the version at which the held life began, and being carried no longer makes the next view forget what it was told.
 - **A late child hung on the new life of the viewer's own vehicle.** That parent was never held back, since the viewer's frames would wait with it. They now do, until the child's news comes or the child is lost.
-  If the new life is needed only by another child that has its news, it still doesn't wait, and the late child goes only once it is lost.
+  At first a new life that another child needed still didn't wait, for fear of taking that sibling for lost. Now the sibling is *held up*: it waits as it is, is never lost, and pins its own former parent in turn.

@@ -162,6 +162,8 @@ struct Brought {
     is_settled: bool,
     /// Its id has a new life, which is held back until this one can leave. Only for parents.
     is_outlived: bool,
+    /// It has its news, which hangs it from such a life. Only for children.
+    is_held_up: bool,
     /// The client has been sent something that it hangs from, so it may not be where it was last seen.
     is_carried: bool,
     /// For a probe: the step at which a read of it was first needed, and the last reading.
@@ -273,6 +275,7 @@ impl Admission {
                 .find(gate)
                 .filter(|&key| gate.objects.placed(key, gate.index).is_some());
             self.brought[at].is_settled = key.is_some_and(|key| self.allows(key, eye, gate));
+            self.brought[at].is_held_up = false;
         }
         if !respawned.is_empty() {
             self.hold_back_new_lives(&respawned, gate);
@@ -295,6 +298,7 @@ impl Admission {
             is_rebound: false,
             is_settled: false,
             is_outlived: false,
+            is_held_up: false,
             is_carried: false,
             read: None,
         }));

@@ -28,6 +28,8 @@ impl Admission {
     pub(super) fn respawned_parents(&mut self, gate: &Gate) -> Vec<usize> {
         let mut parents =
             Vec::from_iter(self.unnamed_parents().filter_map(|(_, it)| self.position_of(it)));
+        parents.sort_unstable();
+        parents.dedup();
         parents.retain(|&at| {
             let parent = &mut self.brought[at];
             parent.is_outlived = false;
@@ -37,37 +39,60 @@ impl Admission {
     }
 
     /// A `respawned` parent waits for its children as a deleted one does, or they would hang from its new life.
-    /// If the viewer sees from that parent, so do its frames.
+    /// Whatever is known to hang from that life waits with it. If that is the viewer's avatar, so do its frames.
     #[cold]
     pub(super) fn hold_back_new_lives(&mut self, respawned: &[usize], gate: &mut Gate) {
-        // A child that has its news must not be taken for lost.
-        let (mut needed, mut waiting) = (HashSet::default(), Vec::new());
+        let (mut placed, mut waiting) = (Vec::new(), Vec::new());
         for at in self.unnamed_children() {
             let child = &mut self.brought[at];
             if let Some(key) = child.find(gate).filter(|_| child.is_settled) {
-                needed.extend(gate.index.upward(key).skip(1));
+                placed.push((at, key));
             } else if child.gone_by(&self.held, self.floor, self.began, gate).is_none() {
                 waiting.push(child.id);
             }
         }
-        let pinned = self.pinned_by(waiting.iter().copied());
-        for &at in respawned {
-            let parent = &self.brought[at];
-            let Some(key) = parent.find(gate).filter(|_| pinned.contains(&parent.id)) else {
-                continue;
-            };
-            let is_own = gate.index.upward(gate.avatar).any(|it| it == key);
-            if !is_own && !needed.contains(&key) {
-                self.brought[at].is_outlived = true;
-            } else if !self.give_up_children_of(parent.id, &waiting, gate) {
-                self.brought[at].is_outlived = is_own;
+        let index = gate.index;
+        let above = placed.iter().flat_map(|&(_, key)| index.upward(key).skip(1));
+        let needed = HashSet::from_iter(above.chain(index.upward(gate.avatar)));
+        // A child that is held up pins its own former parent, which may have a new life too.
+        let lost = loop {
+            let pinned = self.pinned_by(waiting.iter().copied());
+            let (mut held_back, mut lost) = (Vec::new(), Vec::new());
+            for &at in respawned {
+                let parent = &self.brought[at];
+                let Some(key) = parent.find(gate).filter(|_| pinned.contains(&parent.id)) else {
+                    continue;
+                };
+                let children = self.waiting_on(parent.id, &waiting);
+                if needed.contains(&key) && children.iter().all(|&it| self.is_lost(it, gate)) {
+                    lost.extend(children);
+                } else {
+                    self.brought[at].is_outlived = true;
+                    held_back.push(key);
+                }
+            }
+            let count = waiting.len();
+            let is_held_up = |key| index.upward(key).skip(1).any(|it| held_back.contains(&it));
+            for (at, _) in placed.extract_if(.., |&mut (_, key)| is_held_up(key)) {
+                let child = &mut self.brought[at];
+                (child.is_settled, child.is_held_up) = (false, true);
+                if child.gone_by(&self.held, self.floor, self.began, gate).is_none() {
+                    waiting.push(child.id);
+                }
+            }
+            if waiting.len() == count {
+                break lost;
+            }
+        };
+        for child in lost {
+            if let Some(at) = self.position_of(child) {
+                self.brought[at].is_settled = true;
             }
         }
     }
 
-    /// Gives up the `waiting` children that only others of those link to a parent that has ended, if they
-    /// are all lost. Returns whether they are.
-    fn give_up_children_of(&mut self, parent: ObjectId, waiting: &[ObjectId], gate: &Gate) -> bool {
+    /// The `waiting` children that only others of those link to a `parent`.
+    fn waiting_on(&self, parent: ObjectId, waiting: &[ObjectId]) -> Vec<ObjectId> {
         let mut line = vec![parent];
         for _ in 0..MAX_GROUP_DEPTH {
             let is_next = |(child, above): &(ObjectId, ObjectId)| {
@@ -75,15 +100,13 @@ impl Admission {
             };
             line.extend(Vec::from_iter(self.unnamed_parents().filter(is_next).map(|it| it.0)));
         }
-        let is_lost =
-            |&child: &ObjectId| gate.is_cut_off && self.wait_of(child, gate.now) >= PATIENCE_STEPS;
-        let are_lost = line[1..].iter().all(is_lost);
-        for &child in line[1..].iter().filter(|_| are_lost) {
-            if let Some(at) = self.position_of(child) {
-                self.brought[at].is_settled = true;
-            }
-        }
-        are_lost
+        line.split_off(1)
+    }
+
+    /// Whether a stopped region must have all news of a child that waits.
+    fn is_lost(&self, child: ObjectId, gate: &Gate) -> bool {
+        let has_news = self.position_of(child).is_some_and(|at| self.brought[at].is_held_up);
+        gate.is_cut_off && !has_news && self.wait_of(child, gate.now) >= PATIENCE_STEPS
     }
 
     /// Gives up those of the `waiting` children that are lost, and takes them off that list.
@@ -100,7 +123,7 @@ impl Admission {
         let mut breaks = Vec::from_iter(self.unnamed_parents());
         breaks.retain(|&(child, parent)| {
             (waiting.contains(&child) || pinned.contains(&child) && !self.is_rebound(child))
-                && self.wait_of(child, gate.now) >= PATIENCE_STEPS
+                && self.is_lost(child, gate)
                 && (leaving.contains(&parent) || self.is_gone(parent, gate))
                 && self.is_deleted_or_hidden(parent, gate)
         });

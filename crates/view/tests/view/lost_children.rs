@@ -320,3 +320,58 @@ fn a_late_child_is_not_hung_on_the_new_life_of_the_viewers_own_vehicle() {
         assert_current(&stage, &client, VAN);
     }
 }
+
+/// The van is made again, and the hat is put on it, while the friend's news is late.
+fn respawn_under_the_hat(stage: &mut Stage) {
+    stage.tick_clock();
+    stage.edit(HAT, |it| (it.pose.place, it.data) = (east(2), it.data.clone().with_parent(None)));
+    stage.remove(VAN);
+    stage.put(VAN, east(20));
+    hang(stage, HAT, VAN, 0);
+}
+
+#[test]
+fn nor_on_a_new_life_that_a_sibling_needs_which_waits_too_and_is_not_lost() {
+    for is_lost in [false, true] {
+        let (mut stage, mut client) = in_doubt(Layer::PUBLIC);
+        stage.view.set_cut_off(false);
+        hang(&mut stage, HAT, VAN, 0);
+        pass(&mut stage, &mut client, 1);
+        let first_life = stage.live[&VAN].1.clone();
+        respawn_under_the_hat(&mut stage);
+        (0..40).for_each(|_| assert_eq!(size_after_a_step(&mut stage, &mut client), 4));
+        assert_eq!(client.set.get(first_life.id), Some(&first_life));
+
+        stage.tick_clock();
+        match is_lost {
+            true => stage.view.set_cut_off(true),
+            false => stage.remove(FRIEND),
+        }
+        for _ in 0..12 {
+            pass(&mut stage, &mut client, 1);
+            assert!(client.ids().contains(&HAT));
+        }
+        assert_eq!(client.ids(), [VAN, BYSTANDER, HAT]);
+        [VAN, HAT].into_iter().for_each(|id| assert_current(&stage, &client, id));
+    }
+}
+
+#[test]
+fn nor_is_that_sibling_hung_on_the_new_life_of_its_own_former_parent_meanwhile() {
+    let (mut stage, mut client) = in_doubt(Layer::PUBLIC);
+    stage.view.set_cut_off(false);
+    stage.put(FERRY, east(3));
+    hang(&mut stage, HAT, FERRY, 0);
+    pass(&mut stage, &mut client, 1);
+    let first_lives = [VAN, FERRY].map(|id| stage.live[&id].1.clone());
+    respawn_under_the_hat(&mut stage);
+    stage.remove(FERRY);
+    stage.put(FERRY, east(30));
+    pass(&mut stage, &mut client, 40);
+    first_lives.iter().for_each(|it| assert_eq!(client.set.get(it.id), Some(it)));
+
+    stage.view.set_cut_off(true);
+    pass(&mut stage, &mut client, 12);
+    assert_eq!(client.ids(), [VAN, BYSTANDER, FERRY, HAT]);
+    [VAN, FERRY, HAT].into_iter().for_each(|id| assert_current(&stage, &client, id));
+}
