@@ -1,4 +1,4 @@
-# Two ways in which hidden objects leaked
+# Three ways in which hidden objects leaked
 
 ## An old child under a new root
 
@@ -39,6 +39,28 @@ The wait first began when the view opened, so a client could use it up by loggin
 The wait is now skipped for a Watch that [the mirror of its last frame still remembers](bugs/d4-reconnection-keeps-deleted-objects.md), since that mirror knows of every object in it alike.
 
 A Watch's list of parents was not signed, so a client could reach the same quick path by claiming that the object had a parent. That was closed too, and the list [is now signed](bugs/s1-forged-parents.md).
+
+## What shared encodings remember
+
+**Problem.** Neighbours share each object's predictor, and an insertion copies the speed that it has learnt. Our first fix began a track again when its object got a new layer or parent. That missed a child whose *root* changed layer.
+So we wrote a test that plays two pasts which differ only in hidden motion, and compares every byte. It failed in three ways, and not one:
+
+| how the object is revealed | what told of its past |
+| --- | --- |
+| Its root comes off a private layer | Its predictor |
+| The viewer is granted the layer | Its predictor, which the viewers who had the layer had kept alive |
+| Any way at all, in plain frames too | Which fields its next records carried, and whether it got an entry at once |
+
+**The rule** is now about the memory, and not about the events that could reveal it. A track notes the layer on which it was given each state, and begins again if that differs. A record's drift is set to the widest at the same moment.
+The memory of a private object is only for viewers that have had their layers since before it began (`view/src/clearance.rs`).
+
+| for a viewer that has just been granted a layer | why not |
+| --- | --- |
+| Begin the private tracks again at once | In a private crowd with steady logins every turn would be all insertions |
+| Keep it out of all lists for a while | Players who merely have a layer for their home would pay for public objects |
+| **Plain records for private objects, until those tracks next begin again** | Chosen. That is at most once in 2.4 s, so a newcomer waits for under 5 s |
+
+A predictor may still have learnt from states that were on the viewer's layers, but a little beyond its sight. To prevent that, each viewer would need predictors of its own.
 
 ## What else we looked at
 

@@ -98,8 +98,7 @@ These count frames alone, without notices. In a crowd three quarters of the byte
 - We held that a leave needs no rule, since an entry may outlive its object's stay. But a crowd's list has a turn only every 1.6 s, and in that time a viewer can take a coarser threshold and drop it again.
   Its set is then filled by a run of frames, whose first had symbols for objects that only a later one brought, and the client refused it. Such a viewer now starts its lists again.
   Sending the turns in the run's last frame would have kept the lists, but the nearest objects and the avatar would have waited for the whole run.
-- We held that layers need no rule either. But a predictor is shared, so an object that came off a private layer was inserted with the speed that it had had there. A track now begins again with a new layer or a new parent.
-  What a child's predictor has learnt of its moves within a hidden group still shows when the group does.
+- We held that layers need no rule either. But a predictor is shared, so an object that came off a private layer was inserted with the speed that it had had there. It took [two fixes](hidden-objects.md#what-shared-encodings-remember).
 
 ## Not done
 

@@ -923,3 +923,9 @@ It read every change since 23b1e360 to the checker, the stories, the tests of re
 
 A second reading found the wall clocks faithful to `front_thread.rs`. It also read three changes to the audit, and found none weaker for the clients that it had before:
 a founding folder that was replaced must now exit, and only the new paced walkers are excused their deadlines and may hear an earlier life's last events.
+
+## Hidden motion
+
+| change | why |
+| --- | --- |
+| The test that a predictor tells nothing of a hidden walk is now the first of `view/tests/view/hidden_motion.rs` | Stricter: its two pasts differ in their fields and timing as well as their pace, and it failed on code that passed the old one. |

@@ -10,6 +10,7 @@ use meridian_index::{
 
 use crate::{
     Step, View,
+    clearance::Clearance,
     lists::{self, Encoder, List, Script, Tracks},
     ration::Share,
     rota::{Lots, Offer, each_lot},
@@ -31,9 +32,17 @@ pub(crate) struct Plans {
     /// Their clients read symbols, and some have been punctual enough to start on a list.
     pub packing: Seats,
     pub punctual: Seats,
+    /// Of the packing seats that may see anything private.
+    clearances: Vec<(Seat, Clearance)>,
 }
 
 impl Plans {
+    pub fn note_clearance(&mut self, seat: Seat, clearance: Clearance) {
+        if clearance != Clearance::default() {
+            self.clearances.push((seat, clearance));
+        }
+    }
+
     pub fn add(&mut self, seat: Seat, share: Option<&Share>) {
         let bit = |is_in: bool| Seats::from(is_in) << seat;
         let Some(share) = share else { return self.calm |= bit(true) };
@@ -297,7 +306,8 @@ impl Choice<'_> {
         for want in wants.iter_mut().filter(|it| it.staying | it.paid & takers != 0) {
             want.track = encoder.want(tracks, want.slot as Slot, candidates.key(want.slot as Slot));
         }
-        encoder.encode(tracks, &view.objects);
+        encoder.encode(tracks, &view.objects, &view.index);
+        let uncleared = tracks.uncleared(&self.plans.clearances);
         *script_count += 1;
         scripts.resize_with(scripts.len().max(*script_count), Script::default);
         let script = &mut scripts[*script_count - 1];
@@ -307,7 +317,8 @@ impl Choice<'_> {
             let (slot, mut kept, mut by_symbol) = (slot as Slot, 0, 0);
             if staying | paid & takers != 0 && encoder.symbol(track).is_moving {
                 let symbol = encoder.symbol(track);
-                kept = if symbol.is_for_followers() { staying } else { 0 };
+                let takers = if symbol.is_private { takers & !uncleared } else { takers };
+                kept = if symbol.is_for_followers() { staying & takers } else { 0 };
                 script.carry_on(kept, symbol, encoder);
                 let inserted = paid & takers & !kept;
                 if inserted != 0 {

@@ -6,8 +6,8 @@ use std::{
 };
 
 use meridian_index::{Candidates, Eye, Key, Look, Seat, prefetch};
-use meridian_protocol::frame::{Packing, Rebind, Writer};
-use meridian_world::{HashSet, Object, Place, Pose, ViewSettings, Viewpoint};
+use meridian_protocol::frame::{Drift, Packing, Rebind, Writer};
+use meridian_world::{HashSet, Layer, Object, Place, Pose, ViewSettings, Viewpoint};
 
 use crate::{
     Bug, Scratch, Standpoint, Step, View, Viewer,
@@ -20,7 +20,6 @@ use crate::{
     last_states::Prelude,
     lists::Script,
     objects::Entry,
-    records::Age,
     resumption::MAX_UNNAMED,
     sent_versions::SentVersions,
 };
@@ -297,7 +296,7 @@ impl View {
     }
 
     /// Writes an update that no other viewer shares, for a client that was up to date at `since`.
-    fn write_update(&self, writer: &mut Writer, key: Key, (age, since): (Age, Step)) {
+    fn write_update(&self, writer: &mut Writer, key: Key, drift: Drift, since: Step) {
         let Entry { object, history, .. } = self.objects.entry(key);
         let mut lacks_data = history.data_changed > since;
         if lacks_data && let Some(numbers) = self.property_changes.since(key, since) {
@@ -306,7 +305,7 @@ impl View {
             writer.properties(object, numbers.filter(|number| !is_kept(number)));
             lacks_data = false;
         }
-        writer.update(key, object, history.drift(age), lacks_data);
+        writer.update(key, object, drift, lacks_data);
     }
 
     /// Whether an avatar's settings may differ from those of its viewer's frame at step `looked`.
@@ -346,12 +345,18 @@ impl View {
         let mut writer = writer.updates(draft.plain.iter().map(Vec::len).sum());
         for (keys, since) in draft.plain.iter().zip(draft.since) {
             let (age, mut own) = (self.records.age(self.now - since), keys);
-            if Self::shares_records(viewer, keys) {
+            let is_cleared = viewer.clearance.covers(self.records.start_of(age));
+            let is_secret = |key: &Key| !is_cleared && self.index.layer(*key) != Layer::PUBLIC;
+            if Self::shares_records(viewer, keys) && (is_cleared || !keys.iter().any(is_secret)) {
                 scratch.missed.clear();
                 writer.shared(self.records.table(age, keys), keys, &mut scratch.missed);
                 own = &scratch.missed;
             }
-            own.iter().for_each(|&key| self.write_update(&mut writer, key, (age, since)));
+            for &key in own {
+                let drift = self.objects.entry(key).history.drift(age);
+                let drift = if is_secret(&key) { Drift::ANY } else { drift };
+                self.write_update(&mut writer, key, drift, since);
+            }
         }
         if !draft.has_turns() {
             return writer;

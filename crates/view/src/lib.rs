@@ -13,6 +13,7 @@
 
 mod admission;
 mod choice;
+mod clearance;
 mod config;
 mod debts;
 mod digest;

@@ -7,11 +7,11 @@
 //!
 //! A list is in the order of slots. The near list has a turn in every tick, and [the others](crate::rota) less often.
 
-use meridian_index::{Exchange, Key, LOTS, Seat, Seats, Slot, prefetch, select};
+use meridian_index::{Exchange, Index, Key, LOTS, Seat, Seats, Slot, prefetch, select};
 use meridian_protocol::frame::{LISTS, Piece, Predictor, Turns};
-use meridian_world::Object;
+use meridian_world::{Layer, Object};
 
-use crate::{Step, objects::Objects};
+use crate::{Step, clearance::Clearance, objects::Objects};
 
 /// The lists' numbers. Each lot has one, from the first on.
 pub(crate) const NEAR: u8 = 0;
@@ -21,6 +21,8 @@ const _: () = assert!((FIRST_LOT + LOTS) as usize <= LISTS);
 
 /// An object that has stood still for longer is cheaper out of a list than in it.
 pub(crate) const IDLE_STEPS: Step = 60;
+/// So whether it has an entry tells of changes that are up to so old.
+const PACE_MEMORY_STEPS: Step = 2 * IDLE_STEPS;
 /// An insertion costs about twice a plain update. So a list that is mostly insertions for so many turns in
 /// a row has a rest. That is so of the nearest in a crowd on one spot.
 const MOST_CHURNING_TURNS: u8 = 4;
@@ -108,7 +110,7 @@ impl List {
     pub fn check_invariants(&self, occupied: Seats, tracks: &Tracks) {
         assert_eq!(self.followers & !occupied, 0, "a free seat follows no list");
         assert!(self.entries.is_sorted_by(|one, next| one.0 < next.0), "a list is in order");
-        let mut slots = Vec::from_iter(tracks.names.iter().map(|&(slot, _)| slot as Slot));
+        let mut slots = Vec::from_iter(tracks.names.iter().map(|name| name.slot as Slot));
         slots.sort_unstable();
         let is_tracked = |(slot, seats)| seats == 0 || slots.binary_search(&slot).is_ok();
         assert!(self.turn != tracks.turn || self.entries().all(is_tracked), "an entry has a track");
@@ -123,11 +125,21 @@ struct Track(Predictor);
 #[derive(Debug, Default)]
 pub(crate) struct Tracks {
     tracks: Vec<Track>,
-    /// The slot and the key of each.
-    names: Vec<(u32, Key)>,
+    names: Vec<Name>,
     /// The steps of the list's last two turns.
     turn: Step,
     turn_before: Step,
+    /// The turn in which all tracks of private objects last began again, and the step from which they next will.
+    private_since: Step,
+    private_until: Option<Step>,
+}
+
+/// What a track follows. It has only been given states that were seen on this layer.
+#[derive(Clone, Copy, Debug)]
+struct Name {
+    slot: u32,
+    key: Key,
+    layer: Layer,
 }
 
 /// What one turn says of an object, to all who have it in the list.
@@ -143,6 +155,7 @@ pub(crate) struct Symbol {
     is_change: bool,
     /// Whether the object is worth an entry.
     pub is_moving: bool,
+    pub is_private: bool,
     /// When its data last changed, which no symbol tells of.
     pub data_changed: Step,
 }
@@ -168,8 +181,12 @@ pub(crate) struct Encoder {
 impl Encoder {
     pub fn begin_turn(&mut self, tracks: &mut Tracks, now: Step) {
         tracks.turn_before = std::mem::replace(&mut tracks.turn, now);
-        for (&(slot, _), number) in tracks.names.iter().zip(0..) {
-            *self.number_of(slot as Slot) = number;
+        if tracks.private_until.take_if(|until| *until <= now).is_some() || tracks.names.is_empty()
+        {
+            tracks.private_since = now;
+        }
+        for (name, number) in tracks.names.iter().zip(0..) {
+            *self.number_of(name.slot as Slot) = number;
         }
         self.pieces.clear();
         self.symbols.clear();
@@ -199,38 +216,42 @@ impl Encoder {
     pub fn want(&mut self, tracks: &mut Tracks, slot: Slot, key: Key) -> u32 {
         let mut number = *self.number_of(slot);
         let old_key =
-            tracks.names.get(number as usize).filter(|it| it.0 as Slot == slot).map(|it| it.1);
+            tracks.names.get(number as usize).filter(|it| it.slot as Slot == slot).map(|it| it.key);
         if old_key.is_none() {
             number = tracks.names.len() as u32;
             self.numbers[slot] = number;
-            tracks.names.push((slot as u32, key));
+            tracks.names.push(Name { slot: slot as u32, key, layer: Layer::PUBLIC });
             tracks.tracks.push(Track::default());
             self.symbols.push(Symbol::default());
         }
         if !std::mem::replace(&mut self.symbols[number as usize].is_wanted, true) {
-            tracks.names[number as usize].1 = key;
+            tracks.names[number as usize].key = key;
             self.pending.push((number, old_key == Some(key)));
         }
         number
     }
 
     /// Encodes the symbols that have been asked for.
-    pub fn encode(&mut self, tracks: &mut Tracks, objects: &Objects) {
-        let Tracks { tracks, names, turn, turn_before } = tracks;
+    pub fn encode(&mut self, tracks: &mut Tracks, objects: &Objects, index: &Index) {
+        let Tracks { tracks, names, turn, turn_before, private_since, .. } = tracks;
         let idle_steps = IDLE_STEPS.max(2 * (*turn - *turn_before).min(8 * IDLE_STEPS));
-        let fetch = |tracks: &[Track], &(number, _): &(u32, bool)| {
-            objects.prefetch(names[number as usize].1);
+        let fetch = |tracks: &[Track], names: &[Name], &(number, _): &(u32, bool)| {
+            objects.prefetch(names[number as usize].key);
             prefetch(&tracks[number as usize]);
         };
-        self.pending.iter().take(AHEAD).for_each(|it| fetch(tracks, it));
+        self.pending.iter().take(AHEAD).for_each(|it| fetch(tracks, names, it));
         for (at, &(number, carries_on)) in self.pending.iter().enumerate() {
             if let Some(later) = self.pending.get(at + AHEAD) {
-                fetch(tracks, later);
+                fetch(tracks, names, later);
             }
-            let key = names[number as usize].1;
+            let name = &mut names[number as usize];
+            let (key, layer) = (name.key, index.layer(name.key));
+            let is_private = layer != Layer::PUBLIC;
             let (entry, start) = (objects.entry(key), self.pieces.len());
             // An insertion copies all that a predictor has learnt.
-            let carries_on = carries_on && !objects.may_have_been_hidden(key, *turn_before);
+            let carries_on = std::mem::replace(&mut name.layer, layer) == layer
+                && carries_on
+                && !(is_private && private_since == turn);
             let (Object { version, pose, .. }, Track(predictor)) =
                 (&entry.object, &mut tracks[number as usize]);
             // A forced recovery can give a version another pose, and a key can pass to another object.
@@ -248,7 +269,8 @@ impl Encoder {
                 count: (self.pieces.len() - start) as u8,
                 is_wanted: true,
                 is_change,
-                is_moving: entry.history.is_moving && *turn - entry.history.changed <= idle_steps,
+                is_private,
+                is_moving: entry.history.is_moving() && *turn - entry.history.changed <= idle_steps,
                 data_changed: entry.history.data_changed,
             };
         }
@@ -275,6 +297,20 @@ impl Tracks {
     /// A hint that its turn is coming.
     pub fn prefetch(&self) {
         prefetch(&self.names[..self.names.len().min(2 * FETCHED_ENTRIES)]);
+    }
+
+    /// The seats that may not know all that the tracks of private objects do. Those soon begin again for them.
+    pub fn uncleared(&mut self, clearances: &[(Seat, Clearance)]) -> Seats {
+        let mut seats = 0;
+        for &(seat, clearance) in clearances {
+            if !clearance.covers(self.private_since.saturating_sub(PACE_MEMORY_STEPS)) {
+                seats |= 1 << seat;
+                if clearance != Clearance::Passenger {
+                    self.private_until.get_or_insert(self.turn + PACE_MEMORY_STEPS + 1);
+                }
+            }
+        }
+        seats
     }
 
     pub fn predictor(&self, track: u32) -> &Predictor {

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use meridian_feed::Observation;
 use meridian_index::{Index, prefetch, prefetch_at};
 use meridian_protocol::frame::Drift;
-use meridian_world::{Data, HashMap, Object, ObjectId, Pose, Stamp, Version};
+use meridian_world::{Data, HashMap, Layer, Object, ObjectId, Pose, Stamp, Version};
 
 use crate::{Key, Source, Step, records::History};
 
@@ -45,8 +45,10 @@ struct Life {
     respawned: Step,
     /// When it last got another parent or lost the one that it had, or 0.
     reparented: Step,
-    /// When it last went to another layer of its own, or 0.
-    relayered: Step,
+    /// When the layers that it sees last changed, or 0.
+    regranted: Step,
+    /// The layer of its group, as its last state gave that.
+    layer: Layer,
     exposure: Exposure,
 }
 
@@ -255,7 +257,8 @@ impl Objects {
             created: None,
             respawned: 0,
             reparented: 0,
-            relayered: 0,
+            regranted: 0,
+            layer: Layer::PUBLIC,
             exposure: Exposure::Secret,
         };
         if (key as usize) < self.entries.len() {
@@ -276,15 +279,21 @@ impl Objects {
         self.lives[key as usize].reparented = now;
     }
 
-    pub fn note_new_layer(&mut self, key: Key, now: Step) {
-        self.lives[key as usize].relayered = now;
+    /// Notes the layer on which an object's newest state was made.
+    pub fn note_layer(&mut self, key: Key, layer: Layer) {
+        if std::mem::replace(&mut self.lives[key as usize].layer, layer) != layer {
+            self.entry_mut(key).history.conceal();
+        }
     }
 
-    /// Whether an object has had another layer or another parent after step `then`.
-    #[inline]
-    pub fn may_have_been_hidden(&self, key: Key, then: Step) -> bool {
-        let step = |life: &Life| life.relayered.max(life.reparented);
-        self.entry(key).history.data_changed > then && step(&self.lives[key as usize]) > then
+    pub fn note_new_grants(&mut self, avatar: Key, now: Step) {
+        self.lives[avatar as usize].regranted = now;
+    }
+
+    /// The step since which an avatar is known to have seen the layers that it sees now.
+    pub fn granted(&self, avatar: Key) -> Step {
+        let Life { born, regranted, respawned, .. } = self.lives[avatar as usize];
+        born.max(regranted).max(respawned)
     }
 
     /// The version at which an object was created, or 0 if that is not known.

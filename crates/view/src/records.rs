@@ -37,11 +37,30 @@ pub(crate) struct History {
     pub data_changed: Step,
     epochs: [[Drift; 2]; 2],
     ever: Drift,
-    /// Whether its last change of pose alone came soon after another change.
-    pub is_moving: bool,
+    pace: Pace,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Pace {
+    #[default]
+    Still,
+    /// Its last change of pose alone came soon after another change.
+    Moving,
+    /// It has come to another layer, so what it did before is [no longer for its viewers to know](crate::clearance).
+    Concealed,
 }
 
 impl History {
+    #[inline]
+    pub fn is_moving(&self) -> bool {
+        self.pace == Pace::Moving
+    }
+
+    /// Has the next change count as one that could have come from any state.
+    pub fn conceal(&mut self) {
+        self.pace = Pace::Concealed;
+    }
+
     pub fn drift(&self, age: Age) -> Drift {
         self.epochs.get(age as usize).map_or(self.ever, |[last, this]| last.and(*this))
     }
@@ -124,6 +143,14 @@ impl Records {
         }
     }
 
+    /// The first step whose changes the records of this age may reflect.
+    #[inline]
+    pub fn start_of(&self, age: Age) -> Step {
+        self.epochs
+            .get(age as usize)
+            .map_or(0, |&[last, _]| last.saturating_sub(2 * self.spans[age as usize]))
+    }
+
     /// By key. An empty record stands for one that must be written for each viewer.
     /// A frame asks for it in order to copy the records of `keys`.
     pub fn table(&self, age: Age, keys: &[Key]) -> &[Record] {
@@ -165,6 +192,7 @@ impl Records {
     ) {
         // Nothing is read back once it is written: a wide read of narrow writes would stall.
         let history = &mut entry.history;
+        let drift = if history.pace == Pace::Concealed { Drift::ANY } else { drift };
         let advance = |[last, this]: [Drift; 2], began: [Step; 2]| match history.changed {
             changed if changed >= began[1] => [last, this.and(drift)],
             changed if changed >= began[0] => [this, drift],
@@ -175,8 +203,12 @@ impl Records {
         let ever = history.ever.and(drift);
         let data_changed = if has_data { now } else { history.data_changed };
         let is_soon = history.changed > 0 && now - history.changed <= IDLE_STEPS;
-        let is_moving = is_soon && (history.is_moving || !has_data);
-        *history = History { changed: now, data_changed, epochs: [tick, seconds], ever, is_moving };
+        let pace = match history.pace {
+            Pace::Moving if is_soon => Pace::Moving,
+            Pace::Still if is_soon && !has_data => Pace::Moving,
+            _ => Pace::Still,
+        };
+        *history = History { changed: now, data_changed, epochs: [tick, seconds], ever, pace };
         // Only a viewer itself knows whether it has had the new data.
         let shared =
             |drift, covered_from: Step| (data_changed < covered_from.max(1)).then_some(drift);

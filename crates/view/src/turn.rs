@@ -465,6 +465,7 @@ impl<'a> Turn<'a> {
             }
             if viewer.packs {
                 plans.packing |= 1 << sheet.seat;
+                plans.note_clearance(sheet.seat, viewer.clearance);
                 plans.punctual |= Seats::from(viewer.probation_until <= view.now) << sheet.seat;
                 since = [0, 1].map(|age| since[age].min(sheet.since[age]));
             }

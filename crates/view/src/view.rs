@@ -11,6 +11,7 @@ use meridian_world::{
 use crate::{
     Bug, Config, DigestKey, Heard, HeldSet, Key, Reading, Source, Step, Viewer,
     admission::{Admission, Feeds, READ_STEPS},
+    clearance::Clearance,
     event_log::{EventLog, Logged},
     groups::Groups,
     hearing::Hearing,
@@ -249,6 +250,7 @@ impl View {
             ),
             sent_versions: SentVersions::new(&held.versions),
             has_layers: false,
+            clearance: Clearance::default(),
             digest: self.digest_key.digest(held),
             eye: Eye::default(),
             owed: Mask::default(),
@@ -358,13 +360,18 @@ impl View {
         let Some(place) = self.place_of(viewer) else { return };
         viewer.eye.aim(place);
         if let Some(key) = viewer.avatar_key {
-            let Extras { settings, area, .. } = self.objects.entry(key).object.data.extras();
+            let Extras { settings, area, parent, .. } =
+                self.objects.entry(key).object.data.extras();
             let is_blind = self.config.has(Bug::SubscribeByRule);
             viewer.eye.set_area(area.filter(|_| !is_blind));
             viewer.ration.set_unlimited(area.is_some());
-            viewer
-                .eye
-                .set_filter(settings, (self.index.layer(key) != Layer::PUBLIC).then_some(key));
+            let layer = self.index.layer(key);
+            viewer.eye.set_filter(settings, (layer != Layer::PUBLIC).then_some(key));
+            viewer.clearance = match parent {
+                Some(_) if !settings.layers.allow(layer) => Clearance::Passenger,
+                _ if settings.layers.is_empty() => Clearance::default(),
+                _ => Clearance::Since(self.objects.granted(key)),
+            };
         }
         viewer.aimed = self.now;
         self.seat(viewer);
@@ -404,9 +411,6 @@ impl View {
         // One that has a parent is on that one's layer.
         let (None, layer) = (data.parent(), data.extras().layer) else { return };
         self.note_exposure(key, layer);
-        if layer != self.index.layer(key) {
-            self.objects.note_new_layer(key, self.now + 1);
-        }
         #[cfg(feature = "planted-bugs")]
         if self.config.bug == Some(crate::Bug::ShowCameras) && layer == Layer::CAMERA {
             return self.index.set_layer(key, Layer::PUBLIC);
@@ -415,6 +419,7 @@ impl View {
     }
 
     fn note_exposure(&mut self, key: Key, layer: Layer) {
+        self.objects.note_layer(key, layer);
         match layer {
             Layer::PUBLIC => self.objects.note_public(key),
             _ => {
@@ -527,7 +532,10 @@ impl Scene for View {
         // Only a forced recovery takes an object back. Viewers must follow it there.
         if to > entry.object.version || (is_later && entry.differs(to, pose, data.as_ref())) {
             let is_jump = entry.object.pose.place.distance_squared(pose.place) > JUMP_MM.pow(2);
+            let mut has_new_grants = false;
             if let Some(new) = data.as_ref().filter(|&new| *new != entry.object.data) {
+                has_new_grants =
+                    new.extras().settings.layers != entry.object.data.extras().settings.layers;
                 let steps = [entry.history.data_changed, self.now + 1];
                 self.property_changes.note(key, [&entry.object.data, new], steps);
             }
@@ -535,6 +543,9 @@ impl Scene for View {
             let change = entry.change(to, pose, data);
             // A client takes no older version from a list, so that needs a record as new data does.
             self.records.change(key, entry, (change.0, change.1 || goes_back), self.now + 1);
+            if has_new_grants {
+                self.objects.note_new_grants(key, self.now + 1);
+            }
             #[cfg(feature = "planted-bugs")]
             let change =
                 (change.0, change.1 && self.config.bug != Some(crate::Bug::IgnoreNewLayers));

@@ -4,8 +4,8 @@ use meridian_index::{Eye, Mask, Slot};
 use meridian_world::{ObjectId, Place, Stamp, Version};
 
 use crate::{
-    Key, Standpoint, Step, admission::Admission, hearing::Hearing, neighbourhoods::Seating,
-    ration::Ration, sent_versions::SentVersions, stagger::Turn,
+    Key, Standpoint, Step, admission::Admission, clearance::Clearance, hearing::Hearing,
+    neighbourhoods::Seating, ration::Ration, sent_versions::SentVersions, stagger::Turn,
 };
 
 /// One client's set. Made by [`View::add_viewer`](crate::View::add_viewer).
@@ -21,6 +21,7 @@ pub struct Viewer {
     pub(crate) sent_versions: SentVersions,
     /// Whether the settings in its last frame had any private layer.
     pub(crate) has_layers: bool,
+    pub(crate) clearance: Clearance,
     /// Of the set that the client holds.
     pub(crate) digest: u64,
     /// What it sees is what the client holds under handles.

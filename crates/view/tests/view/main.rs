@@ -3,6 +3,7 @@
 mod arrivals;
 mod events;
 mod exactness;
+mod hidden_motion;
 mod late_children;
 mod lost_children;
 mod moves;

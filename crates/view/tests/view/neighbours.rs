@@ -4,13 +4,12 @@
 
 use meridian_feed::Scene;
 use meridian_protocol::frame::Set;
-use meridian_view::Viewer;
-use meridian_world::{Layer, Place, Version};
+use meridian_world::{Place, Version};
 use proptest::prelude::*;
 
 use crate::{
-    riders::{ROOM, step},
-    stage::{Client, Stage, east},
+    riders::step,
+    stage::{Client, Stage},
 };
 
 /// The corner of four cells.
@@ -181,37 +180,6 @@ fn no_list_speaks_of_an_object_that_comes_back_in_a_later_frame_of_a_run() {
         step(stage, viewer, set);
         assert_eq!(set.len() < 1_000, threshold.is_some());
     }
-}
-
-/// All that a packing viewer's neighbours are sent, if it walks unseen at this pace and then shows itself.
-fn frames_after_a_hidden_walk(pace_mm: i32) -> Vec<Vec<u8>> {
-    const HIDDEN: u64 = 2;
-    let Square { mut stage, mut clients, .. } = Square::new(40, 40, 1, 0);
-    (1..=40).filter(|&id| id != HIDDEN).for_each(|id| stage.put(id, east(10)));
-    let mut frames = Vec::new();
-    for tick in -20..5 {
-        stage.edit(HIDDEN, |it| {
-            let (way_mm, layer) = if tick < 0 { (pace_mm, ROOM) } else { (100, Layer::PUBLIC) };
-            it.pose.place.x = east(10).x.strict_add_signed(tick * way_mm);
-            it.data.edit_extras(|it| it.layer = layer);
-        });
-        for _ in 0..5 {
-            let viewers = clients.iter_mut().map(|it| &mut it.viewer);
-            let mut due = Vec::from_iter(viewers.filter(|it| stage.view.is_due(it)));
-            stage.view.step(&mut due);
-            due.sort_by_key(|it| it.neighbourhood());
-            let keep = |viewer: &mut &mut Viewer, _, _: &mut _, out: &mut Vec<u8>| {
-                frames.extend(Some(std::mem::take(out)).filter(|_| viewer.avatar().0 != HIDDEN));
-            };
-            stage.view.write_frames(&mut due, (&mut stage.scratch, &mut Vec::new()), keep);
-        }
-    }
-    frames
-}
-
-#[test]
-fn a_predictor_tells_nothing_of_how_its_object_moved_while_it_was_hidden() {
-    assert!(frames_after_a_hidden_walk(100) == frames_after_a_hidden_walk(99));
 }
 
 /// Has a little of everything happen to the objects and the viewers, by the luck of `seed`.
