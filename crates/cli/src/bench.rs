@@ -83,6 +83,9 @@ pub struct Args {
     /// miss is then one of a player who was let in.
     #[arg(long)]
     give_up: bool,
+    /// Have every viewer ask for less detail at a distance, and hold it to those limits.
+    #[arg(long)]
+    less_detail: bool,
     /// Keep the bots connected, and still, for this many seconds after the timed part.
     #[arg(long, value_name = "N", default_value_t = 0)]
     idle_seconds: u16,
@@ -215,6 +218,7 @@ pub fn run(args: Args) -> Result<()> {
         distances: Distances { links, narrow, seed, real_round_trip },
         stays: args.stay,
         gives_up: args.give_up,
+        less_detail: args.less_detail,
         wobble: Wobble { mm: args.wobble, seed },
         witnesses: args.witnesses,
         seed,

@@ -83,6 +83,12 @@ pub struct Args {
     /// Send every viewer in a crowd all that its budget allows, so that distant objects are fresher.
     #[arg(long, env = "MERIDIAN_SPEND_BUDGETS")]
     spend_budgets: bool,
+    /// Update all but each viewer's 50 nearest and the featured objects only twice a second.
+    ///
+    /// That halves a city's bytes, and lets those objects be 750 ms old. Give it to every server of a world.
+    // Why it is off: journal/less-detail.md.
+    #[arg(long, env = "MERIDIAN_LESS_DETAIL")]
+    less_detail: bool,
     /// Convert an older release's data folder without waiting for most servers, or for the directory.
     ///
     /// That release can't open it afterwards, so use this only if the others are gone for good.
@@ -139,6 +145,7 @@ pub fn run(args: Args) -> Result<()> {
     config.threads = args.threads;
     config.settings.feed.fan_out = args.feed_fan_out.into();
     config.settings.view.spends_budgets = args.spend_budgets;
+    config.settings.view.less_detail = args.less_detail;
     config.client_tls = client_tls;
     config.allowed_origins.clone_from(&args.security.allow_origin);
     config.settings.token_keys = token_keys;

@@ -20,6 +20,9 @@ pub struct Config {
     pub budget_bytes_per_s: u32,
     /// Whether to have all of that spent in a crowd, on fresher distant objects.
     pub spends_budget: bool,
+    /// Whether to have all but the 50 nearest and the featured objects updated only twice a second.
+    /// That halves a city's bytes, but lets them be 750 ms old (journal/less-detail.md).
+    pub less_detail: bool,
     /// Whether to move the connection to the server that computes the view, when asked. That saves
     /// the cluster some work, and makes no difference to the client.
     pub follows_view: bool,
@@ -39,6 +42,7 @@ impl Config {
             avatar: None,
             budget_bytes_per_s: 0,
             spends_budget: false,
+            less_detail: false,
             follows_view: true,
             patience: Duration::from_secs(30),
             max_unanswered: 1 << 20,

@@ -146,7 +146,18 @@ fn requests_are_encoded_as_the_vectors_say() {
         ("read", Kind::Read(wire::Read { request: 1, id: 7 })),
         ("scan", Kind::Scan(wire::Scan { request: 2, region: 0, cut: None })),
         ("set_budget", Kind::SetBudget(wire::SetBudget::default())),
-        ("spend_budget", Kind::SetBudget(wire::SetBudget { bytes_per_s: 99, spend_all: true })),
+        (
+            "less_detail",
+            Kind::SetBudget(wire::SetBudget { less_detail: true, ..Default::default() }),
+        ),
+        (
+            "spend_budget",
+            Kind::SetBudget(wire::SetBudget {
+                bytes_per_s: 99,
+                spend_all: true,
+                less_detail: false,
+            }),
+        ),
         ("pong", Kind::Pong(wire::Pong { ping: u32::MAX })),
         ("renew", Kind::Renew(wire::Renew { token: "jéton".to_owned() })),
     ] {

@@ -113,6 +113,8 @@ pub struct Terms {
     pub budget_bytes_per_s: u32,
     /// Whether it asked for all of that to be spent in a crowd.
     pub spends_budget: bool,
+    /// Whether it asked for less detail at a distance.
+    pub less_detail: bool,
     /// The steps from one of its frames to the next.
     pub steps_per_tick: u32,
     /// Whether it reads packed frames.

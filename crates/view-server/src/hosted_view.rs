@@ -200,6 +200,7 @@ impl HostedView {
         self.viewer.set_packs(terms.takes_packed);
         self.viewer.set_budget(terms.budget_bytes_per_s);
         self.viewer.set_spends_budget(terms.spends_budget || config.spends_budgets);
+        self.viewer.set_less_detail(terms.less_detail);
         std::mem::replace(&mut self.polled, (now, self.frames)).1 == self.frames
     }
 

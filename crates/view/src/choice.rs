@@ -25,6 +25,7 @@ pub(crate) struct Plans {
     rationed: Seats,
     nearest: Seats,
     largest: Seats,
+    sweeping: Seats,
     lots: [Seats; LOTS as usize],
     any_lots: Lots,
     /// Their turns are the ones that the neighbourhood has offered.
@@ -49,6 +50,7 @@ impl Plans {
         self.rationed |= bit(true);
         self.nearest |= bit(share.nearest > 0);
         self.largest |= bit(share.largest);
+        self.sweeping |= bit(share.sweeps);
         self.in_step |= bit(share.is_in_step);
         self.any_lots |= share.lots;
         each_lot(share.lots).for_each(|lot| self.lots[usize::from(lot)] |= bit(true));
@@ -192,6 +194,11 @@ impl Choice<'_> {
                 lists.as_mut(),
                 is_chosen,
             );
+        }
+        if plans.sweeping != 0 {
+            self.owed.any(&mut self.updates.slots);
+            let is_chosen = |slot| plans.sweeping & !nearest.get(slot);
+            self.take_turn(lists::SWEPT, plans.sweeping & plans.in_step, lists.as_mut(), is_chosen);
         }
         if plans.any_lots != 0 {
             self.owed.any(&mut self.updates.spare);

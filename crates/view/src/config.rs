@@ -17,6 +17,11 @@ pub struct Config {
     pub budget_bytes_per_s: u32,
     /// Whether every viewer in a crowd is sent all that its budget allows, even if it hasn't asked.
     pub spends_budgets: bool,
+    /// Whether every viewer gets all but its nearest objects only twice a second, even if it hasn't asked.
+    ///
+    /// That halves a city's bytes. It is off because those objects may then be 750 ms old. Turn it on if
+    /// nobody aims at distant things. See journal/less-detail.md.
+    pub less_detail: bool,
     /// A mistake to make on purpose. It has no effect without the feature `planted-bugs`.
     pub bug: Option<Bug>,
 }
@@ -56,6 +61,7 @@ impl Default for Config {
             steps_per_tick: (timing::TICK.as_millis() / timing::STEP.as_millis()) as u32,
             budget_bytes_per_s: Self::FULL_BUDGET_BYTES_PER_S,
             spends_budgets: false,
+            less_detail: false,
             bug: None,
         }
     }

@@ -16,7 +16,8 @@ use crate::{Step, clearance::Clearance, objects::Objects};
 /// The lists' numbers. Each lot has one, from the first on.
 pub(crate) const NEAR: u8 = 0;
 pub(crate) const LARGEST: u8 = 1;
-pub(crate) const FIRST_LOT: u8 = 2;
+pub(crate) const SWEPT: u8 = 2;
+pub(crate) const FIRST_LOT: u8 = 3;
 const _: () = assert!((FIRST_LOT + LOTS) as usize <= LISTS);
 
 /// An object that has stood still for longer is cheaper out of a list than in it.

@@ -5,6 +5,9 @@
 //! round the lots just fast enough to keep the promise. So nothing starves, an object's last change
 //! always arrives, and no priority is kept for any pair. For a viewer that wants all of its budget
 //! spent, the hand goes as fast as that allows.
+//!
+//! A viewer with *less detail* is rationed even outside a crowd. It gets fewer of the nearest every tick, and
+//! the rest all together twice a second.
 
 use std::{collections::VecDeque, ops::RangeInclusive};
 
@@ -12,11 +15,13 @@ use meridian_index::{LOTS, prefetch};
 
 use crate::{
     Config, Step,
-    rota::{LAP_MS, Lots, Offer, Rota},
+    rota::{LAP_MS, Lots, Offer, Rota, is_sweep},
 };
 
 /// The promise is for 200. The rest is slack, and room for the search to stop early.
 const NEAREST: RangeInclusive<usize> = 208..=272;
+/// The same for the promise of 50 that goes with less detail.
+const NEAREST_WITH_LESS_DETAIL: usize = 54;
 /// However little a link carries, a game is playable while the twenty nearest are fresh.
 const FEWEST_NEAREST: usize = 24;
 /// A budget below this can't have those in every frame.
@@ -71,6 +76,8 @@ pub(crate) struct Share {
     /// At least so many of the nearest.
     pub nearest: usize,
     pub largest: bool,
+    /// Whether it gets all the rest too.
+    pub sweeps: bool,
     /// Whether it takes the turns that its neighbourhood has offered, and how long a lap it would have offered next.
     pub is_in_step: bool,
     pub wished_lap_ms: Option<f32>,
@@ -100,6 +107,7 @@ pub(crate) struct Ration {
     config: Config,
     budget_bytes_per_s: f32,
     spends_budget: bool,
+    has_less_detail: bool,
     credit_bytes: f32,
     /// A subscriber is sent everything. Only its socket can slow that.
     is_unlimited: bool,
@@ -120,6 +128,7 @@ impl Ration {
             config,
             budget_bytes_per_s: 0.0,
             spends_budget: false,
+            has_less_detail: config.less_detail,
             credit_bytes: 0.0,
             is_unlimited: false,
             recent: VecDeque::new(),
@@ -145,6 +154,14 @@ impl Ration {
 
     pub fn set_spends_budget(&mut self, spends: bool) {
         self.spends_budget = spends;
+    }
+
+    pub fn set_less_detail(&mut self, is_wanted: bool) {
+        self.has_less_detail = is_wanted || self.config.less_detail;
+    }
+
+    pub fn has_less_detail(&self) -> bool {
+        self.has_less_detail
     }
 
     pub fn budget_bytes_per_s(&self) -> Option<f32> {
@@ -200,9 +217,12 @@ impl Ration {
         let is_crowded = self.is_crowded(since, changed, stretch);
         let is_eased = delays.overload.is_some() && owed > WORTH_CHOOSING;
         let is_affordable = stretch <= 1.0 || affordable >= owed as f32;
-        if owed == 0 || self.is_unlimited || (is_affordable && !is_crowded && !is_eased) {
+        let is_calm = is_affordable && !is_crowded && !is_eased;
+        if owed == 0 || self.is_unlimited || (is_calm && !self.has_less_detail) {
             self.paid = now;
             return None;
+        } else if is_calm {
+            return Some(self.plan_less_detail(since, offer));
         }
         self.throttled_until = now + self.config.steps_in(THROTTLED_MS);
 
@@ -241,15 +261,34 @@ impl Ration {
         let nearest =
             if spare >= *NEAREST.end() || is_crowded && every(wait_ms as u32, &mut rota.nearest) {
                 rota.nearest = now;
-                *NEAREST.start()
+                if self.has_less_detail { NEAREST_WITH_LESS_DETAIL } else { *NEAREST.start() }
             } else if self.budget_bytes_per_s >= BYTES_PER_S_FOR_FEWEST {
                 FEWEST_NEAREST.max(spare * NEAREST.start() / NEAREST.end())
             } else {
                 spare / 2
             };
         let has_room = has_credit && spare >= NEAREST.end() + LARGEST.start();
-        let largest = has_room && !is_eased && rota.turn_to_largest(offer, now, &config);
-        Some(Share { lots, nearest, largest, is_in_step: offer.is_some(), wished_lap_ms })
+        let largest = has_room
+            && !is_eased
+            && !self.has_less_detail
+            && rota.turn_to_largest(offer, now, &config);
+        Some(Share {
+            lots,
+            nearest,
+            largest,
+            sweeps: false,
+            is_in_step: offer.is_some(),
+            wished_lap_ms,
+        })
+    }
+
+    fn plan_less_detail(&mut self, since: Step, offer: Option<&Offer>) -> Share {
+        let is_in_step = offer.is_some_and(|it| it.sweeps);
+        let sweeps = is_in_step || is_sweep([since, self.now], &self.config);
+        self.paid = if sweeps { self.now } else { self.paid };
+        // It wants offers, but has no use for the hand.
+        let (nearest, wished_lap_ms) = (NEAREST_WITH_LESS_DETAIL, Some(f32::INFINITY));
+        Share { lots: 0, nearest, largest: false, sweeps, is_in_step, wished_lap_ms }
     }
 
     /// Counts a frame against the budget.

@@ -12,6 +12,8 @@ use crate::{Config, Step};
 /// The promise is 2 s, or 1 s for each 7,500 changing objects. The rest is for their way here.
 pub(crate) const LAP_MS: f32 = 1_600.0;
 const LARGEST_EVERY_MS: u32 = 400;
+/// With less detail the promise is 750 ms. A viewer that changes neighbourhood may wait a tick more than this.
+const SWEEP_EVERY_MS: u32 = 500;
 
 /// A set of lots, one bit each.
 pub(crate) type Lots = u32;
@@ -82,6 +84,13 @@ impl Rota {
     }
 }
 
+/// Whether a turn in step `now`, after one in step `since`, is a *sweep*: one in which viewers that have
+/// less detail get all that they are owed. Those are too few objects to be worth dealing into lots.
+pub(crate) fn is_sweep([since, now]: [Step; 2], config: &Config) -> bool {
+    let every = config.steps_in(SWEEP_EVERY_MS).max(1);
+    since / every != now / every
+}
+
 pub(crate) fn each_lot(lots: Lots) -> impl Iterator<Item = u8> {
     meridian_index::each_seat(lots.into()).map(|lot| lot as u8)
 }
@@ -91,6 +100,7 @@ pub(crate) fn each_lot(lots: Lots) -> impl Iterator<Item = u8> {
 pub(crate) struct Offer {
     pub lots: Lots,
     pub largest: bool,
+    pub sweeps: bool,
     /// How long a lap takes at this pace.
     pub lap_ms: f32,
     hand: Hand,
@@ -118,6 +128,12 @@ impl Beat {
         let laps = (now - since) as f32 * config.step_ms as f32 / lap_ms;
         let (lots, largest) =
             (rota.turn(laps, None, [0, now]), rota.turn_to_largest(None, now, config));
-        Some(Offer { lots, largest, lap_ms, hand: rota.hand })
+        Some(Offer {
+            lots,
+            largest,
+            sweeps: is_sweep([since, now], config),
+            lap_ms,
+            hand: rota.hand,
+        })
     }
 }

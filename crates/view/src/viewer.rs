@@ -110,6 +110,16 @@ impl Viewer {
         self.ration.set_spends_budget(spends);
     }
 
+    /// Whether it has asked to get all but its nearest objects less often.
+    pub fn set_less_detail(&mut self, is_wanted: bool) {
+        self.ration.set_less_detail(is_wanted);
+    }
+
+    /// Whether it does get them less often, by its own wish or its server's.
+    pub fn has_less_detail(&self) -> bool {
+        self.ration.has_less_detail()
+    }
+
     /// How many steps its distant objects take to have one turn each, or 0 if none is waiting.
     pub fn lap_steps(&self) -> Step {
         self.looked.saturating_sub(self.ration.oldest())

@@ -161,6 +161,7 @@ impl<'a> Assignment<'a> {
                 distances: Default::default(),
                 stays: false,
                 gives_up: false,
+                less_detail: false,
                 wobble: Default::default(),
                 role,
             }));

@@ -45,6 +45,8 @@ pub struct Bench {
     pub stays: bool,
     /// Whether a player whose login is refused stays away, where it would otherwise try again.
     pub gives_up: bool,
+    /// Whether viewers ask for less detail at a distance.
+    pub less_detail: bool,
     /// The noise on every move.
     pub wobble: Wobble,
     /// How many avatars to check in full. Without this, the usual number.
@@ -193,6 +195,7 @@ impl Bench {
             distances: self.distances,
             stays: self.stays,
             gives_up: self.gives_up,
+            less_detail: self.less_detail,
             wobble: self.wobble,
             ..Conductor::new(clock, Crew::new(clock, Some(&self.history)), watcher)
         })

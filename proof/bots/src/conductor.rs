@@ -95,6 +95,8 @@ pub struct Conductor<'a> {
     pub distances: Distances,
     pub stays: bool,
     pub gives_up: bool,
+    /// Whether viewers ask for less detail at a distance.
+    pub less_detail: bool,
     pub wobble: Wobble,
 }
 
@@ -117,6 +119,7 @@ impl<'a> Conductor<'a> {
             distances: Distances::default(),
             stays: false,
             gives_up: false,
+            less_detail: false,
             wobble: Wobble::default(),
         }
     }
@@ -158,6 +161,7 @@ impl<'a> Conductor<'a> {
             share.distances = self.distances;
             share.stays = self.stays;
             share.gives_up = self.gives_up;
+            share.less_detail = self.less_detail;
             share.wobble = self.wobble;
         }
         self.crew.deal(shares)?;

@@ -96,6 +96,8 @@ pub struct Share {
     pub stays: bool,
     /// Whether a player whose login is refused stays away.
     pub gives_up: bool,
+    /// Whether viewers ask for less detail at a distance.
+    pub less_detail: bool,
     pub wobble: Wobble,
 }
 
@@ -116,6 +118,7 @@ impl Share {
             distances: Distances::default(),
             stays: false,
             gives_up: false,
+            less_detail: false,
             wobble: Wobble::default(),
         }
     }

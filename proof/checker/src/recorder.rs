@@ -348,6 +348,11 @@ impl SightLog {
         self.0.word("malformed").number(at.0).remark(why).end_line();
     }
 
+    /// The witness asked for less detail at a distance, or for all of it again.
+    pub fn less_detail(&mut self, at: Moment, is_on: bool) {
+        self.0.word("less-detail").number(at.0).number(is_on.into()).end_line();
+    }
+
     /// The witness asked for a budget. 0 means the default.
     pub fn budget(&mut self, at: Moment, bytes_per_s: u32) {
         self.0.word("budget").number(at.0).number(bytes_per_s.into()).end_line();

@@ -147,6 +147,15 @@ pub unsafe extern "C" fn meridian_set_budget(client: *mut Client, bytes_per_s: u
     unsafe { with(client, |client| client.command(Command::SetBudget(bytes_per_s))) }
 }
 
+/// Changes whether all but the 50 nearest and the featured objects are updated only twice a second.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn meridian_set_less_detail(
+    client: *mut Client,
+    less_detail: bool,
+) -> Status {
+    unsafe { with(client, |client| client.command(Command::SetLessDetail(less_detail))) }
+}
+
 /// Replaces the token with a newer one that has the same claims. Call it before the old one expires.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn meridian_set_token(client: *mut Client, token: *const c_char) -> Status {

@@ -29,6 +29,7 @@ static ENDING: Mutex<Vec<JoinHandle<()>>> = Mutex::new(Vec::new());
 pub enum Command {
     Ask(u64, Request),
     SetBudget(u32),
+    SetLessDetail(bool),
     CatchUp,
     NoteProgress,
     Panic,
@@ -134,6 +135,7 @@ async fn serve(
                     answers.push(ask(client, request).map(move |answer| (number, answer)));
                 }
                 Command::SetBudget(bytes_per_s) => client.set_budget(bytes_per_s),
+                Command::SetLessDetail(less_detail) => client.set_less_detail(less_detail),
                 Command::CatchUp => client.with_set(|set| outlet.catch_up(set)),
                 Command::NoteProgress => client.note_progress(),
                 Command::Panic => panic!("meridian_test_panic was called"),

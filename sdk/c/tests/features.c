@@ -88,6 +88,7 @@ static void events(Game *ada, Game *bob) {
 // Moves that pile up are replaced by the last, and events beyond the budget are dropped and counted.
 static void too_much(Game *service, Game *ada) {
   uint64_t first, request;
+  OK(meridian_set_less_detail(ada->client, true));
   OK(meridian_move_latest(service->client, CUP, &HERE, NULL, &first));
   for (int x = 1; x <= 1000; x++)
     OK(meridian_move_latest(service->client, CUP, &(MeridianPlace){HERE.x + x, HERE.y, 0}, NULL, &request));

@@ -158,6 +158,9 @@ namespace Meridian
         /// <summary>Changes the most that this viewer wants to be sent. 0 means the server's default.</summary>
         public void SetBudget(uint bytesPerS) => handle.Check(Native.meridian_set_budget(handle.Pointer, bytesPerS));
 
+        /// <summary>Changes whether all but the 50 nearest and the featured objects are updated only twice a second.</summary>
+        public void SetLessDetail(bool lessDetail) => handle.Check(Native.meridian_set_less_detail(handle.Pointer, lessDetail));
+
         /// <summary>Replaces the token with a newer one that has the same claims, before the old one expires.</summary>
         public void SetToken(string token)
         {

@@ -92,6 +92,7 @@ static class Features
 
         uint dropped = 0;
         ada.Dropped += count => dropped += count;
+        ada.SetLessDetail(true);
         ada.SetBudget(2000);
         for (; dropped == 0; Play(50)) service.Emit(new Change { Id = Bob, Data = new byte[1024] });
         ada.SetBudget(0);

@@ -223,6 +223,11 @@ export class Client {
     this.#session.setSpendsBudget(check.boolean("spends", spends));
   }
 
+  /** Changes whether all but the 50 nearest and the featured objects are updated only twice a second. */
+  setLessDetail(lessDetail: boolean): void {
+    this.#session.setLessDetail(check.boolean("lessDetail", lessDetail));
+  }
+
   /** Replaces the token with a newer one that has the same claims, before the old one expires. */
   setToken(token: string): void {
     this.#session.setToken(check.string("the token", token));

@@ -21,6 +21,8 @@ export interface Options {
   budgetBytesPerS?: number;
   /** Whether to have all of that spent in a crowd, on fresher distant objects. */
   spendsBudget?: boolean;
+  /** Whether to have all but the 50 nearest and the featured objects updated only twice a second. */
+  lessDetail?: boolean;
   /** How long to look for a server before ending with an `UnreachableError`. 30 s by default. */
   patienceMs?: number;
   /** Opens WebSockets some other way, for example to trust a private certificate in Node. */
@@ -34,6 +36,7 @@ const FIELDS = [
   ...VIEWERS,
   "budgetBytesPerS",
   "spendsBudget",
+  "lessDetail",
   "patienceMs",
   "openSocket",
 ];
@@ -51,6 +54,7 @@ export function checkedOptions(given: Options): Options {
   optional(options.subscription, (it) => check.record("subscription", it, ["id", "area"]));
   optional(options.token, (it) => check.string("token", it));
   optional(options.spendsBudget, (it) => check.boolean("spendsBudget", it));
+  optional(options.lessDetail, (it) => check.boolean("lessDetail", it));
   optional(options.patienceMs, (it) => notNegative("patienceMs", it));
   optional(options.openSocket, (it) => check.callable("openSocket", it));
   return { ...options, servers, budgetBytesPerS: optional(options.budgetBytesPerS, budget) };

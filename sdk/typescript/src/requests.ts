@@ -137,8 +137,9 @@ export function scan(request: number, region: number): Encoded {
   return message(5, [...number(1, request), ...number(2, region)]);
 }
 
-export function setBudget(bytesPerS: number, spendAll: boolean): Encoded {
-  return message(6, [...number(1, bytesPerS), ...number(2, Number(spendAll))]);
+export function setBudget(bytesPerS: number, spendAll: boolean, lessDetail: boolean): Encoded {
+  const wishes = [...number(2, Number(spendAll)), ...number(3, Number(lessDetail))];
+  return message(6, [...number(1, bytesPerS), ...wishes]);
 }
 
 export function pong(ping: number): Encoded {

@@ -66,6 +66,7 @@ export class Session {
   #token: string;
   #budgetBytesPerS: number;
   #spendsBudget: boolean;
+  #lessDetail: boolean;
   #ticket?: Uint8Array;
   #floor = NO_BYTES;
   #flags = { throttled: false, pushedBack: false };
@@ -82,6 +83,7 @@ export class Session {
     this.#token = options.token ?? "";
     this.#budgetBytesPerS = options.budgetBytesPerS ?? 0;
     this.#spendsBudget = options.spendsBudget ?? false;
+    this.#lessDetail = options.lessDetail ?? false;
     this.#roster = new Roster(options.servers);
     this.#dialer = new Dialer({
       roster: this.#roster,
@@ -136,7 +138,13 @@ export class Session {
 
   setBudget(bytesPerS: number): void {
     this.#budgetBytesPerS = bytesPerS;
-    this.#current?.connection.send(requests.setBudget(bytesPerS, this.#spendsBudget));
+    const request = requests.setBudget(bytesPerS, this.#spendsBudget, this.#lessDetail);
+    this.#current?.connection.send(request);
+  }
+
+  setLessDetail(lessDetail: boolean): void {
+    this.#lessDetail = lessDetail;
+    this.setBudget(this.#budgetBytesPerS);
   }
 
   setSpendsBudget(spends: boolean): void {
@@ -227,7 +235,9 @@ export class Session {
     this.#hangUp();
     const [pieces, heardAt] = [new Pieces(), this.#clock.now()];
     this.#current = { connection, pulse, sender, pieces, token, heardAt, isStale: false };
-    if (this.#budgetBytesPerS > 0 || this.#spendsBudget) this.setBudget(this.#budgetBytesPerS);
+    if (this.#budgetBytesPerS > 0 || this.#spendsBudget || this.#lessDetail) {
+      this.setBudget(this.#budgetBytesPerS);
+    }
     this.#takeFlags({ throttled: false, pushedBack: false });
   }
 

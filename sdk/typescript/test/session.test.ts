@@ -52,6 +52,14 @@ test("two racks are dialled although each rack's servers are listed together", (
   assert.deepEqual(open(), ["a1", "a2", "b2"]);
 });
 
+test("a wish for less detail is sent with the login, and can be taken back", (t) => {
+  const { client, end } = stage(t, { servers: ["a"], avatar, lessDetail: true });
+  end("a").greet(6);
+  assert.ok(end("a").heard().includes("budget with less detail"));
+  client.setLessDetail(false);
+  assert.deepEqual(end("a").heard(), ["budget"]);
+});
+
 test("a wish to spend the default budget is sent with the login", (t) => {
   const { end } = stage(t, { servers: ["a"], avatar, spendsBudget: true });
   end("a").greet(6);

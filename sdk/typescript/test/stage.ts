@@ -82,7 +82,11 @@ function describe(request: Uint8Array): string {
       11: replacedIn,
     }),
     4: kind("read", { 2: (it) => it.varint() }),
-    6: kind("budget", { 1: (it) => it.varint(), 2: (it) => it.varint() && "spent" }),
+    6: kind("budget", {
+      1: (it) => it.varint(),
+      2: (it) => it.varint() && "spent",
+      3: (it) => it.varint() && "with less detail",
+    }),
     7: kind("pong", { 1: (it) => it.varint() }),
     8: kind("renew", { 1: (it) => it.string() }),
     15: kind("ask after", { 1: (it) => it.varint() }),

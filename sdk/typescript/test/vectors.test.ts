@@ -167,8 +167,9 @@ test("requests are encoded as the vectors say", () => {
     empty_submit: requests.submit(300, { changes: [], timestamp: undefined, isResent: false }),
     read: requests.read(1, 7),
     scan: requests.scan(2, 0),
-    set_budget: requests.setBudget(0, false),
-    spend_budget: requests.setBudget(99, true),
+    set_budget: requests.setBudget(0, false, false),
+    less_detail: requests.setBudget(0, false, true),
+    spend_budget: requests.setBudget(99, true, false),
     pong: requests.pong(2 ** 32 - 1),
     renew: requests.renew("jéton"),
   };

@@ -405,6 +405,11 @@ impl Client {
         self.shared.act(|state| state.session.set_spends_budget(spends));
     }
 
+    /// Changes whether all but the 50 nearest and the featured objects are updated only twice a second.
+    pub fn set_less_detail(&self, less_detail: bool) {
+        self.shared.act(|state| state.session.set_less_detail(less_detail));
+    }
+
     /// Replaces the token with a newer one that has the same claims, before the old one expires.
     pub fn set_token(&self, token: String) {
         self.shared.act(|state| state.session.set_token(token));

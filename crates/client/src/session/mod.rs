@@ -173,13 +173,19 @@ impl<S: Holder> Session<S> {
     /// Changes the most that this viewer wants to be sent. 0 means the server's default.
     pub fn set_budget(&mut self, bytes_per_s: u32) {
         self.config.budget_bytes_per_s = bytes_per_s;
-        let spend_all = self.config.spends_budget;
-        self.send(Kind::SetBudget(wire::SetBudget { bytes_per_s, spend_all }));
+        let Config { spends_budget: spend_all, less_detail, .. } = self.config;
+        self.send(Kind::SetBudget(wire::SetBudget { bytes_per_s, spend_all, less_detail }));
     }
 
     /// Changes whether all of the budget is spent in a crowd, on fresher distant objects.
     pub fn set_spends_budget(&mut self, spends: bool) {
         self.config.spends_budget = spends;
+        self.set_budget(self.config.budget_bytes_per_s);
+    }
+
+    /// Changes whether all but the 50 nearest and the featured objects are updated only twice a second.
+    pub fn set_less_detail(&mut self, less_detail: bool) {
+        self.config.less_detail = less_detail;
         self.set_budget(self.config.budget_bytes_per_s);
     }
 

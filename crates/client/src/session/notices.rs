@@ -89,7 +89,10 @@ impl<S: Holder> Session<S> {
         });
         self.actions.extend(old.map(|old| Action::Close(old.id)));
         self.outbox.rewind();
-        if self.config.budget_bytes_per_s > 0 || self.config.spends_budget {
+        if self.config.budget_bytes_per_s > 0
+            || self.config.spends_budget
+            || self.config.less_detail
+        {
             self.set_budget(self.config.budget_bytes_per_s);
         }
         self.take_flags(Some(false), Some(false));

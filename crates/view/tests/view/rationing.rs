@@ -14,6 +14,8 @@ struct Crowd {
     size: u64,
     place: fn(id: u64, tick: u64) -> Place,
     tick: u64,
+    /// So many count as the nearest.
+    nearest: usize,
 }
 
 /// The worst of a few seconds. Ages are in ticks, which are also versions.
@@ -30,7 +32,7 @@ impl Crowd {
         let mut stage = Stage::new();
         let mut client = stage.connect(AVATAR, 0, Set::default());
         client.viewer.set_budget(budget_bytes_per_s);
-        let mut crowd = Self { stage, client, size, place, tick: 0 };
+        let mut crowd = Self { stage, client, size, place, tick: 0, nearest: 200 };
         crowd.play(4, size);
         crowd
     }
@@ -52,8 +54,9 @@ impl Crowd {
             let distance = |object: &Object| object.pose.place.distance_squared(from);
             let mut visible = self.stage.visible(&self.client);
             assert_eq!(visible.len(), self.client.set.len());
-            let nearest =
-                distance(visible.select_nth_unstable_by_key(200, |object| distance(object)).1);
+            let nearest = distance(
+                visible.select_nth_unstable_by_key(self.nearest, |object| distance(object)).1,
+            );
             for object in visible {
                 let age = object.version.0 - self.client.set.get(object.id).unwrap().version.0;
                 figures.age = figures.age.max(age);
@@ -110,6 +113,22 @@ fn a_crowded_viewer_gets_its_nearest_at_once_and_the_rest_in_turn() {
         assert!(figures.nearest_age == 0 && figures.age <= promised_ticks - 3, "{figures:?}");
         assert!(figures.bytes_per_s < 170_000, "{figures:?}");
         assert!(crowd.client.viewer.is_throttled());
+    }
+}
+
+#[test]
+fn with_less_detail_all_but_the_nearest_50_come_twice_a_second_until_the_viewer_wants_more() {
+    let mut crowd = Crowd { nearest: 50, ..Crowd::new(600, 0, tower) };
+    for packs in [false, true] {
+        crowd.client.viewer.set_packs(packs);
+        let [full, less] = [false, true].map(|is_wanted| {
+            crowd.client.viewer.set_less_detail(is_wanted);
+            crowd.play(2, crowd.size);
+            crowd.play(2, crowd.size)
+        });
+        assert_eq!((full.age, less.age, less.nearest_age), (0, 4, 0));
+        assert!(2 * less.bytes_per_s < full.bytes_per_s, "{less:?} {full:?}");
+        assert!(!crowd.client.viewer.is_throttled());
     }
 }
 

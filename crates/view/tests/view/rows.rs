@@ -187,7 +187,10 @@ impl Fair {
             }
             5 | 6 => client.viewer.set_budget(budget),
             7 => client.viewer.set_steps_per_tick(steps),
-            8 => client.viewer.set_spends_budget(rooms == 0),
+            8 => {
+                client.viewer.set_spends_budget(rooms == 0);
+                client.viewer.set_less_detail(rooms > 1);
+            }
             9 => client.viewer.hurry(),
             10 => {
                 let held = stage.export(client);
@@ -292,7 +295,12 @@ impl Fair {
             let (held, visible) = (BTreeSet::from_iter(client.ids()), self.visible(avatar, truth));
             assert!(held == visible, "{avatar} errs about {:?}", &held ^ &visible);
             let stale = client.set.iter().find(|it| !self.is_current(it));
-            assert!(stale.is_none() || client.viewer.is_throttled(), "{avatar} has {stale:?}");
+            let awaits_a_sweep =
+                client.viewer.has_less_detail() && (1..25).contains(&client.viewer.lap_steps());
+            assert!(
+                stale.is_none() || client.viewer.is_throttled() || awaits_a_sweep,
+                "{avatar} has {stale:?}"
+            );
         };
         self.stage.view.write_frames(&mut due, (&mut scratch, &mut Vec::new()), read);
         (self.stage.scratch, self.clients) = (scratch, clients);

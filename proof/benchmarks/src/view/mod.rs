@@ -37,6 +37,9 @@ pub struct Args {
     /// Send plain frames, as to clients that read no others.
     #[arg(long)]
     plain: bool,
+    /// Give every viewer less detail at a distance.
+    #[arg(long)]
+    less_detail: bool,
     /// Use no better instructions than these.
     #[arg(long, value_enum)]
     lanes: Option<Lanes>,
@@ -123,7 +126,7 @@ fn search(args: &Args, script: &Script, pool: &Pool) -> Result<()> {
 
 /// Plays the script once, for so many `viewers` or else for one in `--one-in`, and reports on it.
 fn play(args: &Args, script: &Script, pool: &Pool, viewers: Option<usize>) -> Result<Tally> {
-    let config = Config::default();
+    let config = Config { less_detail: args.less_detail, ..Config::default() };
     let avatars = (0..script.tracks.len()).filter(|&it| script.tracks[it].kind == Kind::Avatar);
     let first = avatars.rev().take(viewers.unwrap_or(usize::MAX)).last().unwrap_or(usize::MAX);
     let is_served = |track: usize| track >= first && track.is_multiple_of(args.one_in);

@@ -283,7 +283,8 @@ impl Job {
             let done =
                 |viewer: &mut &mut Viewer, written, scratch: &mut Scratch, out: &mut Vec<u8>| {
                     let first_time = began.map(|it| it.elapsed());
-                    let (avatar, is_throttled) = (viewer.avatar(), viewer.is_throttled());
+                    let (avatar, is_throttled) =
+                        (viewer.avatar(), viewer.is_throttled() || viewer.has_less_detail());
                     let kept = scratch.frames().filter(|_| is_kept(avatar));
                     let frames = kept.map(|(range, _)| out[range].to_vec()).collect();
                     turns.push(Turn { avatar, written, is_throttled, first_time, frames });

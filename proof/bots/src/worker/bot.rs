@@ -57,6 +57,7 @@ pub struct Bot<E> {
     pub servers: Vec<(Moment, String)>,
     is_leaving: bool,
     gives_up: bool,
+    has_less_detail: bool,
 }
 
 impl<E: Eyes> Bot<E> {
@@ -74,6 +75,7 @@ impl<E: Eyes> Bot<E> {
             avatar,
             token,
             follows_view: !share.stays,
+            less_detail: share.less_detail,
             patience: PATIENCE,
             ..Config::new(urls)
         };
@@ -91,6 +93,7 @@ impl<E: Eyes> Bot<E> {
             servers: Vec::new(),
             is_leaving: false,
             gives_up: share.gives_up && id.is_some(),
+            has_less_detail: share.less_detail,
         }
     }
 
@@ -122,6 +125,9 @@ impl<E: Eyes> Bot<E> {
             self.sights = recorder.map(|recorder| recorder.witness(change.id, scheduled));
             if let (Some(sights), Some(round_trip)) = (&mut self.sights, self.round_trip) {
                 sights.round_trip(round_trip);
+            }
+            if let Some(sights) = self.sights.as_mut().filter(|_| self.has_less_detail) {
+                sights.less_detail(scheduled, true);
             }
             // The promises treat a narrow link as a budget of what it carries.
             if let (Some(sights), Some(rate)) = (&mut self.sights, self.latency.bytes_per_s()) {

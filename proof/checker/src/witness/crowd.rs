@@ -1,4 +1,4 @@
-//! When a viewer is crowded, how long distant objects may then wait, and which are not distant.
+//! When a viewer is crowded or has less detail, how long distant objects may then wait, and which are not distant.
 
 use std::collections::BinaryHeap;
 
@@ -11,6 +11,8 @@ const CROWDED_CHANGES: i64 = 15_000;
 const OBJECTS_PER_SECOND: i64 = 7_500;
 /// Whatever is strictly nearer than the object of this rank is owed promptly even in a crowd.
 const RANK: usize = 201;
+/// The same for a viewer that has less detail.
+const RANK_WITH_LESS_DETAIL: usize = 51;
 /// Changes are counted in bins this long.
 const BIN: Time = 10 * MS;
 /// The search for the nearest is narrowed anew for each slice of this length.
@@ -74,7 +76,7 @@ impl Census {
     }
 
     /// Ranking is dear, so the nearest are found only for a crowded viewer, or if `must_rank`.
-    pub fn finish(self, pairs: &[Pair], must_rank: bool) -> Crowd {
+    pub fn finish(self, pairs: &[Pair], less_detail: Spans, must_rank: bool) -> Crowd {
         let mut crowded = Spans::default();
         let mut in_last_second = 0;
         for (bin, changes) in self.changes.iter().enumerate() {
@@ -93,19 +95,37 @@ impl Census {
             .map(|changing| (changing * SECOND / OBJECTS_PER_SECOND).max(Crowd::LEAST_ALLOWANCE))
             .collect();
         let slices = Steps { span: self.bins.span.clone(), step: SLICE };
-        let is_ranked = must_rank || !crowded.is_empty();
-        let contenders = if is_ranked { contenders(pairs, &slices) } else { Vec::new() };
-        Crowd { crowded, bins: self.bins, allowances, cutoffs: cutoffs(&contenders), contenders }
+        let rank = |is_needed: bool, rank| {
+            Ranking::new(
+                if is_needed { contenders(pairs, &slices, rank) } else { Vec::new() },
+                rank,
+            )
+        };
+        Crowd {
+            nearest: rank(must_rank || !crowded.is_empty(), RANK),
+            very_nearest: rank(!less_detail.is_empty(), RANK_WITH_LESS_DETAIL),
+            crowded,
+            less_detail,
+            bins: self.bins,
+            allowances,
+        }
     }
 }
 
 pub(super) struct Crowd {
     pub crowded: Spans,
+    pub less_detail: Spans,
     bins: Steps,
     allowances: Vec<Time>,
+    nearest: Ranking,
+    very_nearest: Ranking,
+}
+
+/// Which objects are nearer than the one of some rank.
+struct Ranking {
     /// For each pair, the times at which it may be among the nearest, and its distance then.
     contenders: Vec<Vec<(Span, i64)>>,
-    /// From each time on, the distance of the contender of rank 201.
+    /// From each time on, the distance of the contender of that rank.
     cutoffs: Vec<(Time, i64)>,
 }
 
@@ -113,14 +133,32 @@ impl Crowd {
     /// What a distant object may wait in even the smallest crowd.
     pub const LEAST_ALLOWANCE: Time = 2 * SECOND;
 
+    /// What it may wait outside a crowd, with less detail.
+    pub const WITH_LESS_DETAIL: Time = 750 * MS;
+
     /// How long a distant object may wait, in each part of `span`.
     pub fn allowances(&self, span: Span) -> impl Iterator<Item = (Span, Time)> {
         self.bins.cut(span).map(|(bin, part)| (part, self.allowances[bin]))
     }
 
-    /// When the pair at `index` has been strictly nearer than the 201st nearest for 250 ms.
-    /// For distant clients, that time is as long as any other deadline of the pair.
+    /// When the pair at `index` is among the nearest, which are owed promptly whatever may wait.
     pub fn near(&self, index: usize, pair: &Pair) -> Spans {
+        let [near, very_near] = [&self.nearest, &self.very_nearest].map(|it| it.near(index, pair));
+        near.iter()
+            .flat_map(|span| self.less_detail.outside(span))
+            .chain(very_near.iter())
+            .collect()
+    }
+}
+
+impl Ranking {
+    fn new(contenders: Vec<Vec<(Span, i64)>>, rank: usize) -> Self {
+        Self { cutoffs: cutoffs(&contenders, rank), contenders }
+    }
+
+    /// When the pair at `index` has been strictly nearer than the object of that rank for 250 ms.
+    /// For distant clients, that time is as long as any other deadline of the pair.
+    fn near(&self, index: usize, pair: &Pair) -> Spans {
         let mut nearer = Spans::default();
         for (span, distance) in self.contenders.get(index).into_iter().flatten() {
             let first = self.cutoffs.partition_point(|(from, _)| *from <= span.start) - 1;
@@ -134,14 +172,14 @@ impl Crowd {
     }
 }
 
-/// If 201 objects stay within some distance for a whole slice, nothing that is as far is among the
+/// If `rank` objects stay within some distance for a whole slice, nothing that is as far is among the
 /// nearest. That leaves a few hundred of the many thousands to be ranked at every change.
-fn contenders(pairs: &[Pair], slices: &Steps) -> Vec<Vec<(Span, i64)>> {
+fn contenders(pairs: &[Pair], slices: &Steps, rank: usize) -> Vec<Vec<(Span, i64)>> {
     let distance = |piece: &Piece| match piece.verdict {
         Verdict::Visible => piece.distance_squared,
         Verdict::Hidden | Verdict::Either => i64::MAX,
     };
-    let mut nearest = vec![BinaryHeap::from(vec![i64::MAX; RANK]); slices.len()];
+    let mut nearest = vec![BinaryHeap::from(vec![i64::MAX; rank]); slices.len()];
     for pair in pairs {
         let (mut slice, mut farthest) = (0, 0);
         pair.walk(slices.span.clone(), |piece| {
@@ -171,7 +209,7 @@ fn contenders(pairs: &[Pair], slices: &Steps) -> Vec<Vec<(Span, i64)>> {
     pairs.iter().map(contending).collect()
 }
 
-fn cutoffs(contenders: &[Vec<(Span, i64)>]) -> Vec<(Time, i64)> {
+fn cutoffs(contenders: &[Vec<(Span, i64)>], rank: usize) -> Vec<(Time, i64)> {
     let ends = |(span, distance): &(Span, i64)| {
         [(span.start, true, *distance), (span.end, false, *distance)]
     };
@@ -188,7 +226,7 @@ fn cutoffs(contenders: &[Vec<(Span, i64)>]) -> Vec<(Time, i64)> {
                 ranked.remove(rank);
             }
         }
-        let cutoff = ranked.get(RANK - 1).copied().unwrap_or(i64::MAX);
+        let cutoff = ranked.get(rank - 1).copied().unwrap_or(i64::MAX);
         if cutoffs.last().is_none_or(|(_, last)| *last != cutoff) {
             cutoffs.push((simultaneous[0].0, cutoff));
         }

@@ -91,6 +91,15 @@ impl Witness<'_> {
         }
     }
 
+    /// When the witness has less detail. What has changed before it asks for more again may still wait.
+    pub(super) fn times_of_less_detail(&self) -> Spans {
+        let wishes = &self.sights.less_detail;
+        let ends = wishes.iter().skip(1).map(|(at, _)| at + Crowd::WITH_LESS_DETAIL).chain([NEVER]);
+        let lasting =
+            wishes.iter().zip(ends).filter(|((_, is_on), _)| *is_on && !self.is_subscriber());
+        lasting.map(|(&(from, _), until)| from..until).collect()
+    }
+
     /// By how much the lowest budget in force during `span` stretches the deadlines.
     fn stretch(&self, span: Span) -> f64 {
         let default = self.terms.run.default_budget_bytes_per_s;
@@ -109,7 +118,11 @@ impl Witness<'_> {
 fn first_overdue(due: Time, span: Span, stretch: f64, crowd: &Crowd, near: &Spans) -> Option<Time> {
     let stretched = |allowance: Time| due + (allowance as f64 * stretch) as Time;
     let span = overlap(&span, &(stretched(DEADLINE)..NEVER));
-    let uncrowded = crowd.crowded.outside(span.clone()).next();
+    let uncrowded = crowd.crowded.outside(span.clone()).find_map(|part| {
+        let late = overlap(&part, &(stretched(Crowd::WITH_LESS_DETAIL)..NEVER));
+        let parts = crowd.less_detail.outside(part).chain([late]);
+        parts.filter(|part| !part.is_empty()).min_by_key(|part| part.start)
+    });
     let prompt =
         uncrowded.into_iter().chain(near.inside(span.clone()).next()).map(|part| part.start);
     let rationed = crowd

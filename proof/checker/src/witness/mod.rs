@@ -130,7 +130,8 @@ impl Witness<'_> {
 
         self.check_events(&pairs, findings);
 
-        let mut crowd = census.finish(&pairs, !self.terms.overloads.is_empty());
+        let mut crowd =
+            census.finish(&pairs, self.times_of_less_detail(), !self.terms.overloads.is_empty());
         if self.is_subscriber() {
             crowd.crowded = Spans::default();
         }

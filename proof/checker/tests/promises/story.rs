@@ -71,6 +71,8 @@ pub struct Story {
     /// The sessions that were closed as superseded, and when.
     pub superseded: Vec<(u64, u64)>,
     pub budget: u32,
+    /// When the witness turned less detail on or off.
+    pub less_detail: Vec<(u64, bool)>,
     /// Each version that a region committed, and when. The history has these only if there are any.
     pub commits: Vec<(u64, ObjectId, Version, Option<Object>)>,
     /// When a census restored each id at a version, or else found it lost.
@@ -100,6 +102,7 @@ impl Story {
             turned_away: Vec::new(),
             superseded: Vec::new(),
             budget: 0,
+            less_detail: Vec::new(),
             commits: Vec::new(),
             rollbacks: Vec::new(),
             revivals: Vec::new(),
@@ -296,6 +299,7 @@ impl Story {
             witness.round_trip(Duration::from_millis(round_trip_ms));
         }
         witness.budget(ms(1000), self.budget);
+        self.less_detail.iter().for_each(|&(at_ms, is_on)| witness.less_detail(ms(at_ms), is_on));
         for frame in &self.frames {
             for event in &frame.events {
                 match event {

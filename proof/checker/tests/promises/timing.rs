@@ -267,6 +267,21 @@ fn a_distant_viewer_in_a_crowd_is_owed_what_comes_near_with_only_its_own_half_of
 }
 
 #[test]
+fn with_less_detail_the_nearest_50_are_owed_promptly_and_the_rest_in_750_ms() {
+    for (count, rank, delay_ms, wishes, broken) in [
+        (300, 51, 700, &[(1000, true)][..], &[][..]),
+        (300, 51, 800, &[(1000, true)], &[Stale]),
+        (300, 50, 300, &[(1000, true)], &[Stale]),
+        (300, 51, 300, &[(1000, true), (4000, false)], &[Stale]),
+        (300, 51, 300, &[(6000, true)], &[Stale]),
+        (1502, 51, 2000, &[(1000, true)], &[]),
+        (1502, 50, 300, &[(1000, true)], &[Stale]),
+    ] {
+        Story { less_detail: wishes.into(), ..concert(count, rank, delay_ms) }.check(broken);
+    }
+}
+
+#[test]
 fn a_larger_crowd_earns_a_second_for_each_7500() {
     concert(18_000, 9000, 2300).check(&[]);
     concert(18_000, 9000, 2500).check(&[Stale]);

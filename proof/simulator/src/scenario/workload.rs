@@ -53,6 +53,7 @@ pub(crate) enum Cue {
     /// Does whatever a hostile player, or its service, would with this luck.
     Improvise(Stage, u64),
     SetBudget(u32),
+    SetLessDetail(bool),
     /// Goes without logging out.
     Vanish,
 }

@@ -281,6 +281,11 @@ impl Simulation<'_> {
                 client.budget = Some(*bytes_per_s);
                 client.sights.iter_mut().for_each(|sights| sights.budget(now, *bytes_per_s));
             }
+            &Cue::SetLessDetail(is_on) => {
+                let client = &mut clients.all[index];
+                client.session.iter_mut().for_each(|session| session.set_less_detail(is_on));
+                client.sights.iter_mut().for_each(|sights| sights.less_detail(now, is_on));
+            }
             Cue::Vanish => clients.all[index].session.iter_mut().for_each(Session::stop),
         }
     }
