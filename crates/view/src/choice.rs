@@ -10,6 +10,7 @@ use meridian_index::{
 
 use crate::{
     Step, View,
+    clearance::Clearance,
     lists::{self, Encoder, List, Script, Tracks},
     ration::Share,
     rota::{Lots, Offer, each_lot},
@@ -24,6 +25,7 @@ pub(crate) struct Plans {
     rationed: Seats,
     nearest: Seats,
     largest: Seats,
+    sweeping: Seats,
     lots: [Seats; LOTS as usize],
     any_lots: Lots,
     /// Their turns are the ones that the neighbourhood has offered.
@@ -31,15 +33,24 @@ pub(crate) struct Plans {
     /// Their clients read symbols, and some have been punctual enough to start on a list.
     pub packing: Seats,
     pub punctual: Seats,
+    /// Of the packing seats that may see anything private.
+    clearances: Vec<(Seat, Clearance)>,
 }
 
 impl Plans {
+    pub fn note_clearance(&mut self, seat: Seat, clearance: Clearance) {
+        if clearance != Clearance::default() {
+            self.clearances.push((seat, clearance));
+        }
+    }
+
     pub fn add(&mut self, seat: Seat, share: Option<&Share>) {
         let bit = |is_in: bool| Seats::from(is_in) << seat;
         let Some(share) = share else { return self.calm |= bit(true) };
         self.rationed |= bit(true);
         self.nearest |= bit(share.nearest > 0);
         self.largest |= bit(share.largest);
+        self.sweeping |= bit(share.sweeps);
         self.in_step |= bit(share.is_in_step);
         self.any_lots |= share.lots;
         each_lot(share.lots).for_each(|lot| self.lots[usize::from(lot)] |= bit(true));
@@ -184,6 +195,11 @@ impl Choice<'_> {
                 is_chosen,
             );
         }
+        if plans.sweeping != 0 {
+            self.owed.any(&mut self.updates.slots);
+            let is_chosen = |slot| plans.sweeping & !nearest.get(slot);
+            self.take_turn(lists::SWEPT, plans.sweeping & plans.in_step, lists.as_mut(), is_chosen);
+        }
         if plans.any_lots != 0 {
             self.owed.any(&mut self.updates.spare);
         }
@@ -297,7 +313,8 @@ impl Choice<'_> {
         for want in wants.iter_mut().filter(|it| it.staying | it.paid & takers != 0) {
             want.track = encoder.want(tracks, want.slot as Slot, candidates.key(want.slot as Slot));
         }
-        encoder.encode(tracks, &view.objects);
+        encoder.encode(tracks, &view.objects, &view.index);
+        let uncleared = tracks.uncleared(&self.plans.clearances);
         *script_count += 1;
         scripts.resize_with(scripts.len().max(*script_count), Script::default);
         let script = &mut scripts[*script_count - 1];
@@ -307,7 +324,8 @@ impl Choice<'_> {
             let (slot, mut kept, mut by_symbol) = (slot as Slot, 0, 0);
             if staying | paid & takers != 0 && encoder.symbol(track).is_moving {
                 let symbol = encoder.symbol(track);
-                kept = if symbol.is_for_followers() { staying } else { 0 };
+                let takers = if symbol.is_private { takers & !uncleared } else { takers };
+                kept = if symbol.is_for_followers() { staying & takers } else { 0 };
                 script.carry_on(kept, symbol, encoder);
                 let inserted = paid & takers & !kept;
                 if inserted != 0 {

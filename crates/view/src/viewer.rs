@@ -4,8 +4,8 @@ use meridian_index::{Eye, Mask, Slot};
 use meridian_world::{ObjectId, Place, Stamp, Version};
 
 use crate::{
-    Key, Standpoint, Step, admission::Admission, hearing::Hearing, neighbourhoods::Seating,
-    ration::Ration, sent_versions::SentVersions, stagger::Turn,
+    Key, Standpoint, Step, admission::Admission, clearance::Clearance, hearing::Hearing,
+    neighbourhoods::Seating, ration::Ration, sent_versions::SentVersions, stagger::Turn,
 };
 
 /// One client's set. Made by [`View::add_viewer`](crate::View::add_viewer).
@@ -21,6 +21,7 @@ pub struct Viewer {
     pub(crate) sent_versions: SentVersions,
     /// Whether the settings in its last frame had any private layer.
     pub(crate) has_layers: bool,
+    pub(crate) clearance: Clearance,
     /// Of the set that the client holds.
     pub(crate) digest: u64,
     /// What it sees is what the client holds under handles.
@@ -107,6 +108,16 @@ impl Viewer {
     /// fresh as is promised.
     pub fn set_spends_budget(&mut self, spends: bool) {
         self.ration.set_spends_budget(spends);
+    }
+
+    /// Whether it has asked to get all but its nearest objects less often.
+    pub fn set_less_detail(&mut self, is_wanted: bool) {
+        self.ration.set_less_detail(is_wanted);
+    }
+
+    /// Whether it does get them less often, by its own wish or its server's.
+    pub fn has_less_detail(&self) -> bool {
+        self.ration.has_less_detail()
     }
 
     /// How many steps its distant objects take to have one turn each, or 0 if none is waiting.
