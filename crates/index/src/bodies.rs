@@ -1,35 +1,55 @@
 //! What the index knows of each object.
 
+use bytemuck::{Pod, Zeroable};
 use meridian_world::{Layer, Place, Threshold};
 
 use crate::{
     Key, Mask, Round, Square,
-    columns::NO_SIGHT,
     grid::Reach,
     groups::{Link, shelters},
     prefetch,
 };
 
-/// An object, in half a cache line.
-#[derive(Clone, Copy, Debug)]
-#[repr(align(32))]
-pub(crate) struct Body {
-    pub place: Place,
-    pub size_mm: u32,
-    pub radius_mm: u32,
+/// All that a look reads of an object. Four fit in a cache line.
+#[derive(Clone, Copy, Debug, Pod, Zeroable)]
+#[repr(C, align(16))]
+pub(crate) struct Spot {
+    pub coordinates: [u32; 3],
     /// The squared distance from which it is seen, rounded. Negative if it doesn't exist.
     pub sight: f32,
+}
+
+impl Spot {
+    const ABSENT: Self = Self { coordinates: [0; 3], sight: -1.0 };
+
+    #[inline(always)]
+    pub fn place(&self) -> Place {
+        let [x, y, z] = self.coordinates;
+        Place::new(x, y, z)
+    }
+}
+
+/// An object's size, and where it is registered.
+#[derive(Clone, Copy, Debug)]
+#[repr(align(16))]
+pub(crate) struct Body {
+    pub size_mm: u32,
+    pub radius_mm: u32,
     pub reach: Reach,
 }
 
+/// All that a cell reads of an object that keeps its slot: the low bits of two rounds.
+#[derive(Clone, Copy, Debug, Default)]
+#[repr(align(8))]
+pub(crate) struct Dates {
+    /// When it was last set, as against carried.
+    pub edited: u32,
+    /// When its reach or its link last changed.
+    pub refiled: u32,
+}
+
 impl Body {
-    pub const ABSENT: Self = Self {
-        place: Place::new(0, 0, 0),
-        size_mm: 0,
-        radius_mm: 0,
-        sight: NO_SIGHT,
-        reach: Reach::NOWHERE,
-    };
+    const ABSENT: Self = Self { size_mm: 0, radius_mm: 0, reach: Reach::NOWHERE };
 
     /// Whether it belongs in the list of a cell, or with `None` in that of all objects.
     #[inline]
@@ -42,13 +62,13 @@ impl Body {
 #[derive(Debug)]
 pub(crate) struct Bodies {
     threshold: Threshold,
+    spots: Vec<Spot>,
     bodies: Vec<Body>,
-    /// The low bits of the round of each one's last change: all that is read of a still object.
-    changed: Vec<u32>,
+    dates: Vec<Dates>,
     /// By key, as far as the last that has been in a group.
     links: Vec<Link>,
-    /// For each of those, the low bits of the round in which it last changed: all that is read of one that is carried.
-    touched: Vec<u32>,
+    /// The keys whose links may say anything. No other's link need be read.
+    linked: Mask,
     /// By key, as far as the last that has been on a private layer.
     layers: Vec<Layer>,
     /// The keys that are on one now. Few are, and this stays in the cache where the layers would not.
@@ -61,8 +81,19 @@ pub(crate) struct Bodies {
 
 impl Bodies {
     pub fn new(threshold: Threshold) -> Self {
-        let (bodies, changed, links, touched, layers, private) = Default::default();
-        Self { threshold, bodies, changed, links, touched, layers, private, relayered: 0, round: 0 }
+        let (spots, bodies, dates, links, linked, layers, private, relayered) = Default::default();
+        Self {
+            threshold,
+            spots,
+            bodies,
+            dates,
+            links,
+            linked,
+            layers,
+            private,
+            relayered,
+            round: 0,
+        }
     }
 
     pub fn threshold(&self) -> Threshold {
@@ -91,8 +122,7 @@ impl Bodies {
     }
 
     pub fn clear(&mut self) {
-        (self.bodies, self.changed, self.links, self.touched, self.layers, self.private) =
-            Default::default();
+        *self = Self { round: self.round, relayered: self.relayered, ..Self::new(self.threshold) };
     }
 
     pub fn len(&self) -> usize {
@@ -106,26 +136,39 @@ impl Bodies {
 
     /// By key.
     #[inline]
-    pub fn all(&self) -> &[Body] {
-        &self.bodies
+    pub fn spots(&self) -> &[Spot] {
+        &self.spots
+    }
+
+    /// By key.
+    #[inline]
+    pub fn dates(&self) -> &[Dates] {
+        &self.dates
+    }
+
+    /// Where an object is that is in the index.
+    #[inline]
+    pub fn place(&self, key: Key) -> Place {
+        self.spots[key as usize].place()
     }
 
     /// Where an object is, if it is in the index.
     #[inline]
     pub fn place_of(&self, key: Key) -> Option<Place> {
-        self.bodies.get(key as usize).filter(|body| body.size_mm > 0).map(|body| body.place)
+        self.spots.get(key as usize).filter(|spot| spot.sight >= 0.0).map(Spot::place)
     }
 
     #[inline]
     pub fn prefetch(&self, key: Key) {
+        self.spots.get(key as usize).into_iter().for_each(prefetch);
         self.bodies.get(key as usize).into_iter().for_each(prefetch);
-        self.changed.get(key as usize).into_iter().for_each(prefetch);
+        self.dates.get(key as usize).into_iter().for_each(prefetch);
         self.link(key).into_iter().for_each(prefetch);
     }
 
     /// The low bits of the round to which changes now belong.
     #[inline]
-    pub fn coming_round(&self) -> u32 {
+    fn coming_round(&self) -> u32 {
         (self.round + 1) as u32
     }
 
@@ -136,69 +179,84 @@ impl Bodies {
 
     #[inline]
     pub fn link(&self, key: Key) -> Option<&Link> {
-        self.links.get(key as usize)
-    }
-
-    #[inline]
-    pub fn touched(&self, key: Key) -> Option<u32> {
-        self.touched.get(key as usize).copied()
+        self.linked.contains(key as usize).then(|| &self.links[key as usize])
     }
 
     /// The link to change, which cells will then read again.
-    #[inline]
     pub fn touch(&mut self, key: Key) -> &mut Link {
-        while self.links.len() <= key as usize {
-            let edited = self.changed.get(self.links.len()).copied().unwrap_or(0);
-            self.links.push(Link::alone(edited));
-            self.touched.push(edited);
-        }
-        self.touched[key as usize] = self.coming_round();
+        self.make_room_for(key);
+        self.links.resize(self.links.len().max(key as usize + 1), Link::ALONE);
+        self.linked.insert(key as usize);
+        self.dates[key as usize].refiled = self.coming_round();
         &mut self.links[key as usize]
     }
 
     /// Hangs an object that is in its place from `parent`, or from nothing.
     #[inline(always)]
     pub fn hang(&mut self, key: Key, parent: Option<Key>) {
-        let above = parent.and_then(|it| self.bodies.get(it as usize));
-        let is_exposed = !above.is_some_and(|above| shelters(above, self.get(key)));
-        if self.links.get_mut(key as usize).is_none_or(|link| link.set_parent(parent, is_exposed)) {
+        let outline = |key| (self.place(key), self.get(key).radius_mm);
+        let above = parent.filter(|&it| (it as usize) < self.len());
+        let is_exposed = !above.is_some_and(|above| shelters(outline(above), outline(key)));
+        if self.link(key).is_none_or(|&(mut link)| link.set_parent(parent, is_exposed)) {
             self.touch(key).set_parent(parent, is_exposed);
         }
     }
 
-    /// The object is on its own from now on, and has changed.
+    /// The object is on its own from now on.
     #[inline]
     pub fn unlink(&mut self, key: Key) {
-        if (key as usize) < self.links.len() {
-            let (edited, link) = (self.coming_round(), self.touch(key));
+        if self.link(key).is_some_and(|link| link.parent().is_some() || link.cover_mm > 0) {
+            let link = self.touch(key);
             link.set_parent(None, false);
-            (link.cover_mm, link.edited) = (0, edited);
+            link.cover_mm = 0;
         }
     }
 
-    /// The body to change, which is from now on counted as changed.
-    #[inline]
-    pub fn change(&mut self, key: Key) -> &mut Body {
-        let at = key as usize;
-        if at >= self.bodies.len() {
-            self.bodies.resize(at + 1, Body::ABSENT);
-            self.changed.resize(at + 1, 0);
-        }
-        self.changed[at] = (self.round + 1) as u32;
-        &mut self.bodies[at]
-    }
-
-    /// Gives `key` a place and a size, and leaves its reach to the caller.
     #[inline(always)]
-    pub fn set(&mut self, key: Key, place: Place, size_mm: u32) {
-        let threshold = self.threshold;
-        let body = self.change(key);
-        body.place = place;
-        if body.size_mm != size_mm {
-            let sight = threshold.sight(size_mm);
-            (body.size_mm, body.radius_mm, body.sight) =
-                (size_mm, sight.radius_mm(), sight.0 as f32);
+    pub fn note_edit(&mut self, key: Key) {
+        self.make_room_for(key);
+        self.dates[key as usize].edited = self.coming_round();
+    }
+
+    pub fn note_new_parent(&mut self, key: Key) {
+        self.touch(key).reparented = self.coming_round();
+    }
+
+    #[inline(always)]
+    fn make_room_for(&mut self, key: Key) {
+        if key as usize >= self.len() {
+            self.spots.resize(key as usize + 1, Spot::ABSENT);
+            self.bodies.resize(key as usize + 1, Body::ABSENT);
+            self.dates.resize(key as usize + 1, Dates::default());
         }
+    }
+
+    /// Gives `key` a place and a size, and leaves its reach to the caller. Returns its old place, if it had that size there.
+    #[inline(always)]
+    pub fn set(&mut self, key: Key, place: Place, size_mm: u32) -> Option<Place> {
+        self.make_room_for(key);
+        let (spot, body) = (&mut self.spots[key as usize], &mut self.bodies[key as usize]);
+        let old = spot.place();
+        spot.coordinates = [place.x, place.y, place.z];
+        if body.size_mm == size_mm {
+            return Some(old);
+        }
+        let sight = self.threshold.sight(size_mm);
+        (body.size_mm, body.radius_mm, spot.sight) = (size_mm, sight.radius_mm(), sight.0 as f32);
+        None
+    }
+
+    pub fn set_reach(&mut self, key: Key, reach: Reach) {
+        self.bodies[key as usize].reach = reach;
+        self.dates[key as usize].refiled = self.coming_round();
+    }
+
+    /// Returns the reach that it had.
+    pub fn remove(&mut self, key: Key) -> Reach {
+        self.make_room_for(key);
+        self.spots[key as usize] = Spot::ABSENT;
+        self.dates[key as usize].refiled = self.coming_round();
+        std::mem::replace(&mut self.bodies[key as usize], Body::ABSENT).reach
     }
 
     /// A test of whether some low bits are of a round after `round`. Comparing ages lets them wrap.
@@ -208,17 +266,10 @@ impl Bodies {
         move |then| now.wrapping_sub(then) < span
     }
 
-    /// A test of whether a key has changed, or been carried, after `round`.
-    #[inline]
-    pub fn changed_after(&self, round: Round) -> impl Fn(Key) -> bool {
-        let (is_recent, changed) = (self.is_after(round), self.changed.as_slice());
-        move |key| is_recent(changed[key as usize])
-    }
-
-    /// The same, but being carried doesn't count.
+    /// A test of whether a key has been set after `round`. Being carried doesn't count.
     #[inline]
     pub fn edited_after(&self, round: Round) -> impl Fn(Key) -> bool {
-        let is_recent = self.is_after(round);
-        move |key| is_recent(self.link(key).map_or(self.changed[key as usize], |it| it.edited))
+        let (is_recent, dates) = (self.is_after(round), self.dates());
+        move |key| is_recent(dates[key as usize].edited)
     }
 }

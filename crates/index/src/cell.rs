@@ -9,8 +9,7 @@ use meridian_world::Place;
 
 use crate::{
     Key, LOTS, Mask, Round, Slot, Square,
-    bodies::Bodies,
-    columns::{Columns, NO_SIGHT, offset},
+    bodies::{Bodies, Dates},
     groups::CellGroups,
     lanes::{Lanes, prefetch, with_lanes},
     layers::SlotLayers,
@@ -24,6 +23,9 @@ pub(crate) const PATIENCE: Round = 32;
 /// one page of the caller's tables, so a lot's turn touches far less memory than if they were dealt singly.
 const KEYS_IN_A_RUN: Key = 16;
 
+/// The processor finds the rest of a longer list by itself.
+const FETCHED_WORDS: usize = 16;
+
 #[derive(Debug)]
 pub(crate) struct Cell {
     /// `None` for the one cell that has every object. Eyes that watch an area look from there.
@@ -31,13 +33,12 @@ pub(crate) struct Cell {
     pub origin: Place,
     /// By slot, in whole words. Eyes keep the list that they last saw, so it is copied on write.
     pub keys: Arc<Vec<Key>>,
-    pub columns: Columns,
     pub groups: CellGroups,
     pub layers: SlotLayers,
     /// The lot of each key.
     tags: Vec<[u8; WORD]>,
     /// The slots in use.
-    taken: Mask,
+    pub taken: Mask,
     /// Those whose object no longer reaches this cell, and those for which that was so at the last
     /// tidying and has been ever since.
     away: Mask,
@@ -61,7 +62,6 @@ impl Cell {
             square,
             origin,
             keys: Arc::default(),
-            columns: Columns::default(),
             groups: CellGroups::default(),
             layers: SlotLayers::default(),
             tags: Vec::new(),
@@ -75,9 +75,8 @@ impl Cell {
             refreshed: round,
             watched: round,
         };
-        // In order, so that a refresh reads the objects' tables from front to back.
+        // In order, so that a look reads the objects' tables from front to back.
         keys.sort_unstable();
-        cell.columns.open(keys.len());
         cell.admit(&keys, bodies);
         cell
     }
@@ -124,12 +123,10 @@ impl Cell {
         if bodies.round - self.tidied >= PATIENCE {
             self.tidy(bodies.round);
         }
-        let mut changed = with_lanes!(_lanes => self.copy_changes(bodies));
+        let (changed, refiled) = with_lanes!(lanes => self.find_changes(lanes, bodies));
+        refiled.iter().for_each(|&slot| self.refile(slot, bodies));
         if !self.arrivals.is_empty() {
-            self.admit_arrivals(&changed, bodies);
-        }
-        if bodies.has_links() {
-            self.groups.refresh(&self.keys, &mut changed, self.refreshed, bodies);
+            self.admit_arrivals(&refiled, bodies);
         }
         if bodies.has_any_layer_changed_after(self.refreshed) {
             self.taken.iter().for_each(|slot| self.layers.set(slot, bodies.layer(self.keys[slot])));
@@ -145,9 +142,6 @@ impl Cell {
 
     /// Frees the slots that no eye has seen anything in since the last tidying.
     fn tidy(&mut self, round: Round) {
-        for slot in self.long_away.iter() {
-            self.columns.set(slot, [0.0; 3], NO_SIGHT);
-        }
         self.groups.tidy(&self.long_away, self.tidied);
         self.taken.subtract(&self.long_away);
         self.away.subtract(&self.long_away);
@@ -156,47 +150,49 @@ impl Cell {
         self.news.retain(|(refreshed, _)| *refreshed > self.fits_since);
     }
 
+    /// The slots whose objects have been edited since the last refresh, and those whose objects have been refiled.
     #[inline(always)]
-    fn copy_changes(&mut self, bodies: &Bodies) -> Mask {
-        let has_changed = bodies.changed_after(self.refreshed);
+    fn find_changes(&self, lanes: impl Lanes, bodies: &Bodies) -> (Mask, Vec<Slot>) {
+        let (is_recent, all) = (bodies.is_after(self.refreshed), bodies.dates());
         let (keys, _) = self.keys.as_chunks::<WORD>();
-        let mut words = Vec::with_capacity(keys.len());
-        let (origin, square, all) = (self.origin, self.square, bodies.all());
-        prefetch(keys);
-        // The first pass only finds the changes, and sends for the memory that the second needs.
+        let (mut words, mut refiled_slots) = (Vec::with_capacity(keys.len()), Vec::new());
+        let (mut dates, mut edited, mut refiled) = ([Dates::default(); WORD], [0; WORD], [0; WORD]);
+        prefetch(&keys[..keys.len().min(FETCHED_WORDS)]);
         for (at, (keys, taken)) in keys.iter().zip(&self.taken.words).enumerate() {
-            let changed =
-                keys.iter().rfold(0, |word, &key| word << 1 | u64::from(has_changed(key)));
-            words.push(changed & taken);
-            self.columns.prefetch(at);
-            slots(0, changed & taken).for_each(|bit| prefetch(&all[keys[bit % WORD] as usize]));
-        }
-        for (at, (keys, &changed)) in keys.iter().zip(&words).enumerate() {
-            let (mut block, mut away) =
-                (self.columns.block_mut(at), self.away.words[at] & !changed);
-            for bit in slots(0, changed) {
-                let body = &all[keys[bit % WORD] as usize];
-                block.set(bit, offset(body.place, origin), body.sight);
-                away |= u64::from(!body.is_candidate_in(square)) << bit;
+            for bit in 0..WORD {
+                dates[bit] = all[keys[bit] as usize];
             }
-            self.away.words[at] = away;
-            self.long_away.words[at] &= away;
+            for bit in 0..WORD {
+                edited[bit] = u8::from(is_recent(dates[bit].edited)).wrapping_neg();
+                refiled[bit] = u8::from(is_recent(dates[bit].refiled)).wrapping_neg();
+            }
+            words.push(lanes.top_bits(edited) & taken);
+            refiled_slots.extend(slots(at, lanes.top_bits(refiled) & taken));
         }
-        Mask { words }
+        (Mask { words }, refiled_slots)
     }
 
-    /// An arrival may have gone again, or come back to its old slot, which is then among `changed`.
-    fn admit_arrivals(&mut self, changed: &Mask, bodies: &Bodies) {
+    /// Catches up with a candidate's reach and link.
+    fn refile(&mut self, slot: Slot, bodies: &Bodies) {
+        let key = self.keys[slot];
+        if bodies.get(key).is_candidate_in(self.square) {
+            self.away.remove(slot);
+            self.long_away.remove(slot);
+        } else {
+            self.away.insert(slot);
+        }
+        self.groups.refresh(slot, key, self.refreshed, bodies);
+    }
+
+    /// An arrival may have gone again, or come back to its old slot, which is then among the `refiled`.
+    fn admit_arrivals(&mut self, refiled: &[Slot], bodies: &Bodies) {
         let mut arrivals = std::mem::take(&mut self.arrivals);
-        // By key, not by slot.
-        let mut unlisted = Mask::default();
-        unlisted.grow(bodies.len().div_ceil(WORD));
-        arrivals.iter().for_each(|&key| unlisted.insert(key as usize));
-        changed.iter().for_each(|slot| unlisted.remove(self.keys[slot] as usize));
-        arrivals.retain(|&key| {
-            let is_new = unlisted.contains(key as usize);
-            unlisted.remove(key as usize);
-            is_new && bodies.get(key).is_candidate_in(self.square)
+        let mut listed = Vec::from_iter(refiled.iter().map(|&slot| self.keys[slot]));
+        listed.sort_unstable();
+        arrivals.sort_unstable();
+        arrivals.dedup();
+        arrivals.retain(|key| {
+            listed.binary_search(key).is_err() && bodies.get(*key).is_candidate_in(self.square)
         });
         if !arrivals.is_empty() {
             self.admit(&arrivals, bodies);
@@ -209,7 +205,6 @@ impl Cell {
         for &key in arrivals {
             at += self.taken.words[at..].iter().take_while(|&&word| word == u64::MAX).count();
             if at == self.tags.len() {
-                self.columns.end_at((at + 1) * WORD);
                 self.tags.push([0; WORD]);
                 keys.extend([key; WORD]);
                 for mask in [&mut self.taken, &mut self.away, &mut self.long_away] {
@@ -217,8 +212,6 @@ impl Cell {
                 }
             }
             let slot: Slot = at * WORD + self.taken.words[at].trailing_ones() as usize;
-            let body = bodies.get(key);
-            self.columns.set(slot, offset(body.place, self.origin), body.sight);
             self.groups.set(slot, key, bodies.link(key));
             self.layers.set(slot, bodies.layer(key));
             self.taken.insert(slot);

@@ -1,11 +1,16 @@
-//! Candidates' places and sights, laid out for SIMD.
+//! One cell's candidates' places and sights, laid out for SIMD.
+//!
+//! They are gathered afresh in each round, into memory that stays in the cache. Keeping them with each cell
+//! cost more, since most objects move, and a cell's memory is cold by its next turn.
 
-use bytemuck::{Pod, Zeroable, cast_slice_mut};
+use bytemuck::{Pod, Zeroable};
 use meridian_world::Place;
 
 use crate::{
-    Slot,
-    lanes::{Floats, Lanes, prefetch},
+    Round,
+    bodies::Bodies,
+    cell::Cell,
+    lanes::{Floats, Lanes, with_lanes},
     mask::WORD,
 };
 
@@ -25,19 +30,19 @@ pub(crate) fn offset(place: Place, origin: Place) -> Offset {
 /// each at worst: under 1.1 × 10^-6 in all.
 pub(crate) const DOUBT: f32 = 2e-6;
 
-/// Nothing is near enough for this sight.
-pub(crate) const NO_SIGHT: f32 = -1.0;
-
 /// One column's numbers for one word of a mask.
 #[derive(Clone, Copy, Debug, Pod, Zeroable)]
 #[repr(C, align(64))]
 pub(crate) struct Strip(pub [f32; WORD]);
 
-/// Columns of x, y, z and sight. They may be longer than what is in use.
+/// Columns of x, y, z and sight. A free slot has those of any object.
 #[derive(Debug, Default)]
 pub(crate) struct Columns {
-    columns: [Vec<Strip>; 4],
+    /// The first so many `words` are in use.
+    blocks: Vec<[Strip; 4]>,
     words: usize,
+    /// The address of the cell that they are of, and the round.
+    source: (usize, Round),
 }
 
 /// One register's worth of candidates.
@@ -49,7 +54,7 @@ pub(crate) struct Row<L: Lanes> {
 
 /// The candidates behind one word of a mask.
 #[derive(Clone, Copy)]
-pub(crate) struct Block<'a>([&'a Strip; 4]);
+pub(crate) struct Block<'a>(&'a [Strip; 4]);
 
 impl Block<'_> {
     #[inline(always)]
@@ -64,18 +69,6 @@ impl Block<'_> {
     pub fn candidate(self, bit: usize) -> (Offset, f32) {
         let ([x, y, z, sight], bit) = (self.0, bit % WORD);
         ([x.0[bit], y.0[bit], z.0[bit]], sight.0[bit])
-    }
-}
-
-/// The same, to be written to.
-pub(crate) struct BlockMut<'a>([&'a mut Strip; 4]);
-
-impl BlockMut<'_> {
-    #[inline(always)]
-    pub fn set(&mut self, bit: usize, [x, y, z]: Offset, sight: f32) {
-        for (strip, number) in self.0.iter_mut().zip([x, y, z, sight]) {
-            strip.0[bit % WORD] = number;
-        }
     }
 }
 
@@ -100,45 +93,30 @@ impl Columns {
 
     #[inline(always)]
     pub fn blocks(&self) -> impl Iterator<Item = Block<'_>> {
-        let [x, y, z, sight] = &self.columns;
-        let strips = x[..self.words].iter().zip(y).zip(z).zip(sight);
-        strips.map(|(((x, y), z), sight)| Block([x, y, z, sight]))
+        self.blocks[..self.words].iter().map(Block)
     }
 
-    /// Makes room for `slots`, and gives the columns to write to. Until [`Columns::end_at`],
-    /// what is new holds anything.
-    #[inline(always)]
-    pub fn open(&mut self, slots: usize) -> [&mut [f32]; 4] {
-        let words = slots.div_ceil(WORD);
-        self.columns.each_mut().map(|column| {
-            if column.len() < words {
-                column.reserve_exact(words + words / 16 - column.len());
-                column.resize(column.capacity(), Strip([NO_SIGHT; WORD]));
+    /// Become those of a `cell` that is refreshed, unless they are already.
+    pub fn gather(&mut self, cell: &Cell, bodies: &Bodies) {
+        let source = (std::ptr::from_ref(cell).addr(), bodies.round);
+        if std::mem::replace(&mut self.source, source) == source {
+            return;
+        }
+        let ((keys, _), spots) = (cell.keys.as_chunks::<WORD>(), bodies.spots());
+        self.words = keys.len();
+        self.blocks.resize(self.blocks.len().max(keys.len()), Zeroable::zeroed());
+        let origin = cell.origin;
+        with_lanes!(lanes => for (keys, block) in keys.iter().zip(&mut self.blocks) {
+            for (at, keys) in keys.as_chunks::<8>().0.iter().enumerate() {
+                let mut eight = [&spots[keys[0] as usize]; 8];
+                for lane in 1..8 {
+                    eight[lane] = &spots[keys[lane] as usize];
+                }
+                let numbers = lanes.transpose(eight, origin);
+                for column in 0..4 {
+                    block[column].0.as_chunks_mut().0[at] = numbers[column];
+                }
             }
-            cast_slice_mut(&mut column[..words])
-        })
-    }
-
-    #[inline(always)]
-    pub fn prefetch(&self, word: usize) {
-        self.columns.iter().for_each(|column| prefetch(&column[word]));
-    }
-
-    /// Says that the first `slots` are in use, and hides the rest of their last word.
-    pub fn end_at(&mut self, slots: usize) {
-        self.words = slots.div_ceil(WORD);
-        let [.., sights] = self.open(slots);
-        sights[slots..].fill(NO_SIGHT);
-    }
-
-    #[inline(always)]
-    pub fn set(&mut self, slot: Slot, place: Offset, sight: f32) {
-        self.block_mut(slot / WORD).set(slot % WORD, place, sight);
-    }
-
-    #[inline(always)]
-    pub fn block_mut(&mut self, word: usize) -> BlockMut<'_> {
-        let [x, y, z, sight] = &mut self.columns;
-        BlockMut([&mut x[word], &mut y[word], &mut z[word], &mut sight[word]])
+        });
     }
 }

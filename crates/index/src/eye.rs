@@ -8,6 +8,7 @@ use crate::{
     Candidates, Key, Mask, Masks, Round, Seat, Slot, Square,
     bodies::Bodies,
     cell::Cell,
+    columns::Columns,
     grid::Grid,
     lanes::prefetch,
     mask::{WORD, slots},
@@ -42,6 +43,7 @@ pub struct Eye {
 /// What changed between a party's last two looks, and for the eye that last caught up. One serves any number in turn.
 #[derive(Debug, Default)]
 pub struct Look {
+    pub(crate) columns: Columns,
     pub(crate) sight: Sight,
     pub(crate) flips: Flips,
     pub(crate) ranking: Ranking,
@@ -129,8 +131,8 @@ impl Eye {
     #[cold]
     pub(crate) fn sees(&self, key: Key, bodies: &Bodies) -> bool {
         let threshold = self.threshold.into_iter().fold(bodies.threshold(), Ord::max);
-        let body = bodies.get(key);
-        threshold.sight(body.size_mm).reaches(body.place.distance_squared(self.place))
+        let sight = threshold.sight(bodies.get(key).size_mm);
+        sight.reaches(bodies.place(key).distance_squared(self.place))
     }
 
     #[inline]

@@ -8,24 +8,19 @@
 
 use std::collections::VecDeque;
 
-use meridian_world::HashMap;
+use meridian_world::{HashMap, Place};
 
-use crate::{
-    Key, Mask, Masks, Round, Slot,
-    bodies::{Bodies, Body},
-    mask::{WORD, slots},
-    prefetch,
-};
+use crate::{Key, Mask, Masks, Round, Slot, bodies::Bodies, mask::slots};
 
 /// A child is sheltered for any eye whose threshold is under so many times the world's.
 pub(crate) const SHELTER: u64 = 8;
 
-/// Whether that is so of a child at its place.
+/// Whether that is so of a child, given its parent's place and radius of sight, and its own.
 #[inline(always)]
-pub(crate) fn shelters(parent: &Body, child: &Body) -> bool {
+pub(crate) fn shelters(parent: (Place, u32), child: (Place, u32)) -> bool {
     // Radii are rounded down. A coarser threshold shrinks them, and not the gap between the two.
-    let spare_mm = u64::from(parent.radius_mm).checked_sub(u64::from(child.radius_mm) + 1);
-    let gap_squared = parent.place.distance_squared(child.place);
+    let spare_mm = u64::from(parent.1).checked_sub(u64::from(child.1) + 1);
+    let gap_squared = parent.0.distance_squared(child.0);
     spare_mm.is_some_and(|it| gap_squared.saturating_mul(SHELTER.pow(2)) <= it * it)
 }
 
@@ -36,8 +31,6 @@ pub(crate) struct Link {
     parent: u32,
     /// From how far away a descendant may be seen, or 0 if it has none.
     pub cover_mm: u32,
-    /// When it was last set, as against carried.
-    pub edited: u32,
     /// When it last got another parent, or lost the one that it had.
     pub reparented: u32,
 }
@@ -45,10 +38,7 @@ pub(crate) struct Link {
 impl Link {
     const EXPOSED: u32 = 1 << 31;
     const NO_PARENT: u32 = Self::EXPOSED - 1;
-
-    pub fn alone(edited: u32) -> Self {
-        Self { parent: Self::NO_PARENT, cover_mm: 0, edited, reparented: 0 }
-    }
+    pub const ALONE: Self = Self { parent: Self::NO_PARENT, cover_mm: 0, reparented: 0 };
 
     #[inline]
     pub fn parent(&self) -> Option<Key> {
@@ -110,25 +100,13 @@ impl CellGroups {
         }
     }
 
-    /// Catches up with the slots that have `changed` after round `since`, and takes those out of it
-    /// that were only carried.
-    pub fn refresh(&mut self, keys: &[Key], changed: &mut Mask, since: Round, bodies: &Bodies) {
-        let is_recent = bodies.is_after(since);
-        for (at, word) in changed.words.iter_mut().enumerate() {
-            let is_touched = |slot: Slot| bodies.touched(keys[slot]).is_none_or(&is_recent);
-            *word = slots(at, *word)
-                .fold(0, |bits, it| bits | u64::from(is_touched(it)) << (it % WORD));
-            slots(at, *word).filter_map(|slot| bodies.link(keys[slot])).for_each(prefetch);
-        }
-        for (at, word) in changed.words.iter_mut().enumerate() {
-            for slot in slots(at, *word) {
-                let Some(link) = bodies.link(keys[slot]) else { continue };
-                self.set(slot, keys[slot], Some(link));
-                *word &= !(u64::from(!is_recent(link.edited)) << (slot % WORD));
-                if is_recent(link.reparented) {
-                    self.reparented.push_back((bodies.round, slot));
-                }
-            }
+    /// Catches up with a candidate whose link may have changed after round `since`.
+    #[inline]
+    pub fn refresh(&mut self, slot: Slot, key: Key, since: Round, bodies: &Bodies) {
+        let Some(link) = bodies.link(key) else { return };
+        self.set(slot, key, Some(link));
+        if bodies.is_after(since)(link.reparented) {
+            self.reparented.push_back((bodies.round, slot));
         }
     }
 

@@ -6,7 +6,7 @@ use meridian_world::{Area, HashMap, Layer, Place, World};
 
 use crate::{
     Candidates, Edge, Eye, Key, Look, Mask, Party, Square, Tuning,
-    bodies::{Bodies, Body},
+    bodies::Bodies,
     cell::{Cell, PATIENCE},
     edges::{Edges, Side},
     grid::{Grid, Reach},
@@ -51,6 +51,7 @@ impl Index {
     #[inline]
     pub fn set(&mut self, key: Key, place: Place, size_mm: u32) {
         self.bodies.unlink(key);
+        self.bodies.note_edit(key);
         self.put(key, place, size_mm);
     }
 
@@ -81,13 +82,20 @@ impl Index {
     }
 
     /// An object of a group has changed. It must then be carried or removed.
+    #[inline]
     pub fn note_edit(&mut self, key: Key) {
-        self.bodies.touch(key).edited = self.bodies.coming_round();
+        self.bodies.note_edit(key);
     }
 
     /// An object that is being changed has another parent than before, or none.
     pub fn note_new_parent(&mut self, key: Key) {
-        self.bodies.touch(key).reparented = self.bodies.coming_round();
+        self.bodies.note_new_parent(key);
+    }
+
+    /// A test of whether an object has been set or edited in the last so many `rounds`.
+    #[inline]
+    pub fn edited_within(&self, rounds: u64) -> impl Fn(Key) -> bool {
+        self.bodies.edited_after(self.bodies.round - rounds)
     }
 
     /// Whether any object has been in a group.
@@ -109,10 +117,8 @@ impl Index {
 
     #[inline(always)]
     fn put(&mut self, key: Key, place: Place, size_mm: u32) {
-        let body = self.bodies.change(key);
-        let is_registered = body.size_mm == size_mm && self.grid.share_a_tile(body.place, place);
-        self.bodies.set(key, place, size_mm);
-        if !is_registered {
+        let old = self.bodies.set(key, place, size_mm);
+        if !old.is_some_and(|old| self.grid.share_a_tile(old, place)) {
             self.register(key);
         }
     }
@@ -120,11 +126,11 @@ impl Index {
     #[inline(never)]
     fn register(&mut self, key: Key) {
         let cover_mm = self.bodies.link(key).map_or(0, |link| link.cover_mm);
-        let body = self.bodies.change(key);
+        let (body, place) = (self.bodies.get(key), self.bodies.place(key));
         let radius_mm = body.radius_mm.max(cover_mm);
-        let (old, new) = (body.reach, self.grid.reach(body.place, radius_mm, body.reach));
+        let (old, new) = (body.reach, self.grid.reach(place, radius_mm, body.reach));
         if new != old {
-            body.reach = new;
+            self.bodies.set_reach(key, new);
             self.edges.register(&self.grid, key, old, new);
             self.announce(key, old, new);
         }
@@ -151,8 +157,8 @@ impl Index {
 
     /// Removes an object. If its key is set again, eyes take that for the same object.
     pub fn remove(&mut self, key: Key) {
-        let body = std::mem::replace(self.bodies.change(key), Body::ABSENT);
-        self.edges.register(&self.grid, key, body.reach, Reach::NOWHERE);
+        let reach = self.bodies.remove(key);
+        self.edges.register(&self.grid, key, reach, Reach::NOWHERE);
     }
 
     /// Forgets every key, and gives their memory back. No eye that has looked may look again.

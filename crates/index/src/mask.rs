@@ -84,6 +84,29 @@ impl Mask {
         self.words.iter().enumerate().flat_map(|(at, &word)| slots(at, word))
     }
 
+    /// The same, as a list in `room`. A loop over that has none of the branches that a processor can't guess.
+    pub fn list<'a>(&self, room: &'a mut Vec<u32>) -> &'a [u32] {
+        const AT_ONCE: usize = 8;
+        room.resize(room.len().max(self.len() + AT_ONCE), 0);
+        let slots = room.as_mut_slice();
+        let count = with_lanes!(_lanes => {
+            let mut count = 0;
+            for (at, &(mut word)) in self.words.iter().enumerate() {
+                let mut next = count;
+                count += word.count_ones() as usize;
+                while word != 0 {
+                    for slot in &mut slots[next..next + AT_ONCE] {
+                        *slot = (at * WORD) as u32 + word.trailing_zeros();
+                        word &= word.wrapping_sub(1);
+                    }
+                    next += AT_ONCE;
+                }
+            }
+            count
+        });
+        &room[..count]
+    }
+
     #[inline(always)]
     pub(crate) fn word(&self, at: usize) -> u64 {
         self.words.get(at).copied().unwrap_or(0)

@@ -66,7 +66,7 @@ impl Flips {
     #[inline(always)]
     fn find(&mut self, lanes: impl Lanes, seen: &mut Masks, now: &Masks, cell: &Cell) {
         let mut before = [0; WORD];
-        for (at, (head, words)) in seen.open(cell.columns.words()).enumerate() {
+        for (at, (head, words)) in seen.open(cell.keys.len() / WORD).enumerate() {
             let new = now.block(at);
             let old = std::mem::replace(head, new.head);
             if old.some | new.head.some | old.all ^ new.head.all == 0 {
@@ -97,12 +97,6 @@ impl Candidates<'_> {
         self.cell.keys[slot]
     }
 
-    /// A hint that it is about to be asked for.
-    #[inline(always)]
-    pub fn expect_key(self, slot: Slot) {
-        crate::prefetch(&self.cell.keys[slot]);
-    }
-
     /// Whether an eye that was in the party's last look can carry on from that.
     #[inline]
     pub fn carries_on(self, party: &Party, eye: &Eye) -> bool {
@@ -113,8 +107,9 @@ impl Candidates<'_> {
     ///
     /// The `settled` seats have the eyes that they had at the party's last look, and those [carry on](Self::carries_on).
     pub fn look(self, party: &mut Party, eyes: &[(Seat, &Eye)], settled: Seats, look: &mut Look) {
-        let Look { sight, flips, .. } = look;
-        sight.find((self.cell, self.bodies), eyes, &party.seen);
+        let Look { columns, sight, flips, .. } = look;
+        columns.gather(self.cell, self.bodies);
+        sight.find(self, columns, eyes, &party.seen);
         (flips.since, flips.settled) = (party.looked, settled);
         (party.square, party.looked) = (self.cell.square, self.bodies.round);
         if settled == 0 {
@@ -188,7 +183,7 @@ impl Candidates<'_> {
         look: &mut Look,
         best: &mut Masks,
     ) {
-        look.ranking.pick(self.cell, &party.seen, (order, wishes), best);
+        look.ranking.pick((&look.columns, self.cell.origin), &party.seen, (order, wishes), best);
     }
 
     /// Puts in `slots` those of one of the [`LOTS`](crate::LOTS). An object's lot goes by its key alone.

@@ -6,10 +6,10 @@
 use std::ops::RangeInclusive;
 
 use bytemuck::Zeroable;
+use meridian_world::Place;
 
 use crate::{
     Counter, Eye, Mask, Masks, Seat, Seats,
-    cell::Cell,
     columns::{Columns, Offset, Strip, offset},
     lanes::{Lanes, with_lanes},
     mask::{WORD, slots},
@@ -47,7 +47,7 @@ pub(crate) struct Ranking {
 impl Ranking {
     pub fn pick(
         &mut self,
-        cell: &Cell,
+        (columns, origin): (&Columns, Place),
         seen: &Masks,
         (order, wishes): (Order, &mut [Wish]),
         best: &mut Masks,
@@ -55,21 +55,21 @@ impl Ranking {
         if wishes.is_empty() {
             return best.clear();
         }
-        let stance = Stance::new(wishes.iter().map(|it| (it.seat, it.eye.place)), cell.origin);
+        let stance = Stance::new(wishes.iter().map(|it| (it.seat, it.eye.place)), origin);
         let mut cutoffs = Strip([-1.0; _]);
         wishes.iter().for_each(|it| cutoffs.0[it.seat] = it.eye.cutoffs[order as usize]);
         let counts = with_lanes!(lanes => with_width!(stance, WIDTH => {
-            pass_together::<_, WIDTH>(lanes, (&cell.columns, seen), &stance, (order, &cutoffs), best)
+            pass_together::<_, WIDTH>(lanes, (columns, seen), &stance, (order, &cutoffs), best)
         }))
         .counts();
         for Wish { seat, eye, count: wanted } in wishes {
             let (count, all) = (counts[*seat] as usize, eye.count());
-            let (from, mut cutoff) = (offset(eye.place, cell.origin), cutoffs.0[*seat]);
+            let (from, mut cutoff) = (offset(eye.place, origin), cutoffs.0[*seat]);
             if wanted.contains(&count) {
                 cutoff = steered(cutoff, count, wanted);
             } else if count < all.min(*wanted.start()) || count > *wanted.end() {
                 with_lanes!(lanes => {
-                    score(lanes, order, &cell.columns, from, &mut self.scores);
+                    score(lanes, order, columns, from, &mut self.scores);
                     let among = (self.scores.as_slice(), eye.seen());
                     search(lanes, among, wanted.clone(), &mut cutoff, &mut self.picked);
                 });

@@ -107,10 +107,7 @@ impl Masks {
     pub fn set(&mut self, slot: Slot, seats: Seats) {
         let (at, bit) = (slot / WORD, 1 << (slot % WORD));
         if seats != 0 {
-            if self.words.len() <= at {
-                self.grow(at + 1);
-            }
-            self.words[at][slot % WORD] = seats;
+            self.words_mut(at)[slot % WORD] = seats;
         }
         if let Some(head) = self.heads.get_mut(at) {
             *head = Head {
@@ -174,34 +171,60 @@ impl Masks {
         mask.trim();
     }
 
+    /// Takes out of `mask` the slots that no seat has.
+    pub fn restrict(&self, mask: &mut Mask) {
+        mask.words.truncate(self.heads.len());
+        mask.words.iter_mut().zip(&self.heads).for_each(|(word, head)| *word &= head.any());
+    }
+
     /// One seat's mask.
     pub fn extract(&self, seat: Seat, mask: &mut Mask) {
-        mask.clear();
-        mask.words.extend((0..self.heads.len()).map(|at| {
-            let Block { head, words } = self.block(at);
-            slots(0, head.some).fold(head.all, |own, bit| own | (words[bit] >> seat & 1) << bit)
-        }));
+        mask.words.resize(self.heads.len(), 0);
+        with_lanes!(lanes => for (at, own) in mask.words.iter_mut().enumerate() {
+            let Block { head: Head { all, some }, words } = self.block(at);
+            *own = if some == 0 { all } else { all | some & lanes.having(1 << seat, words) };
+        });
         mask.trim();
     }
 
     /// Replaces one seat's mask.
     pub fn assign(&mut self, seat: Seat, mask: &Mask) {
-        for at in 0..self.heads.len().max(mask.words.len()) {
-            let (Head { all, some }, own) = (self.block(at).head, mask.word(at));
-            for slot in slots(at, some | all ^ own) {
-                self.set(slot, self.get(slot) & !(1 << seat) | (own >> (slot % WORD) & 1) << seat);
+        self.grow_heads(mask.words.len());
+        with_lanes!(lanes => for at in 0..self.heads.len() {
+            let (head, own) = (self.heads[at], mask.word(at));
+            let some = head.some | head.all ^ own;
+            if some == 0 {
+                continue;
             }
-        }
+            let words = self.words_mut(at);
+            for (bit, word) in words.iter_mut().enumerate() {
+                *word = head.seats(bit, *word) & !(1 << seat) | (own >> bit & 1) << seat;
+            }
+            let some = some & lanes.having(Seats::MAX, words);
+            self.heads[at] = Head { all: head.all & own, some };
+        });
     }
 
     /// Swaps the masks of some seats with those of as many in `other`.
     pub fn exchange(&mut self, other: &mut Self, exchange: Exchange) {
-        with_lanes!(lanes => for at in 0..self.heads.len().max(other.heads.len()) {
-            let (mine, theirs) = (self.block(at).head, other.block(at).head);
-            for slot in slots(at, mine.some | theirs.some | mine.all ^ theirs.all) {
-                let [mine, theirs] = exchange.of(lanes, [self.get(slot), other.get(slot)]);
-                self.set(slot, mine);
-                other.set(slot, theirs);
+        self.grow_heads(other.heads.len());
+        other.grow_heads(self.heads.len());
+        with_lanes!(lanes => for at in 0..self.heads.len() {
+            self.prefetch(at + 2);
+            other.prefetch(at + 2);
+            let (mine, theirs) = (self.heads[at], other.heads[at]);
+            let some = mine.some | theirs.some | mine.all ^ theirs.all;
+            if some == 0 {
+                continue;
+            }
+            let (left, right) = (self.words_mut(at), other.words_mut(at));
+            for bit in slots(0, some) {
+                let both = [mine.seats(bit, left[bit]), theirs.seats(bit, right[bit])];
+                [left[bit], right[bit]] = exchange.of(lanes, both);
+            }
+            for masks in [&mut *self, &mut *other] {
+                let some = some & lanes.having(Seats::MAX, &masks.words[at]);
+                masks.heads[at] = Head { all: mine.all & theirs.all, some };
             }
         });
     }
@@ -246,6 +269,14 @@ impl Masks {
         self.grow(blocks);
         self.heads[blocks..].fill(Head::default());
         self.heads[..blocks].iter_mut().zip(&mut self.words)
+    }
+
+    #[inline(always)]
+    fn words_mut(&mut self, at: usize) -> &mut [Seats; WORD] {
+        if self.words.len() <= at {
+            self.grow(at + 1);
+        }
+        &mut self.words[at]
     }
 
     #[inline(never)]

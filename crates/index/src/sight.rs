@@ -6,10 +6,10 @@
 use meridian_world::Layer;
 
 use crate::{
-    Eye, Mask, Masks, SEATS, Seat, Seats, Slot,
+    Candidates, Eye, Mask, Masks, SEATS, Seat, Seats, Slot,
     bodies::Bodies,
     cell::Cell,
-    columns::{DOUBT, Strip},
+    columns::{Columns, DOUBT, Strip},
     each_seat,
     groups::SHELTER,
     lanes::{Lanes, with_lanes},
@@ -57,7 +57,8 @@ impl Sight {
     /// The tests wait for no memory, so they have the `upcoming` masks fetched meanwhile.
     pub fn find(
         &mut self,
-        (cell, bodies): (&Cell, &Bodies),
+        Candidates { cell, bodies }: Candidates,
+        columns: &Columns,
         eyes: &[(Seat, &Eye)],
         upcoming: &Masks,
     ) {
@@ -74,7 +75,7 @@ impl Sight {
         let stance = Stance::new(eyes.iter().map(|&(seat, eye)| (seat, eye.place)), cell.origin);
         let coarseness = Coarseness::of(eyes, bodies);
         with_lanes!(lanes => with_width!(stance, WIDTH => {
-            self.test::<_, WIDTH>(lanes, (cell, upcoming), &stance, &coarseness)
+            self.test::<_, WIDTH>(lanes, (columns, &cell.taken), upcoming, &stance, &coarseness)
         }));
         let mut by_seat = [None; SEATS];
         eyes.iter().for_each(|&(seat, eye)| by_seat[seat] = Some(eye));
@@ -91,7 +92,7 @@ impl Sight {
 
     fn add_area(&mut self, (cell, bodies): (&Cell, &Bodies), seat: Seat, eye: &Eye) {
         let is_inside = |key| {
-            eye.area.is_some_and(|area| area.contains(bodies.get(key).place))
+            eye.area.is_some_and(|area| area.contains(bodies.place(key)))
                 && bodies.layer(key) != Layer::CAMERA
         };
         cell.select(|key| is_inside(key) || Some(key) == eye.own, &mut self.scratch);
@@ -102,14 +103,15 @@ impl Sight {
     fn test<L: Lanes, const WIDTH: usize>(
         &mut self,
         lanes: L,
-        (cell, upcoming): (&Cell, &Masks),
+        (columns, taken): (&Columns, &Mask),
+        upcoming: &Masks,
         stance: &Stance,
         coarseness: &Coarseness,
     ) {
         // Each sight was rounded down to a whole number, so the true one is less than one more.
         let for_all = lanes.splat((1.0 - DOUBT) / coarseness.most);
         let for_any = lanes.splat((1.0 + DOUBT) / coarseness.least);
-        let blocks = cell.columns.blocks().zip(self.seen.open(cell.columns.words()));
+        let blocks = columns.blocks().zip(self.seen.open(columns.words()));
         for (at, (block, (head, words))) in blocks.enumerate() {
             upcoming.prefetch(at);
             let (mut by_all, mut by_any) = (0, 0);
@@ -121,7 +123,7 @@ impl Sight {
                     | lanes.splat(LONGEST_TRUE_SIGHT).at_most(row.sight);
                 by_any |= (is_reached & lanes.splat(0.0).at_most(row.sight)) << lane;
             }
-            *head = Head { all: by_all, some: by_any & !by_all };
+            *head = Head { all: by_all & taken.word(at), some: by_any & !by_all & taken.word(at) };
             for bit in slots(0, head.some) {
                 let (place, sight) = block.candidate(bit);
                 let bound = if sight < LONGEST_TRUE_SIGHT { sight + 1.0 } else { f32::INFINITY };

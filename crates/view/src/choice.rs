@@ -6,15 +6,22 @@
 
 use meridian_index::{
     Candidates, Counter, Key, LOTS, Mask, Masks, Outline, SEATS, Seat, Seats, Slot, each_seat,
+    prefetch,
 };
+use meridian_protocol::frame::Piece;
 
 use crate::{
     Step, View,
     clearance::Clearance,
-    lists::{self, Encoder, List, Script, Tracks},
+    districts::District,
+    lists::{self, Entry, List, Script},
     ration::Share,
-    rota::{Lots, Offer, each_lot},
+    rota::{Lots, each_lot},
+    tracks::{Newcomer, Symbols, few_steps},
 };
+
+/// How many objects ahead of their use their words are fetched.
+const AHEAD: usize = 24;
 
 /// What the seats' rations allow.
 #[derive(Debug, Default)]
@@ -68,7 +75,7 @@ pub(crate) struct Favourites {
 #[derive(Clone, Copy, Debug, Default)]
 struct Want {
     slot: u32,
-    track: u32,
+    key: Key,
     /// They are sent its newest state now.
     paid: Seats,
     /// They may have been owed it at their last frames already.
@@ -93,16 +100,22 @@ pub(crate) struct Updates {
     pub all_aged: Seats,
     /// What can't wait for its turn.
     pub urgent: Masks,
+    /// The first so many are those of the list that has its turn.
     wants: Vec<Want>,
-    /// For each symbol of a script, the seats to which it is an update.
+    want_count: usize,
+    /// For each of those: a guess at its track, and the seats to which its symbol is an update.
+    tracks: Vec<u32>,
     by_symbols: Vec<Seats>,
+    newcomers: Vec<Newcomer>,
+    insertion: Vec<Piece>,
     slots: Mask,
-    spare: Mask,
+    listed_slots: Vec<u32>,
 }
 
 impl Default for Updates {
     fn default() -> Self {
-        let (scripts, aged, urgent, wants, by_symbols, slots, spare) = Default::default();
+        let (scripts, aged, urgent, wants, by_symbols, slots, listed_slots) = Default::default();
+        let (want_count, tracks, newcomers, insertion) = Default::default();
         let plain = std::array::from_fn(|_| Default::default());
         Self {
             plain,
@@ -115,7 +128,11 @@ impl Default for Updates {
             wants,
             by_symbols,
             slots,
-            spare,
+            listed_slots,
+            want_count,
+            tracks,
+            newcomers,
+            insertion,
         }
     }
 }
@@ -123,37 +140,6 @@ impl Default for Updates {
 impl Updates {
     pub fn scripts(&self) -> &[Script] {
         &self.scripts[..self.script_count]
-    }
-}
-
-/// The lists of a neighbourhood that is having its turn.
-pub(crate) struct Listing<'a> {
-    pub tracks: &'a mut Vec<Tracks>,
-    pub offer: Option<Offer>,
-    /// The first so many are `open`, each for the list that is named there.
-    pub encoders: &'a mut Vec<Encoder>,
-    pub open: Vec<u8>,
-}
-
-impl Listing<'_> {
-    fn open(&mut self, list: u8, now: Step) -> (&mut Encoder, &mut Tracks) {
-        self.tracks.resize_with(self.tracks.len().max(usize::from(list) + 1), Tracks::default);
-        let tracks = &mut self.tracks[usize::from(list)];
-        let at = self.open.iter().position(|&it| it == list).unwrap_or_else(|| {
-            self.encoders
-                .resize_with(self.encoders.len().max(self.open.len() + 1), Encoder::default);
-            self.encoders[self.open.len()].begin_turn(tracks, now);
-            self.open.push(list);
-            self.open.len() - 1
-        });
-        (&mut self.encoders[at], tracks)
-    }
-
-    /// Every row has had its turn.
-    pub fn close(self) {
-        for (&list, encoder) in self.open.iter().zip(self.encoders) {
-            encoder.end_turn(&mut self.tracks[usize::from(list)]);
-        }
     }
 }
 
@@ -171,13 +157,9 @@ pub(crate) struct Choice<'a> {
 
 impl Choice<'_> {
     /// Pays the debts that the plans allow. A guest has no `lists`.
-    pub fn make(
-        mut self,
-        favourites: &Favourites,
-        mut lists: Option<(&mut Listing, &mut Vec<List>)>,
-    ) {
+    pub fn make(mut self, favourites: &Favourites, mut lists: Option<(&District, &mut Vec<List>)>) {
         let (plans, Favourites { nearest, largest }) = (self.plans, favourites);
-        let offer = lists.as_ref().and_then(|(listing, _)| listing.offer);
+        let offer = lists.as_ref().and_then(|(district, _)| district.offer());
         (self.updates.script_count, self.updates.news) = (0, [0; _]);
         for seat in each_seat(plans.calm | plans.rationed) {
             self.updates.plain[seat].iter_mut().for_each(Vec::clear);
@@ -200,12 +182,8 @@ impl Choice<'_> {
             let is_chosen = |slot| plans.sweeping & !nearest.get(slot);
             self.take_turn(lists::SWEPT, plans.sweeping & plans.in_step, lists.as_mut(), is_chosen);
         }
-        if plans.any_lots != 0 {
-            self.owed.any(&mut self.updates.spare);
-        }
         for lot in each_lot(plans.any_lots) {
             self.candidates.lot(lot, &mut self.updates.slots);
-            self.updates.slots.intersect(&self.updates.spare);
             let is_offered = offer.is_some_and(|it| it.lots >> lot & 1 == 1);
             let (willing, seats) =
                 (if is_offered { plans.in_step } else { 0 }, plans.lots[usize::from(lot)]);
@@ -222,49 +200,62 @@ impl Choice<'_> {
         &mut self,
         number: u8,
         willing: Seats,
-        lists: Option<&mut (&mut Listing, &mut Vec<List>)>,
+        lists: Option<&mut (&District, &mut Vec<List>)>,
         is_chosen: impl Fn(Slot) -> Seats,
     ) {
         let (willing, at) = (willing & self.plans.packing, usize::from(number));
-        let Some((listing, lists)) = lists.filter(|_| willing != 0) else {
+        let Some((district, lists)) = lists.filter(|_| willing != 0) else {
             self.collect(&List::default(), is_chosen);
             return self.pay_plainly();
         };
         lists.resize_with(lists.len().max(at + 1), List::default);
-        let (encoder, tracks) = listing.open(number, self.view.now);
-        let takers = lists[at].begin_turn(tracks, [willing, self.plans.punctual]);
+        let symbols = district.tracks(number).open(self.view, self.view.neighbourhoods.spares());
+        let takers = lists[at].begin_turn(symbols, [willing, self.plans.punctual]);
         self.collect(&lists[at], is_chosen);
-        let (script, updates) = self.compose(number, takers, encoder, tracks);
+        let (script, updates) = self.compose(number, takers, symbols);
         lists[at].end_turn(script, updates);
     }
 
     /// Lists what is wanted, and strikes out the debts that this pays.
     #[inline(always)]
     fn collect(&mut self, list: &List, is_chosen: impl Fn(Slot) -> Seats) {
-        let Updates { slots, wants, aged, all_aged, .. } = self.updates;
-        let present = self.plans.calm | self.plans.rationed;
-        list.entries().for_each(|(slot, _)| slots.insert(slot));
-        // The slots are far apart, so their waits for memory had better overlap.
-        for slot in slots.iter() {
-            self.seen.expect(slot);
-            self.owed.expect(slot);
+        let Self { candidates, seen, plans, ref mut owed, .. } = *self;
+        let Updates { slots, listed_slots, wants, aged, all_aged, .. } = self.updates;
+        let ((entries, followers), present) = (list.entries(), plans.calm | plans.rationed);
+        owed.restrict(slots);
+        entries.iter().for_each(|entry| slots.insert(entry.slot as Slot));
+        let slots = slots.list(listed_slots);
+        wants.resize(wants.len().max(slots.len()), Want::default());
+        let (is_calm, mut next, mut count) = (plans.rationed == 0, 0, 0);
+        for (at, &slot) in slots.iter().enumerate() {
+            let entry = entries.get(next).unwrap_or(&Entry::END);
+            next += usize::from(entry.slot == slot);
+            let had =
+                std::hint::select_unpredictable(entry.slot == slot, entry.seats & followers, 0);
+            let slot = slot as Slot;
+            let (key, seeing) = (candidates.key(slot), seen.get(slot) & present);
+            let (owing, aged) = (owed.get(slot) & seeing, aged.had(owed, slot) | *all_aged);
+            let mut chosen = seeing;
+            if !is_calm {
+                // A crowd's slots are far apart, so their waits for memory had better overlap.
+                if let Some(&later) = slots.get(at + AHEAD) {
+                    seen.expect(later as Slot);
+                    owed.expect(later as Slot);
+                }
+                chosen &= is_chosen(slot);
+                owed.set(slot, owing & !chosen);
+            }
+            let (paid, staying) = (
+                owing & chosen,
+                std::hint::select_unpredictable(entry.key == key, had & chosen, 0),
+            );
+            wants[count] = Want { slot: slot as u32, key, paid, aged, had, staying };
+            count += usize::from(paid | had != 0);
         }
-        let mut entries = list.entries();
-        let mut next = entries.next();
-        wants.clear();
-        for slot in slots.iter() {
-            let had = next.take_if(|entry| entry.0 == slot).map_or(0, |(_, seats)| {
-                next = entries.next();
-                seats
-            });
-            let seen = self.seen.get(slot) & present;
-            let (chosen, owed) = (is_chosen(slot) & seen, self.owed.get(slot) & seen);
-            let aged = aged.had(self.owed, slot) | *all_aged;
-            self.owed.set(slot, owed & !chosen);
-            let (paid, staying) = (owed & chosen, had & chosen);
-            wants.push(Want { slot: slot as u32, track: 0, paid, aged, had, staying });
-            wants.truncate(wants.len() - usize::from(paid | had == 0));
+        if is_calm {
+            owed.clear();
         }
+        self.updates.want_count = count;
         if self.plans.rationed != 0 && self.view.index.has_groups() {
             self.note_parents();
         }
@@ -272,7 +263,7 @@ impl Choice<'_> {
 
     /// An object is only as fresh as its ancestors. So theirs is the turn of whatever a frame says anything about.
     fn note_parents(&mut self) {
-        for Want { slot, paid, .. } in &self.updates.wants {
+        for Want { slot, paid, .. } in &self.updates.wants[..self.updates.want_count] {
             if let Some(parent) = self.candidates.parent_of(*slot as Slot) {
                 self.updates.urgent.add(parent, paid & self.plans.rationed);
             }
@@ -289,65 +280,93 @@ impl Choice<'_> {
     }
 
     fn pay_plainly(&mut self) {
-        let Updates { wants, plain, .. } = self.updates;
-        for &Want { slot, paid, aged, .. } in &*wants {
-            note_plain(plain, self.candidates.key(slot as Slot), paid, aged);
+        let Updates { wants, want_count, plain, .. } = self.updates;
+        for &Want { key, paid, aged, .. } in &wants[..*want_count] {
+            note_plain(plain, key, paid, aged);
+        }
+    }
+
+    /// Guesses the track of each object that is wanted, and sends for all that its insertion would need.
+    fn find_tracks(&mut self, takers: Seats, symbols: &Symbols) {
+        let Updates { wants, want_count, tracks, listed_slots: inserted, .. } = self.updates;
+        let (wants, mut count) = (&wants[..*want_count], 0);
+        tracks.clear();
+        tracks.extend(wants.iter().enumerate().map(|(at, want)| {
+            inserted[count] = at as u32;
+            count += usize::from(want.paid & takers & !want.staying != 0);
+            symbols.guess(want.key)
+        }));
+        for &at in &inserted[..count] {
+            let key = wants[at as usize].key;
+            self.view.objects.prefetch(key);
+            if let Some((_, predictor)) = symbols.get(key, tracks[at as usize]) {
+                prefetch(predictor);
+            }
         }
     }
 
     /// Writes the script of a list's turn for its `takers`, and pays any others plainly. Returns it, and how
     /// many updates its symbols bring.
-    fn compose(
-        &mut self,
-        list: u8,
-        takers: Seats,
-        encoder: &mut Encoder,
-        tracks: &mut Tracks,
-    ) -> (&mut Script, u32) {
-        let Self { view, candidates, since, .. } = *self;
-        let Updates { wants, plain, scripts, script_count, news, by_symbols, .. } = self.updates;
-        for want in wants.iter().filter(|it| it.staying | it.paid != 0) {
-            encoder.expect(tracks, want.slot as Slot);
-            candidates.expect_key(want.slot as Slot);
-        }
-        for want in wants.iter_mut().filter(|it| it.staying | it.paid & takers != 0) {
-            want.track = encoder.want(tracks, want.slot as Slot, candidates.key(want.slot as Slot));
-        }
-        encoder.encode(tracks, &view.objects, &view.index);
-        let uncleared = tracks.uncleared(&self.plans.clearances);
+    fn compose(&mut self, list: u8, takers: Seats, symbols: &Symbols) -> (&mut Script, u32) {
+        self.find_tracks(takers, symbols);
+        let Updates {
+            wants,
+            tracks,
+            plain,
+            scripts,
+            script_count,
+            news,
+            by_symbols,
+            newcomers,
+            insertion,
+            ..
+        } = self.updates;
+        let (view, uncleared) = (self.view, symbols.uncleared(&self.plans.clearances));
+        let ages = self.since.map(|since| view.records.age(view.now - since));
+        let [fresh_steps, aged_steps] = self.since.map(|since| few_steps(view.now - since));
         *script_count += 1;
         scripts.resize_with(scripts.len().max(*script_count), Script::default);
         let script = &mut scripts[*script_count - 1];
-        script.begin(list);
-        by_symbols.clear();
-        for &Want { slot, track, paid, aged, had, staying } in &*wants {
-            let (slot, mut kept, mut by_symbol) = (slot as Slot, 0, 0);
-            if staying | paid & takers != 0 && encoder.symbol(track).is_moving {
-                let symbol = encoder.symbol(track);
-                let takers = if symbol.is_private { takers & !uncleared } else { takers };
-                kept = if symbol.is_for_followers() { staying & takers } else { 0 };
-                script.carry_on(kept, symbol, encoder);
-                let inserted = paid & takers & !kept;
-                if inserted != 0 {
-                    let (key, is_aged) = (candidates.key(slot), aged & inserted != 0);
-                    let age = view.records.age(view.now - since[usize::from(is_aged)]);
-                    let drift = view.objects.entry(key).history.drift(age);
-                    script.insert(inserted, |to| tracks.predictor(track).insertion(key, drift, to));
+        script.begin(list, tracks.len());
+        by_symbols.resize(tracks.len(), 0);
+        for ((want, &track), by_symbol) in wants.iter().zip(&*tracks).zip(&mut *by_symbols) {
+            let (&Want { slot, key, paid, aged, had, staying }, mut begun) = (want, None);
+            let (symbol, predictor) = match symbols.get(key, track) {
+                Some(found) => found,
+                None => {
+                    let (symbol, newcomer) = begun.insert(symbols.begin(key, view));
+                    (&*symbol, &newcomer.predictor)
                 }
-                script.note_entry(slot, kept | inserted);
-                // New data needs a record, and then the symbol is no news.
-                by_symbol = match symbol.data_changed {
-                    step if step <= since[1] => paid & takers,
-                    step if step <= since[0] => paid & takers & !aged,
-                    _ => 0,
-                };
-                by_symbols.push(by_symbol);
+            };
+            let takers = (takers & !(uncleared * Seats::from(symbol.is_private)))
+                * Seats::from(symbol.is_moving);
+            let kept = if symbol.count > 0 { staying & takers } else { 0 };
+            let inserted = paid & takers & !kept;
+            script.carry_on(kept, symbol, symbols);
+            if inserted != 0 {
+                let age = ages[usize::from(aged & inserted != 0)];
+                insertion.clear();
+                predictor.insertion(key, view.objects.entry(key).history.drift(age), insertion);
+                script.insert(inserted, insertion);
             }
             script.remove(had & !kept);
-            if paid != by_symbol {
-                note_plain(plain, candidates.key(slot), paid & !by_symbol, aged);
+            script.note_entry(Entry { slot, key, seats: kept | inserted });
+            // New data needs a record, and then the symbol is no news.
+            *by_symbol = match symbol.data_steps {
+                steps if steps >= aged_steps => paid & takers,
+                steps if steps >= fresh_steps => paid & takers & !aged,
+                _ => 0,
+            };
+            if paid != *by_symbol {
+                note_plain(plain, key, paid & !*by_symbol, aged);
+            }
+            match begun {
+                _ if kept | inserted == 0 => {}
+                None => symbols.keep(track),
+                Some((_, newcomer)) => newcomers.push(newcomer),
             }
         }
+        symbols.adopt(newcomers);
         let mut counter = Counter::default();
         counter.add(by_symbols);
         let counts = counter.counts();

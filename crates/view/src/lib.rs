@@ -3,7 +3,7 @@
 //! A mirror puts objects into a [`View`] as its [`Scene`](meridian_feed::Scene). Then at each
 //! [`View::step`] some viewers are due, and [`View::write_frames`] tells each how its set has changed.
 //!
-//! Enters and leaves always go at once. An update is encoded once for a whole neighbourhood, and from
+//! Enters and leaves always go at once. An update is encoded once for a whole district, and from
 //! there on is only copied. A viewer that can't be sent every update is owed them: one bit an
 //! object, so a slow client costs no more memory than a quick one.
 //!
@@ -17,6 +17,7 @@ mod clearance;
 mod config;
 mod debts;
 mod digest;
+mod districts;
 mod earshot;
 mod event_log;
 mod export;
@@ -42,6 +43,7 @@ mod rota;
 mod row;
 mod sent_versions;
 mod stagger;
+mod tracks;
 mod turn;
 mod view;
 mod viewer;
@@ -62,3 +64,5 @@ pub use viewer::Viewer;
 
 /// Counts calls of [`View::step`], from 1. A change belongs to the step that comes after it.
 pub type Step = u64;
+
+const UNPOISONED: &str = "no holder panics";

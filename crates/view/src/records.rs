@@ -12,7 +12,7 @@ use meridian_index::prefetch;
 use meridian_protocol::frame::{Drift, Record};
 use meridian_world::Object;
 
-use crate::{Config, Key, Step, lists::IDLE_STEPS, objects::Entry};
+use crate::{Config, Key, Step, objects::Entry, tracks::IDLE_STEPS};
 
 /// How old a client's state of an object may be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

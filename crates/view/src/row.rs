@@ -3,13 +3,13 @@
 use meridian_index::{Exchange, Party, Seat, Seats};
 use meridian_world::Place;
 
-use crate::{
-    debts::Debts,
-    lists::{List, Tracks},
-};
+use crate::{Step, debts::Debts, districts::District, lists::List};
 
-/// An exchange costs about as much as a turn, so it waits until so many pairs would gain.
-const FEWEST_SWAPS: usize = 6;
+/// An exchange costs about as much as a turn. So it waits until it would take this part off the two rows' spread,
+/// which is the sum of their viewers' squared distances from their centres.
+const SPREAD_OVER_GAIN: u64 = 6;
+/// Each viewer adds at least the square of this, since a row gains nothing by being smaller still.
+const LEAST_DISTANCE_MM: u64 = 3_000;
 /// Two rows with no more viewers than this between them become one.
 const MERGED_UP_TO: usize = 56;
 
@@ -19,13 +19,21 @@ pub(crate) struct Row {
     pub debts: Debts,
     /// By number.
     pub lists: Vec<List>,
+    /// The step of its last turn.
+    pub served: Step,
     occupied: Seats,
     /// About where its viewers stand.
     centre: Place,
 }
 
-/// A viewer that has just had its turn, and where it stood.
+/// A viewer that was in its row's last turn, and where it stands.
 pub(crate) type Sitter = (Seat, Place);
+
+/// Equally many seats of two rows, and how much less the rows' spread would be if those swapped.
+pub(crate) struct Swap {
+    pub seats: [Seats; 2],
+    pub gain: u64,
+}
 
 impl Row {
     pub fn is_empty(&self) -> bool {
@@ -59,28 +67,29 @@ impl Row {
         }
     }
 
-    /// Viewers wander, and the farther apart a row's are, the more objects it must test. So this swaps
-    /// those `sitters` of two rows that are nearer to each other's, or moves all into the first if they fit.
-    ///
-    /// Their clients notice nothing, since they keep their lists.
-    pub fn rearrange(rows: [&mut Self; 2], sitters: [&[Sitter]; 2]) -> Option<[Seats; 2]> {
-        let [first, second] = rows;
-        (first.centre, second.centre) = (centre_of(sitters[0])?, centre_of(sitters[1])?);
-        let counts = [first.occupied, second.occupied].map(|it| it.count_ones() as usize);
-        let seats = if counts[0] + counts[1] <= MERGED_UP_TO && counts[1] == sitters[1].len() {
-            let free = meridian_index::each_seat(!first.occupied).take(counts[1]);
-            [free.fold(0, |all, seat| all | 1 << seat), second.occupied]
-        } else {
-            misplaced(sitters, [first.centre, second.centre])?
-        };
-        first.exchange(second, Exchange::new(seats));
-        if second.is_empty() {
-            *second = Self::default();
-        }
-        Some(seats)
+    pub fn centre_on(&mut self, sitters: &[Sitter]) {
+        self.centre = centre_of(sitters).unwrap_or(self.centre);
     }
 
-    fn exchange(&mut self, other: &mut Self, exchange: Exchange) {
+    /// Viewers wander, and the farther apart a row's are, the more objects it must test. So this finds those
+    /// sitters of two rows that are nearer to each other's, or has all move into the first if they fit.
+    pub fn best_swap(rows: [(&Self, &[Sitter]); 2]) -> Option<Swap> {
+        let [(first, _), (second, movers)] = rows;
+        if rows.iter().any(|(_, it)| it.is_empty()) || !first.party.is_level_with(&second.party) {
+            return None;
+        }
+        let counts = [first.occupied, second.occupied].map(|it| it.count_ones() as usize);
+        if counts[0] + counts[1] <= MERGED_UP_TO && counts[1] == movers.len() {
+            let free = meridian_index::each_seat(!first.occupied).take(counts[1]);
+            let seats = [free.fold(0, |all, seat| all | 1 << seat), second.occupied];
+            return Some(Swap { seats, gain: u64::MAX });
+        }
+        misplaced(rows.map(|(_, sitters)| sitters), [first.centre, second.centre])
+    }
+
+    /// Swaps these seats with another row. Their clients notice nothing, since they keep their lists.
+    pub fn exchange(&mut self, other: &mut Self, seats: [Seats; 2]) {
+        let exchange = Exchange::new(seats);
         self.party.exchange(&mut other.party, exchange);
         self.debts.exchange(&mut other.debts, exchange);
         [self.occupied, other.occupied] = exchange.swapped([self.occupied, other.occupied]);
@@ -90,12 +99,15 @@ impl Row {
         for (mine, theirs) in self.lists.iter_mut().zip(&mut other.lists) {
             mine.exchange(theirs, exchange);
         }
+        if other.is_empty() {
+            *other = Self::default();
+        }
     }
 
-    pub fn check_invariants(&self, tracks: &[Tracks]) {
+    pub fn check_invariants(&self, district: &District) {
         self.debts.check_invariants(self.occupied);
-        for (list, tracks) in self.lists.iter().zip(tracks) {
-            list.check_invariants(self.occupied, tracks);
+        for (list, number) in self.lists.iter().zip(0..) {
+            list.check_invariants(self.occupied, district.tracks(number));
         }
     }
 }
@@ -109,7 +121,7 @@ fn centre_of(sitters: &[Sitter]) -> Option<Place> {
 }
 
 /// Equally many seats of each row, whose viewers would together be nearer to their `centres` if they swapped.
-fn misplaced(sitters: [&[Sitter]; 2], centres: [Place; 2]) -> Option<[Seats; 2]> {
+fn misplaced(sitters: [&[Sitter]; 2], centres: [Place; 2]) -> Option<Swap> {
     let [first, second] = [0, 1].map(|own| {
         let distance = |place, row: usize| centres[row].distance_squared(place).cast_signed();
         let loss =
@@ -119,7 +131,12 @@ fn misplaced(sitters: [&[Sitter]; 2], centres: [Place; 2]) -> Option<[Seats; 2]>
         losses
     });
     let pairs = first.iter().zip(&second).take_while(|(one, other)| one.0 < -other.0);
+    let gain = pairs.clone().map(|(one, other)| (one.0 + other.0).unsigned_abs()).sum();
     let seats = pairs
         .fold([0; 2], |all: [Seats; 2], (one, other)| [all[0] | 1 << one.1, all[1] | 1 << other.1]);
-    (seats[0].count_ones() as usize >= FEWEST_SWAPS).then_some(seats)
+    let spread = |row: usize| -> u64 {
+        let distances = sitters[row].iter().map(|&(_, place)| centres[row].distance_squared(place));
+        distances.map(|it| it + LEAST_DISTANCE_MM.pow(2)).sum()
+    };
+    (gain > (spread(0) + spread(1)) / SPREAD_OVER_GAIN).then_some(Swap { seats, gain })
 }

@@ -1,4 +1,4 @@
-//! A neighbourhood's turn, row by row: look, admit, ration, choose, write.
+//! A row's turn: look, admit, ration, choose, write.
 
 use std::ops::Range;
 
@@ -9,13 +9,13 @@ use meridian_world::{ObjectId, RegionId, Stamp, Viewpoint};
 use crate::{
     Step, View, Viewer, Written,
     admission::{Awaited, Claims, Moves},
-    choice::{Choice, Favourites, Listing, Plans, Updates},
+    choice::{Choice, Favourites, Plans, Updates},
+    districts::District,
     frame::Draft,
     hearing::Audible,
-    lists::{Encoder, List, NEAR, Tracks},
-    neighbourhoods::Neighbourhood,
+    lists::List,
     ration::{LARGEST, Share},
-    rota::{Beat, Offer},
+    rota::Offer,
     row::Row,
 };
 
@@ -33,7 +33,6 @@ pub struct Scratch {
     pub(crate) pieces: Vec<Piece>,
     /// It is taken out while it is in use.
     desk: Option<Box<Desk>>,
-    encoders: Vec<Encoder>,
     guests_row: Row,
 }
 
@@ -120,8 +119,14 @@ impl View {
             let mut turn = Turn { view: self, desk: &mut desk, scratch, out };
             let first = neighbours[0].as_mut();
             let seating = first.seating.filter(|_| !first.is_guest && first.aimed == self.now);
-            match seating.map(|it| self.neighbourhoods.lock(it)).filter(|it| it.served < self.now) {
-                Some(mut neighbourhood) => turn.serve(&mut neighbourhood, neighbours, &mut done),
+            let row =
+                seating.map(|it| self.neighbourhoods.lock(it)).filter(|it| it.served < self.now);
+            match seating.zip(row) {
+                Some((seating, mut row)) => {
+                    row.served = self.now;
+                    let district = self.neighbourhoods.district(seating);
+                    turn.serve_row(&mut row, Some(district), neighbours, &mut done);
+                }
                 None => neighbours.iter_mut().for_each(|it| turn.serve_guest(it, &mut done)),
             }
         }
@@ -161,46 +166,12 @@ struct Turn<'a> {
     out: &'a mut Vec<u8>,
 }
 
-/// What a row shares with the rest of its neighbourhood.
-struct Shared<'a, 'b> {
-    listing: &'a mut Listing<'b>,
-    beat: &'a mut Beat,
-}
-
 impl Turn<'_> {
-    fn serve<T: AsMut<Viewer>>(
-        &mut self,
-        neighbourhood: &mut Neighbourhood,
-        neighbours: &mut [T],
-        done: &mut impl Done<T>,
-    ) {
-        let Neighbourhood { rows, tracks, beat, served, .. } = neighbourhood;
-        let offer = beat
-            .offer([std::mem::replace(served, self.view.now), self.view.now], &self.view.config);
-        if offer.is_none() {
-            tracks.truncate(usize::from(NEAR) + 1);
-            rows.iter_mut().for_each(|row| row.lists.truncate(usize::from(NEAR) + 1));
-        }
-        tracks.first().into_iter().for_each(Tracks::prefetch);
-        let mut encoders = std::mem::take(&mut self.scratch.encoders);
-        let mut listing = Listing { tracks, offer, encoders: &mut encoders, open: Vec::new() };
-        let (mut rest, mut last_row) = (&mut *neighbours, None);
-        while let Some(viewers) = split_off_run(&mut rest, |one, other| one.row() == other.row()) {
-            let row = viewers[0].as_mut().row();
-            assert!(last_row.replace(row) < Some(row), "viewers are given in order");
-            let row = &mut rows[row];
-            self.serve_row(row, Some(Shared { listing: &mut listing, beat }), viewers, done);
-        }
-        listing.close();
-        self.scratch.encoders = encoders;
-        neighbourhood.rearrange(neighbours.iter_mut().map(T::as_mut), self.view.now);
-    }
-
     fn serve_guest<T: AsMut<Viewer>>(&mut self, guest: &mut T, done: &mut impl Done<T>) {
         let viewer = guest.as_mut();
         // It is served after its neighbours.
         if let Some(it) = viewer.seating.filter(|_| !viewer.is_guest) {
-            self.view.neighbourhoods.lock(it).rows[it.row].debts.hand_back(it.seat, viewer);
+            self.view.neighbourhoods.lock(it).debts.hand_back(it.seat, viewer);
         }
         let mut row = std::mem::take(&mut self.scratch.guests_row);
         self.serve_row(&mut row, None, std::slice::from_mut(guest), done);
@@ -210,16 +181,16 @@ impl Turn<'_> {
     fn serve_row<T: AsMut<Viewer>>(
         &mut self,
         row: &mut Row,
-        shared: Option<Shared>,
+        district: Option<&District>,
         items: &mut [T],
         done: &mut impl Done<T>,
     ) {
         let mut viewers = Vec::from_iter(items.iter_mut().map(T::as_mut));
-        let is_guest = shared.is_none();
+        let is_guest = district.is_none();
         if let Some(candidates) = self.look(row, &mut viewers, is_guest) {
             row.lists.first().into_iter().for_each(List::prefetch);
             self.admit(candidates, row, &mut viewers);
-            self.choose(candidates, row, &mut viewers, shared);
+            self.choose(candidates, row, &mut viewers, district);
             if is_guest {
                 row.debts.hand_back(0, viewers[0]);
             }
@@ -392,14 +363,13 @@ impl<'a> Turn<'a> {
         candidates: Candidates,
         row: &mut Row,
         viewers: &mut [&mut Viewer],
-        shared: Option<Shared>,
+        district: Option<&District>,
     ) {
-        let (listing, beat) = shared.map(|it| (it.listing, it.beat)).unzip();
-        let (plans, since) = self.plan(row, viewers, listing.as_ref().and_then(|it| it.offer));
+        let (plans, since) = self.plan(row, viewers, district.and_then(District::offer));
         let Desk { sheets, look, favourites, updates, .. } = &mut *self.desk;
         let sheets = &sheets[..viewers.len()];
-        if let Some(beat) = beat {
-            sheets.iter().filter_map(|it| it.share?.wished_lap_ms).for_each(|it| beat.wish(it));
+        if let Some(district) = district {
+            district.wish(sheets.iter().filter_map(|it| it.share?.wished_lap_ms));
         }
         for (order, best) in
             [(Order::Nearest, &mut favourites.nearest), (Order::Largest, &mut favourites.largest)]
@@ -416,7 +386,7 @@ impl<'a> Turn<'a> {
         candidates.add_ancestors(&mut favourites.nearest);
         let (view, seen, owed) = (self.view, row.party.seen(), &mut row.debts.owed);
         let choice = Choice { view, candidates, seen, owed, plans: &plans, since, updates };
-        choice.make(favourites, listing.map(|it| (it, &mut row.lists)));
+        choice.make(favourites, district.map(|it| (it, &mut row.lists)));
     }
 
     /// Returns the plans, and the earliest steps at which any packing seat's fresh and aged objects were all current.

@@ -256,7 +256,7 @@ impl View {
             owed: Mask::default(),
             seating: None,
             is_guest: true,
-            order: 0,
+            square: [0; 2],
             probation_until: 0,
             last_packed_ms: 0,
             turn: None,
@@ -314,11 +314,13 @@ impl View {
     /// A viewer that is due may be left out until it is overdue, and then gets the newest state.
     pub fn step(&mut self, due: &mut [&mut Viewer]) {
         self.now += 1;
+        self.neighbourhoods.close();
         for viewers in due.chunks_mut(LOOKAHEAD) {
             viewers.iter().for_each(|viewer| prefetch::<Viewer>(viewer));
             viewers.iter().for_each(|viewer| self.expect_place_of(viewer));
             viewers.iter_mut().for_each(|viewer| self.aim(viewer));
         }
+        self.neighbourhoods.rearrange(due);
         self.index.advance();
         self.prepare_eyes(due);
         self.objects.free_old_keys(self.now);
@@ -385,12 +387,12 @@ impl View {
         let is_arriving = self.now <= viewer.hurried_until && !viewer.has_arrived()
             || viewer.admission.has_unnamed_children();
         match viewer.turn.filter(|turn| Some(turn.square) == square && !is_arriving) {
-            Some(turn) => viewer.is_guest = !self.neighbourhoods.attend(viewer, turn, self.now),
+            Some(turn) => {
+                viewer.is_guest = !self.neighbourhoods.attend(viewer, turn, self.now, &self.config)
+            }
             None => self.neighbourhoods.leave(viewer),
         }
-        let [column, row] = square.unwrap_or_default().map(u64::from);
-        let seating = viewer.seating.filter(|_| !viewer.is_guest);
-        viewer.order = column << 48 | row << 32 | seating.map_or(0, |it| it.order().into());
+        viewer.square = square.unwrap_or_default();
     }
 
     /// Decides when, and from which cell, the viewer has its next frame.

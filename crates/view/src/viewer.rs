@@ -1,6 +1,6 @@
 //! What is kept for one viewer.
 
-use meridian_index::{Eye, Mask, Slot};
+use meridian_index::{Eye, Mask, Slot, Square};
 use meridian_world::{ObjectId, Place, Stamp, Version};
 
 use crate::{
@@ -29,9 +29,9 @@ pub struct Viewer {
     /// The objects of which the client has an old version, unless its row [has those](crate::debts).
     pub(crate) owed: Mask,
     pub(crate) seating: Option<Seating>,
-    /// Whether it is served apart from any neighbourhood in the step that last aimed it, and its place in that step's order.
+    /// Whether it is served apart from any neighbourhood in the step that last aimed it, and the cell that it then looks from.
     pub(crate) is_guest: bool,
-    pub(crate) order: u64,
+    pub(crate) square: Square,
     /// Until this step it starts on no list.
     pub(crate) probation_until: Step,
     /// The time of its last packed frame, or 0.
@@ -70,20 +70,20 @@ impl Viewer {
     }
 
     /// Viewers of one step are served in the order of this.
-    pub fn neighbourhood(&self) -> u64 {
-        self.order
+    pub fn neighbourhood(&self) -> impl Ord + use<> {
+        let seating = self.seating.filter(|_| !self.is_guest);
+        let [district, row] =
+            seating.map_or([u32::MAX; 2], |it| [it.district as u32, it.row as u32]);
+        let [x, y] = self.square.map(u128::from);
+        u128::from(district) << 64 | x << 48 | y << 32 | u128::from(row)
     }
 
     /// Whether the two share so much work that one thread should write both their frames.
     pub fn is_with(&self, other: &Self) -> bool {
-        let company =
-            |it: &Self| it.seating.filter(|_| !it.is_guest).map(|at| (at.neighbourhood, it.aimed));
+        let company = |it: &Self| {
+            it.seating.filter(|_| !it.is_guest).map(|at| (at.neighbourhood, at.row, it.aimed))
+        };
         company(self).is_some() && company(self) == company(other)
-    }
-
-    /// Its row in its neighbourhood.
-    pub(crate) fn row(&self) -> usize {
-        self.seating.map_or(0, |it| it.row)
     }
 
     /// The slot of its avatar, which has this key.

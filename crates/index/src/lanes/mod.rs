@@ -8,9 +8,14 @@ use std::{
 };
 
 use bytemuck::{bytes_of, cast_slice, cast_slice_mut, pod_read_unaligned};
+use meridian_world::Place;
 use pulp::Simd;
 
-use crate::seats::{Block, Head};
+use crate::{
+    bodies::Spot,
+    columns::offset,
+    seats::{Block, Head},
+};
 
 /// The instructions that the index can work with. All give the same sets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -99,6 +104,22 @@ pub(crate) trait Lanes: Simd {
         let (left, right) = ([left], [right]);
         let pairs = cast_slice::<_, f32>(&left).iter().zip(cast_slice::<_, f32>(&right));
         pairs.rfold(0, |bits, (left, right)| bits << 1 | u64::from(left <= right))
+    }
+
+    /// The x, y and z of eight spots as offsets from `origin`, and their sights.
+    #[inline(always)]
+    fn transpose(self, spots: [&Spot; 8], origin: Place) -> [[f32; 8]; 4] {
+        let [mut x, mut y, mut z, mut sight] = [[0.0; 8]; 4];
+        for (at, spot) in spots.into_iter().enumerate() {
+            ([x[at], y[at], z[at]], sight[at]) = (offset(spot.place(), origin), spot.sight);
+        }
+        [x, y, z, sight]
+    }
+
+    /// One bit for each of the `words` that has any of `bits`.
+    #[inline(always)]
+    fn having(self, bits: u64, words: &[u64; 64]) -> u64 {
+        words.iter().rfold(0, |found, word| found << 1 | u64::from(word & bits != 0))
     }
 
     /// Copies to the front of `to` those `items` whose `masks` have any of `bits`. Returns how many.

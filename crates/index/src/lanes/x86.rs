@@ -3,6 +3,7 @@
 use std::arch::x86_64::{__m256i, __m512i, _CMP_LE_OQ, _MM_HINT_T1, _pdep_u64, _pext_u64};
 
 use bytemuck::cast;
+use meridian_world::Place;
 use pulp::{
     Scalar,
     core_arch::x86::Sse,
@@ -10,7 +11,10 @@ use pulp::{
 };
 
 use super::{Instructions, LOW_BITS, Lanes};
-use crate::seats::{Block, Head};
+use crate::{
+    bodies::Spot,
+    seats::{Block, Head},
+};
 
 /// Makes a closure one that can be called only once. Any other is called through a shim, which the compiler
 /// may not inline, and then every SIMD instruction in it becomes a call.
@@ -45,6 +49,21 @@ fn eight(V4 { avx512f, .. }: V4, Block { head, words }: Block, at: usize) -> __m
 }
 
 impl Lanes for V4 {
+    #[inline(always)]
+    fn transpose(self, spots: [&Spot; 8], origin: Place) -> [[f32; 8]; 4] {
+        V3::transpose(*self, spots, origin)
+    }
+
+    #[inline(always)]
+    fn having(self, bits: u64, words: &[u64; 64]) -> u64 {
+        let mut found = 0;
+        for (at, &words) in words.as_chunks::<8>().0.iter().enumerate() {
+            let having = self.avx512f._mm512_test_epi64_mask(cast(words), cast([bits; 8]));
+            found |= u64::from(having) << (8 * at);
+        }
+        found
+    }
+
     #[inline(always)]
     fn replace(
         self,
@@ -127,6 +146,36 @@ impl Lanes for V4 {
 
 impl Lanes for V3 {
     #[inline(always)]
+    fn transpose(self, spots: [&Spot; 8], origin: Place) -> [[f32; 8]; 4] {
+        let Self { avx, avx2, .. } = self;
+        let origin = cast([[origin.x, origin.y, origin.z, 0]; 2]);
+        let mut pairs = [origin; 4];
+        for at in 0..4 {
+            pairs[at] = avx2._mm256_sub_epi32(cast([*spots[at], *spots[at + 4]]), origin);
+        }
+        let [a, b, c, d] = pairs;
+        let low = [avx2._mm256_unpacklo_epi32(a, b), avx2._mm256_unpacklo_epi32(c, d)];
+        let high = [avx2._mm256_unpackhi_epi32(a, b), avx2._mm256_unpackhi_epi32(c, d)];
+        [
+            cast(avx._mm256_cvtepi32_ps(avx2._mm256_unpacklo_epi64(low[0], low[1]))),
+            cast(avx._mm256_cvtepi32_ps(avx2._mm256_unpackhi_epi64(low[0], low[1]))),
+            cast(avx._mm256_cvtepi32_ps(avx2._mm256_unpacklo_epi64(high[0], high[1]))),
+            cast(avx2._mm256_unpackhi_epi64(high[0], high[1])),
+        ]
+    }
+
+    #[inline(always)]
+    fn having(self, bits: u64, words: &[u64; 64]) -> u64 {
+        let mut lacking = 0;
+        for (at, &words) in words.as_chunks::<4>().0.iter().enumerate() {
+            let common = self.avx2._mm256_and_si256(cast(words), cast([bits; 4]));
+            let empty = self.avx2._mm256_cmpeq_epi64(common, cast([0_u64; 4]));
+            lacking |= (self.avx._mm256_movemask_pd(cast(empty)) as u64) << (4 * at);
+        }
+        !lacking
+    }
+
+    #[inline(always)]
     fn at_most(self, left: Self::f32s, right: Self::f32s) -> u64 {
         let lanes = self.avx._mm256_cmp_ps::<_CMP_LE_OQ>(cast(left), cast(right));
         self.avx._mm256_movemask_ps(lanes) as u64
@@ -202,6 +251,14 @@ mod tests {
         assert!(to[..count].iter().eq(selected.map(|(_, item)| item)));
         assert_eq!(lanes.deposit(items[0], masks[0]), Scalar.deposit(items[0], masks[0]));
         assert_eq!(lanes.extract(items[0], masks[0]), Scalar.extract(items[0], masks[0]));
+        let block = std::array::from_fn(|at| masks[at % masks.len()] >> (at / 2));
+        assert_eq!(lanes.having(1 << 9, &block), Scalar.having(1 << 9, &block));
+        let spots: [Spot; 8] = std::array::from_fn(|at| Spot {
+            coordinates: [masks[at] as u32, items[at] as u32, items[at + 8] as u32],
+            sight: left[at],
+        });
+        let (spots, origin) = (spots.each_ref(), spots[3].place());
+        assert_eq!(lanes.transpose(spots, origin), Scalar.transpose(spots, origin));
         assert_eq!(lanes.top_bits(cast(left)), Scalar.top_bits(cast(left)));
     }
 

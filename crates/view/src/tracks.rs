@@ -1,0 +1,338 @@
+//! The predictors of one [list](crate::lists), which all the rows of a [district](crate::districts) share.
+//!
+//! An object's predictor is its *track*. The first row to take the list's turn moves every track on, in one pass, since
+//! nearly all that were wanted in the last turn are wanted again. From then on rows only read, on any threads.
+//!
+//! A track begins from nothing but its object's state. So rows that need a new one can each make the same.
+
+use std::sync::{
+    Mutex, OnceLock,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
+
+use meridian_index::{Key, Seat, Seats, prefetch};
+use meridian_protocol::frame::{Piece, Predictor};
+use meridian_world::{Layer, Object};
+
+use crate::{Step, UNPOISONED, View, clearance::Clearance};
+
+/// An object that has stood still for longer is cheaper out of a list than in it.
+pub(crate) const IDLE_STEPS: Step = 60;
+/// So whether it has an entry tells of changes that are up to so old.
+const PACE_MEMORY_STEPS: Step = 2 * IDLE_STEPS;
+/// How many tracks ahead of its use an object is fetched.
+const AHEAD: usize = 12;
+
+/// One list's tracks, between turns or in one.
+#[derive(Debug, Default)]
+pub(crate) struct SharedTracks {
+    resting: Mutex<Tracks>,
+    open: OnceLock<Symbols>,
+}
+
+/// The memory of turns that are over.
+#[derive(Debug, Default)]
+pub(crate) struct SpareTables(Mutex<Vec<Table>>);
+
+impl SharedTracks {
+    /// The symbols of this step's turn, which is taken now if need be.
+    pub fn open(&self, view: &View, spares: &SpareTables) -> &Symbols {
+        self.open.get_or_init(|| {
+            let mut tracks = std::mem::take(&mut *self.resting.lock().expect(UNPOISONED));
+            let mut table = spares.0.lock().expect(UNPOISONED).pop().unwrap_or_default();
+            tracks.renew(&mut table, view);
+            tracks.encode(&mut table, view);
+            Symbols { tracks, table }
+        })
+    }
+
+    /// The step is over.
+    pub fn close(&mut self, spares: &mut SpareTables) {
+        if let Some(Symbols { tracks, table }) = self.open.take() {
+            self.resting = Mutex::new(tracks);
+            spares.0.get_mut().expect(UNPOISONED).push(table);
+        }
+    }
+
+    /// The step of the last turn, and in rising order the keys that will have tracks in the next.
+    pub fn prospects(&self) -> (Step, Vec<Key>) {
+        let resting = self.resting.lock().expect(UNPOISONED);
+        let tracks = self.open.get().map_or(&*resting, |symbols| &symbols.tracks);
+        let kept = tracks.subjects.iter().zip(&tracks.wanted).filter(|(_, it)| it.load(Relaxed));
+        let mut keys = Vec::from_iter(kept.map(|(subject, _)| subject.key));
+        keys.extend(tracks.newcomers.lock().expect(UNPOISONED).iter().map(|it| it.subject.key));
+        keys.sort_unstable();
+        (tracks.turn, keys)
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+#[repr(align(64))]
+struct Track(Predictor);
+
+/// What a track follows, as of the last turn. An object that hasn't changed since need not be read.
+#[derive(Clone, Copy, Debug)]
+struct Subject {
+    key: Key,
+    /// The track has only been given states that were seen on this layer.
+    layer: Layer,
+    /// For how long its pose has been as it is, or the most if it wasn't moving. And the same for its data.
+    still_steps: u32,
+    data_steps: u32,
+}
+
+impl Subject {
+    #[inline(always)]
+    fn read(key: Key, view: &View) -> Self {
+        let history = &view.objects.entry(key).history;
+        let still_steps = if history.is_moving() { view.now - history.changed } else { Step::MAX };
+        Self {
+            key,
+            layer: view.index.layer(key),
+            still_steps: few_steps(still_steps),
+            data_steps: few_steps(view.now - history.data_changed),
+        }
+    }
+
+    /// A symbol with no pieces yet.
+    #[inline(always)]
+    fn symbol(self, idle_steps: u32) -> Symbol {
+        Symbol {
+            key: self.key,
+            data_steps: self.data_steps,
+            is_moving: self.still_steps <= idle_steps,
+            is_private: self.layer != Layer::PUBLIC,
+            ..Symbol::default()
+        }
+    }
+}
+
+#[inline(always)]
+pub(crate) fn few_steps(steps: Step) -> u32 {
+    steps.try_into().unwrap_or(u32::MAX)
+}
+
+/// A track that begins in this turn.
+#[derive(Debug)]
+pub(crate) struct Newcomer {
+    subject: Subject,
+    pub predictor: Predictor,
+}
+
+#[derive(Debug, Default)]
+struct Tracks {
+    /// In no particular order.
+    tracks: Vec<Track>,
+    subjects: Vec<Subject>,
+    /// Whether the last turn left any client with a copy of each.
+    wanted: Vec<AtomicBool>,
+    /// Several rows may have brought the same one.
+    newcomers: Mutex<Vec<Newcomer>>,
+    /// The steps of the list's last two turns.
+    turn: Step,
+    turn_before: Step,
+    /// The turn in which all tracks of private objects last began again, and the step from which they next will.
+    private_since: Step,
+    private_until: OnceLock<Step>,
+}
+
+/// One turn's symbols.
+#[derive(Debug, Default)]
+struct Table {
+    /// By key, the number of its track. One that the track's symbol doesn't confirm is left over from another turn.
+    numbers: Vec<u32>,
+    /// By track.
+    symbols: Vec<Symbol>,
+    /// Of the symbols that have more than two.
+    pieces: Vec<Piece>,
+    /// The tracks whose objects must be read.
+    stirring: Vec<u32>,
+}
+
+impl Tracks {
+    /// Begins a turn, with just the tracks of which clients have copies.
+    fn renew(&mut self, Table { numbers, .. }: &mut Table, view: &View) {
+        let Self { tracks, subjects, wanted, .. } = self;
+        for (number, is_wanted) in wanted.iter_mut().enumerate().rev() {
+            if !std::mem::take(is_wanted.get_mut()) {
+                tracks.swap_remove(number);
+                subjects.swap_remove(number);
+            }
+        }
+        numbers.resize(view.objects.key_count(), 0);
+        subjects.iter().zip(0..).for_each(|(it, number)| numbers[it.key as usize] = number);
+        let newcomers = std::mem::take(self.newcomers.get_mut().expect(UNPOISONED));
+        for Newcomer { subject, predictor } in newcomers {
+            let number = &mut numbers[subject.key as usize];
+            if subjects.get(*number as usize).is_none_or(|it| it.key != subject.key) {
+                *number = subjects.len() as u32;
+                if tracks.len() == tracks.capacity() {
+                    tracks.reserve_exact(tracks.len() / 4 + 16);
+                }
+                tracks.push(Track(predictor));
+                subjects.push(subject);
+            }
+        }
+        tracks.shrink_to(2 * tracks.len() + 16);
+        subjects.shrink_to(4 * tracks.len());
+        wanted.resize_with(tracks.len(), AtomicBool::default);
+
+        self.turn_before = std::mem::replace(&mut self.turn, view.now);
+        if self.private_until.get().is_some_and(|&until| until <= view.now) {
+            (self.private_since, self.private_until) = (view.now, OnceLock::new());
+        } else if self.tracks.is_empty() {
+            self.private_since = view.now;
+        }
+    }
+
+    fn idle_steps(&self) -> u32 {
+        few_steps(IDLE_STEPS.max(2 * (self.turn - self.turn_before).min(8 * IDLE_STEPS)))
+    }
+
+    /// Gives every track the symbol for no change, and lists those for which that may be wrong.
+    fn sift(&mut self, Table { symbols, stirring, .. }: &mut Table, view: &View) {
+        let (elapsed, idle_steps) = (self.turn - self.turn_before, self.idle_steps());
+        let (is_edited, mut count) = (view.index.edited_within(elapsed), 0);
+        stirring.resize(self.subjects.len(), 0);
+        symbols.clear();
+        symbols.extend(self.subjects.iter_mut().enumerate().map(|(number, subject)| {
+            subject.still_steps = subject.still_steps.saturating_add(few_steps(elapsed));
+            subject.data_steps = subject.data_steps.saturating_add(few_steps(elapsed));
+            let layers = [subject.layer, view.index.layer(subject.key)];
+            stirring[count] = number as u32;
+            count += usize::from(is_edited(subject.key) | (layers != [Layer::PUBLIC; 2]));
+            Symbol { first: [Piece::UNCHANGED; 2], count: 1, ..subject.symbol(idle_steps) }
+        }));
+        stirring.truncate(count);
+    }
+
+    fn encode(&mut self, table: &mut Table, view: &View) {
+        self.sift(table, view);
+        let (Table { symbols, pieces, stirring, .. }, idle_steps) = (table, self.idle_steps());
+        let fetch = |tracks: &Self, &number: &u32| {
+            view.objects.prefetch(tracks.subjects[number as usize].key);
+            prefetch(&tracks.tracks[number as usize]);
+        };
+        pieces.clear();
+        stirring.iter().take(AHEAD).for_each(|it| fetch(self, it));
+        for (at, &number) in stirring.iter().enumerate() {
+            if let Some(later) = stirring.get(at + AHEAD) {
+                fetch(self, later);
+            }
+            let (number, start) = (number as usize, pieces.len());
+            let subject = Subject::read(self.subjects[number].key, view);
+            // An insertion copies all that a predictor has learnt.
+            let carries_on = std::mem::replace(&mut self.subjects[number], subject).layer
+                == subject.layer
+                && (subject.layer == Layer::PUBLIC || self.private_since != self.turn);
+            let Object { version, ref pose, .. } = view.objects.entry(subject.key).object;
+            let Track(predictor) = &mut self.tracks[number];
+            // A forced recovery can give a version another pose, and a key can pass to another object.
+            let is_change =
+                if carries_on && (predictor.version() != version || predictor.pose() == *pose) {
+                    predictor.encode(version, pose, pieces)
+                } else {
+                    *predictor = Predictor::new(version, pose);
+                    false
+                };
+            let own = &pieces[start..];
+            let first = [own.first(), own.last()].map(|it| it.copied().unwrap_or_default());
+            let count = own.len() as u8;
+            symbols[number] = Symbol {
+                first,
+                start: start as u32,
+                count,
+                is_change,
+                ..subject.symbol(idle_steps)
+            };
+            pieces.truncate(if count > 2 { pieces.len() } else { start });
+        }
+    }
+}
+
+/// What one turn says of an object, to all who have it in the list.
+#[derive(Clone, Copy, Debug, Default)]
+#[repr(align(32))]
+pub(crate) struct Symbol {
+    /// Its pieces, if it has no more than two. Otherwise they are elsewhere, from `start` on.
+    pub first: [Piece; 2],
+    start: u32,
+    /// It has none if the track has only just begun, so that no client has a copy.
+    pub count: u8,
+    key: Key,
+    /// How many steps ago its data last changed, which no symbol tells of.
+    pub data_steps: u32,
+    pub is_change: bool,
+    /// Whether the object is worth an entry.
+    pub is_moving: bool,
+    pub is_private: bool,
+}
+
+/// A list's tracks while it has its turn.
+#[derive(Debug)]
+pub(crate) struct Symbols {
+    tracks: Tracks,
+    table: Table,
+}
+
+impl Symbols {
+    /// The steps of the turn before, and of this one.
+    pub fn turns(&self) -> [Step; 2] {
+        [self.tracks.turn_before, self.tracks.turn]
+    }
+
+    /// The number of an object's track, if it has one. It is also a hint that its symbol is about to be asked for.
+    #[inline(always)]
+    pub fn guess(&self, key: Key) -> u32 {
+        let number = self.table.numbers[key as usize];
+        if let Some(symbol) = self.table.symbols.get(number as usize) {
+            prefetch(symbol);
+        }
+        number
+    }
+
+    /// An object's symbol, unless the `guess` was wrong and it has no track.
+    #[inline(always)]
+    pub fn get(&self, key: Key, guess: u32) -> Option<(&Symbol, &Predictor)> {
+        let symbol = self.table.symbols.get(guess as usize).filter(|it| it.key == key)?;
+        Some((symbol, &self.tracks.tracks[guess as usize].0))
+    }
+
+    /// The pieces of a symbol that has more than two.
+    pub fn pieces(&self, symbol: &Symbol) -> &[Piece] {
+        &self.table.pieces[symbol.start as usize..][..symbol.count.into()]
+    }
+
+    /// Some client has a copy of this track.
+    #[inline(always)]
+    pub fn keep(&self, number: u32) {
+        self.tracks.wanted[number as usize].store(true, Relaxed);
+    }
+
+    /// Begins a track for an object that has none. It lasts only if it is then [adopted](Self::adopt).
+    pub fn begin(&self, key: Key, view: &View) -> (Symbol, Newcomer) {
+        let (subject, object) = (Subject::read(key, view), &view.objects.entry(key).object);
+        let predictor = Predictor::new(object.version, &object.pose);
+        (subject.symbol(self.tracks.idle_steps()), Newcomer { subject, predictor })
+    }
+
+    pub fn adopt(&self, newcomers: &mut Vec<Newcomer>) {
+        if !newcomers.is_empty() {
+            self.tracks.newcomers.lock().expect(UNPOISONED).append(newcomers);
+        }
+    }
+
+    /// The seats that may not know all that the tracks of private objects do. Those soon begin again for them.
+    pub fn uncleared(&self, clearances: &[(Seat, Clearance)]) -> Seats {
+        let (Tracks { turn, private_since, private_until, .. }, mut seats) = (&self.tracks, 0);
+        for &(seat, clearance) in clearances {
+            if !clearance.covers(private_since.saturating_sub(PACE_MEMORY_STEPS)) {
+                seats |= 1 << seat;
+                if clearance != Clearance::Passenger {
+                    private_until.get_or_init(|| turn + PACE_MEMORY_STEPS + 1);
+                }
+            }
+        }
+        seats
+    }
+}
