@@ -31,12 +31,12 @@ const ATTACHMENT_COST: usize = 20;
 /// A new layer or holder has all of an object's data sent to every viewer again. A new threshold may
 /// bring a whole set to each of the player's views, and costs this much for each.
 const RESTATEMENT_COST: usize = 20;
-/// A change that names a term leaves a receipt on any id, used or not, until the retry limit. One
+/// A change leaves a receipt on any id, used or not, until the retry limit. One
 /// session's refusals on one id share a receipt, so only the first costs this much more.
 const NEW_ID_COST: usize = 10;
 /// Moves that come in one tick reach a viewer as one, but every event is sent.
 const EVENT_COST: usize = 5;
-/// The feeds carry all of an object's data and extras when any property changes.
+/// The feeds carry all of an object's data and extras when any property or garment changes.
 const PROPERTIES_COST: usize = 2;
 /// Data is sent on to every viewer of its object.
 const DATA_BYTES_A_MESSAGE: usize = 64;
@@ -176,7 +176,9 @@ impl Accounts {
                 _ if edit.attachment().parent.is_some() => ATTACHMENT_COST,
                 _ if is_restatement(edit) => RESTATEMENT_COST,
                 Edit::Emit(_) => EVENT_COST,
-                Edit::Update(_) if edit.properties().is_some() => PROPERTIES_COST,
+                Edit::Update(_) if edit.properties().is_some() || edit.outfit().is_some() => {
+                    PROPERTIES_COST
+                }
                 _ => 1,
             };
             base + edit.carried_bytes() / DATA_BYTES_A_MESSAGE
@@ -184,8 +186,7 @@ impl Accounts {
         self.charge(now, who, changes.into_iter().map(cost).sum::<usize>().saturating_sub(1))
     }
 
-    /// Counts so many `ids` that are not the player's own, for which its connection uses control for
-    /// the first time.
+    /// Counts so many `ids` that the player's token lacks, and that its connection changes for the first time.
     pub fn charge_new_ids(
         &mut self,
         now: Moment,

@@ -18,6 +18,11 @@ impl Authenticator {
         Self { keys, world: world.to_owned() }
     }
 
+    /// Whether any token is checked, so that there can be players.
+    pub fn has_keys(&self) -> bool {
+        !self.keys.is_empty()
+    }
+
     /// Who bears `token`, if they may view from `avatar`.
     pub fn authenticate(
         &self,

@@ -31,7 +31,8 @@ impl Caps {
     /// The cap that a player's change is over, of those that need nothing of the object's state.
     pub(crate) fn exceeded_by(&self, change: &Change, grant: &Grant) -> Option<Cap> {
         let (edit, rank) = (&change.edit, grant.rank_of(change.id));
-        let rank = rank.filter(|_| grant.avatar != Some(change.id));
+        // An object that the player has been given counts as the last of its ids.
+        let rank = (grant.avatar != Some(change.id)).then_some(rank.unwrap_or(u64::MAX));
         let is_one_too_many = |most: &u64| matches!(edit, Edit::Create(..)) && rank >= Some(*most);
         let is_of_camera = |size_mm: &u32| *size_mm == 1 && edit.layer() == Some(Layer::CAMERA);
         let size_mm = edit.size_mm().filter(|it| rank.is_some() || !is_of_camera(it));

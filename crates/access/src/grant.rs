@@ -1,6 +1,6 @@
 //! What each role may do.
 
-use meridian_world::{Change, ControlChange, Edit, Layer, Layers, ObjectId, Refusal};
+use meridian_world::{Change, ControlChange, Edit, Layer, Layers, ObjectId, Refusal, Ruling};
 use serde::{Deserialize, Serialize};
 
 use crate::Caps;
@@ -70,7 +70,7 @@ impl Grant {
 
     /// Whether it may read `id` without seeing it.
     pub fn may_read(&self, id: ObjectId) -> bool {
-        self.may_scan() || self.owns(id)
+        self.may_scan() || self.has_id(id)
     }
 
     /// Whether it may read whole regions.
@@ -91,9 +91,12 @@ impl Grant {
             Role::Operator => return Err(Refusal::Forbidden),
             Role::Player => {}
         }
-        // Its avatar may ride whatever it sees. Its objects may not be hung on other people's.
+        // A parent that the token lacks must be seen, or the search for it would tell whether it exists.
+        let is_seen = |parent| {
+            avatar.and(self.needed_sight(change, false)).is_some_and(|it| it.object == parent)
+        };
         let is_boarding = self.avatar == Some(change.id) && matches!(change.edit, Edit::Update(_));
-        if !is_boarding && change.edit.parent().is_some_and(|parent| !self.owns(parent)) {
+        if !is_boarding && change.edit.parent().is_some_and(|it| !self.has_id(it) && !is_seen(it)) {
             return Err(Refusal::Forbidden);
         }
         let is_creation = matches!(change.edit, Edit::Create(..));
@@ -103,6 +106,7 @@ impl Grant {
         if change.edit.extras_patch().is_some_and(|patch| patch.access.is_some())
             || (is_camera && !self.camera)
             || change.edit.area().is_some()
+            || change.edit.sets_rules()
             || (layer.is_some_and(Layer::is_private) && avatar.is_none())
         {
             return Err(Refusal::Forbidden);
@@ -119,10 +123,20 @@ impl Grant {
             if is_creation || avatar != self.avatar {
                 return Err(Refusal::Forbidden);
             }
-        } else if self.rank_of(change.id).is_none() || matches!(change.edit, Edit::Login(..)) {
+        } else if (is_creation && self.rank_of(change.id).is_none())
+            || matches!(change.edit, Edit::Login(..))
+        {
             return Err(Refusal::Forbidden);
         }
         caps.exceeded_by(change, self).map_or(Ok(()), |_| Err(Refusal::OverLimit))
+    }
+
+    /// Services set parcels and bans, and operators bans.
+    pub fn permit_ruling(&self, ruling: &Ruling) -> Result<(), Refusal> {
+        match (self.role, ruling) {
+            (Role::Service, _) | (Role::Operator, Ruling::Ban(_)) => Ok(()),
+            _ => Err(Refusal::Forbidden),
+        }
     }
 
     /// What to ask a player's view before a change that [`Self::permit`] allows is sent on.
@@ -131,12 +145,15 @@ impl Grant {
         let avatar = self.avatar.filter(|_| self.role == Role::Player)?;
         let parent = change.edit.parent();
         if avatar == change.id {
-            let object = parent.filter(|&it| !self.owns(it) && it.is_legal())?;
+            let object = parent.filter(|&it| !self.has_id(it) && it.is_legal())?;
             let is_boarding = matches!(change.edit, Edit::Update(_));
             return is_boarding.then_some(Needed { object, refusal: Some(Refusal::UnknownParent) });
         }
         if let Some(ControlChange::Claim(_)) = change.edit.control() {
             return Some(Needed { object: change.id, refusal: Some(Refusal::NotInControl) });
+        }
+        if let Some(object) = parent.filter(|&it| !self.has_id(it) && it.is_legal()) {
+            return Some(Needed { object, refusal: Some(Refusal::Forbidden) });
         }
         // Any parent may be on a private layer. A region that has the avatar knows what it may see.
         let needs_layers = change.edit.layer().is_some_and(Layer::is_private)
@@ -151,7 +168,7 @@ impl Grant {
         }
     }
 
-    fn owns(&self, id: ObjectId) -> bool {
+    fn has_id(&self, id: ObjectId) -> bool {
         self.avatar == Some(id) || self.rank_of(id).is_some()
     }
 

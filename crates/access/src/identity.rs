@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use meridian_world::Moment;
+use meridian_world::{Account, Moment};
 use ring::digest;
 
 use crate::{Denial, Grant, Rejection, Role, totals::AccountId};
@@ -20,6 +20,7 @@ pub struct Identity {
     grant: Grant,
     /// Only players have one.
     account: Option<AccountId>,
+    name: Option<Account>,
     /// On the steady clock, so that a wall clock that jumps throws nobody out.
     expires_at: Moment,
 }
@@ -28,16 +29,24 @@ impl Identity {
     pub(crate) fn new(grant: Grant, now: Moment, life: Duration) -> Self {
         let life = life.min(LONGEST_LOGIN);
         let account = (grant.role == Role::Player).then(|| AccountId::of(&grant.subject));
-        Self { grant, account, expires_at: now + life }
+        let name =
+            account.map(|_| Account::from(&grant.subject[..])).filter(|it| it.validate().is_ok());
+        Self { grant, account, name, expires_at: now + life }
     }
 
     pub(crate) fn anonymous_service() -> Self {
         let grant = Grant::new("", Role::Service);
-        Self { grant, account: None, expires_at: Moment(u64::MAX) }
+        Self { grant, account: None, name: None, expires_at: Moment(u64::MAX) }
     }
 
     pub(crate) fn account(&self) -> Option<AccountId> {
         self.account
+    }
+
+    /// The account by which the game's rules know it, if it is a player and a rule could name that.
+    #[inline]
+    pub fn name(&self) -> Option<&Account> {
+        self.name.as_ref()
     }
 
     /// What it may do.

@@ -1,8 +1,7 @@
 //! Who a client is, and what it may do. `docs/operating/security.md` says the same for operators.
 //!
-//! A player's token names its avatar and a range of ids that are its own. So ownership needs no
-//! lookup: any server can judge a change from the token alone, all judge it alike, and a refusal
-//! says nothing about whether the object exists.
+//! A player's token names its avatar and a range of ids with which it creates objects. Any server can judge
+//! that much from the token alone, and all judge it alike. Whose an object is now, only its region can say.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 

@@ -8,7 +8,7 @@ use meridian_world::{
     CutPage, HashMap, HashSet, Holdings, Land, Object, ObjectId, RegionId, UnconfirmedHandoff,
 };
 
-use crate::{Export, Item, Revoked, TempFileError, sorter::Sorter};
+use crate::{Export, Item, Revoked, Rules, TempFileError, sorter::Sorter};
 
 pub(crate) struct Assembly {
     /// Both are by [`channel`]. In a large land, there may be a channel for each object.
@@ -22,6 +22,7 @@ struct Groups {
     land: Land,
     items: Sorter<Item>,
     revoked: Revoked,
+    rules: Rules,
     /// The children that have left their parents, each followed by all that hangs from it.
     travellers: Vec<Vec<Object>>,
     /// Each parent that awaits such a child, with the child.
@@ -32,8 +33,9 @@ struct Groups {
 
 impl Assembly {
     pub fn new(land: Land) -> Self {
-        let (revoked, travellers, awaited, ancestors) = Default::default();
-        let groups = Groups { land, items: Sorter::new(), revoked, travellers, awaited, ancestors };
+        let (revoked, rules, travellers, awaited, ancestors) = Default::default();
+        let groups =
+            Groups { land, items: Sorter::new(), revoked, rules, travellers, awaited, ancestors };
         Self { handoffs: Sorter::new(), admitted: Sorter::new(), groups }
     }
 
@@ -72,7 +74,7 @@ fn channel(source: RegionId, target: RegionId) -> u64 {
 
 impl Groups {
     fn add(&mut self, holdings: Holdings) -> Result<(), TempFileError> {
-        let Holdings { objects, revoked, absent_children } = holdings;
+        let Holdings { objects, revoked, absent_children, rules } = holdings;
         let mut wanted = HashSet::from_iter(absent_children.iter().map(|&(parent, _)| parent));
         for object in objects.iter().rev() {
             if wanted.remove(&object.id) {
@@ -82,11 +84,15 @@ impl Groups {
         }
         self.awaited.extend(absent_children);
         self.revoked.extend(revoked);
+        for rule in rules {
+            self.rules.insert(rule);
+        }
         if objects.first().is_some_and(|top| top.data.parent().is_some()) {
             self.travellers.push(objects);
             return Ok(());
         }
         Item::of_groups(&objects, &self.land)
+            .inspect(|item| self.rules.note(item))
             .try_for_each(|item| self.items.push(item.object.id.0, &item))
     }
 
@@ -99,10 +105,11 @@ impl Groups {
             let find = |id| objects.iter().find(|it| it.id == id).or(self.ancestors.get(&id));
             for object in objects {
                 let Some(item) = Item::of(object, &self.land, find) else { return Ok(None) };
+                self.rules.note(&item);
                 self.items.push(object.id.0, &item)?;
             }
         }
-        Ok(Some(Export { items: self.items.finish(), revoked: self.revoked }))
+        Ok(Some(Export { items: self.items.finish(), revoked: self.revoked, rules: self.rules }))
     }
 }
 
@@ -123,7 +130,7 @@ mod tests {
 
     fn holdings(objects: &[Object], absent: &[(u64, u64)]) -> Holdings {
         let absent_children = absent.iter().map(|it| (ObjectId(it.0), ObjectId(it.1))).collect();
-        Holdings { objects: objects.into(), revoked: Vec::new(), absent_children }
+        Holdings { objects: objects.into(), absent_children, ..Holdings::default() }
     }
 
     fn sent(target: u32, number: u64, holdings: Holdings) -> CutPage {

@@ -7,7 +7,7 @@ use std::{
 
 use meridian_world::{HashMap, Land, Object, ObjectId, World};
 
-use crate::{Export, FileError, Item, Revoked, file};
+use crate::{Export, FileError, Item, Revoked, Rules, file};
 
 /// A world's objects, each once, in memory.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -16,6 +16,8 @@ pub struct Backup {
     pub items: BTreeMap<ObjectId, Item>,
     /// The layers that are revoked for each avatar, whether or not it is logged in.
     pub revoked: Revoked,
+    /// The rules that belong to no object that an import creates.
+    pub rules: Rules,
 }
 
 impl Backup {
@@ -26,7 +28,7 @@ impl Backup {
 
     /// As [`Export::write`].
     pub fn write(&self, world: &World, mut out: impl Write) -> io::Result<()> {
-        file::write_head(world, self.items.len(), &self.revoked, &mut out)?;
+        file::write_head(world, self.items.len(), &self.revoked, &self.rules, &mut out)?;
         self.items.values().try_for_each(|item| file::write_item(item, &mut out))?;
         out.flush()
     }
@@ -35,6 +37,7 @@ impl Backup {
     fn keep_newest(&mut self, item: Item) {
         let Object { id, version, .. } = item.object;
         if self.items.get(&id).is_none_or(|seen| seen.object.version < version) {
+            self.rules.note(&item);
             self.items.insert(id, item);
         }
     }

@@ -1,5 +1,5 @@
-//! The backup file: a line of JSON that describes it, one for each avatar that has revocations, and one for
-//! each object. They are written in that order, and may be read in any.
+//! The backup file: a line of JSON that describes it, one for each avatar that has revocations, one for each
+//! rule, and one for each object. They are written in that order, and may be read in any.
 
 use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
 
@@ -8,13 +8,13 @@ use meridian_world::{Land, ObjectId, World};
 use serde::Serialize;
 
 use crate::{
-    Export, Item, Revoked, TempFileError,
-    line::{FORMAT, HeaderLine, Line, ObjectLine, RevocationsLine},
+    Export, Item, Revoked, Rules, TempFileError,
+    line::{FORMAT, HeaderLine, Line, ObjectLine, RevocationsLine, RuleLine},
     sorter::Sorter,
 };
 
-/// The longest object takes under 10 KiB.
-const MAX_LINE_BYTES: usize = 64 << 10;
+/// The longest line is a parcel's, whose accounts JSON may write in six bytes a letter.
+const MAX_LINE_BYTES: usize = 256 << 10;
 const BUFFER_BYTES: usize = 256 << 10;
 
 /// Why a backup file can't be read.
@@ -41,7 +41,7 @@ impl Export {
     /// Writes the file.
     pub fn write(&self, world: &World, out: impl Write) -> io::Result<()> {
         let mut out = BufWriter::with_capacity(BUFFER_BYTES, out);
-        write_head(world, self.objects(), &self.revoked, &mut out)?;
+        write_head(world, self.objects(), &self.revoked, &self.rules, &mut out)?;
         let mut items = self.items.reader().map_err(io::Error::other)?;
         while let Some(item) = items.next().map_err(io::Error::other)? {
             write_item(&item, &mut out)?;
@@ -55,6 +55,7 @@ impl Export {
         let mut contents = Contents {
             header: None,
             revoked: Revoked::new(),
+            rules: Rules::default(),
             items: Sorter::new(),
             lines_by_id: Sorter::new(),
         };
@@ -82,10 +83,14 @@ pub(crate) fn write_head(
     world: &World,
     objects: usize,
     revoked: &Revoked,
+    rules: &Rules,
     out: &mut impl Write,
 ) -> io::Result<()> {
-    write_line(&HeaderLine::new(world, objects, revoked.len()), out)?;
-    revoked.iter().try_for_each(|(&id, layers)| write_line(&RevocationsLine::new(id, layers), out))
+    write_line(&HeaderLine::new(world, objects, revoked.len(), rules.iter().len()), out)?;
+    revoked
+        .iter()
+        .try_for_each(|(&id, layers)| write_line(&RevocationsLine::new(id, layers), out))?;
+    rules.iter().try_for_each(|rule| write_line(&RuleLine::from(rule), out))
 }
 
 pub(crate) fn write_item(item: &Item, out: &mut impl Write) -> io::Result<()> {
@@ -120,6 +125,7 @@ fn parse(bytes: &[u8], land: &Land) -> Result<Option<Line>, String> {
 struct Contents {
     header: Option<Header>,
     revoked: Revoked,
+    rules: Rules,
     items: Sorter<Item>,
     lines_by_id: Sorter<(ObjectId, usize)>,
 }
@@ -128,13 +134,14 @@ struct Header {
     line: usize,
     objects: Option<usize>,
     revocations: Option<usize>,
+    rules: Option<usize>,
 }
 
 impl Contents {
     fn add(&mut self, number: usize, line: Line) -> Result<(), FileError> {
         match line {
-            Line::Header { objects, revocations } => {
-                let header = Header { line: number, objects, revocations };
+            Line::Header { objects, revocations, rules } => {
+                let header = Header { line: number, objects, revocations, rules };
                 if let Some(Header { line, .. }) = self.header.replace(header) {
                     let problem = format!("line {line} is a header too; import one file at a time");
                     return mistake(number, problem);
@@ -144,6 +151,15 @@ impl Contents {
                 if self.revoked.insert(avatar, layers).is_some() {
                     let problem = format!("an earlier line has the revocations of {avatar} too");
                     return mistake(number, problem);
+                }
+            }
+            Line::Rule(rule) => {
+                if self.rules.insert(rule).is_some() {
+                    return mistake(
+                        number,
+                        "an earlier line has a rule for the same area, account or avatar"
+                            .to_owned(),
+                    );
                 }
             }
             Line::Object(item) => {
@@ -156,9 +172,13 @@ impl Contents {
 
     /// Checks what no one line can show. `end` is the number after the last line's.
     fn finish(self, end: usize) -> Result<Export, FileError> {
-        let export = Export { items: self.items.finish(), revoked: self.revoked };
+        let export =
+            Export { items: self.items.finish(), revoked: self.revoked, rules: self.rules };
         let Some(header) = self.header else {
-            if export.objects() == 0 && export.revoked.is_empty() {
+            if export.objects() == 0
+                && export.revoked.is_empty()
+                && export.rules == Rules::default()
+            {
                 return mistake(1, "the file is empty".to_owned());
             }
             return mistake(
@@ -168,6 +188,7 @@ impl Contents {
         };
         for (what, promised, found) in [
             ("lines of revocations", header.revocations, export.revoked.len()),
+            ("rules", header.rules, export.rules.iter().len()),
             ("objects", header.objects, export.objects()),
         ] {
             let promised = promised.unwrap_or(found);
@@ -216,9 +237,34 @@ mod tests {
     }
 
     #[test]
+    fn so_do_outfits_and_rules() {
+        let lines = r#"{"parcel":{"area":[0,0,9,9],"accounts":["ada"]}}
+{"ban":{"account":"eve","until_s":1900000000,"reason":"spam"}}
+{"avatar_rules":{"id":9,"reserved":{"outfit":true,"properties":[63]},"movement":{"top_speed_mm_per_s":0},"place":[1,2,3],"properties":{"63":"AQ=="},"outfit":{"39":{"offset":[0,-1,2],"size_mm":300,"rotation":[1,2,3],"data":"AQ=="}}}}
+{"id":7,"version":1,"place":[1,2,3],"size_mm":100,"rotation":[0,0,0],"data":"","featured":true,"owner":"ada","reserved":{"data":true},"movement":{"forbids_teleports":true}}
+"#;
+        let read = |lines: &str| {
+            Backup::read(format!("{{\"format\":2,\"rules\":3}}\n{lines}").as_bytes(), &plot().land)
+        };
+        let mut file = Vec::new();
+        read(lines).unwrap().write(&plot(), &mut file).unwrap();
+        assert_eq!(str::from_utf8(&file).unwrap().split_once('\n').unwrap().1, lines);
+        for (good, bad, words) in [
+            ("[0,0,9,9]", "[0,0,9,256000]", "lies on the land"),
+            ("[63]", "[64]", "from 0 to 63"),
+            (r#""39""#, r#""40""#, "slots 0 to 39"),
+            (r#""owner":"ada""#, r#""owner":"""#, "1 to 256 bytes"),
+            (lines.lines().next().unwrap(), "", "ends after 2 rules"),
+        ] {
+            let error = read(&lines.replace(good, bad)).unwrap_err().to_string();
+            assert!(error.contains(words), "{error}");
+        }
+    }
+
+    #[test]
     fn a_mistake_is_named_with_its_line() {
         for (good, bad, line, words) in [
-            (r#""format":1"#, r#""format":2"#, 1, "format 2 is unknown"),
+            (r#""format":1"#, r#""format":3"#, 1, "format 3 is unknown"),
             (r#""objects":2"#, r#""objects":3"#, 4, "ends after 2 objects"),
             (r#""size_mm":100"#, r#""size":100"#, 2, "unknown field `size`"),
             (r#""size_mm":100"#, r#""size_mm":0"#, 2, "sizes run from"),
@@ -233,7 +279,7 @@ mod tests {
             (r#""id":9"#, r#""id":9007199254740993.0"#, 3, "may have been rounded"),
             (r#""objects":2"#, r#""revocations":1"#, 4, "ends after 0 lines of revocations"),
             (r#""objects":2"#, r#""objects":1"#, 1, "counts 1 objects, but the file has 2"),
-            (r#"{"format":1,"objects":2}"#, "", 1, r#"begin it with {"format":1}"#),
+            (r#"{"format":1,"objects":2}"#, "", 1, r#"begin it with {"format":2}"#),
             ("true}", "true}\n{\"format\":1}", 4, "line 1 is a header too"),
             (r#"{"id":7,"#, "{\n\"id\":7,", 2, "on one line"),
             (r#"{"format""#, r#"[{"format""#, 1, "on one line"),

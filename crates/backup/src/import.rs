@@ -1,16 +1,18 @@
 //! Loading an export into a live world.
 
+use futures_util::{StreamExt, TryStreamExt, stream};
 use meridian_client::{Client, Error};
-use meridian_world::{Access, Change, Edit, ExtrasPatch, Land, Object, ObjectId};
+use meridian_world::{Access, Change, Edit, ExtrasPatch, Land, Object, ObjectId, Patch, SavedRule};
 
 use crate::{
-    Export, ExportError, Item, Revoked, TempFileError,
+    Export, ExportError, Item, Revoked, Rules, TempFileError,
     depths::Depths,
     pipeline::Pipeline,
     sorter::{Sorted, Sorter},
 };
 
 const REGIONS_AT_ONCE: u32 = 32;
+const RULINGS_AT_ONCE: usize = 64;
 
 /// What an import did with a backup's items.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -35,6 +37,8 @@ pub enum ImportError {
     Conflict(ObjectId),
     #[error("stopped at object {0} ({1}); the same command goes on from here")]
     Interrupted(ObjectId, Error),
+    #[error("stopped at a parcel or a ban ({0}); the same command goes on from here")]
+    Ruling(Error),
     #[error(transparent)]
     TempFile(#[from] TempFileError),
 }
@@ -53,6 +57,7 @@ pub async fn import(
         Plan::new(export, &world, &client.world().land).await?;
     // These come first, so that no old token shows anything of a hidden object.
     revoke(client, &export.revoked, &world.revoked).await?;
+    set_rules(client, &export.rules, &world.rules).await?;
     drop(world);
 
     let mut creations = creations.reader()?;
@@ -142,4 +147,22 @@ async fn revoke(client: &Client, wanted: &Revoked, held: &Revoked) -> Result<(),
         }
     }
     pipeline.finish().await.map(drop)
+}
+
+/// Sets those of the `wanted` rules whose area, account or avatar has none in the world.
+async fn set_rules(client: &Client, wanted: &Rules, held: &Rules) -> Result<(), ImportError> {
+    let (mut pipeline, mut rulings) = (Pipeline::new(client), Vec::new());
+    for rule in wanted.missing_from(held) {
+        match rule {
+            SavedRule::Ruling(ruling) => rulings.push(ruling.clone()),
+            &SavedRule::Avatar(id, ref saved) => {
+                let update = |patch| Change { id, edit: Edit::Update(patch), expected: None };
+                let in_place = update(Patch { place: None, ..saved.to_patch() });
+                pipeline.push(update(saved.to_patch()), Some(in_place)).await?;
+            }
+        }
+    }
+    pipeline.finish().await?;
+    let answers = stream::iter(rulings).map(|ruling| client.rule(ruling)).buffered(RULINGS_AT_ONCE);
+    answers.try_collect().await.map_err(ImportError::Ruling)
 }

@@ -58,6 +58,8 @@ impl Item {
         object.data.edit_extras(|extras| {
             extras.control = Control::new(None, extras.control.is_claimable, Version(0));
             extras.settings = ViewSettings::NONE;
+            extras.acknowledges_moves = false;
+            extras.rules.edit(|rules| rules.unacknowledged_move = None);
         });
         Some(Self { object, is_avatar, world, layer })
     }

@@ -12,6 +12,7 @@ mod import;
 mod item;
 mod line;
 mod pipeline;
+mod rules;
 mod sorter;
 
 use std::collections::BTreeMap;
@@ -23,6 +24,7 @@ pub use import::{ImportError, Imported, import};
 pub use item::Item;
 pub use line::FORMAT;
 use meridian_world::{Layers, ObjectId};
+pub use rules::Rules;
 pub use sorter::TempFileError;
 
 /// The layers that are revoked for each avatar, whether or not it is logged in.
@@ -32,6 +34,7 @@ pub type Revoked = BTreeMap<ObjectId, Layers>;
 pub struct Export {
     items: sorter::Sorted<Item>,
     revoked: Revoked,
+    rules: Rules,
 }
 
 impl Export {
@@ -46,6 +49,6 @@ impl Export {
         while let Some(item) = reader.next()? {
             items.insert(item.object.id, item);
         }
-        Ok(Backup { items, revoked: self.revoked })
+        Ok(Backup { items, revoked: self.revoked, rules: self.rules })
     }
 }

@@ -1,21 +1,25 @@
 //! One line of a backup file.
 
+mod rules;
+
 use std::{collections::BTreeMap, fmt, marker::PhantomData};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use meridian_world::{
-    Change, Control, Data, Edit, Land, Layer, Layers, MAX_REVOCATIONS, Object, ObjectId, Offset,
-    Place, Pose, Rotation, Version, World,
+    Account, Blob, Change, Control, Data, Edit, Land, Layer, Layers, MAX_REVOCATIONS, Object,
+    ObjectId, ObjectRules, Offset, Place, Pose, Properties, Rotation, SavedRule, Version, World,
 };
 use serde::{
     Deserialize, Deserializer, Serialize,
     de::{Error, IgnoredAny, Unexpected, Visitor},
 };
 
+pub(crate) use self::rules::RuleLine;
+use self::rules::{MovementFields, OutfitFields, ReservedFields};
 use crate::Item;
 
-/// The format that this release writes, and the newest that it reads.
-pub const FORMAT: u32 = 1;
+/// The format that this release writes, and the newest that it reads. Format 1 has no outfits and no rules.
+pub const FORMAT: u32 = 2;
 
 /// What a line says, once it has been checked.
 pub(crate) enum Line {
@@ -23,8 +27,10 @@ pub(crate) enum Line {
     Header {
         objects: Option<usize>,
         revocations: Option<usize>,
+        rules: Option<usize>,
     },
     Revocations(ObjectId, Layers),
+    Rule(SavedRule),
     Object(Item),
 }
 
@@ -35,15 +41,17 @@ impl Line {
             Err(problem) => problem,
         };
         match parse::<Kind>(text) {
-            Ok(Kind { format: Some(Whole(FORMAT)), .. }) => {
-                let HeaderLine { objects, revocations, .. } = parse(text)?;
-                let [objects, revocations] = [objects, revocations].map(|it| Some(it?.0));
-                Ok(Self::Header { objects, revocations })
+            Ok(Kind { format: Some(Whole(1..=FORMAT)), .. }) => {
+                let HeaderLine { objects, revocations, rules, .. } = parse(text)?;
+                let [objects, revocations, rules] =
+                    [objects, revocations, rules].map(|it| Some(it?.0));
+                Ok(Self::Header { objects, revocations, rules })
             }
             Ok(Kind { format: Some(Whole(other)), .. }) => {
-                Err(format!("format {other} is unknown; this release reads {FORMAT}"))
+                Err(format!("format {other} is unknown; this release reads 1 to {FORMAT}"))
             }
             Ok(Kind { revoked: Some(_), .. }) => parse::<RevocationsLine>(text)?.check(),
+            Ok(Kind { rule: Some(_), .. }) => parse::<RuleLine>(text)?.check(land).map(Self::Rule),
             Ok(_) => Err(as_object),
             Err(problem) => Err(problem),
         }
@@ -59,6 +67,8 @@ fn parse<'a, T: Deserialize<'a>>(text: &'a str) -> Result<T, String> {
 struct Kind {
     format: Option<Whole<u32>>,
     revoked: Option<IgnoredAny>,
+    #[serde(rename = "parcel", alias = "ban", alias = "avatar_rules")]
+    rule: Option<IgnoredAny>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -67,16 +77,19 @@ pub(crate) struct HeaderLine {
     objects: Option<Whole<usize>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     revocations: Option<Whole<usize>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    rules: Option<Whole<usize>>,
     /// The config of the world that it came from, for whoever must create that again.
     config: Option<String>,
 }
 
 impl HeaderLine {
-    pub fn new(world: &World, objects: usize, revocations: usize) -> Self {
+    pub fn new(world: &World, objects: usize, revocations: usize, rules: usize) -> Self {
         Self {
             format: Whole(FORMAT),
             objects: Some(Whole(objects)),
             revocations: (revocations > 0).then_some(Whole(revocations)),
+            rules: (rules > 0).then_some(Whole(rules)),
             config: Some(world.to_toml()),
         }
     }
@@ -126,6 +139,16 @@ pub(crate) struct ObjectLine {
     layer: Whole<u32>,
     #[serde(default, deserialize_with = "or_default", skip_serializing_if = "is_default")]
     claimable: bool,
+    #[serde(default, deserialize_with = "or_default", skip_serializing_if = "is_default")]
+    featured: bool,
+    #[serde(default, deserialize_with = "or_default", skip_serializing_if = "is_default")]
+    outfit: OutfitFields,
+    #[serde(default, deserialize_with = "or_default", skip_serializing_if = "is_default")]
+    owner: Option<Account>,
+    #[serde(default, deserialize_with = "or_default", skip_serializing_if = "is_default")]
+    reserved: ReservedFields,
+    #[serde(default, deserialize_with = "or_default", skip_serializing_if = "is_default")]
+    movement: MovementFields,
     #[serde(skip_serializing_if = "Option::is_none")]
     attached: Option<Attached>,
 }
@@ -172,11 +195,14 @@ impl From<&Item> for ObjectLine {
             rotation: angles(world.rotation),
             data: BASE64_STANDARD.encode(&*object.data),
             avatar: *is_avatar,
-            properties: (extras.properties.iter())
-                .map(|(number, value)| (number, BASE64_STANDARD.encode(value)))
-                .collect(),
+            properties: encode_properties(&extras.properties),
             layer: Whole(layer.0),
             claimable: extras.control.is_claimable,
+            featured: extras.is_featured,
+            outfit: (&extras.outfit).into(),
+            owner: extras.rules.owner.clone(),
+            reserved: extras.rules.reserved.into(),
+            movement: extras.rules.movement.into(),
             attached,
         }
     }
@@ -187,13 +213,15 @@ impl ObjectLine {
         let (id, layer, [x, y, z]) = (ObjectId(self.id.0), Layer(self.layer.0), self.place);
         let place = Place::new(x.0, y.0, z.0);
         let pose = Pose { place, size_mm: self.size_mm.0, rotation: rotation(self.rotation) };
-        let data = BASE64_STANDARD.decode(self.data).map_err(|_| "the data isn't base64")?;
-        let decode = |(number, value)| BASE64_STANDARD.decode(value).map(|value| (number, value));
-        let properties: Result<_, _> = self.properties.into_iter().map(decode).collect();
-        let properties = properties.map_err(|_| "a property isn't base64")?;
-        let mut data = Data::from(&data[..]);
+        let mut data = Data::from(decode_data(&self.data)?);
+        let (properties, outfit) = (decode_properties(self.properties)?, self.outfit.try_into()?);
+        let (reserved, movement) = (self.reserved.try_into()?, self.movement.into());
         data.edit_extras(|extras| {
             extras.properties.apply(&properties);
+            extras.outfit.apply(&outfit);
+            extras.is_featured = self.featured;
+            extras.rules =
+                ObjectRules { owner: self.owner, reserved, movement, ..ObjectRules::NONE }.into();
             (extras.layer, extras.control) =
                 (layer, Control::new(None, self.claimable, Version(0)));
         });
@@ -217,6 +245,20 @@ impl ObjectLine {
         object.data.edit_extras(|extras| extras.is_avatar = self.avatar);
         Ok(Item { object, is_avatar: self.avatar, world: pose, layer })
     }
+}
+
+fn decode_data(text: &str) -> Result<Blob, String> {
+    Ok(BASE64_STANDARD.decode(text).map_err(|_| "the data isn't base64")?[..].into())
+}
+
+fn encode_properties(properties: &Properties) -> BTreeMap<u8, String> {
+    properties.iter().map(|(number, value)| (number, BASE64_STANDARD.encode(value))).collect()
+}
+
+fn decode_properties(properties: BTreeMap<u8, String>) -> Result<Properties, String> {
+    let decode = |(number, value)| BASE64_STANDARD.decode(value).map(|value| (number, value));
+    let properties: Result<_, _> = properties.into_iter().map(decode).collect();
+    Ok(properties.map_err(|_| "a property isn't base64")?)
 }
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {

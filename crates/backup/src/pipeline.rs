@@ -44,7 +44,8 @@ impl<'a> Pipeline<'a> {
         Self { client, unanswered: VecDeque::new(), carried_bytes: 0, fallbacks: 0 }
     }
 
-    /// Sends a change, once there is room. If it would make a group too large, `fallback` is made instead.
+    /// Sends a change, once there is room. If it would make a group too large, or gives a rider a place in the world,
+    /// `fallback` is made instead.
     pub async fn push(
         &mut self,
         change: Change,
@@ -79,7 +80,10 @@ impl<'a> Pipeline<'a> {
         let is_patient = || refusals.as_ref().is_none_or(|it| it.first.elapsed() < PATIENCE);
         match (answer.await, fallback) {
             (Ok(_), _) => {}
-            (Err(Error::Refused(Refusal::GroupTooLarge)), Some(fallback)) => {
+            (
+                Err(Error::Refused(Refusal::GroupTooLarge | Refusal::WrongParent)),
+                Some(fallback),
+            ) => {
                 self.fallbacks += 1;
                 self.send(*fallback, None, None);
             }

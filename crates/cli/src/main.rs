@@ -1,5 +1,6 @@
 //! The `meridian` command. Each subcommand is one module, with its `Args` and its `run`.
 
+mod ban;
 mod bench;
 mod bots;
 mod caps;
@@ -84,6 +85,8 @@ enum Command {
     Check(check::Args),
     /// Show one object, and where it is kept.
     Object(object::Args),
+    /// Keep an account out of the world for a while, or list the bans.
+    Ban(ban::Args),
     /// Write every object of a live world to a file.
     Export(export::Args),
     /// Create the objects in a file.
@@ -119,6 +122,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Drain(args) => drain::run(args),
         Command::Check(args) => check::run(args),
         Command::Object(args) => object::run(args),
+        Command::Ban(args) => ban::run(args),
         Command::Export(args) => export::run(args),
         Command::Import(args) => import::run(args),
         Command::Recover(args) => recover::run(args),

@@ -4,7 +4,8 @@ use std::io::{self, Write};
 
 use anyhow::Context;
 use meridian_world::{
-    Control, Extras, Layer, Object, ObjectId, Offset, Place, Rotation, ViewSettings, world_pose,
+    Control, Extras, Layer, MAX_PROPERTIES, Movement, Object, ObjectId, ObjectRules, Offset, Place,
+    Reserved, Rotation, ViewSettings, world_pose,
 };
 
 use crate::connection::Connection;
@@ -65,6 +66,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if let Some(meridian_world::Area { min, max }) = area {
         writeln!(out, "sees      everything from {min:?} to {max:?}")?;
     }
+    write_rules(data.extras(), &mut out)?;
 
     // The state is worth showing even while the directory is down.
     let ledger = args.connection.directory.open()?.ledger().ok();
@@ -79,6 +81,45 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             format!(", placed on {}", names.join(", "))
         });
         writeln!(out, "{role:<9} {region}{}", placed.unwrap_or_default())?;
+    }
+    Ok(())
+}
+
+/// Its outfit, and the game's rules for it.
+fn write_rules(extras: &Extras, out: &mut impl Write) -> io::Result<()> {
+    for (slot, garment) in extras.outfit.iter() {
+        writeln!(
+            out,
+            "wears     {slot}: {} mm, \"{}\"",
+            garment.size_mm,
+            garment.data.escape_ascii()
+        )?;
+    }
+    if extras.is_featured {
+        writeln!(out, "featured  yes")?;
+    }
+    let ObjectRules { owner, reserved, movement, .. } = &*extras.rules;
+    if let Some(owner) = owner {
+        writeln!(out, "owner     {:?}", owner.as_str())?;
+    }
+    if *reserved != Reserved::NONE {
+        let fields =
+            [(reserved.data, "data"), (reserved.size, "size"), (reserved.outfit, "outfit")];
+        let fields = fields
+            .into_iter()
+            .filter(|(is_reserved, _)| *is_reserved)
+            .map(|(_, name)| name.to_owned());
+        let properties = (0..MAX_PROPERTIES).filter(|&it| reserved.has_property(it));
+        let all =
+            Vec::from_iter(fields.chain(properties.map(|number| format!("property {number}"))));
+        writeln!(out, "reserved  {}", all.join(", "))?;
+    }
+    if *movement != Movement::NONE {
+        let speed = movement
+            .top_speed_mm_per_s
+            .map_or("the cluster's cap".to_owned(), |it| format!("{it} mm/s"));
+        let teleports = if movement.may_teleport() { "" } else { ", with no teleports" };
+        writeln!(out, "moves     at up to {speed}{teleports}")?;
     }
     Ok(())
 }

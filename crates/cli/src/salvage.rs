@@ -103,6 +103,9 @@ fn warn(log: &Path, damage: &Damage) {
 
 fn add_newest(backup: &mut Backup, contents: Contents, land: &Land) {
     backup.revoked.extend(contents.revoked);
+    for rule in contents.rules {
+        backup.rules.insert(rule);
+    }
     for objects in [contents.owned, contents.departed] {
         backup.add_groups(&objects, land);
     }

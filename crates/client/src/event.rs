@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use meridian_protocol::wire;
-use meridian_world::{CutAnswer, Layers, Object, ObjectId, Outcome, Refusal, RegionId};
+use meridian_world::{CutAnswer, Layers, Object, ObjectId, Outcome, Refusal, RegionId, SavedRule};
 
 use crate::{CloseReason, Error};
 
@@ -80,6 +80,9 @@ pub enum Status {
     PushedBack(bool),
     /// These regions have lost their majority. Changes wait for them.
     RegionsStopped(Vec<RegionId>),
+    /// A service has moved the avatar, which is now so. Move on from there: the moves that were made
+    /// before this was read are refused as [`Refusal::Moved`].
+    Moved(Object),
     /// Comes just before each answer that is [`Refusal::OverLimit`].
     OverLimit {
         /// The object that the change was for.
@@ -102,6 +105,9 @@ pub struct Scan {
     pub avatars: Vec<ObjectId>,
     /// The layers that are revoked for each avatar that is here, or is logged out and has its home here.
     pub revoked: Vec<(ObjectId, Layers)>,
+    /// The parcels whose lowest corner is in it, the bans if it is region 0, and the rules of the avatars that
+    /// are logged out and have their home here.
+    pub rules: Vec<SavedRule>,
     /// In place of all those, the answer to a request about a cut.
     pub cut: Option<CutAnswer>,
 }
@@ -127,6 +133,7 @@ impl From<wire::Scanned> for Event {
                 away: scanned.away.into_iter().map(ObjectId).collect(),
                 avatars: scanned.avatars.into_iter().map(ObjectId).collect(),
                 revoked: scanned.revoked.into_iter().map(Into::into).collect(),
+                rules: wire::Rule::known(scanned.rules),
                 cut: scanned.cut.map(Into::into),
             })),
         };

@@ -32,9 +32,10 @@ pub use event::{Action, ConnectionId, Event, Scan, Status};
 pub use holder::Holder;
 pub use meridian_protocol::frame::Set;
 pub use meridian_world::{
-    Access, Area, Blob, Change, Control, Data, Edit, Emission, Extras, ExtrasPatch, Layer, Layers,
-    Object, ObjectId, Offset, Patch, Place, Pose, Properties, Refusal, RegionId, Rotation, Tenure,
-    Threshold, Version, ViewSettings, World,
+    Access, Account, Area, Ban, Blob, Change, Control, Data, Edit, Emission, Extras, ExtrasPatch,
+    Garment, Layer, Layers, Movement, Object, ObjectId, ObjectRules, Offset, Outfit, Parcel, Patch,
+    Place, Pose, Properties, Refusal, RegionId, Reserved, Rotation, RulesPatch, Ruling,
+    SavedAvatar, SavedRule, Tenure, Threshold, Version, ViewSettings, World,
 };
 #[cfg(feature = "tokio")]
 pub use sdk::{Client, Listener, News, Observer};

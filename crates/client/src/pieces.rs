@@ -21,8 +21,18 @@ impl Pieces {
 
     /// Returns the whole scan, with its last page.
     pub fn add_page(&mut self, page: Scanned) -> Option<Scanned> {
-        let Scanned { request, refusal, owned, departed, away, avatars, revoked, more_follow, cut } =
-            page;
+        let Scanned {
+            request,
+            refusal,
+            owned,
+            departed,
+            away,
+            avatars,
+            revoked,
+            rules,
+            more_follow,
+            cut,
+        } = page;
         let mut all =
             Scanned { request, refusal, cut, ..self.scans.remove(&request).unwrap_or_default() };
         all.owned.extend(owned);
@@ -30,6 +40,7 @@ impl Pieces {
         all.away.extend(away);
         all.avatars.extend(avatars);
         all.revoked.extend(revoked);
+        all.rules.extend(rules);
         if more_follow {
             self.scans.insert(request, all);
             return None;

@@ -2,6 +2,7 @@
 
 mod cut;
 mod rights;
+mod rules;
 
 use meridian_world::{
     Area, Attachment, Change, Data, Edit, Emission, Extras, ExtrasPatch, Land, Object, ObjectId,
@@ -92,6 +93,7 @@ impl From<&Object> for wire::Object {
             ..Self::default()
         }
         .with_rights(extras)
+        .with_rules(extras)
     }
 }
 
@@ -114,6 +116,7 @@ impl From<wire::Object> for Object {
             ..Extras::NONE
         };
         object.set_rights(&mut extras);
+        object.set_rules(&mut extras);
         let data = Data::from(&object.data[..]).with_extras(extras);
         Self { id: ObjectId(object.id), version: Version(object.version), pose, data }
     }
@@ -178,6 +181,7 @@ impl wire::Change {
             ..Self::default()
         }
         .with_rights(&change.edit)
+        .with_rules(&change.edit)
     }
 }
 
@@ -196,7 +200,7 @@ impl TryFrom<wire::Change> for Change {
                 attachment,
                 properties: gather(&change.properties),
                 area: change.area.map(Into::into),
-                ..change.patch_of_rights()?
+                ..change.patch_with_rules(change.patch_of_rights()?)
             }
             .boxed(),
         };
@@ -215,7 +219,10 @@ impl TryFrom<wire::Change> for Change {
             let mut data = Data::from(patch.data.unwrap_or_default()).with_parent(parent.flatten());
             // Whatever is wrong with them is refused later, when the whole change is validated.
             patch.extras.inspect(|it| data.edit_extras(|extras| _ = it.apply_to(extras)));
-            data.edit_extras(|extras| change.set_first_rights(extras))?;
+            data.edit_extras(|extras| {
+                change.set_first_rules(extras);
+                change.set_first_rights(extras)
+            })?;
             Ok(edit(pose, data))
         };
         let edit = match Verb::try_from(change.verb).map_err(|_| "a change's verb is unknown")? {
@@ -264,7 +271,8 @@ refusal_codes! {
     Unavailable, Forbidden, OverLimit, Forgotten,
     UnknownParent, WrongParent, Cycle, GroupTooLarge,
     BadLayer, TooManyLayers, BadThreshold, WrongKind, NotInControl,
-    BadProperty, PropertiesTooLong, BadArea
+    BadProperty, PropertiesTooLong, BadArea,
+    BadOutfit, BadRule, NotOwner, Reserved, TooFast, Moved, OnParcel
 }
 
 impl wire::Notice {

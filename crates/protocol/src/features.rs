@@ -19,6 +19,8 @@ impl Features {
     pub const REPORTS: Self = Self(512);
     /// An overloaded server grants credit, and the client merges the moves that wait for it.
     pub const MERGES: Self = Self(1024);
+    /// The client knows the refusals and the reason for closing that name a game's own rules.
+    pub const RULES: Self = Self(4096);
     /// All that this release knows.
     pub const ALL: Self = Self(
         Self::EXTRAS.0
@@ -26,7 +28,8 @@ impl Features {
             | Self::PARTS.0
             | Self::PACKED.0
             | Self::REPORTS.0
-            | Self::MERGES.0,
+            | Self::MERGES.0
+            | Self::RULES.0,
     );
 
     /// Those among `bits` that this release knows.

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeSet, BinaryHeap};
 
-use meridian_world::{Data, Extras, Land, Layer, ObjectId, Properties, Stamp, Version};
+use meridian_world::{Data, Extras, Land, Layer, ObjectId, Outfit, Properties, Stamp, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -108,7 +108,11 @@ impl Absence {
 /// A stand-in's version counts the versions that it has taken.
 fn stand_in_for(record: &Record) -> Record {
     let body = record.body.as_ref().map(|body| {
-        let extras = Extras { properties: Properties::NONE, ..body.data.extras().clone() };
+        let extras = Extras {
+            properties: Properties::NONE,
+            outfit: Outfit::NONE,
+            ..body.data.extras().clone()
+        };
         Body { data: Data::default().with_extras(extras), ..*body }
     });
     Record { body, links: record.links.clone(), gait: record.gait.clone(), ..Record::default() }
@@ -125,6 +129,7 @@ fn catch_up(record: &mut Record, mut stand_in: Record) {
     }
     let (links, theirs) = (record.links_mut(), std::mem::take(stand_in.links_mut()));
     (links.children, links.absences) = (theirs.children, theirs.absences);
+    links.passage = theirs.passage;
     (record.version, record.gait) = (version, stand_in.gait);
 }
 

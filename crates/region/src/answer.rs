@@ -2,11 +2,11 @@
 
 use meridian_world::{
     Bounds, CutAnswer, CutRequest, Land, Layer, Layers, Object, ObjectId, Outcome, Place, Pose,
-    Refusal, RegionId,
+    Refusal, RegionId, SavedRule,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Absentee, Cursor, Merged, Page};
+use crate::{Absentee, BanPage, Cursor, Merged, Page};
 
 /// A region's reply to one [`Request`](crate::Request).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,6 +48,10 @@ pub enum Answer {
     CutAsked(Box<CutRequest>),
     /// That answer.
     Cut(Box<CutAnswer>),
+    /// Whether a ruling has been taken. If not, another writer's has a higher stamp.
+    Ruled(bool),
+    /// What a read of bans has found.
+    Bans(Box<BanPage>),
 }
 
 /// What a read has found.
@@ -92,7 +96,7 @@ impl Answer {
                 land.has(*region)
             }
             Self::Located(region) => land.has(*region),
-            Self::CutAsked(_) | Self::Cut(_) => true,
+            Self::CutAsked(_) | Self::Cut(_) | Self::Ruled(_) | Self::Bans(_) => true,
             Self::Merged(merged) => land.has(merged.region),
             Self::ScanPage(page) => land.has(page.next.region),
             Self::ScanNotKept(cursor) => land.has(cursor.region),
@@ -118,4 +122,6 @@ pub struct Contents {
     pub avatars: Vec<ObjectId>,
     /// The layers that are revoked for each id whose record is here.
     pub revoked: Vec<(ObjectId, Layers)>,
+    /// The rules that it answers for, and that belong to no live object.
+    pub rules: Vec<SavedRule>,
 }

@@ -18,7 +18,7 @@ use crate::{
     permit::Permit,
     plan,
     request::Attempt,
-    rights, stranding,
+    rights, stranding, trespass,
 };
 
 /// Serves a new change that [concerns a group](crate::record::Record::concerns_group), or that may
@@ -29,7 +29,15 @@ pub(crate) fn serve(commit: &mut Commit<impl Effects>, attempt: Attempt) -> Answ
     if let Some(next) = commit.whereto(id) {
         return Answer::Elsewhere(next);
     }
+    let (forest, site) = commit.site();
+    let distant_judge = trespass::distant_judge(attempt, forest, site);
+    if let Some(target) = distant_judge
+        && attempt.player().is_some_and(|it| rights::may_send(it, id, commit.forest))
+    {
+        return set_out(commit, attempt, target);
+    }
     let permit = match (missing_parent(commit, attempt), attempt.submission.lead) {
+        _ if distant_judge.is_some() => Err(Refusal::Forbidden),
         (None, _) => match judge(commit, attempt) {
             Ok(permit) => permit,
             Err(absent) if commit.rules.are_since_6() => {
@@ -87,7 +95,8 @@ fn set_out(commit: &mut Commit<impl Effects>, attempt: Attempt, target: RegionId
             return Answer::Elsewhere(commit.here);
         }
         // The player's avatar may be in the group that stays.
-        visit.set_layers(rights::layers_of(attempt, commit.forest, &commit.land, commit.rules));
+        let (forest, site) = commit.site();
+        visit.set_layers(rights::layers_of(attempt, forest, site));
         hold::note_leaving(commit, id);
         excursion::begin(commit, id);
     }
@@ -185,8 +194,9 @@ fn judge_both_ways<'a>(
     if absent.is_empty() {
         return Ok(if_gone);
     }
-    let grant = |forest: &mut Forest| Permit::grant(attempt, forest, &commit.land, commit.rules);
-    let either_way = match (if_gone, absence::with_stand_ins(commit.forest, &tops, grant)) {
+    let (forest, site) = commit.site();
+    let grant = |forest: &mut Forest| Permit::grant(attempt, forest, site);
+    let either_way = match (if_gone, absence::with_stand_ins(forest, &tops, grant)) {
         (Ok(gone), Ok(back)) => gone.reconcile(back, commit.forest).map(Ok),
         (Err(why), Err(_)) => Some(Err(why)),
         _ => None,

@@ -14,11 +14,13 @@ use crate::{
     format::Rules,
     handoff::{Handoff, Visit},
     horizon::Horizon,
-    permit::Permit,
+    permit::{Permit, Site},
     receipts::Receipt,
     recent_events::RecentEvents,
     record::Record,
     request::Attempt,
+    rulebook::Rulebook,
+    trespass,
 };
 
 /// A region, as one entry may alter it, and whoever hears of that.
@@ -32,6 +34,7 @@ pub(crate) struct Commit<'a, E> {
     pub exchange: &'a mut Exchange,
     pub horizon: &'a mut Horizon,
     pub passers: &'a mut Passers,
+    pub rulebook: &'a mut Rulebook,
     pub effects: &'a mut E,
     #[cfg(feature = "planted-bugs")]
     pub bug: Option<crate::Bug>,
@@ -109,6 +112,16 @@ impl Before {
 }
 
 impl<E: Effects> Commit<'_, E> {
+    /// The records, and all else by which a change to them is judged.
+    #[inline]
+    pub fn site(&mut self) -> (&mut Forest, Site<'_>) {
+        let Self { rules, here, stamp, .. } = *self;
+        (
+            self.forest,
+            Site { rules, here, stamp, land: &self.land, parcels: self.rulebook.parcels() },
+        )
+    }
+
     /// The other region to ask about `id`, unless this one has the last word.
     #[inline]
     pub fn whereto(&self, id: ObjectId) -> Option<RegionId> {
@@ -129,7 +142,7 @@ impl<E: Effects> Commit<'_, E> {
         let record = self.forest.open(attempt.id(), floor, self.rules);
         #[cfg(feature = "planted-bugs")]
         if self.bug == Some(crate::Bug::ForgetRevocations) && !record.is_avatar() {
-            record.revocations = Default::default();
+            record.saved = Default::default();
         }
         record.refuse_before(self.horizon.stamp());
         record.receipts.recall(
@@ -152,7 +165,8 @@ impl<E: Effects> Commit<'_, E> {
                 }
             }
         }
-        Permit::grant(attempt, self.forest, &self.land, self.rules)
+        let (forest, site) = self.site();
+        Permit::grant(attempt, forest, site)
     }
 
     /// Makes a change or refuses it, and keeps its receipt. The caller must publish it.
@@ -178,7 +192,9 @@ impl<E: Effects> Commit<'_, E> {
     /// [`Self::judge`] and [`Self::make`] together, unless the change would alter other objects too.
     #[inline(always)]
     pub fn make_alone(&mut self, attempt: Attempt) -> Option<Outcome> {
-        if let Some(outcome) = Permit::move_plainly(attempt, &mut self.forest[attempt.id()]) {
+        if let Some(outcome) =
+            Permit::move_plainly(attempt, &mut self.forest[attempt.id()], self.stamp)
+        {
             self.note_presence(attempt);
             return Some(self.keep_receipt(attempt, outcome));
         }
@@ -244,6 +260,12 @@ impl<E: Effects> Commit<'_, E> {
     pub fn publish_groups(&mut self, before: Before) {
         let roots = before.0.keys().copied().filter(|&id| self.forest[id].parent().is_none());
         for root in Vec::from_iter(roots) {
+            let (forest, site) = self.site();
+            if trespass::settle(root, forest, site)
+                && forest[root].version == before.0[&root].version
+            {
+                forest[root].take_version();
+            }
             self.publish_group(root, &before, self.residence(root), None);
         }
     }

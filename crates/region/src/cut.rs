@@ -9,7 +9,8 @@
 use std::{num::NonZeroU32, ops::Range};
 
 use meridian_world::{
-    CutId, CutPage, HashMap, Holdings, Layers, Object, ObjectId, RegionId, UnconfirmedHandoff,
+    CutId, CutPage, HashMap, Holdings, Layers, Object, ObjectId, RegionId, SavedRule,
+    UnconfirmedHandoff,
 };
 
 use crate::{
@@ -30,6 +31,7 @@ pub(crate) struct Mark {
     saved_children: HashMap<ObjectId, NonZeroU32>,
     handoffs: Vec<UnconfirmedHandoff>,
     admitted: Vec<(RegionId, u64)>,
+    rulings: Vec<SavedRule>,
 }
 
 /// What a cut has of one record.
@@ -38,12 +40,13 @@ struct Saved {
     id: ObjectId,
     object: Option<Object>,
     revoked: Option<Layers>,
+    rule: Option<Box<SavedRule>>,
     children: Box<[ObjectId]>,
     absent_children: Box<[ObjectId]>,
 }
 
 impl Mark {
-    pub fn new(cut: CutId, records: usize, exchange: &Exchange) -> Self {
+    pub fn new(cut: CutId, records: usize, exchange: &Exchange, rulings: Vec<SavedRule>) -> Self {
         let mut handoffs = Vec::new();
         for (target, number, handoff) in exchange.outbox().numbered() {
             let mut holdings = Holdings::default();
@@ -59,6 +62,7 @@ impl Mark {
             saved_children: HashMap::default(),
             handoffs,
             admitted: exchange.inbox().all_admitted().collect(),
+            rulings,
         }
     }
 
@@ -86,13 +90,18 @@ impl Mark {
             page.admitted.clone_from(&self.admitted);
         }
         let mut bytes = 0;
-        for position in from as usize..self.slots.len() + self.handoffs.len() {
+        for position in from as usize..self.slots.len() + self.handoffs.len() + self.rulings.len() {
             if bytes > max_bytes {
                 page.next = Some(position as u64);
                 break;
             }
             bytes += match position.checked_sub(self.slots.len()) {
                 None => self.add_group_at(position, table, &mut page.owned),
+                Some(nth) if nth >= self.handoffs.len() => {
+                    let ruling = &self.rulings[nth - self.handoffs.len()];
+                    page.owned.rules.push(ruling.clone());
+                    ruling.size_bytes()
+                }
                 Some(nth) => {
                     page.handoffs.push(self.handoffs[nth].clone());
                     let Holdings { objects, revoked, .. } = &self.handoffs[nth].holdings;
@@ -119,13 +128,14 @@ impl Mark {
         };
         let is_root = |top: &Saved| top.object.as_ref().is_none_or(|it| it.data.parent().is_none());
         let (objects_before, revoked_before) = (to.objects.len(), to.revoked.len());
+        let rule_bytes = top.rule.as_deref().map_or(0, SavedRule::size_bytes);
         let (mut next, mut stack) = (Some(top).filter(is_root), Vec::new());
         while let Some(member) = next {
             stack.extend(member.children.iter().map(child));
             member.add_to(to);
             next = stack.pop();
         }
-        size_bytes(&to.objects[objects_before..], &to.revoked[revoked_before..])
+        rule_bytes + size_bytes(&to.objects[objects_before..], &to.revoked[revoked_before..])
     }
 }
 
@@ -139,7 +149,8 @@ impl Saved {
         Self {
             id,
             object: record.object(id),
-            revoked: record.revocations.layers().cloned(),
+            revoked: record.saved.layers().cloned(),
+            rule: record.saved_rule(id).map(Box::new),
             children: record.children().into(),
             absent_children: absent_children.collect(),
         }
@@ -148,6 +159,7 @@ impl Saved {
     fn add_to(self, holdings: &mut Holdings) {
         holdings.objects.extend(self.object);
         holdings.revoked.extend(self.revoked.map(|layers| (self.id, layers)));
+        holdings.rules.extend(self.rule.map(|rule| *rule));
         holdings.absent_children.extend(self.absent_children.iter().map(|&child| (self.id, child)));
     }
 }

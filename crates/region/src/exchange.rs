@@ -227,8 +227,9 @@ impl Exchange {
             list.push(Object { id, version, pose, data: data.clone() });
             contents.avatars.extend(data.extras().is_avatar.then_some(id));
         }
-        let revoked = |(id, it): (ObjectId, &Record)| Some((id, it.revocations.layers()?.clone()));
+        let revoked = |(id, it): (ObjectId, &Record)| Some((id, it.saved.layers()?.clone()));
         contents.revoked.extend(forest.iter().filter_map(revoked));
+        contents.rules.extend(forest.iter().filter_map(|(id, record)| record.saved_rule(id)));
         contents
             .away
             .extend(self.whereabouts.ids().filter(|&id| self.land.home_of(id) == self.here));

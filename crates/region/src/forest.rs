@@ -238,7 +238,7 @@ impl Forest {
         };
         let record = &self[id];
         record.tenure().is_none()
-            && (player.is_some_and(|it| it.owns(id))
+            && (player.is_some_and(|it| it.owns(id, record))
                 || record.is_hung_by_player()
                 || (record.layer() == layer && is_worn()))
     }
@@ -290,7 +290,7 @@ impl Forest {
                 "{id}'s children are not in order"
             );
             assert!(
-                !record.wears_only_things() || self.has_only_things(id),
+                !record.carries_only_things() || self.has_only_things(id),
                 "{id} carries more than it remembers"
             );
             for &child in record.children() {
@@ -377,7 +377,7 @@ impl Forest {
         if from == to {
             return;
         }
-        [Some(id), from, to].into_iter().flatten().for_each(|it| self.forget_outfit(it));
+        [Some(id), from, to].into_iter().flatten().for_each(|it| self.forget_cargo(it));
         let anchor = self[id].links.as_mut().and_then(|links| links.anchor.take());
         let from = from.filter(|_| anchor.is_none());
         from.into_iter().for_each(|it| self[it].links_mut().children.retain(|&it| it != id));
@@ -392,6 +392,9 @@ impl Forest {
         if let Some((parent, pose)) = self[id].parent().zip(self.world_pose(id, land)) {
             if self.transform(id).is_some_and(|it| !it.is_on(land)) {
                 self.let_off_capped_riders(id, land);
+            }
+            if let Some(passage) = self.passage_of(id).cloned() {
+                self[id].links_mut().passage = Some(Box::new(passage));
             }
             let layer = self.layer_once_detached(id, None, None);
             self[id].put_down(pose.place, pose.rotation, layer);
@@ -450,7 +453,7 @@ impl Forest {
         if self[root].links.is_none() {
             return;
         }
-        self.forget_outfit(root);
+        self.forget_cargo(root);
         let (size_mm, radius_mm) = absence::with_stand_ins(self, &[root], |forest| {
             forest.downward(root).skip(1).fold((0, 0), |(size_mm, radius_mm), it| {
                 let own_mm = it.record.pose().map_or(0, |pose| pose.size_mm);

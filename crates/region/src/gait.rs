@@ -6,7 +6,7 @@
 
 use std::num::NonZeroU32;
 
-use meridian_world::{Place, Rotation, Stamp};
+use meridian_world::{Movement, Place, Refusal, Rotation, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{format::since_late_4, format2};
@@ -41,6 +41,62 @@ impl Pace {
     /// The newest reading of the gateway's clock.
     pub(crate) fn sent(self) -> Stamp {
         Stamp(self.at.0.saturating_add(self.waited_us))
+    }
+}
+
+/// The cluster's caps on one move, as the game's own rule for the object alters them.
+#[derive(Clone, Copy)]
+pub(crate) struct Limit {
+    pace: Pace,
+    movement: Movement,
+}
+
+impl Limit {
+    /// `None` if there is no top speed of either kind. A gateway that has no cap sends no clock, so the region's
+    /// stamp then stands in for it, and any number of teleports is allowed unless the rule forbids them.
+    #[inline]
+    pub fn of(pace: Option<Pace>, movement: Movement, stamp: Stamp) -> Option<Self> {
+        let Some(top_speed) = movement.top_speed_mm_per_s else {
+            return pace.map(|pace| Self { pace, movement });
+        };
+        let speed_mm_per_s = NonZeroU32::new(top_speed).unwrap_or(NonZeroU32::MIN);
+        let uncapped = Pace {
+            at: stamp,
+            waited_us: 0,
+            held_up_ms: 0,
+            speed_mm_per_s,
+            teleport_gap_s: 0,
+            teleport_burst: NonZeroU32::MIN,
+        };
+        Some(Self { pace: Pace { speed_mm_per_s, ..pace.unwrap_or(uncapped) }, movement })
+    }
+
+    /// An avatar's gait after going so far, by walking or else by a teleport.
+    #[inline]
+    pub fn travel(self, gait: Gait, distance_mm: u64) -> Result<Gait, Refusal> {
+        match self.movement.may_teleport() {
+            true => self.allow(distance_mm, gait.travel(distance_mm, self.pace)),
+            false => self.walk(gait, distance_mm),
+        }
+    }
+
+    /// The same with no teleport.
+    pub fn walk(self, gait: Gait, distance_mm: u64) -> Result<Gait, Refusal> {
+        self.allow(distance_mm, gait.walk(distance_mm, self.pace))
+    }
+
+    /// The same for a ride.
+    pub fn ride(self, gait: Gait, distance_mm: u64) -> Result<Gait, Refusal> {
+        self.allow(distance_mm, gait.ride(distance_mm, self.pace))
+    }
+
+    #[inline]
+    fn allow(self, distance_mm: u64, after: Option<Gait>) -> Result<Gait, Refusal> {
+        match after {
+            Some(after) if distance_mm == 0 || !self.movement.is_halted() => Ok(after),
+            _ if self.movement == Movement::NONE => Err(Refusal::OverLimit),
+            _ => Err(Refusal::TooFast),
+        }
     }
 }
 

@@ -13,10 +13,12 @@
 //!    An object that hangs from something already goes without its group, by an `excursion`.
 //! 3. `plan` works out what the change would do, and alters nothing.
 //! 4. `permit` allows the plan or refuses it, by `rights` if a player asks. Only a permit makes a change.
+//!    The game's own rules are judged there too: speeds by `toll`, and parcels by `trespass`.
 //! 5. `commit` publishes what was done, and hands off whatever now belongs elsewhere.
 //!
 //! The state has two main parts. The `forest` has the records that are here, and the `exchange` has
-//! all dealings with other regions. This crate knows nothing of Raft, servers' sockets or viewers.
+//! all dealings with other regions. The `rulebook` has parcels and bans.
+//! This crate knows nothing of Raft, servers' sockets or viewers.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
@@ -30,6 +32,7 @@ mod batch_reader;
 mod bit_table;
 #[cfg(feature = "planted-bugs")]
 mod bug;
+mod cargo;
 mod census;
 mod command;
 mod commit;
@@ -60,7 +63,6 @@ mod line;
 mod marks;
 mod merged;
 mod outbox;
-mod outfit;
 mod packing;
 mod paged_list;
 mod pages;
@@ -73,8 +75,9 @@ mod record;
 mod record_table;
 mod region;
 mod request;
-mod revocations;
 mod rights;
+mod rulebook;
+mod saved;
 mod serving;
 mod short_move;
 mod snapshot;
@@ -82,6 +85,7 @@ mod stranding;
 mod survey;
 mod tally;
 mod toll;
+mod trespass;
 mod whereabouts;
 
 pub use absence_check::{AbsenceCheck, Absentee};
@@ -107,5 +111,6 @@ pub use pages::{Cursor, Page};
 pub use receipts::MAX_PLAYER_RECEIPTS;
 pub use region::Region;
 pub use request::{Asker, Lead, Operation, Player, Request, Submission, WriterId};
+pub use rulebook::BanPage;
 pub use survey::{Findings, Survey, Trace};
 pub use tally::Tally;

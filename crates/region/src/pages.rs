@@ -3,7 +3,7 @@
 //! A region is scanned at one moment, which is cheap, since the objects share their data with it.
 //! Its owner's host keeps a large scan, and the session that asked fetches it page by page.
 
-use meridian_world::{Layers, Object, ObjectId, RegionId};
+use meridian_world::{Layers, Object, ObjectId, RegionId, SavedRule};
 use serde::{Deserialize, Serialize};
 
 use crate::Contents;
@@ -37,8 +37,8 @@ pub struct Page {
 impl Contents {
     /// How many items all its lists have.
     pub fn items(&self) -> usize {
-        let Self { owned, departed, away, avatars, revoked } = self;
-        owned.len() + departed.len() + away.len() + avatars.len() + revoked.len()
+        let Self { owned, departed, away, avatars, revoked, rules } = self;
+        owned.len() + departed.len() + away.len() + avatars.len() + revoked.len() + rules.len()
     }
 
     /// Whether it takes no more than about `max_bytes` on the wire.
@@ -55,16 +55,18 @@ impl Contents {
             away: cutter.take(&self.away, |_| ID_BYTES),
             avatars: cutter.take(&self.avatars, |_| ID_BYTES),
             revoked: cutter.take(&self.revoked, revocation_bytes),
+            rules: cutter.take(&self.rules, SavedRule::size_bytes),
         }
     }
 
     /// Adds the next page.
-    pub fn append(&mut self, Self { owned, departed, away, avatars, revoked }: Self) {
+    pub fn append(&mut self, Self { owned, departed, away, avatars, revoked, rules }: Self) {
         self.owned.extend(owned);
         self.departed.extend(departed);
         self.away.extend(away);
         self.avatars.extend(avatars);
         self.revoked.extend(revoked);
+        self.rules.extend(rules);
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::{cmp::Reverse, collections::BTreeSet};
 
-use meridian_world::{Edit, Land, ObjectId, Outcome, Patch, Refusal, Version};
+use meridian_world::{Edit, Land, ObjectId, Outcome, Patch, Refusal, RegionId, Stamp, Version};
 
 use crate::{
     Asker,
@@ -10,13 +10,24 @@ use crate::{
     forest::Forest,
     format::Rules,
     format3::Rounds,
-    gait,
+    gait::{self, Limit},
     plan::{self, Plan, State},
     record::{Body, Links, Login, Record},
     request::Attempt,
     rights::{self, Rights},
+    rulebook::Parcels,
     toll::Charges,
 };
+
+/// Where and when a change is judged.
+#[derive(Clone, Copy)]
+pub(crate) struct Site<'a> {
+    pub rules: Rules,
+    pub here: RegionId,
+    pub stamp: Stamp,
+    pub land: &'a Land,
+    pub parcels: &'a Parcels,
+}
 
 pub(crate) struct Permit<'a> {
     attempt: Attempt<'a>,
@@ -28,15 +39,11 @@ impl<'a> Permit<'a> {
     /// Judges a change, and alters nothing. Its record must be in `forest`. So must any parent that
     /// it names, unless the record doesn't [admit](plan::admits) it.
     #[inline]
-    pub fn grant(
-        attempt: Attempt<'a>,
-        forest: &Forest,
-        land: &Land,
-        rules: Rules,
-    ) -> Result<Self, Refusal> {
+    pub fn grant(attempt: Attempt<'a>, forest: &Forest, site: Site) -> Result<Self, Refusal> {
+        let Site { land, rules, .. } = site;
         let record = &forest[attempt.id()];
         plan::admits(record, attempt)?;
-        let rights = attempt.player().map(|player| Rights { player, attempt, forest, land, rules });
+        let rights = attempt.player().map(|player| Rights { player, attempt, forest, site });
         rights.iter().try_for_each(Rights::check_names)?;
         let mut plan = Plan::of(attempt, record, forest, land, rules)?;
         let charges = match (rights, &mut plan) {
@@ -58,31 +65,36 @@ impl<'a> Permit<'a> {
     /// Such a move alters only its own record, so a plan would have nothing more to say. Nearly every change
     /// is one. `tests/short_moves.rs` holds this to what [`Self::grant`] and [`Self::carry_out`] would do.
     #[inline(always)]
-    pub fn move_plainly(attempt: Attempt, record: &mut Record) -> Option<Outcome> {
+    pub fn move_plainly(attempt: Attempt, record: &mut Record, now: Stamp) -> Option<Outcome> {
         let Edit::Update(patch @ Patch { data: None, extras: None, .. }) = attempt.edit() else {
             return None;
         };
-        let pace = match attempt.submission.asker {
+        let limit = match attempt.submission.asker {
             _ if record.parent().is_some() => return None,
             Asker::Service => None,
-            Asker::Avatar(pace) if !record.has_load() || swings_nothing(record) => pace,
+            Asker::Avatar(pace) if !record.has_load() || swings_nothing(record) => {
+                if record.rules().reserved.is_named_by(patch) {
+                    return None;
+                }
+                if let Some((pace, gait)) = pace.zip(record.gait.as_mut()) {
+                    gait.mend_for(pace);
+                }
+                Limit::of(pace, record.rules().movement, now)
+            }
             Asker::Avatar(_) | Asker::Player(_) => return None,
         };
-        if let Some((pace, gait)) = pace.zip(record.gait.as_mut()) {
-            gait.mend_for(pace);
-        }
         if let Err(refusal) = plan::admits(record, attempt) {
             return Some(Err(refusal));
         }
         let body = record.body.as_mut()?;
         let pose = patch.applied_to(body.pose);
-        if let Some(pace) = pace {
+        if let Some(limit) = limit {
             let distance_mm = body.pose.place.distance_squared(pose.place).isqrt();
             let gait = record.gait.as_deref().copied().unwrap_or_default();
-            let Some(after) = gait.travel(distance_mm, pace) else {
-                return Some(Err(Refusal::OverLimit));
-            };
-            **record.gait.get_or_insert_default() = after;
+            match limit.travel(gait, distance_mm) {
+                Ok(after) => **record.gait.get_or_insert_default() = after,
+                Err(refusal) => return Some(Err(refusal)),
+            }
         }
         body.pose = pose;
         (record.version, record.is_unused) = (plan::version_after(record, attempt), false);
@@ -142,8 +154,8 @@ impl<'a> Permit<'a> {
         record.is_unused = false;
         match plan {
             Plan::Emit => record.version,
-            Plan::Access(revocations) => {
-                record.revocations = revocations;
+            Plan::Save(saved) => {
+                record.saved = saved;
                 record.take_version()
             }
             Plan::Delete => {
@@ -160,6 +172,9 @@ impl<'a> Permit<'a> {
                 }
                 put(record, state, attempt, now);
                 forest.relink(id, old_parent, parent);
+                if attempt.edit().sets_rules() {
+                    forest.forget_cargo(id);
+                }
                 version
             }
         }
@@ -170,14 +185,19 @@ impl<'a> Permit<'a> {
 #[inline]
 fn swings_nothing(root: &Record) -> bool {
     let is_near = |links: &Links| gait::lever_mm(links.radius_mm, false) == 0;
-    root.wears_only_things() && root.links.as_deref().is_some_and(is_near)
+    root.carries_only_things() && root.links.as_deref().is_some_and(is_near)
 }
 
 #[inline]
 fn put(record: &mut Record, state: State, attempt: Attempt, now: Uptime) {
-    let State { version, pose, data, revocations, .. } = state;
+    let State { version, pose, data, saved, passage, .. } = state;
     record.version = version;
-    revocations.into_iter().for_each(|it| record.revocations = it);
+    if let Some(saved) = saved {
+        record.saved = saved;
+    }
+    if let Some(passage) = passage.filter(|it| it.is_some() || record.links.is_some()) {
+        record.links_mut().passage = passage;
+    }
     match (attempt.edit(), &mut record.body) {
         (Edit::Update(_), Some(body)) => {
             body.pose = pose;
@@ -196,5 +216,10 @@ fn put(record: &mut Record, state: State, attempt: Attempt, now: Uptime) {
     }
     if attempt.edit().parent().is_some() {
         record.links_mut().is_hung_by_player = attempt.player().is_some();
+    } else if let Some(links) = &mut record.links
+        && attempt.edit().extras_patch().is_some_and(|it| it.rules.owner.is_some())
+    {
+        // Whoever hung it there can no longer consent for it. The service has chosen to leave it so.
+        links.is_hung_by_player = false;
     }
 }

@@ -1,6 +1,9 @@
 //! What a change would do, worked out in full before anything is altered.
 
-use meridian_world::{Control, Data, Edit, Land, Layer, ObjectId, Pose, Refusal, Version};
+use meridian_world::{
+    Control, Data, Edit, Land, Layer, ObjectId, ObjectRules, Place, Pose, Refusal, SavedAvatar,
+    Version,
+};
 
 use crate::{
     forest::Forest,
@@ -8,15 +11,16 @@ use crate::{
     placement::Placement,
     record::{Body, Record},
     request::Attempt,
-    revocations::Revocations,
+    saved::Saved,
+    trespass::Passage,
 };
 
 pub(crate) enum Plan {
     /// An event, which alters nothing.
     Emit,
     Delete,
-    /// A grant or a revocation for an avatar that is logged out.
-    Access(Revocations),
+    /// A grant, a revocation or rules for an avatar that is logged out.
+    Save(Saved),
     /// A creation, a login or an update.
     Put(State),
 }
@@ -30,7 +34,8 @@ pub(crate) struct State {
     pub pose: Pose,
     /// Absent if they stay as they are, as for nearly every change.
     pub data: Option<Data>,
-    pub revocations: Option<Revocations>,
+    pub saved: Option<Saved>,
+    pub passage: Option<Option<Box<Passage>>>,
     /// Other players' avatars that come off the object first, since they would stand in the way of
     /// the change. One may be named several times.
     pub left_behind: Vec<ObjectId>,
@@ -48,17 +53,22 @@ impl Plan {
     ) -> Result<Self, Refusal> {
         let edit = attempt.edit();
         let access = edit.extras_patch().and_then(|patch| patch.access);
-        let revocations = access.map(|access| record.revocations.after(access)).transpose()?;
+        let mut saved = access.map(|access| record.saved.after(access)).transpose()?;
         let (pose, data) = match (edit, &record.body) {
             (Edit::Emit(_), _) => return Ok(Self::Emit),
             (Edit::Delete | Edit::DeleteWithChildren | Edit::DeleteInTerm { .. }, _) => {
                 return Ok(Self::Delete);
             }
+            (Edit::Update(patch), None) if SavedAvatar::takes(patch) => {
+                let avatar = record.saved.avatar().cloned().unwrap_or_default().after(patch)?;
+                return Ok(Self::Save(record.saved.with_avatar(avatar)));
+            }
             (Edit::Update(_), None) => {
-                return revocations.map(Self::Access).ok_or(Refusal::UnknownId);
+                return saved.map(Self::Save).ok_or(Refusal::UnknownId);
             }
             (Edit::Update(patch), Some(body)) => {
-                let mut data = edit.sets_data().then(|| body.data.clone());
+                let mut data =
+                    (edit.sets_data() || attempt.displaces(record)).then(|| body.data.clone());
                 data.iter_mut().try_for_each(|data| patch.apply_to_data(data))?;
                 (patch.applied_to(body.pose), data)
             }
@@ -66,19 +76,27 @@ impl Plan {
                 let mut data = data.clone();
                 data.edit_extras(|extras| {
                     extras.is_avatar = matches!(edit, Edit::Login(..));
-                    extras.settings.layers = record.revocations.spare(&extras.settings.layers);
+                    extras.settings.layers = record.saved.spare(&extras.settings.layers);
                 });
+                saved = record.saved.avatar().map(|_| record.saved.with_avatar(None));
                 (*pose, Some(data))
             }
         };
         let version = version_after(record, attempt);
+        let passage = (attempt.player().is_none() && edit.is_a_move()).then_some(None);
         let mut state =
-            State { version, parent: None, pose, data, revocations, left_behind: Vec::new() };
+            State { version, parent: None, pose, data, saved, passage, left_behind: Vec::new() };
         if let Some((data, change)) = state.data.as_mut().zip(edit.control()) {
             let control = change.applied_to(data.extras().control, version);
             data.edit_extras(|extras| extras.control = control);
         }
-        if record.concerns_group(edit) {
+        if let Some(data) = state.data.as_mut().filter(|_| attempt.displaces(record)) {
+            data.edit_extras(|it| it.rules.edit(|rules| rules.unacknowledged_move = Some(version)));
+        }
+        if let Edit::Login(..) = edit {
+            state.inherit_rules(attempt, forest, land)?;
+        }
+        if record.concerns_group(edit) && pinned_place(attempt, forest, land).is_none() {
             state.hang(attempt, forest, land, rules)?;
         }
         if let (Edit::Login(..), Some(_)) = (edit, &record.body) {
@@ -89,6 +107,34 @@ impl Plan {
 }
 
 impl State {
+    /// Gives an avatar that logs in the rules that it had, and to a player's the fields that those protect.
+    fn inherit_rules(
+        &mut self,
+        attempt: Attempt,
+        forest: &Forest,
+        land: &Land,
+    ) -> Result<(), Refusal> {
+        let data = self.data.as_mut().expect("a login sets the data");
+        if forest[attempt.id()].body.as_ref().is_some_and(|it| it.data.extras().is_featured) {
+            data.edit_extras(|extras| extras.is_featured = true);
+        }
+        let Some(earlier) = earlier_avatar(attempt.id(), forest, land) else { return Ok(()) };
+        if data.extras().rules.is_empty() {
+            let SavedAvatar { reserved, movement, .. } = earlier;
+            data.edit_extras(|it| {
+                it.rules = ObjectRules { reserved, movement, ..ObjectRules::NONE }.into()
+            });
+        }
+        if attempt.player().is_some() {
+            earlier.impose_on(&mut self.pose.size_mm, data);
+        }
+        if let Some(place) = pinned_place(attempt, forest, land) {
+            self.pose.place = place;
+            data.edit_extras(|extras| extras.parent = None);
+        }
+        data.extras().validate()
+    }
+
     /// Gives it the parent, the pose and the layer that follow from the change's attachment.
     fn hang(
         &mut self,
@@ -137,6 +183,20 @@ impl State {
     }
 }
 
+/// Where a player's login puts an avatar that may not teleport, whatever place or parent it names.
+pub(crate) fn pinned_place(attempt: Attempt, forest: &Forest, land: &Land) -> Option<Place> {
+    attempt.player().filter(|_| matches!(attempt.edit(), Edit::Login(..)))?;
+    earlier_avatar(attempt.id(), forest, land)?.place
+}
+
+/// The rules of an avatar, logged in or not, with all that they protect.
+fn earlier_avatar(id: ObjectId, forest: &Forest, land: &Land) -> Option<SavedAvatar> {
+    match &forest[id].body {
+        Some(body) => SavedAvatar::of(forest.world_pose(id, land)?, &body.data),
+        None => forest[id].saved.avatar().cloned(),
+    }
+}
+
 /// The version that a change gives. Each move that it stands for has a version too, which nobody will
 /// ever be sent.
 #[inline]
@@ -150,11 +210,20 @@ pub(crate) fn version_after(record: &Record, attempt: Attempt) -> Version {
 pub(crate) fn admits(record: &Record, attempt: Attempt) -> Result<(), Refusal> {
     let (submission, edit) = (attempt.submission, attempt.edit());
     submission.veto.map_or(Ok(()), Err)?;
-    let is_logged_out = record.body.is_none() && edit.lone_access().is_some();
+    let is_logged_out = record.body.is_none()
+        && (edit.lone_access().is_some()
+            || matches!(edit, Edit::Update(patch) if SavedAvatar::takes(patch)));
     if !matches!(edit, Edit::Create(..) | Edit::Login(..)) && !is_logged_out {
         let body = record.body.as_ref().ok_or(Refusal::UnknownId)?;
         if submission.as_avatar && body.login.is_none_or(|it| it.writer != attempt.writer) {
             return Err(Refusal::Superseded);
+        }
+        if submission.as_avatar
+            && let moved @ Some(_) = body.data.extras().rules.unacknowledged_move
+            && edit.is_a_move()
+            && edit.extras_patch().and_then(|it| it.acknowledged_move) != moved
+        {
+            return Err(Refusal::Moved);
         }
         // A camera that has an area moves only with it, and no other is given one.
         if edit.place().is_some() && edit.area().is_some() != body.data.extras().area.is_some() {

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use meridian_world::{
     Attachment, Bounds, Control, ControlChange, Data, Edit, Land, Layer, Object, ObjectId, Offset,
-    Place, Pose, Refusal, RegionId, Rotation, Stamp, Tenure, Version,
+    Place, Pose, Refusal, RegionId, Rotation, SavedAvatar, SavedRule, SharedRules, Stamp, Tenure,
+    Version,
 };
 use serde::{Deserialize, Serialize};
 
@@ -12,8 +13,9 @@ use crate::{
     Absentee, Departure, Emitted, Transition, WriterId,
     absence::{Absence, Ticket},
     anchor::Anchor,
+    cargo::Cargo,
     expiry::{Silence, Uptime},
-    format::{Rules, since_4, since_5, since_6, since_7, since_8},
+    format::{Rules, since_4, since_5, since_6, since_7, since_8, since_10},
     format2,
     format3::Rounds,
     format4::RetiredNews,
@@ -21,10 +23,10 @@ use crate::{
     gait::Gait,
     hold::Lease,
     horizon::Retention,
-    outfit::Outfit,
     receipts::Receipts,
     recent_events::RecentEvents,
-    revocations::Revocations,
+    saved::Saved,
+    trespass::Passage,
 };
 
 /// An id's object, or what remains of it after a deletion.
@@ -41,7 +43,7 @@ pub(crate) struct Record {
     pub gait: Option<Box<Gait>>,
     /// Present if it has ever been in a group.
     pub links: Option<Box<Links>>,
-    pub revocations: Revocations,
+    pub saved: Saved,
     pub events: RecentEvents,
     /// Its [progress](Self::progress) as it came to this region or began here, or 0 if that is not
     /// known. A recovered log may end with changes that were never committed, but they don't raise this.
@@ -117,9 +119,12 @@ pub(crate) struct Links {
     pub obstacle: Option<Box<(ObjectId, Absentee)>>,
     /// Word of any of these might have done as well.
     #[serde(with = "since_8")]
-    pub other_obstacles: Vec<Absentee>,
+    pub other_obstacles: Box<[Absentee]>,
+    /// Present while a player holds or drives it, in a world that has parcels.
+    #[serde(with = "since_10")]
+    pub passage: Option<Box<Passage>>,
     #[serde(skip)]
-    pub outfit: Outfit,
+    pub cargo: Cargo,
 }
 
 impl Record {
@@ -163,6 +168,16 @@ impl Record {
 
     pub fn control(&self) -> Control {
         self.body.as_ref().map_or(Control::NONE, |body| body.data.extras().control)
+    }
+
+    #[inline]
+    pub fn rules(&self) -> &SharedRules {
+        self.body.as_ref().map_or(const { &SharedRules::NONE }, |body| &body.data.extras().rules)
+    }
+
+    /// Its rules, if it is an avatar that is logged out and has any.
+    pub fn saved_rule(&self, id: ObjectId) -> Option<SavedRule> {
+        Some(SavedRule::Avatar(id, self.saved.avatar()?.clone()))
     }
 
     /// The holder and its term, if the object has a holder.
@@ -217,10 +232,13 @@ impl Record {
         self.links.as_ref().map_or(&[], |links| &links.children)
     }
 
-    /// The size of all that can make it large: its data and properties, and its events.
+    /// The size of all that can make it large: its data, properties and outfit, and its events.
     pub fn carried_bytes(&self) -> usize {
-        let own =
-            self.body.as_ref().map_or(0, |it| it.data.len() + it.data.extras().properties.bytes());
+        let own = self.body.as_ref().map_or(0, |it| {
+            it.data.len()
+                + it.data.extras().properties.bytes()
+                + it.data.extras().outfit.size_bytes()
+        });
         own + self.events.all().iter().map(Emitted::bytes).sum::<usize>()
     }
 
@@ -279,11 +297,13 @@ impl Record {
                 && links.anchor.iter().all(|it| self.parent().is_some() && it.fits(land))
                 && links.obstacle.iter().all(|it| land.has(it.1.region))
                 && links.other_obstacles.iter().all(|it| land.has(it.region))
+                && links.passage.iter().all(|it| land.contains(it.place))
                 && links.absences.values().all(|it| it.fits(land))
         };
         self.body.iter().all(|body| body.pose.fits_with(&body.data, land))
             && self.links.as_deref().is_none_or(are_sound)
             && self.events.all().iter().all(|event| event.fits(land))
+            && self.saved.avatar().and_then(|it| it.place).is_none_or(|place| land.contains(place))
             && self.gait.iter().flat_map(|it| it.last_place).all(|place| land.contains(place))
     }
 
@@ -313,6 +333,9 @@ impl Record {
 
     /// Deletes an object that has neither parent nor children, and returns the deletion's version.
     pub fn delete(&mut self) -> Version {
+        if let Some(avatar) = self.body.as_ref().and_then(|it| SavedAvatar::of(it.pose, &it.data)) {
+            self.saved = self.saved.with_avatar(Some(avatar));
+        }
         if let (Some(gait), Some(body)) = (&mut self.gait, self.body.take()) {
             gait.last_place = Some(body.pose.place);
         }
@@ -380,7 +403,7 @@ impl Record {
         self.receipts.forget_before(horizon);
         self.body.is_none()
             && self.retention.is_deletion_behind(horizon)
-            && self.revocations.layers().is_none()
+            && self.saved.is_empty()
             && self.absences().next().is_none()
             && self.receipts.are_covered_by(horizon)
     }
@@ -417,7 +440,7 @@ impl From<format2::Record> for Record {
             receipts: old.receipts,
             gait: old.gait.map(|it| Box::new((*it).into())),
             links: links.map(Box::new),
-            revocations: old.revocations,
+            saved: old.revocations,
             ..Self::default()
         }
     }

@@ -13,10 +13,11 @@ use crate::{
     exchange::Exchange,
     expiry::{Passers, Uptime},
     forest::Forest,
-    format::{MARK, OldRegion, Rules, Stored, before_4, since_4},
+    format::{MARK, OldRegion, Rules, Stored, before_4, since_4, since_10},
     format1, format2,
     horizon::Horizon,
     record::Record,
+    rulebook::Rulebook,
     serving,
 };
 
@@ -34,6 +35,8 @@ pub struct Region {
     uptime: Uptime,
     #[serde(with = "since_4")]
     passers: Passers,
+    #[serde(with = "since_10")]
+    rulebook: Rulebook,
     /// The real state, for as long as the log has had only entries of formats 1 and 2.
     #[serde(skip)]
     old: Option<OldRegion>,
@@ -55,6 +58,7 @@ impl Region {
             duplicates: Duplicates::default(),
             uptime: Uptime::default(),
             passers: Passers::default(),
+            rulebook: Rulebook::default(),
             old: None,
             #[cfg(feature = "planted-bugs")]
             bug: None,
@@ -111,6 +115,7 @@ impl Region {
             uptime: self.uptime,
             forest: &mut self.forest,
             passers: &mut self.passers,
+            rulebook: &mut self.rulebook,
             exchange: &mut self.exchange,
             horizon: &mut self.horizon,
             effects,
@@ -173,7 +178,7 @@ impl Region {
     fn snapshot_tail(&self) -> Vec<u8> {
         let mut bytes = Vec::new();
         append(&(&self.exchange, &self.horizon, &self.duplicates), &mut bytes);
-        append(&(self.uptime, &self.passers), &mut bytes);
+        append(&(self.uptime, &self.passers, &self.rulebook), &mut bytes);
         bytes
     }
 
@@ -212,6 +217,7 @@ impl Region {
     pub fn into_contents(mut self) -> Contents {
         self.old.take().into_iter().for_each(|old| self.upgrade(old));
         let mut contents = self.exchange.contents_with(&self.forest);
+        contents.rules.extend(self.rulebook.listed(self.id, &self.land, self.stamp));
         // Like those in the outbox, they may since have moved on.
         for object in self.exchange.doubtful().objects() {
             contents.avatars.extend(object.data.extras().is_avatar.then_some(object.id));
@@ -279,6 +285,7 @@ fn carry_out(command: Command, commit: &mut Commit<impl Effects>, duplicates: &m
         Command::Collect if commit.rules.are_since_4() && commit.exchange.is_missing_records() => {}
         Command::Collect => {
             commit.forest.collect(commit.horizon, commit.stamp, commit.rules);
+            commit.rulebook.collect(commit.horizon.stamp());
             commit.exchange.shrink();
         }
     }
@@ -294,7 +301,8 @@ impl Region {
     /// Keeps the present state readable as a part of `cut`, until that is forgotten.
     pub fn mark(&mut self, cut: CutId) {
         assert!(self.old.is_none() && self.can_be_marked(), "the records are all in the forest");
-        let mark = Mark::new(cut, self.forest.records().len(), &self.exchange);
+        let rulings = self.rulebook.listed(self.id, &self.land, self.stamp);
+        let mark = Mark::new(cut, self.forest.records().len(), &self.exchange, rulings);
         self.forest.marks_mut().push(mark);
     }
 

@@ -1,11 +1,17 @@
 //! What a writer asks of a region.
 
 use meridian_world::{
-    Change, CutRequest, Edit, Land, Layers, ObjectId, Patch, Refusal, RegionId, Stamp,
+    Account, Change, CutRequest, Edit, Land, Layers, ObjectId, Patch, Refusal, RegionId, Ruling,
+    Stamp,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Cursor, Pace, Replaced, format::Rules, receipts::Author};
+use crate::{
+    Cursor, Pace, Replaced,
+    format::{Rules, since_10},
+    receipts::Author,
+    record::Record,
+};
 
 /// One client's session, through all its connections.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -46,6 +52,7 @@ impl Request {
             (Operation::Change(it), replaced) => {
                 it.fits(land) && replaced.as_ref().is_none_or(|moves| moves.is_before(it.sequence))
             }
+            (Operation::Rule(ruling, _), None) => ruling.validate(land).is_ok(),
             (_, replaced) => replaced.is_none(),
         }
     }
@@ -80,6 +87,10 @@ pub enum Operation {
     },
     /// Take, read or give up a cut of the whole world.
     Cut(CutRequest),
+    /// Keep a parcel or a ban that was set at this stamp. A region that is far from a parcel only notes that there are some.
+    Rule(Box<Ruling>, Stamp),
+    /// Read the bans that have been set or lifted since a [page](crate::BanPage) that had this cursor.
+    ReadBans(Stamp),
 }
 
 impl Operation {
@@ -90,6 +101,7 @@ impl Operation {
             Self::Touch(id) | Self::Read(id) | Self::ReadWithRevocations(id) => Some(*id),
             Self::ReadFormerChildren(id) | Self::Locate(id) | Self::Summon { id, .. } => Some(*id),
             Self::Scan | Self::ContinueScan(_) | Self::Cut(_) => None,
+            Self::Rule(..) | Self::ReadBans(_) => None,
         }
     }
 }
@@ -237,10 +249,20 @@ pub struct Player {
     pub most_carried: Option<u32>,
     /// The caps on how far it may move things, if it has any.
     pub pace: Option<Pace>,
+    /// Its account, unless no rule could name that.
+    #[serde(with = "since_10")]
+    pub account: Option<Account>,
 }
 
 impl Player {
-    pub(crate) fn owns(&self, id: ObjectId) -> bool {
+    /// Whether the id with this `record` is its own.
+    pub(crate) fn owns(&self, id: ObjectId, record: &Record) -> bool {
+        let owner = &record.rules().owner;
+        if owner.is_some() { *owner == self.account } else { self.has_id(id) }
+    }
+
+    /// Whether its token has the id.
+    pub(crate) fn has_id(&self, id: ObjectId) -> bool {
         self.avatar == Some(id)
             || self.objects.is_some_and(|(first, last)| (first..=last).contains(&id))
     }
@@ -272,6 +294,16 @@ impl<'a> Attempt<'a> {
     #[inline]
     pub fn player(self) -> Option<&'a Player> {
         self.player
+    }
+
+    /// Whether it is a service's move of another session's avatar, whose client must acknowledge that.
+    #[inline]
+    pub fn displaces(self, record: &Record) -> bool {
+        self.player.is_none()
+            && !self.submission.as_avatar
+            && record.is_avatar()
+            && self.edit().is_a_move()
+            && record.body.as_ref().is_some_and(|it| it.data.extras().acknowledges_moves)
     }
 
     /// The player, if its change leaves behind the riders that are in its way. A service's is refused,

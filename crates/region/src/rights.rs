@@ -1,8 +1,8 @@
 //! What a player may cause. It is judged here, at the commit, by all that a change would do.
 //!
-//! A player's session has already checked what its token alone can tell: that the changed object is
-//! its own or is named with a term of control, and that the player sees what it boards or claims.
-//! But a change also reaches other objects by way of a group, in four ways.
+//! A player's session has already checked what its token alone can tell: that the player sees
+//! what it boards or claims, and names nothing that is for services. Whether the object [is its own](is_stranger) only the record can say.
+//! A change also reaches other objects by way of a group, in four ways.
 //!
 //! - **Moving** needs no check. Whoever attached an object could move it, and so consented. When
 //!   that right passes to someone else, the object [comes off](Forest::comes_off_for).
@@ -15,21 +15,30 @@
 
 use std::borrow::Cow;
 
-use meridian_world::{ControlChange, Edit, Land, Layer, Layers, ObjectId, Refusal};
+use meridian_world::{ControlChange, Edit, Layer, Layers, ObjectId, Refusal};
 
 use crate::{
     Player,
     forest::{Forest, Member},
-    format::Rules,
+    permit::Site,
     plan::State,
     record::Record,
     request::Attempt,
     toll::{Charges, Toll},
+    trespass,
 };
+
+/// Whether it is a player's change to an id that is not its own.
+#[inline]
+pub(crate) fn is_stranger(attempt: Attempt, forest: &Forest) -> bool {
+    let id = attempt.id();
+    let player = attempt.player().filter(|_| !attempt.submission.as_avatar);
+    player.is_some_and(|it| !forest.get(id).map_or(it.has_id(id), |record| it.owns(id, record)))
+}
 
 /// Whether a player's deletion of an ancestor may take this object along.
 pub(crate) fn may_delete(player: &Player, id: ObjectId, record: &Record) -> bool {
-    player.owns(id) && record.tenure().is_none()
+    player.owns(id, record) && record.tenure().is_none()
 }
 
 /// Whether a player's change to `id` may send that object to another region while it hangs where it does.
@@ -37,29 +46,29 @@ pub(crate) fn may_delete(player: &Player, id: ObjectId, record: &Record) -> bool
 pub(crate) fn may_send(player: &Player, id: ObjectId, forest: &Forest) -> bool {
     let root = forest.root_of(id);
     let holder = root.record.control().holder;
-    root.id == id || if holder.is_some() { holder == player.avatar } else { player.owns(root.id) }
+    root.id == id
+        || if holder.is_some() {
+            holder == player.avatar
+        } else {
+            player.owns(root.id, root.record)
+        }
 }
 
 /// The private layers that a change's player may see, as far as this region knows.
-pub(crate) fn layers_of(attempt: Attempt, forest: &Forest, land: &Land, rules: Rules) -> Layers {
-    let rights = attempt.player().map(|player| Rights { player, attempt, forest, land, rules });
+pub(crate) fn layers_of(attempt: Attempt, forest: &Forest, site: Site) -> Layers {
+    let rights = attempt.player().map(|player| Rights { player, attempt, forest, site });
     rights.map(|it| it.layers().into_owned()).unwrap_or_default()
 }
 
 /// Whether it is a claim of an object that the player's view didn't see, or that is hidden from it now.
-pub(crate) fn is_unseen_claim(
-    attempt: Attempt,
-    forest: &Forest,
-    land: &Land,
-    rules: Rules,
-) -> bool {
+pub(crate) fn is_unseen_claim(attempt: Attempt, forest: &Forest, site: Site) -> bool {
     let (Some(ControlChange::Claim(_)), Some(player)) =
         (attempt.edit().control(), attempt.player())
     else {
         return false;
     };
     matches!(attempt.submission.veto, Some(Refusal::NotInControl | Refusal::Unavailable))
-        || !Rights { player, attempt, forest, land, rules }.sees(forest.seen_layer(attempt.id()))
+        || !Rights { player, attempt, forest, site }.sees(forest.seen_layer(attempt.id()))
 }
 
 /// One change of one player, and the groups that it may reach.
@@ -67,8 +76,7 @@ pub(crate) struct Rights<'a> {
     pub player: &'a Player,
     pub attempt: Attempt<'a>,
     pub forest: &'a Forest,
-    pub land: &'a Land,
-    pub rules: Rules,
+    pub site: Site<'a>,
 }
 
 impl Rights<'_> {
@@ -80,10 +88,19 @@ impl Rights<'_> {
         if edit.layer().is_some_and(|layer| layer != Layer::CAMERA && !self.sees(layer)) {
             return Err(Refusal::Forbidden);
         }
+        if let Edit::Update(patch) = edit
+            && self.forest[self.attempt.id()].rules().reserved.is_named_by(patch)
+        {
+            return Err(Refusal::Reserved);
+        }
         let Some(parent) = edit.parent() else { return Ok(()) };
+        let is_own = self.player.owns(parent, &self.forest[parent]);
         if !self.sees(self.forest.seen_layer(parent)) {
-            let is_own = self.player.owns(parent);
             return Err(if is_own { Refusal::Forbidden } else { Refusal::UnknownParent });
+        }
+        // Its avatar may ride whatever it sees. Its objects may not be hung on other people's.
+        if !is_own && !self.is_rider() && self.site.rules.are_since_10() {
+            return Err(Refusal::Forbidden);
         }
         // It would go on carrying what it no longer holds.
         if let Some(ControlChange::Release(_)) = edit.control() {
@@ -110,9 +127,9 @@ impl Rights<'_> {
             let layer = above.filter(|&it| it != Layer::CAMERA).unwrap_or(data.extras().layer);
             state.left_behind.extend(self.check_layer(layer)?);
         }
-        let toll =
-            Toll { attempt: self.attempt, forest: self.forest, land: self.land, rules: self.rules };
-        toll.charge(state)
+        let Self { player, attempt, forest, site } = *self;
+        trespass::check(player, attempt, state, forest, site)?;
+        Toll { attempt, forest, site }.charge(state)
     }
 
     fn sees(&self, layer: Layer) -> bool {
@@ -125,7 +142,7 @@ impl Rights<'_> {
         let avatar = self.player.avatar.and_then(|avatar| self.forest.get(avatar));
         match (self.attempt.edit(), avatar) {
             (Edit::Login(_, data), _) => {
-                let revocations = &self.forest[self.attempt.id()].revocations;
+                let revocations = &self.forest[self.attempt.id()].saved;
                 Cow::Owned(revocations.spare(&data.extras().settings.layers))
             }
             (_, None) => Cow::Borrowed(&self.player.layers),
@@ -133,7 +150,7 @@ impl Rights<'_> {
                 let Some(body) = &avatar.body else { return Cow::default() };
                 let saved = &body.data.extras().settings.layers;
                 let is_own = body.login.is_some_and(|it| it.writer == self.attempt.writer);
-                match is_own || !self.rules.are_since_late_4() {
+                match is_own || !self.site.rules.are_since_late_4() {
                     true => Cow::Borrowed(saved),
                     false => Cow::Owned(
                         saved.iter().filter(|&it| self.player.layers.contains(it)).collect(),
@@ -145,8 +162,9 @@ impl Rights<'_> {
 
     /// The guests that must be left behind, if the descendants that are `in_the_way` are all theirs.
     fn guests_for(&self, in_the_way: impl Fn(Member) -> bool) -> Result<Vec<ObjectId>, Refusal> {
-        let members =
-            self.forest.downward_with_guests(self.attempt.id(), self.attempt.driver(self.rules));
+        let members = self
+            .forest
+            .downward_with_guests(self.attempt.id(), self.attempt.driver(self.site.rules));
         let obstacles = members.skip(1).filter(|(it, _)| in_the_way(*it));
         obstacles.map(|(_, guest)| guest.ok_or(Refusal::Forbidden)).collect()
     }
@@ -196,7 +214,7 @@ impl Rights<'_> {
         let mut carrier = None;
         for above in forest.upward(parent) {
             carrier = Some(above.id)
-                .filter(|&it| self.player.owns(it) || above.record.is_avatar())
+                .filter(|&it| self.player.owns(it, above.record) || above.record.is_avatar())
                 .or(carrier);
             if above.record.is_avatar() {
                 break;

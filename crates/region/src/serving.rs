@@ -1,6 +1,6 @@
 //! Serving one gateway's batch of requests.
 
-use meridian_world::{Edit, Emission, ObjectId, Outcome, Refusal};
+use meridian_world::{Edit, Emission, ObjectId, Outcome, Refusal, Ruling, Stamp};
 
 use crate::{
     Answer, Asker, Batch, Command, Effects, Emitted, Emitter, Merged, Operation, Origin, Player,
@@ -10,7 +10,7 @@ use crate::{
     hold,
     record::Record,
     request::Attempt,
-    rights, stranding,
+    rights, stranding, trespass,
 };
 
 /// Serves a batch that is about one object, or sends it on after the object.
@@ -118,7 +118,7 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
             }
             hold::summon(self.commit, id, for_ms);
         }
-        let Commit { forest, exchange, land, .. } = &*self.commit;
+        let Commit { forest, exchange, land, rulebook, here, stamp, .. } = &*self.commit;
         match &request.operation {
             Operation::Change(submission) => self.change_with_replaced(request, submission),
             Operation::Touch(id) => self.touch(writer, *id),
@@ -127,7 +127,7 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
             }
             Operation::ReadWithRevocations(id) => {
                 let record = forest.get(*id);
-                let revoked = record.and_then(|it| it.revocations.layers().cloned());
+                let revoked = record.and_then(|it| it.saved.layers().cloned());
                 let object = record.and_then(|it| it.object(*id));
                 Answer::ReadWithRevocations(Box::new((object, revoked.unwrap_or_default())))
             }
@@ -136,8 +136,25 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
             Operation::Scan if !E::HEARD || exchange.is_missing_records() => Answer::Unavailable,
             Operation::ContinueScan(cursor) => Answer::ScanNotKept(*cursor),
             Operation::Cut(request) => Answer::CutAsked(Box::new(*request)),
-            Operation::Scan => Answer::Scanned(Box::new(exchange.contents_with(forest))),
+            Operation::Scan => {
+                let mut contents = exchange.contents_with(forest);
+                contents.rules.extend(rulebook.listed(*here, land, *stamp));
+                Answer::Scanned(Box::new(contents))
+            }
+            Operation::Rule(ruling, stamp) => self.rule(writer, ruling, *stamp),
+            Operation::ReadBans(_) if !E::HEARD => Answer::Unavailable,
+            Operation::ReadBans(cursor) => Answer::Bans(Box::new(rulebook.bans_after(*cursor))),
         }
+    }
+
+    fn rule(&mut self, writer: WriterId, ruling: &Ruling, stamp: Stamp) -> Answer {
+        let Commit { rulebook, here, land, stamp: now, .. } = &mut *self.commit;
+        if let Ruling::Parcel(_) = ruling {
+            rulebook.expect_parcels();
+        }
+        Answer::Ruled(
+            !ruling.is_kept_by(*here, land) || rulebook.take(ruling, (stamp, writer), *now),
+        )
     }
 
     fn touch(&mut self, writer: WriterId, id: ObjectId) -> Answer {
@@ -159,7 +176,7 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
             Asker::Service => None,
             Asker::Player(player) => Some(&**player),
             &Asker::Avatar(pace) => {
-                self.commit.forest.inspect_outfit(submission.change.id);
+                self.commit.forest.inspect_cargo(submission.change.id);
                 Some(&Player { avatar: Some(submission.change.id), pace, ..Player::default() })
             }
         };
@@ -187,9 +204,14 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
         } else if hold::delays(self.commit, id, edit) {
             return self.note_if_deferred(attempt, Answer::Elsewhere(self.commit.here));
         }
+        let (forest, site) = self.commit.site();
+        let is_judged_here = trespass::distant_judge(attempt, forest, site).is_none();
         let record = &self.commit.forest[id];
         let first = Unpublished::of(id, record);
-        let is_alone = !record.concerns_group(edit) && !self.may_reach_the_absent(attempt, record);
+        let is_alone = is_judged_here
+            && !attempt.displaces(record)
+            && !record.concerns_group(edit)
+            && !self.may_reach_the_absent(attempt, record);
         let Some(outcome) = is_alone.then(|| self.commit.make_alone(attempt)).flatten() else {
             self.publish();
             let answer = attaching::serve(self.commit, attempt);
@@ -227,39 +249,47 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
         record.links.is_some()
             && (is_players()
                 && record.has_load()
-                && !record.wears_only_things()
+                && !record.carries_only_things()
                 && !absence::under(forest, &[id]).is_empty()
                 || may_strand() && !stranding::absent_under(self.commit, id).is_empty())
     }
 
-    /// The answer to a change that names a term in which its player has no control, or that claims
-    /// what the player doesn't see. Any player may send one to any id, so the answer must not show
-    /// whether the id is in use.
+    /// The answer to a change to an object that is not its player's, or that names a term in which the player has no
+    /// control, or that claims what the player doesn't see. Any player may send one to any id, so the answer must
+    /// not show whether the id is in use.
     fn fence(&mut self, attempt: Attempt) -> Option<Outcome> {
-        let change = attempt.edit().control()?;
+        let Some(change) = attempt.edit().control() else {
+            let is_stranger = self.commit.rules.are_since_10()
+                && rights::is_stranger(attempt, self.commit.forest);
+            return is_stranger.then(|| self.turn_away(attempt, Refusal::NotOwner));
+        };
         #[cfg(feature = "planted-bugs")]
         if self.commit.bug == Some(crate::Bug::IgnoreTerms) {
             return None;
         }
-        let Commit { forest, land, rules, .. } = &*self.commit;
+        let (forest, site) = self.commit.site();
         let control = forest.get(attempt.id()).map(Record::control).unwrap_or_default();
         if change.is_allowed_by(&control) {
-            if !rights::is_unseen_claim(attempt, forest, land, *rules) {
+            if !rights::is_unseen_claim(attempt, forest, site) {
                 return None;
             }
-        } else if !rules.are_since_4() {
+        } else if !site.rules.are_since_4() {
             return Some(Err(Refusal::NotInControl));
         }
         // A copy from a view that does see the object is given this reason.
         let had_no_view = attempt.submission.veto == Some(Refusal::Unavailable);
         let why = if had_no_view { Refusal::Unavailable } else { Refusal::NotInControl };
+        Some(self.turn_away(attempt, why))
+    }
+
+    fn turn_away(&mut self, attempt: Attempt, why: Refusal) -> Outcome {
         // The term may be yet to begin, and a late copy must be refused even then. One that is over
         // leaves a receipt too, or the number of its receipts would tell a player the object's version.
         let recalled = self.commit.recall(attempt);
-        Some(match recalled.unwrap_or_else(|| self.commit.make(attempt, Err(why))) {
+        match recalled.unwrap_or_else(|| self.commit.make(attempt, Err(why))) {
             Err(Refusal::Unavailable | Refusal::NotInControl) => Err(why),
             outcome => outcome,
-        })
+        }
     }
 
     fn emit(&mut self, id: ObjectId, emission: &Emission) {

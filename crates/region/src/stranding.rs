@@ -40,7 +40,7 @@ pub(crate) fn awaited(commit: &Commit<impl Effects>, id: ObjectId, permit: &Perm
     let is_grave = match permit.plan() {
         Plan::Delete => true,
         Plan::Put(state) => forest[id].body.is_some() && alters_a_layer(commit, id, state),
-        Plan::Emit | Plan::Access(_) => false,
+        Plan::Emit | Plan::Save(_) => false,
     };
     if is_grave { absent_under(commit, id) } else { Absent::new() }
 }

@@ -7,19 +7,21 @@
 //! A turn swings whatever hangs from the object, and that counts too. But anyone may board, as far
 //! out as it likes. So each [guest](Forest::downward_with_guests) pays for its own swing, and is left
 //! behind if it can't. Otherwise a stowaway could keep a driver from steering.
+//!
+//! A vehicle's own top speed takes the place of its riders'. A thing that has one keeps it when it is carried, and a
+//! guest whose own rule is in the way is left behind.
 
 use std::collections::BTreeMap;
 
-use meridian_world::{Land, ObjectId, Refusal};
-use smallvec::{SmallVec, smallvec};
+use meridian_world::{Movement, ObjectId, Refusal};
+use smallvec::SmallVec;
 
 use crate::{
-    Pace,
     forest::Forest,
-    format::Rules,
-    gait::{self, Gait},
+    gait::{self, Gait, Limit},
+    permit::Site,
     placement::Placement,
-    plan::State,
+    plan::{self, State},
     request::Attempt,
 };
 
@@ -30,8 +32,7 @@ pub(crate) type Charges = SmallVec<[(ObjectId, Gait); 1]>;
 pub(crate) struct Toll<'a> {
     pub attempt: Attempt<'a>,
     pub forest: &'a Forest,
-    pub land: &'a Land,
-    pub rules: Rules,
+    pub site: Site<'a>,
 }
 
 /// How far a change moves things.
@@ -46,35 +47,76 @@ struct Way {
 impl Toll<'_> {
     /// What it costs to leave the object in this `state`.
     pub fn charge(&self, state: &mut State) -> Result<Charges, Refusal> {
-        let (id, as_avatar) = (self.attempt.id(), self.attempt.submission.as_avatar);
-        let is_capped = as_avatar || !self.forest[id].children().is_empty();
-        let Some(pace) = self.attempt.player().and_then(|it| it.pace).filter(|_| is_capped) else {
+        let (record, as_avatar) =
+            (&self.forest[self.attempt.id()], self.attempt.submission.as_avatar);
+        let own = state.data.as_ref().map_or(record.rules(), |it| &it.extras().rules).movement;
+        let is_capped = !record.children().is_empty()
+            || ((as_avatar || own != Movement::NONE) && self.limit(own).is_some());
+        if !is_capped || plan::pinned_place(self.attempt, self.forest, self.site.land).is_some() {
             return Ok(Charges::new());
-        };
+        } else if own.is_halted() && state.parent.is_some_and(|it| Some(it) != record.parent()) {
+            return Err(Refusal::TooFast);
+        }
         let Way { own_mm, swings_mm } = self.way(state);
-        let mut charges = self.fares(own_mm, pace, state).ok_or(Refusal::OverLimit)?;
+        let mut charges = self.fares(own_mm, own, state)?;
         for (guest, swing_mm) in swings_mm.into_iter().filter(|(_, swing_mm)| *swing_mm > 0) {
+            let Some(limit) = self.limit(self.aboard(own, guest)) else { continue };
             let charged = charges.iter().find(|(payer, _)| *payer == guest).map(|(_, gait)| *gait);
-            match charged.unwrap_or(self.gait(guest)).ride(swing_mm, pace) {
-                Some(after) => charges.push((guest, after)),
-                None => state.left_behind.push(guest),
+            match limit.ride(charged.unwrap_or(self.gait(guest)), swing_mm) {
+                Ok(after) => charges.push((guest, after)),
+                Err(_) => state.left_behind.push(guest),
             }
         }
         Ok(charges)
     }
 
-    /// The charges for moving the object so far, if they can be paid.
-    fn fares(&self, distance_mm: u64, pace: Pace, state: &State) -> Option<Charges> {
-        let (id, forest) = (self.attempt.id(), self.forest);
+    /// The charges for moving the object so far, under its `own` rule.
+    fn fares(
+        &self,
+        distance_mm: u64,
+        own: Movement,
+        state: &mut State,
+    ) -> Result<Charges, Refusal> {
+        let (id, forest, mut charges) = (self.attempt.id(), self.forest, Charges::new());
         let is_aboard = |&it: &ObjectId| forest.has(it) && forest.upward(it).any(|it| it.id == id);
         let avatar = self.attempt.player().and_then(|it| it.avatar).filter(is_aboard);
-        if let Some(avatar) = self.attempt.submission.as_avatar.then_some(id).or(avatar) {
-            return Some(smallvec![(avatar, self.gait(avatar).travel(distance_mm, pace)?)]);
+        let driver = self.attempt.submission.as_avatar.then_some(id).or(avatar);
+        for (it, guest) in forest.downward_with_guests(id, self.attempt.driver(self.site.rules)) {
+            let (rule, gait) = (it.record.rules().movement, || self.gait(it.id));
+            let fare = if Some(it.id) == driver {
+                self.limit(self.aboard(own, it.id)).map(|limit| limit.travel(gait(), distance_mm))
+            } else if it.record.is_avatar() || it.id == id {
+                let pays = driver.is_none() && !state.left_behind.contains(&it.id);
+                let pay = if it.record.is_avatar() { Limit::ride } else { Limit::walk };
+                let limit = self.limit(self.aboard(own, it.id)).filter(|_| pays);
+                limit.map(|limit| pay(limit, gait(), distance_mm))
+            } else {
+                let limit = self.limit(rule).filter(|_| rule != Movement::NONE);
+                limit.map(|limit| limit.walk(gait(), distance_mm))
+            };
+            match (fare, guest) {
+                (Some(Err(_)), Some(guest)) if rule != Movement::NONE => {
+                    state.left_behind.push(guest)
+                }
+                (Some(fare), _) => charges.push((it.id, fare?)),
+                (None, _) => {}
+            }
         }
-        let riders = forest.downward(id).filter(|it| it.record.is_avatar()).map(|it| it.id);
-        let riders = riders.filter(|it| !state.left_behind.contains(it));
-        let rides = riders.map(|it| Some((it, self.gait(it).ride(distance_mm, pace)?)));
-        rides.chain([self.gait(id).walk(distance_mm, pace).map(|after| (id, after))]).collect()
+        Ok(charges)
+    }
+
+    /// The rule for a `rider` of a vehicle that has this `own` rule. No vehicle frees one that is halted.
+    fn aboard(&self, own: Movement, rider: ObjectId) -> Movement {
+        let rider = self.forest[rider].rules().movement;
+        let of_vehicle = own.top_speed_mm_per_s.filter(|_| !rider.is_halted());
+        Movement {
+            top_speed_mm_per_s: of_vehicle.or(rider.top_speed_mm_per_s),
+            forbids_teleports: own.forbids_teleports || rider.forbids_teleports,
+        }
+    }
+
+    fn limit(&self, movement: Movement) -> Option<Limit> {
+        Limit::of(self.attempt.player().and_then(|it| it.pace), movement, self.site.stamp)
     }
 
     fn gait(&self, id: ObjectId) -> Gait {
@@ -91,8 +133,8 @@ impl Toll<'_> {
         let carrier = record.pose().filter(|_| !record.children().is_empty());
         let Some((old, before)) = carrier.and_then(|it| Some((it, forest.transform(id)?))) else {
             let from =
-                forest.world_place(id, self.land).or_else(|| record.gait.as_ref()?.last_place);
-            let to = if parent.is_some() { after().place(self.land) } else { pose.place };
+                forest.world_place(id, self.site.land).or_else(|| record.gait.as_ref()?.last_place);
+            let to = if parent.is_some() { after().place(self.site.land) } else { pose.place };
             let own_mm = from.map_or(0, |from| from.distance_squared(to).isqrt());
             return Way { own_mm, ..Way::default() };
         };
@@ -102,7 +144,7 @@ impl Toll<'_> {
             false => (before.rotation(), after().rotation()),
         };
         let mut way = Way::default();
-        let members = forest.downward_with_guests(id, self.attempt.driver(self.rules));
+        let members = forest.downward_with_guests(id, self.attempt.driver(self.site.rules));
         for (it, guest) in members.take_while(|_| from != to) {
             let swing_mm =
                 gait::swing_mm(from, to, gait::lever_mm(it.path_mm, it.record.is_avatar()));

@@ -423,6 +423,7 @@ impl Writers {
         let objects =
             Some((ObjectId(avatar), ObjectId(self.ids[if id < avatars[1] { 5 } else { 11 }])));
         let player = Player {
+            account: None,
             avatar: Some(ObjectId(avatar)),
             objects,
             most_carried: Some(4),

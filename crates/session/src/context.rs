@@ -9,9 +9,11 @@ use meridian_placement::Map;
 use meridian_protocol::wire::close::Reason;
 use meridian_region::Operation;
 use meridian_relay::{ToView, ViewId};
-use meridian_world::{Moment, ObjectId, Place, ServerId, Stamp, Version};
+use meridian_world::{Ban, Moment, ObjectId, Place, ServerId, Stamp, Version};
 
-use crate::{SessionCounters, Signer, attendance::Attendance, farewell::Farewell};
+use crate::{
+    SessionCounters, Signer, attendance::Attendance, ban_list::BanList, farewell::Farewell,
+};
 
 /// What a server's sessions are started with.
 pub struct Config {
@@ -116,6 +118,7 @@ pub(crate) struct Shared {
     authenticator: Authenticator,
     pub accounts: Accounts,
     pub attendance: Attendance,
+    pub bans: BanList,
     pub caps: Caps,
     pub view: meridian_view::Config,
     pub drops_floors: bool,
@@ -144,6 +147,7 @@ impl Shared {
             authenticator: Authenticator::new(token_keys, world),
             accounts: Accounts::new(caps),
             attendance: Attendance::default(),
+            bans: BanList::default(),
             caps,
             view,
             drops_floors,
@@ -173,6 +177,35 @@ impl Shared {
                 Err(Farewell::new(Reason::Unavailable, problem))
             }
             result => Ok(result?),
+        }
+    }
+
+    /// Fails if the client is a player that is or may be banned. Only one that `knows_rules` understands that reason.
+    #[inline]
+    pub fn check_ban(
+        &self,
+        cx: &Context,
+        who: &Identity,
+        knows_rules: bool,
+    ) -> Result<(), Farewell> {
+        if !self.bans.is_ready() && who.is_player() {
+            let problem = "the server has just started, and doesn't know yet who is banned";
+            return Err(Farewell::new(Reason::Unavailable, problem));
+        }
+        let Some(ban) = who.name().and_then(|it| self.bans.find(it, cx.wall_clock)) else {
+            return Ok(());
+        };
+        let left_s = ban.until_s - cx.wall_clock.0 / 1_000_000;
+        let problem = format!("the account is banned for another {left_s} s: {}", ban.reason);
+        Err(Farewell(if knows_rules { Reason::Banned } else { Reason::Forbidden }, problem))
+    }
+
+    /// Asks for news of bans when that is due. A cluster with no keys has no players to ban.
+    pub fn poll_bans(&mut self, cx: &mut Context) {
+        if self.authenticator.has_keys()
+            && let Some(read) = self.bans.poll(cx.real_now)
+        {
+            cx.ask((ConnectionId::SERVER, Subject::Region(Ban::KEEPER)), (0, read), None);
         }
     }
 

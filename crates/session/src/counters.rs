@@ -4,7 +4,16 @@ use meridian_protocol::wire::{self, close::Reason};
 use meridian_world::Refusal;
 
 /// More than any of the protocol's codes.
-const CODES: usize = 32;
+const CODES: usize = 40;
+
+#[derive(Clone, Copy, Debug)]
+struct ByCode([u64; CODES]);
+
+impl Default for ByCode {
+    fn default() -> Self {
+        Self([0; CODES])
+    }
+}
 
 /// What a server's sessions have done since it started, and how they stand.
 #[derive(Clone, Copy, Debug, Default)]
@@ -31,8 +40,8 @@ pub struct SessionCounters {
     pub unplaced: usize,
     /// Those of them that are sent fewer frames, since their links or games can't take all.
     pub paced: usize,
-    refusals: [u64; CODES],
-    closes: [u64; CODES],
+    refusals: ByCode,
+    closes: ByCode,
 }
 
 impl SessionCounters {
@@ -47,16 +56,16 @@ impl SessionCounters {
     }
 
     pub(crate) fn count_refusal(&mut self, refusal: Option<Refusal>) {
-        refusal.into_iter().for_each(|it| self.refusals[wire::Refusal::from(it) as usize] += 1);
+        refusal.into_iter().for_each(|it| self.refusals.0[wire::Refusal::from(it) as usize] += 1);
     }
 
     pub(crate) fn count_close(&mut self, reason: Reason) {
-        self.closes[reason as usize] += 1;
+        self.closes.0[reason as usize] += 1;
     }
 }
 
 fn by_name<Code: TryFrom<i32>>(
-    counts: [u64; CODES],
+    ByCode(counts): ByCode,
     name: fn(&Code) -> &'static str,
 ) -> impl Iterator<Item = (&'static str, u64)> {
     let named = move |(code, count)| Some((name(&Code::try_from(code).ok()?), count));

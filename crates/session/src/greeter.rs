@@ -16,6 +16,7 @@ use crate::{
     farewell::Farewell,
     merges::Credit,
     pacer::{Pacer, Reporting},
+    redirects::Transfer,
     round_trip::RoundTrip,
     session::Session,
     signer::Ticket,
@@ -45,6 +46,8 @@ pub(crate) fn welcome(
     let avatar = (hello.avatar != 0).then_some(ObjectId(hello.avatar));
     let who = shared.authenticate(cx, &hello.token, avatar)?;
     shared.accounts.charge_hello(cx.now, &who)?;
+    let knows_rules = Features::known(hello.features).has(Features::RULES);
+    shared.check_ban(cx, &who, knows_rules)?;
     if avatar > Some(ObjectId::MAX) {
         return Err(Farewell::malformed(&format!("the avatar's id is bad: {}", Refusal::BadId)));
     }
@@ -55,21 +58,7 @@ pub(crate) fn welcome(
         .filter(|it| it.bearer.is_none_or(|it| it == bearer));
     let problem = "the ticket is not this cluster's, or not this login's; start a new session";
     let ticket = ticket.ok_or_else(|| Farewell::new(Reason::BadTicket, problem))?;
-    let transfer = match &hello.transfer[..] {
-        [] => None,
-        transfer => {
-            Some(shared.signer.check_transfer(transfer).filter(|_| avatar.is_some()).ok_or_else(
-                || Farewell::malformed("the transfer is not from a Redirect to this viewer"),
-            )?)
-        }
-    };
-    if transfer
-        .is_some_and(|it| it.has_expired(cx.timestamp()) || !cx.balancer.is_running(it.server))
-    {
-        let problem =
-            "the transfer is too old, or its view is out of reach; stay on the old connection";
-        return Err(Farewell::new(Reason::Unavailable, problem));
-    }
+    let transfer = check_transfer(hello, cx, shared)?;
     let near = hello.near.map(Place::from).filter(|&place| cx.map.world.land.contains(place));
     if ticket.bearer.is_none() && avatar.is_some() && refuses_logins(near, ticket.number >> 16, cx)
     {
@@ -107,7 +96,31 @@ pub(crate) fn welcome(
     shared.accounts.connect(cx.now, &who);
     cx.gateway.open(id, writer);
     let credit = Features::known(hello.features).has(Features::MERGES).then(Credit::default);
-    Ok(Session::new(cx.now, id, who, viewing, credit))
+    Ok(Session::new(cx.now, id, who, viewing, credit, knows_rules))
+}
+
+/// The transfer that a Hello brings, if it has one.
+fn check_transfer(
+    hello: &wire::Hello,
+    cx: &Context,
+    shared: &Shared,
+) -> Result<Option<Transfer>, Farewell> {
+    let transfer = match &hello.transfer[..] {
+        [] => None,
+        transfer => {
+            Some(shared.signer.check_transfer(transfer).filter(|_| hello.avatar != 0).ok_or_else(
+                || Farewell::malformed("the transfer is not from a Redirect to this viewer"),
+            )?)
+        }
+    };
+    if transfer
+        .is_some_and(|it| it.has_expired(cx.timestamp()) || !cx.balancer.is_running(it.server))
+    {
+        let problem =
+            "the transfer is too old, or its view is out of reach; stay on the old connection";
+        return Err(Farewell::new(Reason::Unavailable, problem));
+    }
+    Ok(transfer)
 }
 
 /// Whether the cluster has no room for a new player, or else this server or the one that would compute

@@ -8,6 +8,7 @@
 
 mod attendance;
 mod avatar;
+mod ban_list;
 mod connection;
 mod context;
 mod counters;
@@ -25,6 +26,7 @@ mod redirects;
 mod relayed_set;
 mod requests;
 mod round_trip;
+mod rulings;
 mod scans;
 mod session;
 mod sessions;

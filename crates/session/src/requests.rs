@@ -38,13 +38,14 @@ pub(crate) struct Sender<'a> {
 }
 
 pub(crate) struct Requests {
+    knows_rules: bool,
     connection: ConnectionId,
     has_named_a_timestamp: bool,
     last_sequence: u64,
     changes_taken: u64,
     answers_given: u64,
     padding: Padding,
-    /// Ids, other than the player's own, for which it has named a term on this connection.
+    /// Ids, other than the player's own, that it has changed on this connection.
     controlled: BTreeSet<ObjectId>,
     reads_waiting: usize,
     /// How many changes had been taken at the last review.
@@ -52,8 +53,9 @@ pub(crate) struct Requests {
 }
 
 impl Requests {
-    pub fn new(connection: ConnectionId) -> Self {
+    pub fn new(connection: ConnectionId, knows_rules: bool) -> Self {
         Self {
+            knows_rules,
             connection,
             has_named_a_timestamp: false,
             last_sequence: 0,
@@ -63,6 +65,25 @@ impl Requests {
             controlled: BTreeSet::new(),
             reads_waiting: 0,
             reviewed_changes: 0,
+        }
+    }
+
+    /// Whether the client understands the codes that name a game's own rules.
+    pub fn knows_rules(&self) -> bool {
+        self.knows_rules
+    }
+
+    /// An outcome as this client can be told it.
+    #[inline]
+    fn as_told(&self, outcome: Outcome) -> Outcome {
+        use Refusal::{BadOutfit, BadRule, Moved, NotOwner, OnParcel, Reserved, TooFast};
+        match outcome {
+            Err(BadOutfit | BadRule | NotOwner | Reserved | TooFast | Moved | OnParcel)
+                if !self.knows_rules =>
+            {
+                Err(Refusal::Forbidden)
+            }
+            outcome => outcome,
         }
     }
 
@@ -110,15 +131,16 @@ impl Requests {
         Ok((envelope, changes))
     }
 
-    /// Notes a change that names a term for somebody else's id. Returns whether it is the connection's
+    /// Notes a change to an id that the token lacks. Returns whether it is the connection's
     /// first, unless it is a claim or a release, which cost more as it is.
     fn is_first_use(&mut self, who: &Identity, change: &Change) -> bool {
-        let control = change.edit.control().filter(|_| !who.grant().may_read(change.id));
-        let Some(control) = control else { return false };
-        if self.controlled.len() >= MAX_CONTROLLED {
+        if who.grant().may_read(change.id) {
+            return false;
+        } else if self.controlled.len() >= MAX_CONTROLLED {
             self.controlled.clear();
         }
-        self.controlled.insert(change.id) && matches!(control, ControlChange::Use(_))
+        self.controlled.insert(change.id)
+            && matches!(change.edit.control(), None | Some(ControlChange::Use(_)))
     }
 
     /// Tells the gateway what a Submit says, ahead of its changes to these `objects`.
@@ -188,12 +210,15 @@ impl Requests {
             let (avatar, objects) = (who.grant().avatar, who.grant().objects);
             // The region of an avatar's own record knows its layers.
             let layers = if as_avatar { Layers::NONE } else { layers.clone() };
-            Player { avatar, objects, layers, most_carried: caps.carried, pace }
+            let account =
+                who.name().filter(|_| !(as_avatar && change.plain_move().is_some())).cloned();
+            Player { avatar, objects, layers, most_carried: caps.carried, pace, account }
         });
         let is_seen = |it| matches!(it, ControlChange::Claim(_)) && veto.is_none();
-        if !who.grant().may_read(change.id) && change.edit.control().is_some_and(|it| !is_seen(it))
-        {
-            self.padding.watch(cx.now, sequence);
+        if !who.grant().may_read(change.id) && !change.edit.control().is_some_and(is_seen) {
+            for sequence in replaced.iter().flat_map(|it| it.sequences()).chain([sequence]) {
+                self.padding.watch(cx.now, change.id, sequence);
+            }
         }
         let subject = Subject::Object(change.id);
         let submission = Submission { as_avatar, veto, ..Submission::new(change, sequence) };
@@ -212,6 +237,7 @@ impl Requests {
     /// Gives the answer to a change, and returns how many were given before it.
     pub fn answer(
         &mut self,
+        id: ObjectId,
         sequence: u64,
         outcome: Outcome,
         notice: &mut Notice,
@@ -219,25 +245,11 @@ impl Requests {
     ) -> u64 {
         let before = self.answers_given;
         counters.count_refusal(outcome.err());
-        if !self.padding.withholds(sequence, outcome, before) {
-            notice.push_answer(sequence, outcome);
+        if !self.padding.withholds(id, sequence, outcome, before) {
+            notice.push_answer(sequence, self.as_told(outcome));
             self.answers_given += 1;
         }
         before
-    }
-
-    /// Gives the answer to a move that a later one replaced. It is never held back, and a client that
-    /// has lied about its number can't use it to hasten a refusal that is.
-    pub fn answer_replaced(
-        &mut self,
-        sequence: u64,
-        outcome: Outcome,
-        notice: &mut Notice,
-        counters: &mut SessionCounters,
-    ) {
-        counters.count_refusal(outcome.err());
-        notice.push_answer(sequence, outcome);
-        self.answers_given += 1;
     }
 
     /// The highest sequence number that has been read.
@@ -299,7 +311,8 @@ impl Requests {
         counters: &mut SessionCounters,
     ) {
         let refusal = result.as_ref().err().copied();
-        let Contents { owned, departed, away, avatars, revoked } = result.unwrap_or_default();
+        let Contents { owned, departed, away, avatars, revoked, rules } =
+            result.unwrap_or_default();
         notice.scans.push(wire::Scanned {
             request,
             refusal: if is_last { self.end_read(refusal, counters) } else { 0 },
@@ -309,6 +322,7 @@ impl Requests {
             away: away.iter().map(|id| id.0).collect(),
             avatars: avatars.iter().map(|id| id.0).collect(),
             revoked: revoked.iter().map(Into::into).collect(),
+            rules: rules.iter().map(Into::into).collect(),
             cut: None,
         });
     }
@@ -324,6 +338,17 @@ impl Requests {
         let refusal = self.end_read(answer.is_none().then_some(Refusal::Unavailable), counters);
         let cut = answer.map(Into::into);
         notice.scans.push(wire::Scanned { request, refusal, cut, ..Default::default() });
+    }
+
+    pub fn answer_ruling(
+        &mut self,
+        request: u64,
+        refusal: Option<Refusal>,
+        notice: &mut Notice,
+        counters: &mut SessionCounters,
+    ) {
+        let refusal = self.end_read(refusal, counters);
+        notice.scans.push(wire::Scanned { request, refusal, ..Default::default() });
     }
 
     /// Returns the refusal's code.

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, mem, time::Duration};
 use meridian_access::Accounts;
 use meridian_balancer::OverloadLevel;
 use meridian_gateway::{ConnectionId, Gateway, Pending};
-use meridian_region::{Answer, WriterId};
+use meridian_region::{Answer, Operation, WriterId};
 use meridian_relay::{FromView, ToView, ViewId};
 use meridian_world::{Moment, RegionId, ServerId, World, limits, timing};
 
@@ -137,6 +137,10 @@ impl<O: Outlet> Sessions<O> {
         to: ConnectionId,
         reply: (Pending, Option<Answer>),
     ) -> u64 {
+        if let Operation::ReadBans(cursor) = reply.0.operation {
+            self.shared.bans.handle_answer(cursor, reply.1);
+            return 0;
+        }
         // An answer that nobody was sent is never read.
         let Some((session, line)) = self.table.get_mut(to).and_then(Connection::session_mut) else {
             return u64::MAX;
@@ -167,6 +171,7 @@ impl<O: Outlet> Sessions<O> {
     /// different share for each `turn`. So many steps were `missed` before this one.
     pub fn make_rounds(&mut self, cx: &mut Context, (turn, of): (usize, usize), missed: usize) {
         self.shared.spare_redirects = limits::REDIRECTS_PER_STEP;
+        self.shared.poll_bans(cx);
         for id in self.strangers.clone() {
             self.act(cx, id, |connection, cx, shared| connection.await_hello(cx, shared));
         }

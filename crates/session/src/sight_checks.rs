@@ -15,6 +15,8 @@ pub(crate) struct SightChecks {
     /// Reads that wait for the view's word: each request's number, its object, and when it came.
     waiting: Vec<(u64, ObjectId, Moment)>,
     eye: Option<Box<Viewpoint>>,
+    /// The requests that the view has allowed, and that have no answer yet.
+    allowed: Vec<(u64, ObjectId)>,
 }
 
 impl SightChecks {
@@ -33,8 +35,18 @@ impl SightChecks {
 
     /// The view has said that it sees `id` `from` there, or doesn't. Returns the requests for it.
     pub fn take(&mut self, id: ObjectId, from: Option<Box<Viewpoint>>) -> Vec<u64> {
+        let requests =
+            self.waiting.extract_if(.., |(_, it, _)| *it == id).map(|(request, ..)| request);
+        let requests = Vec::from_iter(requests);
+        self.allowed
+            .extend(requests.iter().filter(|_| from.is_some()).map(|&request| (request, id)));
         self.eye = from.or(self.eye.take());
-        self.waiting.extract_if(.., |(_, it, _)| *it == id).map(|(request, ..)| request).collect()
+        requests
+    }
+
+    /// A region has answered a read. Returns whether the view had allowed it.
+    pub fn finish(&mut self, request: u64, id: ObjectId) -> bool {
+        self.allowed.extract_if(.., |it| *it == (request, id)).next().is_some()
     }
 
     /// Removes and returns the requests that have waited too long, or with `all` every one.

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use meridian_protocol::frame::{Carry, Handle, Rebind, Writer};
+use meridian_protocol::frame::{Carry, Handle, Rebind, Values, Writer};
 use meridian_world::{Object, ObjectId};
 
 use crate::DigestKey;
@@ -73,10 +73,17 @@ impl<'a> ExtraFrame<'a> {
     }
 
     /// Appends it, as seen from `avatar`, and brings the client's `digest` up to date. Returns where it is.
-    pub fn write(&self, avatar: &Object, digest: &mut u64, out: &mut Vec<u8>) -> Range<usize> {
+    pub fn write(
+        &self,
+        avatar: &Object,
+        values: Values,
+        digest: &mut u64,
+        out: &mut Vec<u8>,
+    ) -> Range<usize> {
         let start = out.len();
         let mut writer = Writer::new(out, avatar.version)
             .for_viewer(avatar.id)
+            .with_values(values)
             .drops(&self.drops)
             .leaves(&self.leaves)
             .rebinds_and_restatements(self.rebinds.iter().copied(), self.restated.iter().copied())

@@ -292,7 +292,7 @@ impl<'a> Prelude<'a> {
         let Some(camera) = self.view.get(self.viewer.avatar) else { return };
         let mut digest = self.viewer.digest;
         for Part { frame, events, .. } in &self.parts {
-            let start = frame.write(camera, &mut digest, out).start;
+            let start = frame.write(camera, self.viewer.values(), &mut digest, out).start;
             if !events.is_empty() {
                 append_events(events.iter().map(|it| (it.id, &*it.event.payload)), 0, out);
             }

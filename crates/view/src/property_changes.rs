@@ -1,12 +1,13 @@
-//! When each property last changed, so that a viewer is sent only those that it lacks.
+//! When each property or garment last changed, so that a viewer is sent only those that it lacks.
 
 use std::collections::BTreeMap;
 
+use meridian_protocol::frame::Values;
 use meridian_world::{Data, Extras, HashMap};
 
 use crate::{Key, Step};
 
-/// It has only the objects whose data last changed in nothing but properties.
+/// It has only the objects whose data last changed in nothing but those, as far as viewers can tell.
 #[derive(Debug, Default)]
 pub(crate) struct PropertyChanges(HashMap<Key, Changes>);
 
@@ -20,12 +21,17 @@ struct Changes {
 impl PropertyChanges {
     /// Notes that an object's data changes in step `now`. It last did so in step `before`.
     pub fn note(&mut self, key: Key, [old, new]: [&Data; 2], [before, now]: [Step; 2]) {
-        let rest = |data: &Data| Extras { properties: Default::default(), ..data.extras().clone() };
+        let rest = |data: &Data| Extras {
+            properties: Default::default(),
+            outfit: Default::default(),
+            rules: Default::default(),
+            ..data.extras().clone()
+        };
         if old.bytes() != new.bytes() || rest(old) != rest(new) {
             return self.forget(key);
         }
         let fresh = || Changes { rest: before, by_number: BTreeMap::new() };
-        let numbers = old.extras().properties.differences(&new.extras().properties);
+        let numbers = Values::differences(old.extras(), new.extras());
         self.0.entry(key).or_insert_with(fresh).by_number.extend(numbers.map(|it| (it, now)));
     }
 

@@ -1,6 +1,7 @@
 //! What is kept for one viewer.
 
 use meridian_index::{Eye, Mask, Slot};
+use meridian_protocol::frame::Values;
 use meridian_world::{ObjectId, Place, Stamp, Version};
 
 use crate::{
@@ -96,6 +97,10 @@ impl Viewer {
     /// Says whether its client reads packed frames.
     pub fn set_packs(&mut self, packs: bool) {
         self.packs = packs;
+    }
+
+    pub(crate) fn values(&self) -> Values {
+        if self.packs { Values::All } else { Values::OnlyProperties }
     }
 
     /// Lowers the budget. 0, or anything above the default, means the default.

@@ -4,7 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Access, Blob, Control, ControlChange, Data, Emission, ExtrasPatch, Land, Layer, MAX_DATA_BYTES,
-    MAX_SIZE_MM, ObjectId, Place, Pose, Properties, Rotation, Tenure, Threshold, Version,
+    MAX_SIZE_MM, ObjectId, Outfit, Place, Pose, Properties, Rotation, RulesPatch, Tenure,
+    Threshold, Version,
 };
 
 /// One request to alter one object.
@@ -225,11 +226,40 @@ impl Edit {
         Some(properties).filter(|properties| !properties.is_empty())
     }
 
-    /// About how much it carries in opaque bytes and properties together.
+    /// The garments that this edit puts on or takes off, if there are any.
+    pub fn outfit(&self) -> Option<&Outfit> {
+        let outfit = match self {
+            Self::Create(_, data) | Self::Login(_, data) => &data.extras().outfit,
+            _ => &self.extras_patch()?.outfit,
+        };
+        Some(outfit).filter(|outfit| !outfit.is_empty())
+    }
+
+    /// Whether it sets any of the object's rules, or whether the object is featured. Only a service may.
+    pub fn sets_rules(&self) -> bool {
+        match self {
+            Self::Create(_, data) | Self::Login(_, data) => {
+                data.extras().is_featured || !data.extras().rules.is_empty()
+            }
+            _ => (self.extras_patch())
+                .is_some_and(|it| it.is_featured.is_some() || it.rules != RulesPatch::default()),
+        }
+    }
+
+    /// Whether it is an update that names a place, an offset or a parent.
+    #[inline]
+    pub fn is_a_move(&self) -> bool {
+        matches!(self, Self::Update(_))
+            && (self.place().is_some() || self.attachment() != Default::default())
+    }
+
+    /// About how much it carries in opaque bytes, properties and garments together.
     pub fn carried_bytes(&self) -> usize {
         // A number and two lengths go with each property.
         let of_properties = self.properties().map(|it| it.bytes() + 8 * it.iter().len());
-        self.data().map_or(0, |data| data.len()) + of_properties.unwrap_or(0)
+        self.data().map_or(0, |data| data.len())
+            + of_properties.unwrap_or(0)
+            + self.outfit().map_or(0, Outfit::size_bytes)
     }
 
     fn validate_extras(&self) -> Result<(), Refusal> {
@@ -331,4 +361,22 @@ pub enum Refusal {
         "an area is a camera's, comes with a place in the middle of a region, and stays within that region's margin"
     )]
     BadArea,
+    #[error(
+        "an outfit has slots 0 to 39 and 2,048 bytes of data, and a garment a size and an offset of up to 5 m"
+    )]
+    BadOutfit,
+    #[error(
+        "an account has 1 to 256 bytes and a reason 1,024; a parcel lies on the land, for up to 128 accounts"
+    )]
+    BadRule,
+    #[error("the object belongs to another account")]
+    NotOwner,
+    #[error("the change names a field that is reserved to the game's services")]
+    Reserved,
+    #[error("the move is over the top speed that the game has set, and may not be a teleport")]
+    TooFast,
+    #[error("a service has moved the avatar, and this move was made before the client knew")]
+    Moved,
+    #[error("the change would put an object on a parcel that is reserved for other accounts")]
+    OnParcel,
 }

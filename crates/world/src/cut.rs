@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Layers, Object, ObjectId, RegionId, number};
+use crate::{Layers, Object, ObjectId, RegionId, SavedRule, number};
 
 number! {
     /// Names one cut. The server that arranges the cut chooses it.
@@ -74,4 +74,6 @@ pub struct Holdings {
     pub revoked: Vec<(ObjectId, Layers)>,
     /// Pairs of a parent, and a child that has left to look for another, and would come back as it left.
     pub absent_children: Vec<(ObjectId, ObjectId)>,
+    /// The rules that belong to no live object.
+    pub rules: Vec<SavedRule>,
 }

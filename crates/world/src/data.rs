@@ -111,10 +111,10 @@ impl Data {
         self.extras.as_ref()?.parent
     }
 
-    /// About what its bytes and its properties take on the wire.
+    /// About what its bytes, its properties and its outfit take on the wire.
     pub fn size_bytes(&self) -> usize {
-        let properties = &self.extras().properties;
-        self.bytes().len() + properties.bytes() + 4 * properties.iter().len()
+        let Extras { properties, outfit, .. } = self.extras();
+        self.bytes().len() + properties.bytes() + 4 * properties.iter().len() + outfit.size_bytes()
     }
 
     /// The same, but for an object that hangs from `parent`.
@@ -144,11 +144,14 @@ impl Data {
 
 /// Most avatars have no other extras. They share one copy, which is therefore always in the cache.
 fn share(extras: Extras) -> Option<Arc<Extras>> {
-    static AVATAR: LazyLock<Arc<Extras>> =
-        LazyLock::new(|| Arc::new(Extras { is_avatar: true, ..Extras::NONE }));
+    static AVATARS: LazyLock<[Arc<Extras>; 2]> = LazyLock::new(|| {
+        [false, true]
+            .map(|it| Arc::new(Extras { is_avatar: true, acknowledges_moves: it, ..Extras::NONE }))
+    });
+    let avatar = &AVATARS[usize::from(extras.acknowledges_moves)];
     match extras {
         _ if extras == Extras::NONE => None,
-        _ if extras == **AVATAR => Some(AVATAR.clone()),
+        _ if extras == **avatar => Some(avatar.clone()),
         _ => Some(Arc::new(extras)),
     }
 }

@@ -1,14 +1,14 @@
 //! State that most objects lack. It travels with their [`Data`](crate::Data).
 
-use serde::{Deserialize, Serialize};
+mod stored;
 
 use crate::{
-    Access, Area, Attachment, Control, ControlChange, Layer, MAX_LAYERS, ObjectId, Properties,
-    Refusal, Threshold, ViewSettings,
+    Access, Account, Area, Attachment, Control, ControlChange, Layer, MAX_LAYERS, ObjectId, Outfit,
+    Properties, Refusal, RulesPatch, SharedRules, Threshold, Version, ViewSettings,
 };
 
 /// All that an object has besides its pose and its opaque bytes.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Extras {
     /// Whether a client has logged in as this object. Only a region sets it.
     pub is_avatar: bool,
@@ -24,6 +24,15 @@ pub struct Extras {
     pub settings: ViewSettings,
     /// If it is a camera that subscribes to an area: it then sees all that is there, and no more.
     pub area: Option<Area>,
+    /// Whether viewers in a crowd get its changes as promptly as their neighbours'. Only a service sets it.
+    pub is_featured: bool,
+    /// For an avatar: whether its client acknowledges each move that a service makes of it. Its own moves
+    /// are then refused until it has.
+    pub acknowledges_moves: bool,
+    /// What it wears, if it is an avatar.
+    pub outfit: Outfit,
+    /// The game's rules for it.
+    pub rules: SharedRules,
 }
 
 impl Extras {
@@ -36,12 +45,18 @@ impl Extras {
         control: Control::NONE,
         settings: ViewSettings::NONE,
         area: None,
+        is_featured: false,
+        acknowledges_moves: false,
+        outfit: Outfit::NONE,
+        rules: SharedRules::NONE,
     };
 
     /// Checks that an object may have them.
     pub fn validate(&self) -> Result<(), Refusal> {
         self.properties.validate()?;
         self.settings.layers.validate(MAX_LAYERS)?;
+        self.outfit.validate()?;
+        self.rules.owner.iter().try_for_each(Account::validate)?;
         if self.control.holder.is_none_or(ObjectId::is_legal) {
             Ok(())
         } else {
@@ -55,6 +70,8 @@ impl Extras {
             _ if self.area.is_some() && self.layer != Layer::CAMERA => Err(Refusal::BadArea),
             true if self.control != Control::NONE => Err(Refusal::WrongKind),
             false if self.settings != ViewSettings::NONE => Err(Refusal::WrongKind),
+            true if self.rules.owner.is_some() => Err(Refusal::WrongKind),
+            false if self.acknowledges_moves || !self.outfit.is_empty() => Err(Refusal::WrongKind),
             false if self.layer == Layer::CAMERA => Err(Refusal::BadLayer),
             _ => self.validate(),
         }
@@ -64,10 +81,17 @@ impl Extras {
     pub fn redact_for(&mut self, avatar: ObjectId) {
         (self.control, self.settings) = (self.control.shown_to(avatar), ViewSettings::NONE);
     }
+
+    /// Has any owner but `account` go unnamed, since that one's avatar may be hidden.
+    pub fn redact_owner_for(&mut self, account: Option<&Account>) {
+        if self.rules.owner.as_ref().is_some_and(|owner| Some(owner) != account) {
+            self.rules.edit(|rules| rules.owner = Some(Account::someone_else()));
+        }
+    }
 }
 
 /// The extras that an update sets.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct ExtrasPatch {
     /// A new parent or offset. A region sets those itself, since they depend on other objects.
     pub attachment: Attachment,
@@ -85,12 +109,22 @@ pub struct ExtrasPatch {
     pub control: Option<ControlChange>,
     /// For a camera that has an area: another one.
     pub area: Option<Area>,
+    /// From a service: whether it is featured from now on.
+    pub is_featured: Option<bool>,
+    /// From an avatar's client: it knows of the move that a service made at this version.
+    pub acknowledged_move: Option<Version>,
+    /// For an avatar: the garments to put on. A [default](crate::Garment::is_nothing) one takes one off.
+    pub outfit: Outfit,
+    /// From a service: other rules.
+    pub rules: RulesPatch,
 }
 
 impl ExtrasPatch {
     /// Checks everything that can be checked without knowing the object.
     pub fn validate(&self) -> Result<(), Refusal> {
         self.properties.validate()?;
+        self.outfit.validate()?;
+        self.rules.owner.iter().flatten().try_for_each(Account::validate)?;
         if self.layer == Some(Layer::CAMERA)
             || self.access.is_some_and(|it| !it.layer().is_private())
         {
@@ -107,8 +141,13 @@ impl ExtrasPatch {
 
     /// Sets its fields in `extras`, which must be thrown away if the result is refused.
     pub fn apply_to(&self, extras: &mut Extras) -> Result<(), Refusal> {
-        let is_for_avatar = self.threshold.is_some() || self.access.is_some();
-        if (is_for_avatar && !extras.is_avatar) || (self.control.is_some() && extras.is_avatar) {
+        let is_for_avatar = self.threshold.is_some()
+            || self.access.is_some()
+            || self.acknowledged_move.is_some()
+            || self.rules.is_for_avatar
+            || !self.outfit.is_empty();
+        let is_for_thing = self.control.is_some() || self.rules.owner.is_some();
+        if (is_for_avatar && !extras.is_avatar) || (is_for_thing && extras.is_avatar) {
             return Err(Refusal::WrongKind);
         } else if self.layer.is_some() && extras.layer == Layer::CAMERA {
             return Err(Refusal::BadLayer);
@@ -119,6 +158,14 @@ impl ExtrasPatch {
         if let Some(access) = self.access {
             extras.settings.layers.set(access.layer(), matches!(access, Access::Grant(_)));
         }
+        extras.is_featured = self.is_featured.unwrap_or(extras.is_featured);
+        extras.outfit.apply(&self.outfit);
+        extras.rules.edit(|rules| {
+            self.rules.apply_to(rules);
+            rules
+                .unacknowledged_move
+                .take_if(|&mut version| Some(version) == self.acknowledged_move);
+        });
         let bytes_before = extras.properties.bytes();
         extras.properties.apply(&self.properties);
         extras.validate()?;

@@ -1,6 +1,9 @@
 //! Layers, which hide objects from the viewers that have not been granted them.
 
-use serde::{Deserialize, Serialize};
+use std::fmt;
+
+use serde::{Deserialize, Serialize, Serializer};
+use triomphe::ThinArc;
 
 use crate::{Refusal, number};
 
@@ -26,19 +29,19 @@ impl Layer {
     }
 }
 
-/// A few layers, in rising order.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+/// A few layers, in rising order. It is one pointer, and cheap to clone.
+#[derive(Clone, Default, PartialEq, Eq, Hash, Deserialize)]
 #[serde(from = "Vec<Layer>")]
-pub struct Layers(Vec<Layer>);
+pub struct Layers(Option<ThinArc<(), Layer>>);
 
 impl Layers {
     /// The empty set.
-    pub const NONE: Self = Self(Vec::new());
+    pub const NONE: Self = Self(None);
 
     /// Whether `layer` is one of them.
     #[inline]
     pub fn contains(&self, layer: Layer) -> bool {
-        self.0.binary_search(&layer).is_ok()
+        self.as_slice().binary_search(&layer).is_ok()
     }
 
     /// Whether a viewer that has been granted them may see `layer`.
@@ -49,33 +52,46 @@ impl Layers {
 
     /// Adds `layer`, or takes it out.
     pub fn set(&mut self, layer: Layer, is_member: bool) {
-        match (self.0.binary_search(&layer), is_member) {
-            (Err(at), true) => self.0.insert(at, layer),
-            (Ok(at), false) => _ = self.0.remove(at),
-            _ => {}
-        }
+        *self = self.iter().filter(|&it| it != layer).chain(is_member.then_some(layer)).collect();
     }
 
     /// The layers.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = Layer> {
-        self.0.iter().copied()
+        self.as_slice().iter().copied()
     }
 
     /// Whether there are none.
     #[inline]
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.0.is_none()
     }
 
     /// Checks that all are private, and that there are no more than `most`.
     pub fn validate(&self, most: usize) -> Result<(), Refusal> {
         if !self.iter().all(Layer::is_private) {
             Err(Refusal::BadLayer)
-        } else if self.0.len() > most {
+        } else if self.iter().len() > most {
             Err(Refusal::TooManyLayers)
         } else {
             Ok(())
         }
+    }
+
+    #[inline]
+    fn as_slice(&self) -> &[Layer] {
+        self.0.as_ref().map_or(&[], |layers| &layers.slice)
+    }
+}
+
+impl fmt::Debug for Layers {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("Layers").field(&self.as_slice()).finish()
+    }
+}
+
+impl Serialize for Layers {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        self.as_slice().serialize(to)
     }
 }
 
@@ -83,7 +99,7 @@ impl From<Vec<Layer>> for Layers {
     fn from(mut layers: Vec<Layer>) -> Self {
         layers.sort_unstable();
         layers.dedup();
-        Self(layers)
+        Self((!layers.is_empty()).then(|| ThinArc::from_header_and_slice((), &layers)))
     }
 }
 

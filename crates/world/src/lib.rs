@@ -4,6 +4,7 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod account;
 mod backoff;
 mod cause;
 mod change;
@@ -22,9 +23,13 @@ mod layer;
 pub mod limits;
 mod lineage;
 mod object;
+mod object_rules;
+mod outfit;
 mod place;
 mod properties;
 mod rule;
+mod ruling;
+mod saved_avatar;
 mod subscription;
 mod time;
 pub mod timing;
@@ -33,6 +38,7 @@ mod transform;
 mod viewpoint;
 mod workers;
 
+pub use account::{Account, MAX_ACCOUNT_BYTES};
 pub use backoff::Backoff;
 pub use cause::Cause;
 pub use change::{Change, Edit, Outcome, Patch, Refusal};
@@ -50,9 +56,13 @@ pub use land::{Land, MAX_HEIGHT_MM, RegionId, ServerId};
 pub use layer::{Access, Layer, Layers, MAX_LAYERS, MAX_REVOCATIONS};
 pub use lineage::LOSSES_IN_LINEAGE;
 pub use object::{MAX_SIZE_MM, Object, ObjectId, Pose, Rotation, Version};
+pub use object_rules::{Movement, ObjectRules, Reserved, RulesPatch, SharedRules};
+pub use outfit::{Garment, MAX_GARMENT_MM, MAX_GARMENTS, MAX_OUTFIT_BYTES, Outfit};
 pub use place::{Area, Place};
 pub use properties::{MAX_PROPERTIES, MAX_PROPERTY_BYTES, Properties};
 pub use rule::{Sight, Threshold, ThresholdError};
+pub use ruling::{Ban, MAX_PARCEL_ACCOUNTS, MAX_REASON_BYTES, Parcel, Ruling, SavedRule};
+pub use saved_avatar::SavedAvatar;
 pub use time::{Moment, Stamp, TimeoutClock};
 pub use timings::Timings;
 pub use transform::{Offset, Transform};

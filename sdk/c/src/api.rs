@@ -12,7 +12,7 @@ use std::{
     ptr,
 };
 
-use meridian_world::{Extras, ObjectId, RegionId};
+use meridian_world::{Ban, Extras, ObjectId, Parcel, RegionId, Ruling};
 
 use crate::{
     change::Change,
@@ -22,6 +22,7 @@ use crate::{
     network::{Command, Network, Request},
     options::Options,
     pointers::{one, put, text},
+    rules::{self, Garment, Rules},
     status::{Problem, Status},
     values::{Area, Bytes, Object, Place, Pose, Rotation, World},
 };
@@ -141,6 +142,58 @@ pub unsafe extern "C" fn meridian_scan(
     unsafe { ask(client, request, |_| Ok(Request::Scan(RegionId(region)))) }
 }
 
+/// For a service: reserves an area for these accounts, in place of any that the same area had.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn meridian_set_parcel(
+    client: *mut Client,
+    area: *const Area,
+    accounts: *const *const c_char,
+    account_count: usize,
+    request: *mut u64,
+) -> Status {
+    unsafe {
+        ask(client, request, |_| {
+            let accounts = Some(rules::accounts(accounts, account_count)?);
+            Ok(Request::Rule(Ruling::Parcel(Parcel { area: (*one(area)?).into(), accounts })))
+        })
+    }
+}
+
+/// For a service: ends the parcel that has just this area.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn meridian_free_parcel(
+    client: *mut Client,
+    area: *const Area,
+    request: *mut u64,
+) -> Status {
+    unsafe {
+        ask(client, request, |_| {
+            Ok(Request::Rule(Ruling::Parcel(Parcel { area: (*one(area)?).into(), accounts: None })))
+        })
+    }
+}
+
+/// For a service or an operator: keeps an account out until a time, in seconds since 1970. 0 lifts a ban.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn meridian_ban(
+    client: *mut Client,
+    account: *const c_char,
+    until_s: u64,
+    reason: *const c_char,
+    request: *mut u64,
+) -> Status {
+    unsafe {
+        ask(client, request, |_| {
+            let (account, reason) = (text(account)?.into(), text(reason)?.to_owned());
+            Ok(Request::Rule(Ruling::Ban(Ban {
+                account,
+                until_s: until_s.min(Ban::FOR_GOOD_S),
+                reason,
+            })))
+        })
+    }
+}
+
 /// Changes the most that this viewer wants to be sent. 0 means the server's default.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn meridian_set_budget(client: *mut Client, bytes_per_s: u32) -> Status {
@@ -246,6 +299,25 @@ pub unsafe extern "C" fn meridian_property(
 pub unsafe extern "C" fn meridian_object_area(object: *const Object, area: *mut Area) -> Status {
     let none = Problem(Status::NotFound, c"the object has no area");
     guard(|| unsafe { put(area, extras(object)?.area.ok_or(none)?.into()) })
+}
+
+/// Writes as many of an avatar's garments as fit into your array, and says how many it wears. That is 40 at most.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn meridian_outfit(
+    object: *const Object,
+    garments: *mut Garment,
+    capacity: usize,
+    count: *mut usize,
+) -> Status {
+    guard(|| unsafe {
+        fill(extras(object)?.outfit.iter().map(Into::into), garments, capacity, count)
+    })
+}
+
+/// The game's rules for an object, from a read or a scan.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn meridian_object_rules(object: *const Object, rules: *mut Rules) -> Status {
+    guard(|| unsafe { put(rules, (&*extras(object)?.rules).into()) })
 }
 
 /// Makes the library hit a bug, in this call or on its own thread, to test that a game survives it.

@@ -3,13 +3,15 @@
 use std::ffi::c_char;
 
 use meridian_world::{
-    self as world, Access, Attachment, Control, ControlChange, Data, Edit, Emission, Extras,
-    ExtrasPatch, Layer, ObjectId, Patch, Properties, Tenure, Threshold, Version, ViewSettings,
+    self as world, Access, Account, Attachment, Control, ControlChange, Data, Edit, Emission,
+    Extras, ExtrasPatch, Layer, ObjectId, ObjectRules, Patch, Properties, RulesPatch, Tenure,
+    Threshold, Version, ViewSettings,
 };
 
 use crate::{
     members,
     pointers::{many, text},
+    rules::{self, Garment, Movement, Reserved},
     status::Problem,
     values::{Area, Bytes, Place, Rotation},
 };
@@ -48,6 +50,12 @@ pub enum Field {
     Threshold = 256,
     Radius = 512,
     Area = 1024,
+    Featured = 2048,
+    Owner = 4096,
+    Reserved = 8192,
+    Movement = 16384,
+    /// It has no member. A service says so that the id is an avatar's, which may be logged out.
+    ForAvatar = 32768,
 }
 
 /// For a service: what an update of an avatar does to the layers that it sees.
@@ -126,6 +134,15 @@ pub struct Change {
     /// In a service's login, subscribes to all objects in this area. In an update of that id,
     /// moves the subscription. The library fills in the camera's place, size and layer.
     pub area: Area,
+    /// For an avatar: the garments to put on or take off. A login names all that it wears.
+    pub outfit: *const Garment,
+    pub garment_count: usize,
+    /// This and the rest are for a service. If it isn't 0, crowds get the object's changes promptly.
+    pub featured: u32,
+    /// The account whose it is. Null means none.
+    pub owner: *const c_char,
+    pub reserved: Reserved,
+    pub movement: Movement,
 }
 
 impl Change {
@@ -142,7 +159,10 @@ impl Change {
         let edit = match verb {
             Verb::Update => Edit::Update(patch),
             Verb::Create => self.whole(patch, seen, Edit::Create)?,
-            Verb::Login => self.whole(patch, seen, Edit::Login)?,
+            Verb::Login => self.whole(patch, seen, |pose, mut data| {
+                data.edit_extras(|extras| extras.acknowledges_moves = extras.area.is_none());
+                Edit::Login(pose, data)
+            })?,
             Verb::Delete => Edit::deletion(false, tenure),
             Verb::DeleteWithChildren => Edit::deletion(true, tenure),
             Verb::Emit => Edit::Emit(Box::new(Emission {
@@ -189,6 +209,12 @@ impl Change {
             access: self.access()?,
             control: self.control(avatar)?,
             area: self.field(Field::Area, self.area.into()),
+            is_featured: self.field(Field::Featured, self.featured != 0),
+            acknowledged_move: None,
+            // SAFETY: the same.
+            outfit: unsafe { rules::outfit(self.outfit, self.garment_count) }?,
+            // SAFETY: the same.
+            rules: unsafe { self.rules() }?,
         };
         Ok(Patch {
             place: self.field(Field::Place, self.place.into()),
@@ -196,6 +222,17 @@ impl Change {
             rotation: self.field(Field::Rotation, self.rotation.into()),
             data: self.field(Field::Data, self.data).map(bytes).transpose()?.map(Into::into),
             extras: extras.boxed(),
+        })
+    }
+
+    unsafe fn rules(&self) -> Result<RulesPatch, Problem> {
+        // SAFETY: the caller's promise.
+        let owner = (!self.owner.is_null()).then(|| unsafe { text(self.owner) }).transpose()?;
+        Ok(RulesPatch {
+            owner: self.field(Field::Owner, owner.map(Account::from)),
+            reserved: self.field(Field::Reserved, self.reserved.try_into()?),
+            movement: self.field(Field::Movement, self.movement.try_into()?),
+            is_for_avatar: self.field(Field::ForAvatar, ()).is_some(),
         })
     }
 
@@ -231,6 +268,15 @@ impl Change {
                 layers: seen.iter().copied().map(Layer).collect(),
             },
             area: set.area,
+            is_featured: set.is_featured.unwrap_or_default(),
+            outfit: set.outfit,
+            rules: ObjectRules {
+                owner: set.rules.owner.flatten(),
+                reserved: set.rules.reserved.unwrap_or_default(),
+                movement: set.rules.movement.unwrap_or_default(),
+                unacknowledged_move: None,
+            }
+            .into(),
             ..Extras::NONE
         };
         let pose = world::Pose { place, size_mm, rotation: patch.rotation.unwrap_or_default() };

@@ -32,6 +32,8 @@ pub struct Client {
     unanswered: usize,
     /// Whether frames are being skipped, and the whole set has yet to be asked for.
     must_catch_up: bool,
+    /// How many of a service's moves the game has had, and the other thread has yet to be told of.
+    moves_to_confirm: u32,
     world: Option<Described>,
     scene: Scene,
     events: Events,
@@ -70,6 +72,7 @@ impl Client {
             last_request: 0,
             unanswered: 0,
             must_catch_up: false,
+            moves_to_confirm: 0,
             world: None,
             scene: Scene::new(plan.limits),
             events: Events::default(),
@@ -143,6 +146,9 @@ impl Client {
             // If the queue is full, the commands in it have the same effect.
             _ = self.command(Command::NoteProgress);
         }
+        while self.moves_to_confirm > 0 && self.command(Command::ConfirmMove).is_ok() {
+            self.moves_to_confirm -= 1;
+        }
         if self.must_catch_up {
             self.must_catch_up = self.command(Command::CatchUp).is_err();
         }
@@ -187,7 +193,11 @@ impl Client {
                 self.world.get_or_insert(Described { world, copies, name, threshold }).copies =
                     copies;
             }
-            Message::Status(status) => self.events.add_status(status),
+            Message::Status(status) => {
+                self.moves_to_confirm +=
+                    u32::from(matches!(status, meridian_client::Status::Moved(_)));
+                self.events.add_status(status);
+            }
             Message::Frame { news, avatar_version, server_time_ms, at } => {
                 self.server_time_ms = server_time_ms;
                 let at_s = at.duration_since(self.epoch).as_secs_f64();

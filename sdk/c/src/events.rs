@@ -56,6 +56,9 @@ pub enum EventKind {
     /// The session is over, for the reason `status`, explained by `text`. This is the last event.
     /// A change that has had no answer may or may not have taken effect.
     Ended = 15,
+    /// A service has moved the avatar, which is now `object`. Move on from there: the moves that were
+    /// made before this poll are refused with `MERIDIAN_STATUS_MOVED`.
+    Moved = 20,
 }
 
 /// One thing that happened. The members that its kind doesn't set are zero, and `text` is empty.
@@ -157,6 +160,10 @@ impl Events {
     pub fn add_status(&mut self, status: sdk::Status) {
         match status {
             sdk::Status::Connected { url } => self.add(EventKind::Connected).text = self.text(url),
+            sdk::Status::Moved(avatar) => {
+                self.add(EventKind::Moved).object = (&avatar).into();
+                self.replaced.push(avatar.data);
+            }
             sdk::Status::Lost => _ = self.add(EventKind::Lost),
             sdk::Status::TurnedAway { reason, retry_after } => {
                 let event = self.add(EventKind::TurnedAway);

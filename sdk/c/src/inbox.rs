@@ -218,6 +218,10 @@ impl Observer for Gatherer {
         }
     }
 
+    fn confirms_moves(&self) -> bool {
+        true
+    }
+
     fn untaken_frames(&self) -> u64 {
         let gauge = &*self.outlet.gauge;
         let is_polling = gauge.lagging_poll().is_some_and(|at| at.elapsed() < SET_ASIDE_AFTER);

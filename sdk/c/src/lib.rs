@@ -21,6 +21,7 @@ mod members;
 mod network;
 mod options;
 mod pointers;
+mod rules;
 mod scene;
 mod status;
 mod values;

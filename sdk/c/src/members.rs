@@ -51,6 +51,7 @@ pub fn check(change: &Change, verb: Verb) -> Result<(), Problem> {
     }
     let (stores, makes) = (STORING.contains(&verb), MAKING.contains(&verb));
     ensure(change.property_count == 0 || stores, c"properties don't go with this verb")?;
+    ensure(change.garment_count == 0 || stores, c"an outfit doesn't go with this verb")?;
     ensure(change.seen_layer_count == 0 || makes, c"seen_layers are only for a login")?;
     ensure(change.access == 0 || verb == Verb::Update, c"access is only for an update")?;
     ensure(
@@ -76,7 +77,7 @@ fn check_control(change: &Change, verb: Verb) -> Result<(), Problem> {
     }
 }
 
-fn members(it: &Change) -> [Member; 11] {
+fn members(it: &Change) -> [Member; 16] {
     let is_origin = |Place { x, y, z }| [x, y, z] == [0; 3];
     let (Rotation { yaw, pitch, roll }, Area { min_x, min_y, max_x, max_y }) =
         (it.rotation, it.area);
@@ -92,6 +93,11 @@ fn members(it: &Change) -> [Member; 11] {
         member!("threshold", Threshold, STORING, it.threshold.is_null()),
         member!("radius_mm", Radius, &[Verb::Emit], it.radius_mm == 0),
         member!("area", Area, &[Verb::Update, Verb::Login], [min_x, min_y, max_x, max_y] == [0; 4]),
+        member!("featured", Featured, STORING, it.featured == 0),
+        member!("owner", Owner, STORING, it.owner.is_null()),
+        member!("reserved", Reserved, STORING, it.reserved == Default::default()),
+        member!("movement", Movement, STORING, it.movement == Default::default()),
+        member!("MERIDIAN_FIELD_FOR_AVATAR", ForAvatar, &[Verb::Update], true),
     ]
 }
 

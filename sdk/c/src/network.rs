@@ -12,7 +12,9 @@ use futures_util::{
     future::LocalBoxFuture,
     stream::{self, FuturesUnordered},
 };
-use meridian_client::{Change, Client, Config, Edit, Error, ObjectId, Place, RegionId, Rotation};
+use meridian_client::{
+    Change, Client, Config, Edit, Error, ObjectId, Place, RegionId, Rotation, Ruling, Version,
+};
 use tokio::{
     runtime,
     sync::{mpsc, oneshot, watch},
@@ -31,6 +33,7 @@ pub enum Command {
     SetBudget(u32),
     CatchUp,
     NoteProgress,
+    ConfirmMove,
     Panic,
 }
 
@@ -39,6 +42,7 @@ pub enum Request {
     MoveLatest(ObjectId, Place, Option<Rotation>),
     Read(ObjectId),
     Scan(RegionId),
+    Rule(Ruling),
 }
 
 /// Dropping it tells the thread to end, and doesn't wait for that.
@@ -127,18 +131,19 @@ async fn serve(
     };
     let error = loop {
         tokio::select! {
-            error = &mut ended => break error.unwrap_or(Error::Panicked),
-            Some(answer) = answers.next() => pass_on(answer),
-            Some(command) = commands.next() => match command {
-                Command::Ask(number, request) => {
-                    answers.push(ask(client, request).map(move |answer| (number, answer)));
+                    error = &mut ended => break error.unwrap_or(Error::Panicked),
+                    Some(answer) = answers.next() => pass_on(answer),
+                    Some(command) = commands.next() => match command {
+                        Command::Ask(number, request) => {
+                            answers.push(ask(client, request).map(move |answer| (number, answer)));
+                        }
+                        Command::SetBudget(bytes_per_s) => client.set_budget(bytes_per_s),
+                        Command::CatchUp => client.with_set(|set| outlet.catch_up(set)),
+                        Command::NoteProgress => client.note_progress(),
+        Command::ConfirmMove => client.confirm_move(),
+                        Command::Panic => panic!("meridian_test_panic was called"),
+                    },
                 }
-                Command::SetBudget(bytes_per_s) => client.set_budget(bytes_per_s),
-                Command::CatchUp => client.with_set(|set| outlet.catch_up(set)),
-                Command::NoteProgress => client.note_progress(),
-                Command::Panic => panic!("meridian_test_panic was called"),
-            },
-        }
     };
     // A logout's answer comes together with the end, and must not be lost behind it.
     answers.for_each(async |answer| pass_on(answer)).await;
@@ -173,6 +178,9 @@ fn ask(client: &Client, request: Request) -> LocalBoxFuture<'static, Result<Answ
             client.move_latest(id, place, rotation).map_ok(Answer::Written).boxed_local()
         }
         Request::Read(id) => client.read(id).map_ok(Answer::Read).boxed_local(),
+        Request::Rule(ruling) => {
+            client.rule(ruling).map_ok(|()| Answer::Written(Some(Version(0)))).boxed_local()
+        }
         Request::Scan(region) => client.scan(region).map_ok(Answer::Scanned).boxed_local(),
     }
 }

@@ -35,6 +35,13 @@ pub enum Status {
     BadProperty = 23,
     PropertiesTooLong = 24,
     BadArea = 25,
+    BadOutfit = 30,
+    BadRule = 31,
+    NotOwner = 32,
+    Reserved = 33,
+    TooFast = 34,
+    Moved = 35,
+    OnParcel = 36,
     /// For a reason that is newer than this library.
     Closed = 100,
     ClosedMalformed = 101,
@@ -47,6 +54,7 @@ pub enum Status {
     /// This is also how a logout ends.
     ClosedAvatarGone = 108,
     ClosedOverLimit = 109,
+    ClosedBanned = 110,
     ClosedTooSlow = 120,
     ClosedBusy = 121,
     ClosedUnavailable = 122,
@@ -92,7 +100,8 @@ impl From<Refusal> for Status {
         by_name!(refusal, Refusal: BadId, OffLand, BadSize, DataTooLong, UnknownId, DuplicateId,
             WrongVersion, Superseded, Unavailable, Forbidden, OverLimit, Forgotten, UnknownParent,
             WrongParent, Cycle, GroupTooLarge, BadLayer, TooManyLayers, BadThreshold, WrongKind,
-            NotInControl, BadProperty, PropertiesTooLong, BadArea)
+            NotInControl, BadProperty, PropertiesTooLong, BadArea, BadOutfit, BadRule, NotOwner,
+            Reserved, TooFast, Moved, OnParcel)
     }
 }
 
@@ -109,6 +118,7 @@ impl From<CloseReason> for Status {
             CloseReason::Superseded => Self::ClosedSuperseded,
             CloseReason::AvatarGone => Self::ClosedAvatarGone,
             CloseReason::OverLimit => Self::ClosedOverLimit,
+            CloseReason::Banned => Self::ClosedBanned,
             CloseReason::TooSlow => Self::ClosedTooSlow,
             CloseReason::Busy => Self::ClosedBusy,
             CloseReason::Unavailable => Self::ClosedUnavailable,

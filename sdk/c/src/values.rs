@@ -68,6 +68,12 @@ pub enum ObjectFlag {
     Held = 4,
     /// It is a subscription's camera. Only a read or a scan says so.
     HasArea = 8,
+    /// It wears something, which `meridian_outfit` gives.
+    HasOutfit = 16,
+    /// It belongs to an account. Only a read or a scan says so.
+    HasOwner = 32,
+    /// Crowds get its changes promptly. Only a read or a scan says so.
+    Featured = 64,
 }
 
 /// One version of one object.
@@ -89,7 +95,7 @@ pub struct Object {
     pub holder: u64,
     /// The term of control, to name in a claim or in a holder's change.
     pub term: u64,
-    /// For `meridian_property` and `meridian_object_area`.
+    /// For the functions that take an object.
     pub internal: *const c_void,
 }
 
@@ -172,7 +178,10 @@ impl From<&world::Object> for Object {
             flags: flag(extras.is_avatar, ObjectFlag::Avatar)
                 | flag(extras.control.is_claimable, ObjectFlag::Claimable)
                 | flag(extras.control.holder.is_some(), ObjectFlag::Held)
-                | flag(extras.area.is_some(), ObjectFlag::HasArea),
+                | flag(extras.area.is_some(), ObjectFlag::HasArea)
+                | flag(!extras.outfit.is_empty(), ObjectFlag::HasOutfit)
+                | flag(extras.rules.owner.is_some(), ObjectFlag::HasOwner)
+                | flag(extras.is_featured, ObjectFlag::Featured),
             layer: extras.layer.0,
             data: Bytes::from(&*object.data),
             properties: mask(extras.properties.iter().map(|(number, _)| number)),

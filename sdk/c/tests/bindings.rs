@@ -27,9 +27,17 @@ fn the_header_is_current() {
 fn the_declarations_for_csharp_are_current() {
     let folder = tempfile::tempdir().unwrap();
     let file = folder.path().join("Native.g.cs");
-    let modules = ["api", "change", "events", "glide", "options", "status", "values"];
+    let modules = ["api", "change", "events", "glide", "options", "rules", "status", "values"];
     let builder = csbindgen::Builder::default()
-        .always_included_types(["Verb", "Field", "AccessVerb", "ControlVerb", "ObjectFlag"])
+        .always_included_types([
+            "Verb",
+            "Field",
+            "AccessVerb",
+            "ControlVerb",
+            "ObjectFlag",
+            "ReservedField",
+            "MovementFlag",
+        ])
         .csharp_dll_name("meridian_c")
         .csharp_dll_name_if("UNITY_IOS && !UNITY_EDITOR", "__Internal")
         .csharp_namespace("Meridian")
@@ -43,6 +51,7 @@ fn the_declarations_for_csharp_are_current() {
             "Bytes" | "Change" | "Event" | "Object" | "Options" | "Property" | "Scan" | "World" => {
                 format!("Native{name}")
             }
+            "Garment" | "Movement" | "Reserved" | "Rules" => format!("Native{name}"),
             // Unity has a type of that name.
             "Pose" => "ExactPose".to_owned(),
             _ => name,

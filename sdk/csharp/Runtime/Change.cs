@@ -40,6 +40,16 @@ namespace Meridian
         public uint? RadiusMm;
         /// <summary>In a service's login, subscribes to this area. In an update, moves the subscription.</summary>
         public Area? Area;
+        /// <summary>For an avatar: the garments to put on or take off. A login names all that it wears.</summary>
+        public Garment[] Outfit;
+        /// <summary>This and the rest are for a service. Whether crowds get the object's changes promptly.</summary>
+        public bool? IsFeatured;
+        /// <summary>The account whose it is. Empty means none.</summary>
+        public string Owner;
+        public Reserved? Reserved;
+        public Movement? Movement;
+        /// <summary>The id is an avatar's, which may be logged out.</summary>
+        public bool IsForAvatar;
     }
 
     /// <summary>A property to set. An empty value clears it.</summary>

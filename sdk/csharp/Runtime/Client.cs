@@ -63,6 +63,8 @@ namespace Meridian
         public event Action<bool> PushedBack;
         /// <summary>These regions have lost their majority. Changes wait for them.</summary>
         public event Action<uint[]> RegionsStopped;
+        /// <summary>A service has moved the avatar, which is now so. Moves from before this poll are refused with Moved.</summary>
+        public event Action<WorldObject> Moved;
         /// <summary>The session is over, and requests now throw. A logout ends with ClosedAvatarGone.</summary>
         public event Action<MeridianException> Ended;
 
@@ -144,6 +146,33 @@ namespace Meridian
             return Await(request, then);
         }
 
+        /// <summary>For a service: reserves an area for these accounts, in place of any that the same area had.</summary>
+        public ulong SetParcel(Area area, string[] accounts, Action<Answer> then = null)
+        {
+            if (accounts == null) throw new ArgumentNullException(nameof(accounts));
+            ulong request;
+            try { handle.Check(Native.meridian_set_parcel(handle.Pointer, &area, marshaller.Copy(accounts, "an account"), (UIntPtr)accounts.Length, &request)); }
+            finally { marshaller.Free(); }
+            return Await(request, then);
+        }
+
+        /// <summary>For a service: ends the parcel that has just this area.</summary>
+        public ulong FreeParcel(Area area, Action<Answer> then = null)
+        {
+            ulong request;
+            handle.Check(Native.meridian_free_parcel(handle.Pointer, &area, &request));
+            return Await(request, then);
+        }
+
+        /// <summary>For a service or an operator: keeps an account out until then. A time in the past lifts a ban.</summary>
+        public ulong Ban(string account, DateTimeOffset until, string reason, Action<Answer> then = null)
+        {
+            ulong request, untilS = (ulong)Math.Max(0, until.ToUnixTimeSeconds());
+            try { handle.Check(Native.meridian_ban(handle.Pointer, marshaller.Copy(account, "the account"), untilS, marshaller.Copy(reason, "the reason"), &request)); }
+            finally { marshaller.Free(); }
+            return Await(request, then);
+        }
+
         /// <summary>The server's clock when it made the last frame polled, or 0. It may jump when another server takes the view over.</summary>
         public ulong ServerTimeMs
         {
@@ -209,6 +238,7 @@ namespace Meridian
                 case EventKind.Throttled: Throttled?.Invoke(it->value != 0); break;
                 case EventKind.PushedBack: PushedBack?.Invoke(it->value != 0); break;
                 case EventKind.RegionsStopped: RegionsStopped?.Invoke(Numbers(it)); break;
+                case EventKind.Moved: Moved?.Invoke(new WorldObject(&it->@object, handle)); break;
                 case EventKind.Ended: Ended?.Invoke(End); break;
                 case EventKind.Connected:
                     NativeWorld world;

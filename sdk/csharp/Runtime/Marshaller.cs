@@ -34,8 +34,6 @@ namespace Meridian
         public NativeOptions Copy(Options options)
         {
             string[] names = options.Servers ?? Array.Empty<string>();
-            var servers = (byte**)Allocate(names.Length * sizeof(byte*));
-            for (int i = 0; i < names.Length; i++) servers[i] = Copy(names[i], "a server");
             NativeChange* login = null;
             if (options.Login.HasValue)
             {
@@ -45,7 +43,7 @@ namespace Meridian
             return new NativeOptions
             {
                 abi_version = Native.ABI_VERSION,
-                servers = servers,
+                servers = Copy(names, "a server"),
                 server_count = (UIntPtr)names.Length,
                 token = Copy(options.Token, "Token"),
                 trusted_pem = Copy(options.TrustedPem, "TrustedPem"),
@@ -97,7 +95,37 @@ namespace Meridian
             native.seen_layers = (uint*)Allocate(layers.Length * sizeof(uint));
             native.seen_layer_count = (UIntPtr)layers.Length;
             for (int i = 0; i < layers.Length; i++) native.seen_layers[i] = layers[i];
+            CopyOutfit(change.Outfit ?? Array.Empty<Garment>(), ref native);
+            CopyRules(change, ref native);
             return native;
+        }
+
+        public byte** Copy(string[] texts, string name)
+        {
+            var copies = (byte**)Allocate(texts.Length * sizeof(byte*));
+            for (int i = 0; i < texts.Length; i++) copies[i] = Copy(texts[i], name);
+            return copies;
+        }
+
+        void CopyOutfit(Garment[] outfit, ref NativeChange native)
+        {
+            native.outfit = (NativeGarment*)Allocate(outfit.Length * sizeof(NativeGarment));
+            native.garment_count = (UIntPtr)outfit.Length;
+            for (int i = 0; i < outfit.Length; i++)
+            {
+                Garment it = outfit[i];
+                native.outfit[i] = new NativeGarment { slot = it.Slot, offset = it.Offset, rotation = it.Rotation, size_mm = it.SizeMm, data = Copy(it.Data) };
+            }
+        }
+
+        void CopyRules(Change change, ref NativeChange native)
+        {
+            native.featured = Note(change.IsFeatured, Field.Featured, ref native) ? 1u : 0;
+            native.reserved = Note(change.Reserved, Field.Reserved, ref native).ToNative();
+            native.movement = Note(change.Movement, Field.Movement, ref native).ToNative();
+            if (change.IsForAvatar) native.fields |= (uint)Field.ForAvatar;
+            if (change.Owner != null) native.fields |= (uint)Field.Owner;
+            if (change.Owner != "") native.owner = Copy(change.Owner, "Owner");
         }
 
         public byte* Copy(string text, string name)

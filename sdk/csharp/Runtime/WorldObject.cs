@@ -3,7 +3,7 @@ using System;
 namespace Meridian
 {
     /// <summary>
-    /// One version of one object. You may keep it, but its data, properties and area are lent only
+    /// One version of one object. You may keep it, but its data, properties, outfit, rules and area are lent only
     /// until the next poll. Asking for them later throws, and a span must not be used after it.
     /// </summary>
     public unsafe struct WorldObject
@@ -33,6 +33,8 @@ namespace Meridian
         /// <summary>Whether a player may claim it while it has no holder.</summary>
         public bool IsClaimable => Has(ObjectFlag.Claimable);
         public bool IsHeld => Has(ObjectFlag.Held);
+        /// <summary>Only a read or a scan says so.</summary>
+        public bool IsFeatured => Has(ObjectFlag.Featured);
         /// <summary>The avatar that has control. It is 0 if none has, and for a player if another has.</summary>
         public ulong Holder => native.holder;
         /// <summary>The term of control, to name in a claim or in a holder's change.</summary>
@@ -51,6 +53,31 @@ namespace Meridian
                 Area area;
                 return lender.Found(Native.meridian_object_area(&lent, &area)) ? area : (Area?)null;
             }
+        }
+
+        /// <summary>The game's rules for it, from a read or a scan.</summary>
+        public Rules Rules
+        {
+            get
+            {
+                NativeObject lent = Lent();
+                NativeRules rules;
+                lender.Check(Native.meridian_object_rules(&lent, &rules));
+                return new Rules(rules);
+            }
+        }
+
+        /// <summary>A copy of all that it wears, in rising order of slot.</summary>
+        public Garment[] CopyOutfit()
+        {
+            if (!Has(ObjectFlag.HasOutfit)) return Array.Empty<Garment>();
+            NativeObject lent = Lent();
+            NativeGarment* garments = stackalloc NativeGarment[Garment.Slots];
+            UIntPtr count;
+            lender.Check(Native.meridian_outfit(&lent, garments, (UIntPtr)Garment.Slots, &count));
+            var outfit = new Garment[(int)count];
+            for (int i = 0; i < outfit.Length; i++) outfit[i] = new Garment(garments[i]);
+            return outfit;
         }
 
         /// <summary>A property's value, which is empty if it has none with this number.</summary>

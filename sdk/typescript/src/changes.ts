@@ -7,7 +7,10 @@ import type { Area } from "./areas.js";
 import * as check from "./arguments.js";
 import { optional } from "./arguments.js";
 import { type Refusal, RefusedError } from "./errors.js";
+import { MAX_GARMENTS, MAX_OUTFIT_BYTES, type NewGarment } from "./outfits.js";
 import { CAMERA_LAYER, type ControlChange, isThreshold, MAX_LAYERS } from "./rights.js";
+import { MAX_ACCOUNT_BYTES, type Movement, type Reserved } from "./rules.js";
+import * as utf8 from "./utf8.js";
 import type { Change, NewChild, NewObject, Place, Rotation, WorldObject } from "./world.js";
 import { MAX_DATA_BYTES, MAX_PROPERTIES, MAX_PROPERTY_BYTES } from "./world.js";
 
@@ -15,10 +18,11 @@ import { MAX_DATA_BYTES, MAX_PROPERTIES, MAX_PROPERTY_BYTES } from "./world.js";
 export const PATCH_FIELDS = [
   ...["place", "sizeMm", "rotation", "data", "properties", "layer", "threshold"],
   ...["parent", "offset", "expectedVersion"],
+  ...["outfit", "owner", "reserved", "movement", "isFeatured", "isForAvatar"],
 ];
 const NEW_FIELDS = ["id", ...PATCH_FIELDS, "isClaimable", "layers"];
 /** What else an object has once it has been read. Such an object may be created again. */
-const READ_FIELDS = ["version", "isAvatar", "control"];
+const READ_FIELDS = ["version", "isAvatar", "control", "unacknowledgedMove"];
 
 /** The fields of `value` that are `known`, once it has been found to have no others. */
 export function fieldsOf<T>(name: string, value: T, known: readonly string[]): T & object {
@@ -40,7 +44,12 @@ export function creation(verb: "create" | "login", object: NewObject | NewChild)
   }
   const { isClaimable = given.control?.isClaimable ?? false } = given;
   const offer = { verb: "set", isClaimable: check.boolean("isClaimable", isClaimable) } as const;
-  return { ...given, verb, control: isClaimable ? offer : undefined };
+  return {
+    ...given,
+    verb,
+    control: isClaimable ? offer : undefined,
+    acknowledgesMoves: verb === "login",
+  };
 }
 
 /** `change` in whole numbers. Throws the server's own refusal for what the wire can't carry. */
@@ -70,12 +79,27 @@ export function normalised(change: Change): Change {
     control: optional(change.control, (it) => fields.control(it)),
     radiusMm: optional(change.radiusMm, (it) => fields.length("radiusMm", it, "BAD_SIZE")),
     area: optional(change.area, (it) => fields.area(it)),
+    outfit: optional(change.outfit, (it) => fields.outfit(it)),
+    owner: change.owner === null ? null : optional(change.owner, (it) => account("owner", it)),
+    reserved: optional(change.reserved, (it) => fields.reserved(it)),
+    movement: optional(change.movement, (it) => fields.movement(it)),
+    isFeatured: optional(change.isFeatured, (it) => check.boolean("isFeatured", it)),
+    isForAvatar: optional(change.isForAvatar, (it) => check.boolean("isForAvatar", it)),
+    acknowledgesMoves: change.acknowledgesMoves,
+    acknowledgedMove: change.acknowledgedMove,
   };
 }
 
 /** Whether `value` can be sent as it is. */
 export function isWhole(value: number): boolean {
   return Number.isSafeInteger(value) && value >= 0;
+}
+
+/** The name of an account, once it has been found to be one that a rule may have. */
+export function account(name: string, given: unknown): string {
+  const text = check.string(name, given);
+  if (text && utf8.encode(text).length <= MAX_ACCOUNT_BYTES) return text;
+  throw new RefusedError("BAD_RULE", name);
 }
 
 function rotation(given: Rotation): Rotation {
@@ -147,6 +171,54 @@ export class Fields {
     }
     if (total > MAX_PROPERTY_BYTES) this.refuse("PROPERTIES_TOO_LONG", "properties");
     return properties;
+  }
+
+  outfit(given: unknown): Record<number, NewGarment | null> {
+    const outfit: Record<number, NewGarment | null> = {};
+    let total = 0;
+    for (const [key, value] of check.entries("outfit", given)) {
+      const [name, slot] = [`outfit[${String(key)}]`, Number(String(key))];
+      if (!/^\d+$/.test(String(key)) || slot >= MAX_GARMENTS) this.refuse("BAD_OUTFIT", name);
+      outfit[slot] = value === null ? null : this.garment(name, value as NewGarment);
+      total += outfit[slot]?.data?.length ?? 0;
+    }
+    return total > MAX_OUTFIT_BYTES ? this.refuse("BAD_OUTFIT", "outfit") : outfit;
+  }
+
+  garment(name: string, given: NewGarment): NewGarment {
+    check.record(name, given, ["offset", "rotation", "sizeMm", "data"]);
+    const sizeMm = this.length(`${name}.sizeMm`, given.sizeMm, "BAD_OUTFIT");
+    return {
+      sizeMm: sizeMm || this.refuse("BAD_OUTFIT", name),
+      offset: optional(given.offset, (it) => this.offset(it)),
+      rotation: optional(given.rotation, rotation),
+      data: optional(given.data, (it) => check.bytes(`${name}.data`, it)),
+    };
+  }
+
+  reserved(given: Reserved): Reserved {
+    const { properties = [], ...flags } = fieldsOf("reserved", given, [
+      "data",
+      "size",
+      "outfit",
+      "properties",
+    ]);
+    for (const [name, flag] of Object.entries(flags)) check.boolean(`reserved.${name}`, flag);
+    const number = (it: number) =>
+      this.whole("reserved.properties", it, "BAD_PROPERTY", MAX_PROPERTIES - 1);
+    return { ...flags, properties: check.list("reserved.properties", properties).map(number) };
+  }
+
+  movement(given: Movement): Movement {
+    check.record("movement", given, ["topSpeedMmPerS", "forbidsTeleports"]);
+    return {
+      topSpeedMmPerS: optional(given.topSpeedMmPerS, (it) =>
+        this.length("topSpeedMmPerS", it, "BAD_RULE"),
+      ),
+      forbidsTeleports: optional(given.forbidsTeleports, (it) =>
+        check.boolean("forbidsTeleports", it),
+      ),
+    };
   }
 
   layer(given: number): number {

@@ -1,14 +1,24 @@
 import { type Area, cameraPlace } from "./areas.js";
 import * as check from "./arguments.js";
-import { creation, Fields, fieldsOf, isWhole, normalised, PATCH_FIELDS } from "./changes.js";
+import {
+  account,
+  creation,
+  Fields,
+  fieldsOf,
+  isWhole,
+  normalised,
+  PATCH_FIELDS,
+} from "./changes.js";
 import { RefusedError, StoppedError } from "./errors.js";
 import type { ClientEvents } from "./events.js";
 import { Moves } from "./moves.js";
 import { budget, checkedOptions, type Options } from "./options.js";
 import * as requests from "./requests.js";
 import { CAMERA_LAYER, type ControlChange, type ViewSettings } from "./rights.js";
+import { MAX_PARCEL_ACCOUNTS, MAX_REASON_BYTES } from "./rules.js";
 import { Session } from "./session.js";
 import { worldPose } from "./transform.js";
+import * as utf8 from "./utf8.js";
 import type {
   Change,
   Condition,
@@ -41,6 +51,8 @@ export class Client {
   #connected?: Promise<void>;
   /** A subscriber logs in only once it knows how large the regions are. */
   #firstArea?: Area;
+  /** The last of a service's moves of the avatar that the game was told of, and that was acknowledged. */
+  #displacement: { told?: number; acknowledged?: number } = {};
 
   /** Prepares a client, so that listeners can be added before `connect` brings the first frame. */
   constructor(given: Options) {
@@ -59,6 +71,7 @@ export class Client {
       this.#loginNumber = this.#session.changes.lastNumber;
       // Its failure is reported by `connect`.
       this.#login.catch(() => {});
+      this.on("frame", () => this.#acknowledgeMove());
     }
   }
 
@@ -213,6 +226,28 @@ export class Client {
     return (await this.#query(`region ${region}`, (n) => requests.scan(n, region))) as Scan;
   }
 
+  /** For a service: reserves an area for these accounts, in place of any that the same area had. */
+  async setParcel(area: Area, accounts: readonly string[]): Promise<void> {
+    const names = check.list("accounts", accounts).map((it) => account("an account", it));
+    if (names.length > MAX_PARCEL_ACCOUNTS) throw new RefusedError("BAD_RULE", "accounts");
+    await this.#writeParcel(area, names);
+  }
+
+  /** For a service: ends the parcel that has just this area. */
+  freeParcel(area: Area): Promise<void> {
+    return this.#writeParcel(area);
+  }
+
+  /** For a service or an operator: keeps an account out until then. A time in the past lifts a ban. */
+  async ban(name: string, until: Date, reason = ""): Promise<void> {
+    const untilS = Math.max(0, Math.ceil(until?.getTime?.() / 1000));
+    if (!isWhole(untilS)) check.reject("until", "must be a valid Date");
+    const isTooLong = utf8.encode(check.string("reason", reason)).length > MAX_REASON_BYTES;
+    if (isTooLong) throw new RefusedError("BAD_RULE", "reason");
+    const ban = { account: account("the account", name), untilS, reason };
+    await this.#query(`the ban of ${name}`, (n) => requests.ban(n, ban));
+  }
+
   /** Changes the most that this viewer wants to be sent. 0 means the server's default. */
   setBudget(bytesPerS: number): void {
     this.#session.setBudget(budget(bytesPerS));
@@ -267,6 +302,28 @@ export class Client {
     const area = new Fields(id).area(given);
     if (!world) throw new RefusedError("BAD_AREA", "a client that is not yet connected");
     return this.#write({ ...change, id, area, place: cameraPlace(world, area) });
+  }
+
+  async #writeParcel(given: Area, accounts?: string[]): Promise<void> {
+    const edge = (it: keyof Area) => check.number(`area.${it}`, given?.[it]);
+    const area = { minX: edge("minX"), minY: edge("minY"), maxX: edge("maxX"), maxY: edge("maxY") };
+    const isLegal = Object.values(area).every((mm) => isWhole(mm) && mm < 2 ** 32);
+    if (!isLegal) throw new RefusedError("BAD_RULE", "the parcel");
+    await this.#query("the parcel", (n) => requests.parcel(n, area, accounts));
+  }
+
+  /** The avatar's region refuses its moves until this is sent, so it goes before any that the game makes. */
+  #acknowledgeMove(): void {
+    const [avatar, last] = [this.objects.get(this.#session.avatar), this.#displacement];
+    const version = avatar?.unacknowledgedMove;
+    if (!avatar || version === undefined || version === last.acknowledged) return;
+    const displacement: typeof last = (this.#displacement = {
+      told: version,
+      acknowledged: version,
+    });
+    const sent = this.#write({ verb: "update", id: avatar.id, acknowledgedMove: version });
+    sent.catch(() => (displacement.acknowledged = undefined));
+    if (version !== last.told) this.#session.listeners.tell("moved", avatar);
   }
 
   #inTerm(verb: ControlChange["verb"], term: number): ControlChange {

@@ -42,6 +42,19 @@ const REFUSALS = {
   BAD_PROPERTY: [23, "properties are numbered from 0 to 63"],
   PROPERTIES_TOO_LONG: [24, "an object's properties come to at most 4,096 bytes; clear some first"],
   BAD_AREA: [25, "a subscriber's area is at most one region and a margin, in whole millimetres"],
+  BAD_OUTFIT: [
+    30,
+    "an outfit has slots 0 to 39 and 2,048 bytes of data, and a garment a size and an offset of up to 5 m",
+  ],
+  BAD_RULE: [
+    31,
+    "an account has 1 to 256 bytes and a reason 1,024; a parcel lies on the land, for up to 128 accounts",
+  ],
+  NOT_OWNER: [32, "the object belongs to another account"],
+  RESERVED: [33, "the change names a field that is reserved to the game's services"],
+  TOO_FAST: [34, "the move is over the top speed that the game has set, and may not be a teleport"],
+  MOVED: [35, "a service has moved the avatar, and this move was made before the client knew"],
+  ON_PARCEL: [36, "the change would put an object on a parcel that is reserved for other accounts"],
 } as const;
 
 const CLOSE_REASONS = {
@@ -54,6 +67,7 @@ const CLOSE_REASONS = {
   7: "SUPERSEDED",
   8: "AVATAR_GONE",
   9: "OVER_LIMIT",
+  10: "BANNED",
   20: "TOO_SLOW",
   21: "BUSY",
   22: "UNAVAILABLE",

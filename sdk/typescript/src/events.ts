@@ -1,6 +1,7 @@
 import * as check from "./arguments.js";
 import type { CloseReason, MeridianError } from "./errors.js";
 import type { SetEvents } from "./set.js";
+import type { WorldObject } from "./world.js";
 
 /** Everything that a client can be listened to for. */
 export interface ClientEvents extends SetEvents {
@@ -18,6 +19,11 @@ export interface ClientEvents extends SetEvents {
   pushedBack(isPushedBack: boolean): void;
   /** Changes are waiting for these regions, which have lost their majority. */
   regionsStopped(regions: number[]): void;
+  /**
+   * A service has moved the avatar, which is now so. Move on from there: the moves that were made
+   * before this are refused as `MOVED`.
+   */
+  moved(avatar: WorldObject): void;
   /** The session is over, and not by the client's choice. If nobody hears of it, it is thrown. */
   error(error: MeridianError): void;
 }
@@ -32,6 +38,7 @@ const NAMES: Record<Name, true> = {
   dropped: true,
   settings: true,
   frame: true,
+  moved: true,
   connected: true,
   lost: true,
   turnedAway: true,

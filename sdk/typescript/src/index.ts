@@ -16,7 +16,9 @@ export {
 export type { ClientEvents } from "./events.js";
 export { Interpolator, type InterpolatorOptions } from "./interpolator.js";
 export type { Options } from "./options.js";
+export type { Garment, NewGarment, OutfitPatch } from "./outfits.js";
 export { CAMERA_LAYER, type Control, SOMEONE_ELSE, type ViewSettings } from "./rights.js";
+export type { Ban, Movement, Parcel, Reserved, Rules } from "./rules.js";
 export type {
   Camera,
   Condition,

@@ -8,8 +8,10 @@ import {
   type Refusal,
   refusalOf,
 } from "./errors.js";
-import { type Reader, signed } from "./reader.js";
+import { type Garment, readGarmentMessage, readOffset, readRotation } from "./outfits.js";
+import { type Reader } from "./reader.js";
 import { type Control, readControlMessage, type ViewSettings } from "./rights.js";
+import { readRuleInto, readRules } from "./rules.js";
 import type { Scan, World, WorldObject } from "./world.js";
 
 /** Close codes from this one up are about one server. Those below it are final. */
@@ -187,7 +189,15 @@ function readReading(message: Reader): Answer<WorldObject> {
 }
 
 function readScanned(message: Reader): ScanPage {
-  const scan: Scan = { owned: [], departed: [], away: [], avatars: [], revoked: [] };
+  const scan: Scan = {
+    owned: [],
+    departed: [],
+    away: [],
+    avatars: [],
+    revoked: [],
+    parcels: [],
+    bans: [],
+  };
   const answer: ScanPage = { number: 0, outcome: scan };
   message.fields({
     1: (field) => (answer.number = field.varint()),
@@ -197,6 +207,7 @@ function readScanned(message: Reader): ScanPage {
     5: (field) => (scan.away = field.varints()),
     6: (field) => (scan.avatars = field.varints()),
     9: (field) => (answer.moreFollow = field.varint() !== 0),
+    11: (field) => readRuleInto(scan, field),
     8: (field) => {
       const revoked = { avatar: 0, layers: [] as number[] };
       field.fields({
@@ -213,6 +224,7 @@ function readObject(message: Reader): WorldObject {
   const place = { x: 0, y: 0, z: 0 };
   const rotation = { yaw: 0, pitch: 0, roll: 0 };
   const properties = new Map<number, Uint8Array>();
+  const outfit = new Map<number, Garment>();
   const object = {
     id: 0,
     version: 0,
@@ -236,12 +248,7 @@ function readObject(message: Reader): WorldObject {
         3: (field) => (place.z = field.varint()),
       }),
     4: (field) => (object.sizeMm = field.varint()),
-    5: (field) =>
-      field.fields({
-        1: (field) => (rotation.yaw = field.varint()),
-        2: (field) => (rotation.pitch = field.varint()),
-        3: (field) => (rotation.roll = field.varint()),
-      }),
+    5: (field) => (object.rotation = readRotation(field)),
     6: (field) => (object.data = field.bytes()),
     8: (field) => (object.isAvatar = field.varint() !== 0),
     9: (field) => (rights.layer = field.varint()),
@@ -258,12 +265,10 @@ function readObject(message: Reader): WorldObject {
       properties.set(number, value);
     },
     7: (field) => Object.assign(object, { parent: field.varint() }),
-    12: (field) =>
-      field.fields({
-        1: (field) => (place.x = signed(field.varint())),
-        2: (field) => (place.y = signed(field.varint())),
-        3: (field) => (place.z = signed(field.varint())),
-      }),
+    12: (field) => (object.place = readOffset(field)),
+    20: (field) => Object.assign(object, { isFeatured: field.varint() !== 0 }),
+    21: (field) => outfit.set(...readGarmentMessage(field)),
+    22: (field) => Object.assign(object, readRules(field)),
   });
-  return { ...object, ...rights };
+  return { ...object, ...rights, ...(outfit.size > 0 && { outfit }) };
 }

@@ -36,6 +36,8 @@ export class Pieces {
       away: pages.flatMap((it) => it.away),
       avatars: pages.flatMap((it) => it.avatars),
       revoked: pages.flatMap((it) => it.revoked),
+      parcels: pages.flatMap((it) => it.parcels),
+      bans: pages.flatMap((it) => it.bans),
     };
     return { number, outcome: scan };
   }

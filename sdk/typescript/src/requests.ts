@@ -1,18 +1,21 @@
 // What a client sends. The field numbers are those of meridian.proto.
 
 import type { Area } from "./areas.js";
+import type { NewGarment } from "./outfits.js";
+import type { Ban, Reserved } from "./rules.js";
 import * as utf8 from "./utf8.js";
 import type { Change, Place } from "./world.js";
 
 const PROTOCOL = 2;
+const FIXED_64 = 1;
 const VERBS = { update: 0, create: 1, login: 2, delete: 3, deleteWithChildren: 4, emit: 10 };
 const ACCESS_VERBS = { grant: 0, revoke: 1, withdraw: 2 };
 const CONTROL_VERBS = { set: 0, claim: 1, use: 2, release: 3 };
 const [EXTRAS, EVENTS, PARTS] = [0x01, 0x20, 0x40];
-const PACKED = 0x80;
+const [PACKED, RULES] = [0x80, 0x1000];
 export const [REPORTS, MERGES] = [0x200, 0x400];
 /** The optional parts of the protocol that this SDK understands. */
-export const FEATURES = EXTRAS | EVENTS | PARTS | PACKED | REPORTS | MERGES;
+export const FEATURES = EXTRAS | EVENTS | PARTS | PACKED | REPORTS | MERGES | RULES;
 
 /** Encoded bytes. Messages are small, so plain arrays are quick enough. */
 export type Encoded = number[];
@@ -85,6 +88,11 @@ export function change(sequence: number, it: Change): Encoded {
     ...rights(it),
     ...optional(25, it.radiusMm),
     ...(it.area ? area(26, it.area) : []),
+    ...optional(30, it.isFeatured === undefined ? undefined : Number(it.isFeatured)),
+    ...Object.entries(it.outfit ?? {}).flatMap(([slot, worn]) => garment(Number(slot), worn)),
+    ...rules(it),
+    ...number(33, Number(it.acknowledgesMoves ?? false)),
+    ...optional(34, it.acknowledgedMove),
   ]);
 }
 
@@ -93,6 +101,37 @@ function area(field: number, { minX, minY, maxX, maxY }: Area): Encoded {
     field,
     [minX, minY, maxX, maxY].flatMap((mm, at) => number(at + 1, mm)),
   );
+}
+
+function garment(slot: number, worn: NewGarment | null): Encoded {
+  const { offset, rotation, sizeMm = 0, data = [] } = worn ?? {};
+  return message(31, [
+    ...number(1, slot),
+    ...(offset ? triple(2, zigzag(offset.x), zigzag(offset.y), zigzag(offset.z)) : []),
+    ...(rotation ? triple(3, rotation.yaw, rotation.pitch, rotation.roll) : []),
+    ...number(4, sizeMm),
+    ...bytes(5, data),
+  ]);
+}
+
+function rules({ owner, reserved, movement, isForAvatar = false }: Change): Encoded {
+  const ofMovement = movement && [
+    ...optional(1, movement.topSpeedMmPerS),
+    ...number(2, Number(movement.forbidsTeleports ?? false)),
+  ];
+  return bytes(32, [
+    ...(owner === undefined ? [] : message(1, utf8.encode(owner ?? ""))),
+    ...(reserved ? message(2, reservedFields(reserved)) : []),
+    ...(ofMovement ? message(3, ofMovement) : []),
+    ...number(4, Number(isForAvatar)),
+  ]);
+}
+
+function reservedFields({ data, size, outfit, properties = [] }: Reserved): Encoded {
+  const byte = (at: number) =>
+    properties.reduce((bits, it) => bits | (it >> 3 === at ? 1 << (it & 7) : 0), 0);
+  const flags = [data, size, outfit].flatMap((isSet, at) => number(at + 1, isSet ? 1 : 0));
+  return [...flags, (4 << 3) | FIXED_64, ...[0, 1, 2, 3, 4, 5, 6, 7].map(byte)];
 }
 
 /** What a change says of layers, control and a viewer's settings. */
@@ -135,6 +174,21 @@ export function read(request: number, id: number): Encoded {
 
 export function scan(request: number, region: number): Encoded {
   return message(5, [...number(1, request), ...number(2, region)]);
+}
+
+/** With no `accounts` at all, it frees the parcel. */
+export function parcel(request: number, where: Area, accounts?: readonly string[]): Encoded {
+  const terms = accounts?.flatMap((it) => message(2, utf8.encode(it))) ?? number(3, 1);
+  return setRule(request, message(1, [...area(1, where), ...terms]));
+}
+
+export function ban(request: number, { account, untilS, reason }: Ban): Encoded {
+  const [who, why] = [utf8.encode(account), utf8.encode(reason)];
+  return setRule(request, message(2, [...bytes(1, who), ...number(2, untilS), ...bytes(3, why)]));
+}
+
+function setRule(request: number, rule: Encoded): Encoded {
+  return message(30, [...number(1, request), ...message(2, rule)]);
 }
 
 export function setBudget(bytesPerS: number, spendAll: boolean): Encoded {

@@ -2,7 +2,7 @@
 
 import { BitReader, width } from "./bits.js";
 import { MalformedError } from "./errors.js";
-import { applied, type Data, readData, readProperties } from "./extras.js";
+import { applied, type Data, readData, readValues } from "./extras.js";
 import { HANDLE_ORDER, type Held, Lists, SIZE_ORDER, VERSION_BITS } from "./lists.js";
 import { nearest, type Reader, signed } from "./reader.js";
 import { areSame, NO_SETTINGS, readSettings, type ViewSettings } from "./rights.js";
@@ -167,7 +167,7 @@ export class ObjectSet {
 
   #update(frame: Reader): void {
     let flags = frame.u8();
-    const changed = flags === PROPERTIES_PREFIX ? readProperties(frame) : undefined;
+    const changed = flags === PROPERTIES_PREFIX ? readValues(frame) : undefined;
     if (changed) flags = frame.u8();
     const form = flags & FORM;
     const name = form === WIDE ? frame.varint() : ((frame.u24() << 8) | flags) >>> 6;
@@ -196,9 +196,9 @@ export class ObjectSet {
       };
     }
     if (flags & SIZE) sizeMm = frame.u24();
-    const data = form === WIDE && flags & DATA ? readData(frame) : member.object;
+    const held = form === WIDE && flags & DATA ? readData(frame) : member.object;
+    const data = changed ? applied(held, changed) : held;
     const object = assemble(member.object.id, version, { x, y, z }, sizeMm, rotation, data);
-    if (changed) object.properties = applied(object.properties, changed);
     this.#replace(member, object);
   }
 
@@ -264,9 +264,11 @@ function assemble(
   place: Place,
   sizeMm: number,
   rotation: Rotation,
-  { data, isAvatar, parent, properties, layer, control }: Data,
+  { data, isAvatar, parent, properties, layer, control, outfit, unacknowledgedMove }: Data,
 ) {
   const object = { id, version, place, sizeMm, rotation, data, isAvatar, parent, properties };
+  if (outfit) Object.assign(object, { outfit });
+  if (unacknowledgedMove !== undefined) Object.assign(object, { unacknowledgedMove });
   if (layer !== undefined) Object.assign(object, { layer });
   return control ? Object.assign(object, { control }) : object;
 }

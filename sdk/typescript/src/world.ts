@@ -1,5 +1,7 @@
 import type { Area } from "./areas.js";
+import type { Garment, OutfitPatch } from "./outfits.js";
 import type { Access, Control, ControlChange, ViewSettings } from "./rights.js";
+import type { Ban, Parcel, Rules } from "./rules.js";
 
 /** A point in the world, in whole millimetres. `x` and `y` lie on the land, and `z` is height. */
 export interface Place {
@@ -23,8 +25,11 @@ export interface Pose {
   readonly rotation: Rotation;
 }
 
-/** One version of one object. It is never altered: an update brings a new one. */
-export interface WorldObject extends Pose {
+/**
+ * One version of one object. It is never altered: an update brings a new one. Only a read or a scan
+ * has its `Rules`.
+ */
+export interface WorldObject extends Pose, Rules {
   readonly id: number;
   readonly version: number;
   /** Up to 1,024 bytes that mean something only to the game. */
@@ -33,6 +38,10 @@ export interface WorldObject extends Pose {
   readonly isAvatar: boolean;
   /** Its values by number, from 0 to 63. None is empty. */
   readonly properties: ReadonlyMap<number, Uint8Array>;
+  /** What it wears, by slot, if it is an avatar that wears anything. */
+  readonly outfit?: ReadonlyMap<number, Garment>;
+  /** The version at which a service moved this avatar, until its client has acknowledged that. */
+  readonly unacknowledgedMove?: number;
   /** Its private layer. Everyone may see an object that has none. */
   readonly layer?: number;
   /** Present if it has a holder, or may be claimed. */
@@ -61,11 +70,15 @@ export interface World {
 }
 
 /** The fields that an update sets. Fractions are rounded to whole numbers. */
-export interface Patch extends Partial<Pose> {
+export interface Patch extends Partial<Pose>, Rules {
   readonly data?: Uint8Array;
   /** The properties to set, by number. `null` or an empty value clears one. The rest are kept. */
   readonly properties?:
     { readonly [number: number]: Uint8Array | null } | ReadonlyMap<number, Uint8Array | null>;
+  /** For an avatar: the garments to put on or take off. A login names all that it wears. */
+  readonly outfit?: OutfitPatch;
+  /** For a service that sets an avatar's rules: the id is an avatar's, and it may be logged out. */
+  readonly isForAvatar?: boolean;
   /** The layer to put it on. 0 is the public one. */
   readonly layer?: number;
   /** For an avatar or a camera: a coarser threshold, such as "0.08". `null` means the world's. */
@@ -119,6 +132,8 @@ export interface Change extends Patch, Condition, Reach {
   readonly id: number;
   readonly layers?: readonly number[];
   readonly access?: Access;
+  readonly acknowledgesMoves?: boolean;
+  readonly acknowledgedMove?: number;
   readonly control?: ControlChange;
   readonly area?: Area;
 }
@@ -134,6 +149,10 @@ export interface Scan {
   avatars: number[];
   /** The layers that are revoked for avatars that are here, or are logged out. */
   revoked: { avatar: number; layers: number[] }[];
+  /** The parcels whose lowest corner is in it. */
+  parcels: Parcel[];
+  /** The bans in force, if it is region 0. */
+  bans: Ban[];
 }
 
 export const MAX_DATA_BYTES = 1024;

@@ -6,7 +6,8 @@ use meridian_protocol::frame::Set;
 use meridian_world::{
     Access, Area, Change, ControlChange, CutAnswer, CutRequest, Data, Edit, Emission, Extras,
     ExtrasPatch, Layer, Layers, MAX_DATA_BYTES, MAX_GROUP_DEPTH, MAX_LAYERS, Object, ObjectId,
-    Patch, Place, Pose, Properties, Refusal, RegionId, Rotation, Tenure, Threshold, Version, World,
+    Outfit, Patch, Place, Pose, Properties, Refusal, RegionId, Rotation, Ruling, Tenure, Threshold,
+    Version, World,
 };
 use tokio::sync::{oneshot, watch};
 
@@ -76,13 +77,14 @@ impl Client {
         Self::log_in_with(config, avatar, pose, data.into()).await
     }
 
-    /// The same for an avatar that has extras from the start, such as a layer or its own threshold.
+    /// The same for an avatar that has extras from the start, such as an outfit, a layer or its own threshold.
     pub async fn log_in_with(
         config: Config,
         avatar: ObjectId,
         pose: Pose,
-        data: Data,
+        mut data: Data,
     ) -> Result<Self, Error> {
+        data.edit_extras(|extras| extras.acknowledges_moves = true);
         let client = Self::connect(Config { avatar: Some((avatar, pose.place)), ..config }).await?;
         client.edit(avatar, Edit::Login(pose, data)).await?;
         Ok(client)
@@ -343,6 +345,13 @@ impl Client {
         async move { Ok(answer.await?.cut) }
     }
 
+    /// Sets any parcel or ban. It resolves once every region that keeps it has saved it.
+    pub fn rule(&self, ruling: Ruling) -> impl Future<Output = Result<(), Error>> + use<> {
+        let asked = self.ask(|state| state.session.rule(ruling), |state| &mut state.scans);
+        let answer = answer(Arc::clone(&self.shared), asked);
+        async move { answer.await.map(drop) }
+    }
+
     /// Starts a queue of news. It begins with an enter for each object already in the set.
     pub fn listen(&self) -> Listener {
         let State { session, audience, .. } = &mut *self.shared.lock();
@@ -356,6 +365,14 @@ impl Client {
     /// Has the client ask its observer again for [`Observer::untaken_frames`].
     pub fn note_progress(&self) {
         self.shared.changed.notify_one();
+    }
+
+    /// For an observer that [confirms moves](Observer::confirms_moves): its game knows of one more.
+    pub fn confirm_move(&self) {
+        self.shared.act(|State { displacement, moves, session, .. }| {
+            displacement.confirm();
+            displacement.review(0, moves, session);
+        });
     }
 
     /// Looks at what the viewer sees now. Frames wait for `look`, which must not call the client.
@@ -453,6 +470,7 @@ fn check_size(edit: &Edit) -> Result<(), Refusal> {
     } else if let Edit::Create(_, data) | Edit::Login(_, data) = edit {
         data.extras().settings.layers.validate(MAX_LAYERS)?;
     }
+    edit.outfit().map_or(Ok(()), Outfit::validate)?;
     edit.properties().map_or(Ok(()), Properties::validate)
 }
 

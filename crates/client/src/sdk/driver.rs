@@ -14,7 +14,9 @@ use tokio::{
 };
 use tokio_tungstenite::Connector;
 
-use super::{News, Observer, clock::Clock, moves::Moves, news::Audience, socket};
+use super::{
+    News, Observer, clock::Clock, displacement::Displacement, moves::Moves, news::Audience, socket,
+};
 use crate::{Action, Config, ConnectionId, Error, Event, Scan, Session, Status};
 
 /// What the client, the driver and the sockets' tasks have in common.
@@ -32,6 +34,7 @@ pub(super) struct State {
     pub audience: Audience,
     pub writes: Waiting<Version>,
     pub moves: Moves,
+    pub displacement: Displacement,
     pub reads: Waiting<(Result<Object, Refusal>, Option<Layers>)>,
     pub scans: Waiting<Box<Scan>>,
     welcome: Option<oneshot::Sender<Result<(), Refusal>>>,
@@ -48,6 +51,7 @@ impl Shared {
     ) -> Self {
         let trusted_pem = config.trusted_pem.clone();
         let state = State {
+            displacement: Displacement::new(config.avatar.unwrap_or_default().0),
             session: Session::new(config, rand::random(), Moment(0)),
             audience: Audience::new(observer),
             writes: Waiting::default(),
@@ -118,6 +122,14 @@ impl State {
                 self.audience.observe(|observer| observer.on_time(time_ms));
             }
             self.audience.observe(|observer| observer.on_frame(version));
+            if let Some(avatar) = self.displacement.handle_frame(set) {
+                self.audience.observe(|observer| {
+                    if observer.confirms_moves() {
+                        self.displacement.await_confirmation();
+                    }
+                });
+                self.audience.tell(|| News::Status(Status::Moved(avatar.clone())));
+            }
             self.audience.end_frame();
             Ok(())
         });
@@ -132,6 +144,7 @@ impl State {
         while let Some(event) = self.session.poll_event() {
             match event {
                 Event::Answered { sequence, id, outcome } => {
+                    self.displacement.handle_answer(sequence, outcome);
                     self.moves.answer((id, sequence), outcome, &mut self.session);
                     resolve(&mut self.writes, sequence, outcome);
                 }
@@ -184,6 +197,8 @@ fn turn(shared: &Arc<Shared>, sockets: &mut HashMap<ConnectionId, Socket>) -> Op
     state.deliver_events();
     let (untaken, look_again_at) = state.audience.untaken_frames(shared.now());
     state.session.set_untaken_frames(untaken);
+    let State { displacement, moves, session, .. } = &mut *state;
+    displacement.review(untaken, moves, session);
     while let Some(action) = state.session.poll_action() {
         match action {
             Action::Open(id, url) => {

@@ -4,9 +4,11 @@ mod backlog;
 mod client;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "the shell's real clocks")]
 mod clock;
+mod displacement;
 mod driver;
 mod moves;
 mod news;
+mod rules;
 mod socket;
 mod tcp;
 

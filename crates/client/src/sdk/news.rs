@@ -91,6 +91,10 @@ pub trait Observer: Send {
     fn untaken_frames(&self) -> u64 {
         0
     }
+    /// Whether it calls [`Client::confirm_move`](crate::Client::confirm_move) once its game has had each [`Status::Moved`].
+    fn confirms_moves(&self) -> bool {
+        false
+    }
     /// The session is over.
     fn on_end(&mut self, error: &Error);
 }

@@ -9,7 +9,9 @@ use meridian_protocol::{
     frame::Set,
     wire::{self, request::Kind},
 };
-use meridian_world::{Change, CutRequest, Moment, ObjectId, Refusal, RegionId, World};
+use meridian_world::{
+    Change, CutRequest, Moment, ObjectId, Refusal, RegionId, Ruling, SavedRule, World,
+};
 use prost::Message;
 
 use crate::{
@@ -156,6 +158,14 @@ impl<S: Holder> Session<S> {
             if is_read { region } else { CutRequest::COORDINATOR },
             Some(request.into()),
         )
+    }
+
+    /// Queues a parcel or a ban, and returns its number. It is answered as a scan is.
+    pub fn rule(&mut self, ruling: Ruling) -> Result<u64, Error> {
+        self.check_room()?;
+        ruling.validate_length()?;
+        let rule = Some((&SavedRule::Ruling(ruling)).into());
+        Ok(self.outbox.push_query(|request| Kind::SetRule(wire::SetRule { request, rule })))
     }
 
     fn ask_region(

@@ -92,10 +92,11 @@ impl From<wire::CutPage> for CutPage {
 }
 
 impl From<Holdings> for wire::Holdings {
-    fn from(Holdings { objects, revoked, absent_children }: Holdings) -> Self {
+    fn from(Holdings { objects, revoked, absent_children, rules }: Holdings) -> Self {
         let absent = |(ObjectId(parent), ObjectId(child))| wire::AbsentChild { parent, child };
         Self {
             objects: objects.iter().map(Into::into).collect(),
+            rules: rules.iter().map(Into::into).collect(),
             revoked: revoked.iter().map(Into::into).collect(),
             absent_children: absent_children.into_iter().map(absent).collect(),
         }
@@ -103,10 +104,11 @@ impl From<Holdings> for wire::Holdings {
 }
 
 impl From<wire::Holdings> for Holdings {
-    fn from(wire::Holdings { objects, revoked, absent_children }: wire::Holdings) -> Self {
+    fn from(wire::Holdings { objects, revoked, absent_children, rules }: wire::Holdings) -> Self {
         let absent = |wire::AbsentChild { parent, child }| (ObjectId(parent), ObjectId(child));
         Self {
             objects: objects.into_iter().map(Into::into).collect(),
+            rules: wire::Rule::known(rules),
             revoked: revoked.into_iter().map(Into::into).collect(),
             absent_children: absent_children.into_iter().map(absent).collect(),
         }

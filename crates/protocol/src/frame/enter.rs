@@ -4,7 +4,7 @@ use meridian_world::{Object, ObjectId, Place, Pose, Rotation, Version};
 use prost::encoding::encode_varint;
 
 use super::{
-    Handle,
+    Handle, Values,
     bits::{Channel, Joiner, Receiver, Sender, width},
     bytes::{Problem, Reader, written_place},
     extras::{self, Incoming},
@@ -89,7 +89,7 @@ pub(super) fn append(
     viewer: ObjectId,
     frame: &mut Vec<u8>,
 ) {
-    extras::append_data(&object.data, viewer, frame, |_| {});
+    extras::append_data(&object.data, viewer, Values::All, frame, |_| {});
     let pose = Pose { place: written_place(object), ..object.pose };
     let fields = Fields { handle, id: object.id, version: object.version, pose };
     let mut joiner = Joiner::new(frame);

@@ -5,7 +5,7 @@ use prost::encoding::encode_varint;
 
 use super::{
     bytes::{Pack, Packer, Problem, Reader},
-    properties,
+    properties::{self, Values},
 };
 
 /// The mask is above the length, in the same number.
@@ -28,6 +28,7 @@ const HAS_HOLDER: u32 = 2;
 pub(super) fn append_data(
     data: &Data,
     viewer: ObjectId,
+    values: Values,
     frame: &mut Vec<u8>,
     start: impl FnOnce(&mut Packer),
 ) {
@@ -35,7 +36,7 @@ pub(super) fn append_data(
     let bit = |bit: u32, is_set: bool| if is_set { bit } else { 0 };
     let mask = bit(AVATAR, extras.is_avatar)
         | bit(PARENT, extras.parent.is_some())
-        | bit(PROPERTIES, !extras.properties.is_empty())
+        | bit(PROPERTIES, values.are_in(extras))
         | bit(LAYER, extras.layer != Layer::PUBLIC)
         | bit(CONTROL, extras.control != Control::NONE);
     Packer::append(
@@ -48,17 +49,22 @@ pub(super) fn append_data(
     );
     frame.extend_from_slice(data);
     if mask > AVATAR {
-        append_items(extras, (mask, viewer), frame);
+        append_items(extras, (mask, viewer), values, frame);
     }
 }
 
 /// One item for each bit of the mask that has one, from the lowest bit up.
-fn append_items(extras: &Extras, (mask, viewer): (u32, ObjectId), frame: &mut Vec<u8>) {
+fn append_items(
+    extras: &Extras,
+    (mask, viewer): (u32, ObjectId),
+    values: Values,
+    frame: &mut Vec<u8>,
+) {
     if let Some(parent) = extras.parent.filter(|_| mask & PARENT != 0) {
         encode_varint(parent.0, frame);
     }
     if mask & PROPERTIES != 0 {
-        properties::append(extras.properties.iter(), frame);
+        values.append_all(extras, frame);
     }
     if mask & LAYER != 0 {
         encode_varint(extras.layer.0.into(), frame);
@@ -98,7 +104,7 @@ impl<'a> Incoming<'a> {
         extras.is_avatar = mask & AVATAR != 0;
         extras.parent = (mask & PARENT != 0).then(|| reader.varint().map(ObjectId)).transpose()?;
         if mask & PROPERTIES != 0 {
-            extras.properties.apply(&properties::read(reader)?);
+            properties::read(reader)?.apply_to(&mut extras);
         }
         if mask & LAYER != 0 {
             extras.layer = Layer(reader.varint32()?);

@@ -29,6 +29,7 @@ mod writer;
 pub use bits::Piece;
 pub use events::{append_events, event_bytes};
 pub use predictor::Predictor;
+pub use properties::Values;
 pub use set::{Event, Set};
 pub use skimmer::{Skimmed, Skimmer};
 pub use turns::{LISTS, Turns};

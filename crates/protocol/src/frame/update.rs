@@ -227,7 +227,7 @@ pub(super) fn unpack<'a>(
         object.data = Incoming::read(reader)?.into();
     }
     if let Some(changed) = changed {
-        object.data.edit_extras(|extras| extras.properties.apply(&changed));
+        object.data.edit_extras(|extras| changed.apply_to(extras));
     }
     Ok((object, is_only_a_move))
 }

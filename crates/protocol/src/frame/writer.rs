@@ -3,7 +3,7 @@
 use meridian_world::{Object, ObjectId, Place, Version, ViewSettings};
 
 use super::{
-    Drift, Handle, Record, Turns,
+    Drift, Handle, Record, Turns, Values,
     bytes::{Pack, Packer},
     enter::{self, Origin},
     extras,
@@ -63,6 +63,7 @@ impl Packing {
 pub struct Writer<'a> {
     out: &'a mut Vec<u8>,
     viewer: ObjectId,
+    values: Values,
     packed: Option<Packed>,
 }
 
@@ -88,11 +89,12 @@ impl<'a> Writer<'a> {
         writer.varint(packing.elapsed_ms);
         let news_at = writer.out.len();
         writer.out.extend_from_slice(&[0; 2]);
-        Self { packed: Some(Packed { news_at, origin: Origin::near(packing.origin) }), ..writer }
+        let packed = Some(Packed { news_at, origin: Origin::near(packing.origin) });
+        Self { packed, values: Values::All, ..writer }
     }
 
     pub(super) fn for_extensions(out: &'a mut Vec<u8>) -> Self {
-        Self { out, viewer: ObjectId(0), packed: None }
+        Self { out, viewer: ObjectId(0), values: Values::OnlyProperties, packed: None }
     }
 
     /// After the updates of a packed frame: the turns of its lists.
@@ -103,6 +105,11 @@ impl<'a> Writer<'a> {
     /// Names the viewer's avatar, which is the only holder of control that it is told of.
     pub fn for_viewer(self, viewer: ObjectId) -> Self {
         Self { viewer, ..self }
+    }
+
+    /// Says which values the client understands, for a plain frame among packed ones.
+    pub fn with_values(self, values: Values) -> Self {
+        Self { values, ..self }
     }
 
     /// Objects that leave without having been rebound, by their position.
@@ -244,17 +251,16 @@ impl<'a> Writer<'a> {
         self.out.extend_from_slice(content);
     }
 
-    /// Has the next update carry these properties of its object, and clear those that it lacks.
+    /// Has the next update carry these [values](Values::differences) of its object, and clear those that it lacks.
     pub fn properties(&mut self, object: &Object, numbers: impl Iterator<Item = u8> + Clone) {
-        let held = &object.data.extras().properties;
         self.out.push(properties::PREFIX);
-        properties::append(numbers.map(|number| (number, held.get(number))), self.out);
+        self.values.append(object.data.extras(), numbers, self.out);
     }
 
     /// Appends the `start` of a record, and ends the record with its object's data.
     #[inline(always)]
     fn with_data(&mut self, object: &Object, start: impl FnOnce(&mut Packer)) {
-        extras::append_data(&object.data, self.viewer, self.out, start);
+        extras::append_data(&object.data, self.viewer, self.values, self.out, start);
     }
 
     #[inline]

@@ -13,7 +13,7 @@ use super::{
 use crate::{
     WriterId,
     receipts::{Receipt, Receipts},
-    revocations::Revocations,
+    saved::Saved as Revocations,
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,0 +1,220 @@
+//! How the lines of a backup write outfits and a game's own rules.
+
+use std::collections::BTreeMap;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use meridian_world::{
+    Account, Area, Ban, Change, Edit, Garment, Land, Movement, ObjectId, Offset, Outfit, Parcel,
+    Place, Refusal, Reserved, Ruling, SavedAvatar, SavedRule,
+};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Angles, Whole, angles, decode_data, decode_properties, encode_properties, is_default,
+    or_default, rotation,
+};
+
+/// A line for a parcel, a ban or an avatar's rules.
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub(crate) enum RuleLine {
+    Parcel(ParcelFields),
+    Ban(BanFields),
+    AvatarRules(AvatarFields),
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct ParcelFields {
+    /// The lowest x and y, and the highest.
+    area: [Whole<u32>; 4],
+    accounts: Vec<Account>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct BanFields {
+    account: Account,
+    until_s: Whole<u64>,
+    #[serde(default, deserialize_with = "or_default")]
+    reason: String,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct AvatarFields {
+    id: Whole<u64>,
+    #[serde(default, deserialize_with = "or_default", skip_serializing_if = "is_default")]
+    reserved: ReservedFields,
+    #[serde(default, deserialize_with = "or_default", skip_serializing_if = "is_default")]
+    movement: MovementFields,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    place: Option<[Whole<u32>; 3]>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    size_mm: Option<Whole<u32>>,
+    #[serde(default, deserialize_with = "or_default", skip_serializing_if = "is_default")]
+    data: String,
+    #[serde(default, deserialize_with = "or_default", skip_serializing_if = "is_default")]
+    properties: BTreeMap<u8, String>,
+    #[serde(default, deserialize_with = "or_default", skip_serializing_if = "is_default")]
+    outfit: OutfitFields,
+}
+
+impl From<&SavedRule> for RuleLine {
+    fn from(rule: &SavedRule) -> Self {
+        match rule.clone() {
+            SavedRule::Ruling(Ruling::Parcel(Parcel { area: Area { min, max }, accounts })) => {
+                let area = [min[0], min[1], max[0], max[1]].map(Whole);
+                Self::Parcel(ParcelFields { area, accounts: accounts.unwrap_or_default() })
+            }
+            SavedRule::Ruling(Ruling::Ban(Ban { account, until_s, reason })) => {
+                Self::Ban(BanFields { account, until_s: Whole(until_s), reason })
+            }
+            SavedRule::Avatar(id, saved) => Self::AvatarRules(AvatarFields {
+                id: Whole(id.0),
+                reserved: saved.reserved.into(),
+                movement: saved.movement.into(),
+                place: saved.place.map(|Place { x, y, z }| [x, y, z].map(Whole)),
+                size_mm: saved.size_mm.map(Whole),
+                data: BASE64_STANDARD.encode(&*saved.data),
+                properties: encode_properties(&saved.properties),
+                outfit: (&saved.outfit).into(),
+            }),
+        }
+    }
+}
+
+impl RuleLine {
+    pub fn check(self, land: &Land) -> Result<SavedRule, String> {
+        let rule = match self {
+            Self::Parcel(ParcelFields { area: [min_x, min_y, max_x, max_y], accounts }) => {
+                let area = Area { min: [min_x.0, min_y.0], max: [max_x.0, max_y.0] };
+                SavedRule::Ruling(Ruling::Parcel(Parcel { area, accounts: Some(accounts) }))
+            }
+            Self::Ban(BanFields { account, until_s: Whole(until_s), reason }) => {
+                SavedRule::Ruling(Ruling::Ban(Ban { account, until_s, reason }))
+            }
+            Self::AvatarRules(it) => {
+                let saved = SavedAvatar {
+                    reserved: it.reserved.try_into()?,
+                    movement: it.movement.into(),
+                    place: it.place.map(|[x, y, z]| Place::new(x.0, y.0, z.0)),
+                    size_mm: it.size_mm.map(|size_mm| size_mm.0),
+                    data: decode_data(&it.data)?,
+                    properties: decode_properties(it.properties)?,
+                    outfit: it.outfit.try_into()?,
+                };
+                SavedRule::Avatar(ObjectId(it.id.0), saved)
+            }
+        };
+        let verdict = match &rule {
+            SavedRule::Ruling(ruling) => ruling.validate(land),
+            &SavedRule::Avatar(id, ref saved) => {
+                Change { id, edit: Edit::Update(saved.to_patch()), expected: None }.validate(land)
+            }
+        };
+        verdict.map(|()| rule).map_err(|refusal| refusal.to_string())
+    }
+}
+
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(super) struct ReservedFields {
+    #[serde(deserialize_with = "or_default", skip_serializing_if = "is_default")]
+    data: bool,
+    #[serde(deserialize_with = "or_default", skip_serializing_if = "is_default")]
+    size: bool,
+    #[serde(deserialize_with = "or_default", skip_serializing_if = "is_default")]
+    outfit: bool,
+    #[serde(deserialize_with = "or_default", skip_serializing_if = "is_default")]
+    properties: Vec<Whole<u8>>,
+}
+
+impl From<Reserved> for ReservedFields {
+    fn from(reserved @ Reserved { data, size, outfit, .. }: Reserved) -> Self {
+        let properties = (0..u64::BITS as u8).filter(|&it| reserved.has_property(it));
+        Self { data, size, outfit, properties: properties.map(Whole).collect() }
+    }
+}
+
+impl TryFrom<ReservedFields> for Reserved {
+    type Error = String;
+
+    fn try_from(
+        ReservedFields { data, size, outfit, properties }: ReservedFields,
+    ) -> Result<Self, String> {
+        let add = |bits, Whole(number): Whole<u8>| Some(bits | 1_u64.checked_shl(number.into())?);
+        let properties = properties.into_iter().try_fold(0, add);
+        Ok(Self {
+            data,
+            size,
+            outfit,
+            properties: properties.ok_or_else(|| Refusal::BadProperty.to_string())?,
+        })
+    }
+}
+
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(super) struct MovementFields {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    top_speed_mm_per_s: Option<Whole<u32>>,
+    #[serde(deserialize_with = "or_default", skip_serializing_if = "is_default")]
+    forbids_teleports: bool,
+}
+
+impl From<Movement> for MovementFields {
+    fn from(Movement { top_speed_mm_per_s, forbids_teleports }: Movement) -> Self {
+        Self { top_speed_mm_per_s: top_speed_mm_per_s.map(Whole), forbids_teleports }
+    }
+}
+
+impl From<MovementFields> for Movement {
+    fn from(MovementFields { top_speed_mm_per_s, forbids_teleports }: MovementFields) -> Self {
+        Self { top_speed_mm_per_s: top_speed_mm_per_s.map(|it| it.0), forbids_teleports }
+    }
+}
+
+/// By slot.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct OutfitFields(BTreeMap<u8, GarmentFields>);
+
+#[derive(PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct GarmentFields {
+    #[serde(default, deserialize_with = "or_default")]
+    offset: [Whole<i32>; 3],
+    size_mm: Whole<u32>,
+    #[serde(default, deserialize_with = "or_default")]
+    rotation: Angles,
+    #[serde(default, deserialize_with = "or_default")]
+    data: String,
+}
+
+impl From<&Outfit> for OutfitFields {
+    fn from(outfit: &Outfit) -> Self {
+        let fields = |it: &Garment| GarmentFields {
+            offset: [it.offset.x, it.offset.y, it.offset.z].map(Whole),
+            size_mm: Whole(it.size_mm),
+            rotation: angles(it.rotation),
+            data: BASE64_STANDARD.encode(&*it.data),
+        };
+        Self(outfit.iter().map(|(slot, garment)| (slot, fields(garment))).collect())
+    }
+}
+
+impl TryFrom<OutfitFields> for Outfit {
+    type Error = String;
+
+    fn try_from(OutfitFields(garments): OutfitFields) -> Result<Self, String> {
+        let garment = |(slot, it): (u8, GarmentFields)| {
+            let [Whole(x), Whole(y), Whole(z)] = it.offset;
+            let (offset, rotation) = (Offset { x, y, z }, rotation(it.rotation));
+            Ok((
+                slot,
+                Garment { offset, rotation, size_mm: it.size_mm.0, data: decode_data(&it.data)? },
+            ))
+        };
+        garments.into_iter().map(garment).collect()
+    }
+}

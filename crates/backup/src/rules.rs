@@ -1,0 +1,56 @@
+//! The rules in a backup that belong to no object that an import creates.
+
+use std::collections::BTreeMap;
+
+use meridian_world::{Account, Area, ObjectId, Ruling, SavedAvatar, SavedRule};
+
+use crate::Item;
+
+/// A world's parcels and bans, and the rules of its avatars, whether or not those are logged in.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Rules(BTreeMap<Subject, SavedRule>);
+
+/// What a rule is about. A world has at most one rule for each.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Subject {
+    Parcel(Area),
+    Ban(Account),
+    Avatar(ObjectId),
+}
+
+impl From<&SavedRule> for Subject {
+    fn from(rule: &SavedRule) -> Self {
+        match rule {
+            SavedRule::Ruling(Ruling::Parcel(parcel)) => Self::Parcel(parcel.area),
+            SavedRule::Ruling(Ruling::Ban(ban)) => Self::Ban(ban.account.clone()),
+            SavedRule::Avatar(id, _) => Self::Avatar(*id),
+        }
+    }
+}
+
+impl Rules {
+    /// Adds a rule, and returns any for the same area, account or avatar that it takes the place of.
+    pub fn insert(&mut self, rule: SavedRule) -> Option<SavedRule> {
+        self.0.insert((&rule).into(), rule)
+    }
+
+    /// The parcels, then the bans, and then the avatars.
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = &SavedRule> {
+        self.0.values()
+    }
+
+    /// Adds those of an item, if it is an avatar that has any.
+    pub(crate) fn note(&mut self, Item { object, world, .. }: &Item) {
+        if let Some(saved) = SavedAvatar::of(*world, &object.data) {
+            self.insert(SavedRule::Avatar(object.id, saved));
+        }
+    }
+
+    /// Those whose area, account or avatar has no rule among the `others`.
+    pub(crate) fn missing_from<'a>(
+        &'a self,
+        others: &'a Self,
+    ) -> impl Iterator<Item = &'a SavedRule> {
+        self.0.iter().filter(|(subject, _)| !others.0.contains_key(subject)).map(|(_, rule)| rule)
+    }
+}

@@ -1,0 +1,62 @@
+//! `meridian ban`: keeps an account out of the world for a while, or lets it in again.
+
+use std::time::{Duration, SystemTime};
+
+use anyhow::Context;
+use meridian_world::{Ban, Ruling, SavedRule};
+
+use crate::connection::Connection;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The `sub` of the player's tokens. With none, the bans in force are listed.
+    #[arg(requires = "term")]
+    account: Option<String>,
+    /// How long, such as 30m, 12h or 7d. This takes the place of any earlier ban.
+    #[arg(long = "for", value_name = "TIME", group = "term", requires = "account", value_parser = humantime::parse_duration)]
+    length: Option<Duration>,
+    /// What the player is told.
+    #[arg(
+        long,
+        default_value = "no reason was given",
+        conflicts_with = "undo",
+        requires = "account"
+    )]
+    reason: String,
+    /// Lift the ban instead.
+    #[arg(long, group = "term", requires = "account")]
+    undo: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+pub fn run(Args { account, length, reason, connection, .. }: Args) -> anyhow::Result<()> {
+    let now_s = SystemTime::UNIX_EPOCH.elapsed()?.as_secs();
+    let Some(account) = account else { return list(&connection, now_s) };
+    let until_s = length.map_or(0, |length| length.as_secs().saturating_add(now_s + 1));
+    connection.run(async |client| {
+        client
+            .ban(&account, until_s, &reason)
+            .await
+            .with_context(|| format!("the ban of {account:?}"))
+    })?;
+    match length.map(humantime::format_duration) {
+        Some(length) => {
+            println!("{account:?} is banned for {length}. Its sessions end within 2 s.")
+        }
+        None => println!("{account:?} is not banned."),
+    }
+    Ok(())
+}
+
+fn list(connection: &Connection, now_s: u64) -> anyhow::Result<()> {
+    let scan = connection.run(async |client| Ok(client.scan(Ban::KEEPER).await?))?;
+    for rule in scan.rules {
+        if let SavedRule::Ruling(Ruling::Ban(Ban { account, until_s, reason })) = rule {
+            let left =
+                humantime::format_duration(Duration::from_secs(until_s.saturating_sub(now_s)));
+            println!("{:?} for another {left}: {reason:?}", account.as_str());
+        }
+    }
+    Ok(())
+}

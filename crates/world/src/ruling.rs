@@ -1,0 +1,123 @@
+//! The rules of a game that belong to no object: parcels and bans.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Account, Area, Land, MAX_GROUP_RADIUS_MM, ObjectId, Refusal, RegionId, SavedAvatar, Stamp,
+};
+
+/// The most accounts for which one parcel may be reserved.
+pub const MAX_PARCEL_ACCOUNTS: usize = 128;
+/// The longest reason for a ban.
+pub const MAX_REASON_BYTES: usize = 1024;
+
+/// An area that only some players may build on. The area is its name.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Parcel {
+    /// Where it is.
+    pub area: Area,
+    /// Whom it is reserved for, which may be nobody. With `None` it is a parcel no longer.
+    pub accounts: Option<Vec<Account>>,
+}
+
+impl Parcel {
+    /// A region knows the parcels within this distance, since its groups reach so far. Each level of a group
+    /// may add a few millimetres by rounding.
+    pub const KNOWN_WITHIN_MM: u32 = MAX_GROUP_RADIUS_MM + 100;
+}
+
+/// Keeps an account out of the world.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Ban {
+    /// Who is kept out.
+    pub account: Account,
+    /// Until when, in seconds since 1970. A time in the past lifts a ban.
+    pub until_s: u64,
+    /// What the player is told.
+    pub reason: String,
+}
+
+impl Ban {
+    /// The latest time, which JavaScript can still hold exactly.
+    pub const FOR_GOOD_S: u64 = (1 << 53) - 1;
+    /// The region that keeps all bans.
+    pub const KEEPER: RegionId = RegionId(0);
+
+    /// Whether it is in force at this time of day.
+    pub fn holds_at(&self, wall_clock: Stamp) -> bool {
+        wall_clock.0 / 1_000_000 < self.until_s
+    }
+}
+
+/// One parcel or ban, which takes the place of any earlier one for the same area or account.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each is named by its type")]
+pub enum Ruling {
+    Parcel(Parcel),
+    Ban(Ban),
+}
+
+impl Ruling {
+    /// Checks that it may be made on `land`.
+    pub fn validate(&self, land: &Land) -> Result<(), Refusal> {
+        match self {
+            Self::Parcel(Parcel { area: Area { min, max }, .. })
+                if (0..2)
+                    .any(|axis| ![min[axis], max[axis], land.area().max[axis]].is_sorted()) =>
+            {
+                Err(Refusal::BadRule)
+            }
+            _ => self.validate_length(),
+        }
+    }
+
+    /// Checks all but its area.
+    pub fn validate_length(&self) -> Result<(), Refusal> {
+        match self {
+            Self::Parcel(Parcel { accounts: Some(all), .. }) if all.len() > MAX_PARCEL_ACCOUNTS => {
+                Err(Refusal::BadRule)
+            }
+            Self::Parcel(parcel) => {
+                parcel.accounts.iter().flatten().try_for_each(Account::validate)
+            }
+            Self::Ban(ban)
+                if ban.reason.len() > MAX_REASON_BYTES || ban.until_s > Ban::FOR_GOOD_S =>
+            {
+                Err(Refusal::BadRule)
+            }
+            Self::Ban(ban) => ban.account.validate(),
+        }
+    }
+
+    /// Whether `region` keeps a copy of it.
+    pub fn is_kept_by(&self, region: RegionId, land: &Land) -> bool {
+        match self {
+            Self::Parcel(parcel) => {
+                land.area_of(region).widened(Parcel::KNOWN_WITHIN_MM).gap_squared(parcel.area) == 0
+            }
+            Self::Ban(_) => region == Ban::KEEPER,
+        }
+    }
+}
+
+/// A rule that a world stores apart from its live objects, as scans, cuts and exports list it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SavedRule {
+    /// A parcel or a ban.
+    Ruling(Ruling),
+    /// The rules of an avatar that is logged out.
+    Avatar(ObjectId, SavedAvatar),
+}
+
+impl SavedRule {
+    /// About what it takes on the wire.
+    pub fn size_bytes(&self) -> usize {
+        32 + match self {
+            Self::Ruling(Ruling::Parcel(it)) => {
+                it.accounts.iter().flatten().map(|account| 2 + account.as_str().len()).sum()
+            }
+            Self::Ruling(Ruling::Ban(it)) => it.account.as_str().len() + it.reason.len(),
+            Self::Avatar(_, it) => it.data.len() + it.properties.bytes() + it.outfit.size_bytes(),
+        }
+    }
+}

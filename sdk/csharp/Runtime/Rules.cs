@@ -1,0 +1,87 @@
+using System;
+using System.Text;
+
+namespace Meridian
+{
+    /// <summary>One thing that an avatar wears. In a change, one that has nothing but its slot takes off what is there.</summary>
+    public struct Garment
+    {
+        /// <summary>Slots are numbered from 0 to one less than this.</summary>
+        public const int Slots = 40;
+
+        public byte Slot;
+        /// <summary>Relative to the avatar, as the rotation is.</summary>
+        public Place Offset;
+        public Rotation Rotation;
+        public uint SizeMm;
+        public ReadOnlyMemory<byte> Data;
+
+        internal Garment(NativeGarment native)
+        {
+            Slot = native.slot;
+            Offset = native.offset;
+            Rotation = native.rotation;
+            SizeMm = native.size_mm;
+            Data = Marshaller.Span(native.data).ToArray();
+        }
+    }
+
+    /// <summary>The fields of an object that only services may set.</summary>
+    public struct Reserved
+    {
+        public bool Data, Size, Outfit;
+        /// <summary>Bit n stands for property n.</summary>
+        public ulong Properties;
+
+        internal Reserved(NativeReserved native)
+        {
+            Data = (native.fields & (uint)ReservedField.Data) != 0;
+            Size = (native.fields & (uint)ReservedField.Size) != 0;
+            Outfit = (native.fields & (uint)ReservedField.Outfit) != 0;
+            Properties = native.properties;
+        }
+
+        internal NativeReserved ToNative()
+        {
+            ReservedField fields = (Data ? ReservedField.Data : 0) | (Size ? ReservedField.Size : 0) | (Outfit ? ReservedField.Outfit : 0);
+            return new NativeReserved { fields = (uint)fields, properties = Properties };
+        }
+    }
+
+    /// <summary>How players may move an avatar or a vehicle.</summary>
+    public struct Movement
+    {
+        /// <summary>Takes the place of the cluster's cap on speed. Any faster move is a teleport.</summary>
+        public uint? TopSpeedMmPerS;
+        public bool ForbidsTeleports;
+
+        internal Movement(NativeMovement native)
+        {
+            TopSpeedMmPerS = (native.flags & (uint)MovementFlag.HasTopSpeed) != 0 ? native.top_speed_mm_per_s : (uint?)null;
+            ForbidsTeleports = (native.flags & (uint)MovementFlag.ForbidsTeleports) != 0;
+        }
+
+        internal NativeMovement ToNative()
+        {
+            MovementFlag flags = (TopSpeedMmPerS.HasValue ? MovementFlag.HasTopSpeed : 0) | (ForbidsTeleports ? MovementFlag.ForbidsTeleports : 0);
+            return new NativeMovement { flags = (uint)flags, top_speed_mm_per_s = TopSpeedMmPerS.GetValueOrDefault() };
+        }
+    }
+
+    /// <summary>An object's rules, from a read or a scan.</summary>
+    public struct Rules
+    {
+        /// <summary>Null if it has none, and for a player if it is another.</summary>
+        public string Owner;
+        public Reserved Reserved;
+        public Movement Movement;
+
+        internal Rules(NativeRules native)
+        {
+            ReadOnlySpan<byte> owner = Marshaller.Span(native.owner);
+            Owner = owner.IsEmpty ? null : Encoding.UTF8.GetString(owner.ToArray());
+            Reserved = new Reserved(native.reserved);
+            Movement = new Movement(native.movement);
+        }
+    }
+}
