@@ -5,6 +5,7 @@ use meridian_world::{Layer, Place, Threshold};
 use crate::{
     Key, Mask, Round, Square,
     columns::NO_SIGHT,
+    featured::FeaturedKeys,
     grid::Reach,
     groups::{Link, shelters},
     prefetch,
@@ -55,6 +56,7 @@ pub(crate) struct Bodies {
     private: Mask,
     /// The last round for which any object changed its layer.
     relayered: Round,
+    pub featured: FeaturedKeys,
     /// The last round to begin. Changes now belong to the next.
     pub round: Round,
 }
@@ -62,7 +64,18 @@ pub(crate) struct Bodies {
 impl Bodies {
     pub fn new(threshold: Threshold) -> Self {
         let (bodies, changed, links, touched, layers, private) = Default::default();
-        Self { threshold, bodies, changed, links, touched, layers, private, relayered: 0, round: 0 }
+        Self {
+            threshold,
+            bodies,
+            changed,
+            links,
+            touched,
+            layers,
+            private,
+            relayered: 0,
+            featured: FeaturedKeys::default(),
+            round: 0,
+        }
     }
 
     pub fn threshold(&self) -> Threshold {
@@ -91,6 +104,7 @@ impl Bodies {
     }
 
     pub fn clear(&mut self) {
+        self.featured = FeaturedKeys::default();
         (self.bodies, self.changed, self.links, self.touched, self.layers, self.private) =
             Default::default();
     }

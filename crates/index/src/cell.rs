@@ -11,6 +11,7 @@ use crate::{
     Key, LOTS, Mask, Round, Slot, Square,
     bodies::Bodies,
     columns::{Columns, NO_SIGHT, offset},
+    featured::FeaturedSlots,
     groups::CellGroups,
     lanes::{Lanes, prefetch, with_lanes},
     layers::SlotLayers,
@@ -34,6 +35,7 @@ pub(crate) struct Cell {
     pub columns: Columns,
     pub groups: CellGroups,
     pub layers: SlotLayers,
+    pub featured: FeaturedSlots,
     /// The lot of each key.
     tags: Vec<[u8; WORD]>,
     /// The slots in use.
@@ -64,6 +66,7 @@ impl Cell {
             columns: Columns::default(),
             groups: CellGroups::default(),
             layers: SlotLayers::default(),
+            featured: FeaturedSlots::default(),
             tags: Vec::new(),
             taken: Mask::default(),
             away: Mask::default(),
@@ -134,6 +137,7 @@ impl Cell {
         if bodies.has_any_layer_changed_after(self.refreshed) {
             self.taken.iter().for_each(|slot| self.layers.set(slot, bodies.layer(self.keys[slot])));
         }
+        self.featured.refresh(&self.taken, &self.keys, self.refreshed, &bodies.featured);
         self.news.push_back((bodies.round, changed));
         self.refreshed = bodies.round;
         // A crowd has left. Starting afresh costs each eye one slow look.
@@ -221,6 +225,7 @@ impl Cell {
             self.columns.set(slot, offset(body.place, self.origin), body.sight);
             self.groups.set(slot, key, bodies.link(key));
             self.layers.set(slot, bodies.layer(key));
+            self.featured.set(slot, key, &bodies.featured);
             self.taken.insert(slot);
             (keys[slot], self.tags[at][slot % WORD]) = (key, (key / KEYS_IN_A_RUN) as u8 % LOTS);
         }

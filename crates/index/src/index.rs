@@ -137,6 +137,12 @@ impl Index {
         self.bodies.set_layer(key, layer);
     }
 
+    /// Says whether an object is [featured](crate::Candidates::add_featured). That too outlasts its removal.
+    #[inline]
+    pub fn set_featured(&mut self, key: Key, is_featured: bool) {
+        self.bodies.featured.set(key, is_featured, self.bodies.round + 1);
+    }
+
     /// The layer that an object was last put on.
     #[inline]
     pub fn layer(&self, key: Key) -> Layer {

@@ -43,6 +43,7 @@ mod cell;
 mod columns;
 mod edges;
 mod eye;
+mod featured;
 mod grid;
 mod groups;
 mod index;

@@ -1,6 +1,6 @@
 //! Which of the updates that a viewer is owed go into this frame.
 //!
-//! Most viewers get them all. A crowded one gets its nearest objects every tick, those that look
+//! Most viewers get them all. A crowded one gets its nearest and its featured objects every tick, those that look
 //! largest a few times a second, and the rest in turn: objects are dealt into lots, and a hand goes
 //! round the lots just fast enough to keep the promise. So nothing starves, an object's last change
 //! always arrives, and no priority is kept for any pair. For a viewer that wants all of its budget
@@ -22,6 +22,8 @@ use crate::{
 const NEAREST: RangeInclusive<usize> = 208..=272;
 /// The same for the promise of 50 that goes with less detail.
 const NEAREST_WITH_LESS_DETAIL: usize = 54;
+/// The promise is for 64.
+const FEATURED: usize = 72;
 /// However little a link carries, a game is playable while the twenty nearest are fresh.
 const FEWEST_NEAREST: usize = 24;
 /// A budget below this can't have those in every frame.
@@ -75,6 +77,8 @@ pub(crate) struct Share {
     pub lots: Lots,
     /// At least so many of the nearest.
     pub nearest: usize,
+    /// So many of the featured objects, nearest first.
+    pub featured: usize,
     pub largest: bool,
     /// Whether it gets all the rest too.
     pub sweeps: bool,
@@ -228,12 +232,7 @@ impl Ration {
 
         // A turn that falls between two frames waits for the second, hence the tick less.
         let wait_ms = (WAIT_MS * stretch - tick_ms).max(1.0);
-        let lap_ms = match (is_crowded, delays.overload) {
-            (true, None) => self.crowded_lap_ms() * stretch.max(1.0),
-            (true, Some(_)) => self.crowded_lap_ms() * stretch.max(OVERLOADED_LAPS),
-            (false, None) => wait_ms,
-            (false, Some(slowdown)) => wait_ms.max(OVERLOADED_LAP_MS / slowdown.max(1.0)),
-        };
+        let lap_ms = self.lap_ms(is_crowded, delays.overload, stretch, wait_ms);
         let overdue = now.saturating_sub(self.config.steps_in((lap_ms + tick_ms) as u32));
         let must_catch_up = stretch > 1.0 && (since + 1..=now).contains(&delays.catch_up_at);
         let overdue = if must_catch_up { now } else { overdue };
@@ -267,6 +266,8 @@ impl Ration {
             } else {
                 spare / 2
             };
+        // A budget that is too low for all the nearest is too low for all of these.
+        let featured = if rota.nearest == now { FEATURED } else { FEATURED.min(nearest / 2) };
         let has_room = has_credit && spare >= NEAREST.end() + LARGEST.start();
         let largest = has_room
             && !is_eased
@@ -275,6 +276,7 @@ impl Ration {
         Some(Share {
             lots,
             nearest,
+            featured,
             largest,
             sweeps: false,
             is_in_step: offer.is_some(),
@@ -288,12 +290,30 @@ impl Ration {
         self.paid = if sweeps { self.now } else { self.paid };
         // It wants offers, but has no use for the hand.
         let (nearest, wished_lap_ms) = (NEAREST_WITH_LESS_DETAIL, Some(f32::INFINITY));
-        Share { lots: 0, nearest, largest: false, sweeps, is_in_step, wished_lap_ms }
+        Share {
+            lots: 0,
+            nearest,
+            featured: FEATURED,
+            largest: false,
+            sweeps,
+            is_in_step,
+            wished_lap_ms,
+        }
     }
 
     /// Counts a frame against the budget.
     pub fn spend(&mut self, frame_bytes: usize) {
         self.earn(-((frame_bytes + ENVELOPE_BYTES) as f32));
+    }
+
+    /// How long a lap may take, if the budget's `stretch` lets a prompt update wait for `wait_ms`.
+    fn lap_ms(&self, is_crowded: bool, overload: Option<f32>, stretch: f32, wait_ms: f32) -> f32 {
+        match (is_crowded, overload) {
+            (true, None) => self.crowded_lap_ms() * stretch.max(1.0),
+            (true, Some(_)) => self.crowded_lap_ms() * stretch.max(OVERLOADED_LAPS),
+            (false, None) => wait_ms,
+            (false, Some(slowdown)) => wait_ms.max(OVERLOADED_LAP_MS / slowdown.max(1.0)),
+        }
     }
 
     fn crowded_lap_ms(&self) -> f32 {

@@ -413,6 +413,9 @@ impl<'a> Turn<'a> {
             });
             candidates.best(&row.party, (order, &mut Vec::from_iter(wishes)), look, best);
         }
+        let wishes = (viewers.iter().zip(sheets))
+            .filter_map(|(viewer, sheet)| Some((sheet.seat, &viewer.eye, sheet.share?.featured)));
+        candidates.add_featured(&row.party, wishes, &mut favourites.nearest);
         candidates.add_ancestors(&mut favourites.nearest);
         let (view, seen, owed) = (self.view, row.party.seen(), &mut row.debts.owed);
         let choice = Choice { view, candidates, seen, owed, plans: &plans, since, updates };

@@ -406,8 +406,9 @@ impl View {
         viewer.due = turn.next_step(self.now);
     }
 
-    fn index_layer(&mut self, key: Key) {
+    fn index_extras(&mut self, key: Key) {
         let data = &self.objects.entry(key).object.data;
+        self.index.set_featured(key, data.extras().is_featured);
         // One that has a parent is on that one's layer.
         let (None, layer) = (data.parent(), data.extras().layer) else { return };
         self.note_exposure(key, layer);
@@ -500,7 +501,7 @@ impl Scene for View {
             self.property_changes.forget(key);
             key
         };
-        self.index_layer(key);
+        self.index_extras(key);
         self.place(key);
         key
     }
@@ -550,7 +551,7 @@ impl Scene for View {
             let change =
                 (change.0, change.1 && self.config.bug != Some(crate::Bug::IgnoreNewLayers));
             if let (_, true) = change {
-                self.index_layer(key);
+                self.index_extras(key);
             }
             self.has_an_avatar_jumped |= is_jump && self.objects.is_avatar(key);
             if parent != old_parent {

@@ -438,6 +438,15 @@ impl Text {
         if let Some(threshold) = edit.threshold() {
             self.word(" threshold").threshold(threshold);
         }
+        let is_featured = match edit {
+            Edit::Create(_, data) | Edit::Login(_, data) => {
+                data.extras().is_featured.then_some(true)
+            }
+            _ => edit.extras_patch().and_then(|patch| patch.is_featured),
+        };
+        if let Some(is_featured) = is_featured {
+            self.word(" featured").number(is_featured.into());
+        }
         if let Some(area) = edit.area() {
             self.word(" area").optional(Some(area.min)).optional(Some(area.max));
         }

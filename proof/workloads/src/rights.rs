@@ -1,4 +1,4 @@
-//! The actions that have to do with layers, cameras, a viewer's own threshold and control.
+//! The actions that have to do with layers, cameras, a viewer's own threshold, control and featured objects.
 
 use std::fmt;
 
@@ -23,6 +23,8 @@ pub enum Right {
     Access(Access),
     /// A change of control, or a change under it. Its term is filled in by [`Terms`](crate::Terms).
     Control(ControlChange),
+    /// A service says whether the object is featured.
+    Featured(bool),
 }
 
 impl Right {
@@ -40,6 +42,7 @@ impl Right {
             Self::Control(ControlChange::Set { holder, is_claimable }) => {
                 extras.control = Control::new(holder, is_claimable, Version(0));
             }
+            Self::Featured(is_featured) => extras.is_featured = is_featured,
             Self::Access(_) | Self::Control(_) => return false,
         }
         true
@@ -54,6 +57,7 @@ impl Right {
             Self::Sees(layer) => patch.access = Some(Access::Grant(layer)),
             Self::Access(access) => patch.access = Some(access),
             Self::Control(control) => patch.control = Some(control),
+            Self::Featured(is_featured) => patch.is_featured = Some(is_featured),
         }
         Edit::Update(patch.into())
     }
@@ -68,6 +72,9 @@ impl Right {
                 Err("this action is for an avatar")
             }
             Self::Control(_) if is_avatar => Err("an avatar can't be controlled"),
+            Self::Featured(_) if is_avatar && is_at_spawn => {
+                Err("a service can feature an avatar only after it has logged in")
+            }
             _ => Ok(()),
         }
     }
@@ -89,6 +96,8 @@ impl Right {
             ["grant", layer] => Self::Access(Access::Grant(private(layer)?)),
             ["revoke", layer] => Self::Access(Access::Revoke(private(layer)?)),
             ["withdraw", layer] => Self::Access(Access::Withdraw(private(layer)?)),
+            ["featured"] => Self::Featured(true),
+            ["unfeatured"] => Self::Featured(false),
             ["control"] => set(None, false),
             ["control", holder] => set(Some(avatar(holder)?), false),
             ["offer"] => set(None, true),
@@ -108,6 +117,8 @@ impl fmt::Display for Right {
             Self::Layer(layer) => write!(f, "layer,{layer}"),
             Self::Threshold(None) => write!(f, "threshold"),
             Self::Threshold(Some(threshold)) => write!(f, "threshold,{threshold}"),
+            Self::Featured(true) => write!(f, "featured"),
+            Self::Featured(false) => write!(f, "unfeatured"),
             Self::Sees(layer) => write!(f, "sees,{layer}"),
             Self::Access(Access::Grant(layer)) => write!(f, "grant,{layer}"),
             Self::Access(Access::Revoke(layer)) => write!(f, "revoke,{layer}"),

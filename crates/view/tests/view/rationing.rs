@@ -1,7 +1,7 @@
 //! Crowds and budgets: sets stay exact, and updates are no later than promised.
 
 use meridian_protocol::frame::Set;
-use meridian_world::{Object, Place};
+use meridian_world::{Object, ObjectId, Offset, Place};
 
 use crate::stage::{AVATAR, Client, Stage, east};
 
@@ -187,6 +187,58 @@ fn a_distant_giant_is_updated_more_often_than_a_nearer_walker() {
         crowd.play(1, crowd.size);
         let giant = &crowd.stage.live[&2].1;
         assert!(giant.version.0 - crowd.client.set.get(giant.id).unwrap().version.0 < 4);
+    }
+}
+
+impl Crowd {
+    fn set_featured(&mut self, id: u64, is_featured: bool) {
+        self.stage.edit(id, |it| it.data.edit_extras(|it| it.is_featured = is_featured));
+    }
+
+    fn is_fresh(&self, id: u64) -> bool {
+        self.client.set.get(ObjectId(id)).map(|it| it.version) == Some(self.stage.versions[&id])
+    }
+}
+
+#[test]
+fn the_nearest_64_featured_objects_come_in_every_frame_for_as_long_as_they_are_featured() {
+    for (size, has_less_detail, count) in
+        [(2_500, false, 20), (2_500, false, 150), (600, true, 150)]
+    {
+        let mut crowd = Crowd::new(size, 0, tower);
+        crowd.client.viewer.set_packs(true);
+        crowd.client.viewer.set_less_detail(has_less_detail);
+        let mut ids = Vec::from_iter(1..=size);
+        ids.sort_by_key(|&id| tower(id, 0).distance_squared(tower(AVATAR, 0)));
+        let farthest = ids.split_off(ids.len() - count);
+        for is_featured in [true, false] {
+            farthest.iter().for_each(|&id| crowd.set_featured(id, is_featured));
+            let mut always_fresh = farthest.clone();
+            for _ in 0..5 {
+                crowd.play_ticks(1, size);
+                always_fresh.retain(|&id| crowd.is_fresh(id));
+            }
+            assert_eq!(always_fresh, farthest[..if is_featured { count.min(72) } else { 0 }]);
+        }
+    }
+}
+
+#[test]
+fn so_does_what_a_featured_object_hangs_from() {
+    const SINGER: u64 = 9_000;
+    let mut crowd = Crowd::new(2_500, 0, tower);
+    let distance = |&id: &u64| tower(id, 0).distance_squared(tower(AVATAR, 0));
+    let float = (1..=crowd.size).max_by_key(distance).unwrap();
+    crowd.stage.edit(SINGER, |it| {
+        it.pose.place = Offset::new(0, 0, 0).into();
+        it.data.edit_extras(|it| (it.parent, it.is_featured) = (Some(ObjectId(float)), true));
+    });
+    for tick in (crowd.tick..).skip(1).take(5) {
+        let Crowd { stage, client, .. } = &mut crowd;
+        (1..=2_500).for_each(|id| stage.put(id, tower(id, tick)));
+        (0..4).for_each(|_| stage.step([]));
+        crate::riders::step(stage, &mut client.viewer, &mut client.set);
+        assert!(crowd.is_fresh(float) && crowd.client.viewer.is_throttled());
     }
 }
 

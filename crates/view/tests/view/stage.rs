@@ -69,10 +69,10 @@ pub fn digest_of(set: &Set) -> u64 {
     DIGEST_KEY.digest(&HeldSet { parents, ..HeldSet::claimed(Stamp(0), ids) })
 }
 
-/// No frame repeats a subscriber's area.
+/// No frame repeats a subscriber's area, or says what is featured.
 pub fn as_sent(object: &Object) -> Object {
     let mut object = object.clone();
-    object.data.edit_extras(|extras| extras.area = None);
+    object.data.edit_extras(|extras| (extras.area, extras.is_featured) = (None, false));
     object
 }
 

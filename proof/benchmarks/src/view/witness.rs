@@ -39,6 +39,7 @@ impl Witness {
                 if let Event::Enter(object) | Event::Update(object) = event {
                     let shown = truth.get(object.id).cloned().map(|mut it| {
                         it.data.edit_extras(|extras| extras.redact_for(avatar));
+                        it.data.edit_extras(|extras| extras.is_featured = false);
                         it
                     });
                     is_true &= shown.as_ref() == Some(object);

@@ -96,7 +96,8 @@ impl<E: Eyes> BotGroup<E> {
         let newest = guarded.map(|track| (track.id, Version(0))).collect();
         let changes = recorder.as_ref().map(Recorder::changes);
         let mut actions = tracks.iter().flat_map(|track| track.actions.iter());
-        let needs_doorman = actions.any(|it| matches!(it.act, Act::Right(Right::Access(_))));
+        let needs_doorman =
+            actions.any(|it| matches!(it.act, Act::Right(Right::Access(_) | Right::Featured(_))));
         let mut group = Self {
             clock,
             schedule: Schedule::new(&share.script, |_| true),
@@ -200,7 +201,8 @@ impl<E: Eyes> BotGroup<E> {
 
     fn submit(&mut self, track: usize, scheduled: Moment, change: Change) {
         let mut change = self.books.terms.name_in(change);
-        let doorman = self.doorman.filter(|_| change.edit.lone_access().is_some());
+        let features = change.edit.extras_patch().is_some_and(|it| it.is_featured.is_some());
+        let doorman = self.doorman.filter(|_| features || change.edit.lone_access().is_some());
         let bot = doorman.or(self.players[track]).unwrap_or_else(|| self.cast(track, &change));
         if let Some(&newest) = self.books.newest.get(&change.id)
             && let Kind::Rival { guarded: true, .. } = self.share.script.tracks[track].kind

@@ -273,6 +273,7 @@ impl Guess {
             ),
             presence: Presence::Present,
             is_avatar: self.player.is_some(),
+            is_featured: self.rights.is_featured,
             property_bytes: self.properties.bytes() as u16,
         }
     }

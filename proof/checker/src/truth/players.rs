@@ -56,6 +56,7 @@ impl Player {
             (!is_avatar && change.verb == Verb::Login, "that is not its avatar"),
             (!is_boarding && parent.is_some_and(|it| !self.owns(it)), "the parent is not its own"),
             (asked.has_access() || asked.has_area(), "only a service grants layers or subscribes"),
+            (asked.sets_featured(), "only a service says what is featured"),
             (asked.is_camera() && !self.may_be_camera, "its token allows no camera"),
             (is_under_control && asked.actor() != Some(self.avatar), "it acts as someone else"),
             (

@@ -52,6 +52,7 @@ pub(super) struct Asked {
     access: Option<(Access, u32)>,
     control: Option<Control>,
     area: Option<Area>,
+    is_featured: Option<bool>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -88,6 +89,7 @@ impl Asked {
             b"layer" => self.layer = Some(line.number()?),
             b"threshold" => self.threshold = Some(line.threshold()?),
             b"area" => self.area = line.optional()?.map(Area),
+            b"featured" => self.is_featured = Some(line.number::<u8>()? > 0),
             b"sees" => _ = self.layers.insert(line.number()?),
             b"grant" => self.access = Some((Access::Grant, line.number()?)),
             b"revoke" => self.access = Some((Access::Revoke, line.number()?)),
@@ -127,6 +129,10 @@ impl Asked {
         self.layer == Some(CAMERA)
     }
 
+    pub fn sets_featured(&self) -> bool {
+        self.is_featured.is_some()
+    }
+
     pub fn has_area(&self) -> bool {
         self.area.is_some()
     }
@@ -143,7 +149,7 @@ impl Asked {
 
     pub fn is_only_access(&self) -> bool {
         let has_more = self.layer.is_some() || self.threshold.is_some() || self.area.is_some();
-        self.has_access() && !has_more && !self.has_control()
+        self.has_access() && !has_more && !self.has_control() && !self.sets_featured()
     }
 
     pub fn has_control(&self) -> bool {
@@ -238,6 +244,7 @@ pub(super) struct Rights {
     /// Its position in the track's [`SettingsTable`].
     pub settings: u32,
     pub revoked: BTreeSet<u32>,
+    pub is_featured: bool,
 }
 
 impl Rights {
@@ -249,10 +256,14 @@ impl Rights {
         table: &mut SettingsTable,
     ) {
         if verb != Verb::Update {
+            // A login that takes an avatar over leaves it featured.
+            let is_featured = verb == Verb::Login && self.is_featured;
             self.clear();
+            self.is_featured = is_featured;
         }
         let Some(asked) = asked else { return };
         self.layer = asked.layer.unwrap_or(self.layer);
+        self.is_featured = asked.is_featured.unwrap_or(self.is_featured);
         let mut settings = table.get(self.settings).clone();
         settings.threshold = asked.threshold.unwrap_or(settings.threshold);
         settings.area = asked.area.or(settings.area);

@@ -73,6 +73,7 @@ pub(crate) struct State {
     pub fingerprint: u32,
     pub presence: Presence,
     pub is_avatar: bool,
+    pub is_featured: bool,
     /// The length of all its properties.
     pub property_bytes: u16,
 }
@@ -93,6 +94,7 @@ impl State {
             fingerprint: 0,
             presence,
             is_avatar: false,
+            is_featured: false,
             property_bytes: 0,
         }
     }
@@ -205,6 +207,7 @@ pub(crate) struct Track {
     pub(super) lost_at: Vec<Time>,
     /// Whether any login was left unanswered.
     pub has_open_login: bool,
+    pub is_ever_featured: bool,
     /// That of its farthest writer. It helps to explain a miss, and no verdict depends on it.
     pub round_trip: RoundTrip,
     /// Each parent that a change named, and when the object may have hung from it or tried to.
@@ -250,6 +253,7 @@ impl Track {
             revivals: BTreeSet::new(),
             lost_at: Vec::new(),
             has_open_login: false,
+            is_ever_featured: false,
             round_trip: RoundTrip::default(),
             parents: Vec::new(),
             inherited_excuses: Spans::default(),
@@ -293,6 +297,7 @@ impl Track {
             state.from = next;
         }
         self.states.shrink_to_fit();
+        self.is_ever_featured = self.states.iter().any(|state| state.is_featured);
         self.legs = self.states.chunks(LEG).map(Bounds::around).collect();
         self.whole = self.legs.iter().copied().fold(Bounds::EMPTY, Bounds::union);
     }

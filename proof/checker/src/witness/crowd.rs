@@ -122,7 +122,7 @@ pub(super) struct Crowd {
 }
 
 /// Which objects are nearer than the one of some rank.
-struct Ranking {
+pub(super) struct Ranking {
     /// For each pair, the times at which it may be among the nearest, and its distance then.
     contenders: Vec<Vec<(Span, i64)>>,
     /// From each time on, the distance of the contender of that rank.
@@ -152,13 +152,13 @@ impl Crowd {
 }
 
 impl Ranking {
-    fn new(contenders: Vec<Vec<(Span, i64)>>, rank: usize) -> Self {
+    pub fn new(contenders: Vec<Vec<(Span, i64)>>, rank: usize) -> Self {
         Self { cutoffs: cutoffs(&contenders, rank), contenders }
     }
 
     /// When the pair at `index` has been strictly nearer than the object of that rank for 250 ms.
     /// For distant clients, that time is as long as any other deadline of the pair.
-    fn near(&self, index: usize, pair: &Pair) -> Spans {
+    pub fn near(&self, index: usize, pair: &Pair) -> Spans {
         let mut nearer = Spans::default();
         for (span, distance) in self.contenders.get(index).into_iter().flatten() {
             let first = self.cutoffs.partition_point(|(from, _)| *from <= span.start) - 1;

@@ -1,6 +1,7 @@
 //! Holds one witness to the truth: first what is never broken, then what is owed in time.
 
 mod crowd;
+mod featured;
 mod freshness;
 pub(crate) mod groups;
 mod hearing;
@@ -13,6 +14,7 @@ use std::collections::BTreeMap;
 
 use self::{
     crowd::Census,
+    featured::Featured,
     pair::{Pair, Verdict},
     sights::{Seen, Sights},
 };
@@ -140,8 +142,9 @@ impl Witness<'_> {
             findings.uncrowded_sight_lag.add(sight_lag.clone());
         }
         findings.sight_lag.add(sight_lag);
+        let featured = Featured::among(&pairs, &self.span);
         for (index, (pair, certain)) in pairs.iter().zip(&certain).enumerate() {
-            let near = crowd.near(index, pair);
+            let near = featured.added_to(crowd.near(index, pair), pair.object.id);
             self.check_freshness(pair, certain, &crowd, &near, findings);
         }
     }

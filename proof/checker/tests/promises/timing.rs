@@ -3,7 +3,9 @@
 use std::ops::Range;
 
 use meridian_checker::{Excuse, Fault, Promise::*, Scope};
-use meridian_world::{Edit, Object, ObjectId, Refusal, RegionId, Version};
+use meridian_world::{
+    Edit, ExtrasPatch, Object, ObjectId, Offset, Patch, Refusal, RegionId, Version,
+};
 
 use crate::story::*;
 
@@ -225,10 +227,16 @@ fn a_lowered_budget_stretches_freshness_but_not_membership() {
 /// `count` fans change ten times a second from 3 s to 7 s. The `rank`th nearest object, counting
 /// the viewer's avatar, changes once at 5 s and is shown `delay_ms` later.
 fn concert(count: u32, rank: u32, delay_ms: u64) -> Story {
+    staged_concert(count, rank, delay_ms, |_| {})
+}
+
+/// The same, with more in it.
+fn staged_concert(count: u32, rank: u32, delay_ms: u64, stage: impl FnOnce(&mut Story)) -> Story {
     let mut story = Story::new();
+    (2..count + 2).for_each(|fan| _ = story.write(500, fan.into(), create(100_000 + 2 * fan)));
+    stage(&mut story);
     for fan in 2..count + 2 {
         let (id, x_mm) = (u64::from(fan), 100_000 + 2 * fan);
-        story.write(500, id, create(x_mm));
         let times_ms = if fan == rank { 5000..5001 } else { 3000..7000 };
         for at_ms in times_ms.step_by(100) {
             story.write(at_ms, id, move_to(x_mm + (at_ms / 100 % 2) as u32));
@@ -278,6 +286,42 @@ fn with_less_detail_the_nearest_50_are_owed_promptly_and_the_rest_in_750_ms() {
         (1502, 50, 300, &[(1000, true)], &[Stale]),
     ] {
         Story { less_detail: wishes.into(), ..concert(count, rank, delay_ms) }.check(broken);
+    }
+}
+
+fn feature(is_featured: bool) -> Edit {
+    Edit::Update(ExtrasPatch { is_featured: Some(is_featured), ..ExtrasPatch::default() }.into())
+}
+
+#[test]
+fn the_nearest_64_featured_objects_are_owed_promptly_in_any_crowd() {
+    for (first, is_kept, broken) in [(937, true, &[Stale][..]), (936, true, &[]), (937, false, &[])]
+    {
+        let stage = |story: &mut Story| {
+            (first..=1010).for_each(|id| _ = story.write(2000, id, feature(true)));
+            story.write(2500, 1000, feature(is_kept));
+        };
+        staged_concert(1502, 1000, 300, stage).check(broken);
+    }
+}
+
+#[test]
+fn and_so_is_what_one_of_them_hangs_from() {
+    for (is_featured, broken) in [(true, &[Stale][..]), (false, &[])] {
+        let stage = |story: &mut Story| {
+            story.write(500, 5000, create(102_000));
+            story.write(
+                600,
+                5000,
+                Edit::Update(Patch::attach_at(
+                    ObjectId(1000),
+                    Offset::new(0, 0, 0),
+                    Default::default(),
+                )),
+            );
+            story.write(700, 5000, feature(is_featured));
+        };
+        staged_concert(1502, 1000, 300, stage).check(broken);
     }
 }
 

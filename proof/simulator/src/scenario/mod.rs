@@ -38,6 +38,8 @@ pub const FIRST_SEED_WITH_FEATURES: u64 = 1_000_000_000_000;
 pub const FIRST_SEED_WITH_GROUPS: u64 = 2_000_000_000_000;
 /// From this seed on, feeds work as they would in a much larger world.
 pub const FIRST_SEED_WITH_LARGE_FEEDS: u64 = 100_000_000_000_000;
+/// From this one on, there is a swarm of objects, some of them featured, and viewers ask for less detail.
+pub const FIRST_SEED_WITH_SWARMS: u64 = 10_000_000_000_000_000;
 /// From this hostile seed on, a player loses a layer on one side of each long split, and plays on the other.
 pub const FIRST_SEED_WITH_REVOCATION: u64 = 50_000_000;
 /// From this one on, children go from parent to parent across borders, just as faults begin and end.
@@ -233,6 +235,10 @@ impl Scenario {
             self.feed.slice_bytes = dice.scale(200..=4000) as usize;
             self.feed.fan_out = dice.pick(&[1, 1, 2, 3]);
             self.feed.tree_bytes = dice.pick(&[0, 0, 60]);
+        }
+        if features >= FIRST_SEED_WITH_SWARMS {
+            let Self { world, roles, luck, .. } = self;
+            workload::add_swarm(&mut Dice::new(*luck ^ 49), world, OPENING..quiet, roles);
         }
         let (stop, world) = (self.long_stop.as_ref(), &self.world);
         self.roles.extend(stop.map(|stop| stop.role(world, quiet)));

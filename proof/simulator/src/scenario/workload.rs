@@ -4,8 +4,8 @@ use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use meridian_access::Grant;
 use meridian_world::{
-    Change, Data, Edit, MAX_HEIGHT_MM, MAX_SIZE_MM, Moment, ObjectId, Patch, Place, Pose, Rotation,
-    World,
+    Change, Data, Edit, ExtrasPatch, MAX_HEIGHT_MM, MAX_SIZE_MM, Moment, ObjectId, Patch, Place,
+    Pose, Rotation, World,
 };
 
 use super::hostile::{self, Stage};
@@ -93,6 +93,33 @@ pub(super) fn draw_crowd(dice: &mut Dice, world: &World, span: Range<Moment>) ->
     cast.roles
 }
 
+/// Adds more movers than a viewer with less detail is owed promptly, and has viewers ask for that now and then.
+pub(super) fn add_swarm(
+    dice: &mut Dice,
+    world: &World,
+    span: Range<Moment>,
+    roles: &mut Vec<Role>,
+) {
+    const FIRST_ID: u32 = 7000;
+    for role in roles.iter_mut().filter(|role| role.avatar.is_some()) {
+        let (mut at, mut is_on) = (role.cues[0].0, dice.chance(80));
+        let last = role.cues[role.cues.len() - 1].0;
+        while at < last {
+            role.cues.push((at, Cue::SetLessDetail(is_on)));
+            (at, is_on) = (at + dice.millis(1..if is_on { 12_000 } else { 3000 }), !is_on);
+        }
+        role.cues.sort_by_key(|(at, _)| *at);
+    }
+    let mut cast = Cast { dice, world, span, roles: Vec::new() };
+    let (spot, featured_percent) = (cast.place(), cast.dice.pick(&[0, 10, 95]));
+    let mut role = Role::default();
+    for id in FIRST_ID..FIRST_ID + cast.dice.roll(75..=100) {
+        cast.drone(&mut role, ObjectId(id.into()), spot, featured_percent);
+    }
+    role.cues.sort_by_key(|(at, _)| *at);
+    roles.push(role);
+}
+
 /// How a thing gets about.
 #[derive(Clone, Copy)]
 enum Gait {
@@ -163,6 +190,23 @@ impl Cast<'_> {
         }
         role.cues.extend(does_leave.then(|| (leave_at, submit(Edit::Delete))));
         self.roles.push(role);
+    }
+
+    /// One of a swarm, which is seen from afar.
+    fn drone(&mut self, role: &mut Role, id: ObjectId, spot: Place, featured_percent: u32) {
+        let gait = Gait::Wandering { step_mm: 1000 };
+        let mut place = self.step(Gait::Wandering { step_mm: 20_000 }, spot);
+        let pose = Pose { place, size_mm: MAX_SIZE_MM, ..Pose::default() };
+        let (mut at, mut edit) = (self.span.start, Edit::Create(pose, Data::default()));
+        let mut has_mark = false;
+        while at < self.span.end {
+            role.cues.push((at, Cue::Submit(Change { id, edit, expected: None })));
+            (at, place) = (at + self.dice.millis(0..1500), self.step(gait, place));
+            let is_marked = !std::mem::replace(&mut has_mark, true) || self.dice.chance(10);
+            let is_featured = is_marked.then(|| self.dice.chance(featured_percent));
+            let extras = ExtrasPatch { is_featured, ..ExtrasPatch::default() }.boxed();
+            edit = Edit::Update(Patch { place: Some(place), extras, ..Patch::default() });
+        }
     }
 
     /// One writer's dealings with one object. A viewer may be the writer, and carry its

@@ -13,7 +13,7 @@ use super::{
     path::{Body, Gait, Path, in_tenths_ms},
     site::{Fence, Site},
 };
-use crate::{Act, Action, Kind, Step, changes::angle};
+use crate::{Act, Action, Kind, Right, Step, changes::angle};
 
 pub const SEATS: f64 = 40_000.0;
 /// In the middle of region (1, 1).
@@ -27,6 +27,8 @@ const RAKE: f64 = 0.5;
 const ATHLETES: u32 = 23;
 /// So large that it is seen from every seat.
 const BALL_M: f64 = 1.5;
+/// When the ball and the athletes are featured. That is early in the warm-up.
+const KICK_OFF_MS: u32 = 500;
 
 pub fn add(site: &mut Site, fans: u32) {
     let ball = Body { spot: PITCH.centre, height_m: 1.0, size_m: BALL_M };
@@ -51,7 +53,11 @@ fn add_mover(site: &mut Site, kind: Kind, body: Body, speeds_m_s: Range<f64>) {
         path.body.spot = [x, y];
         path.key(Step::Glide { hz: 10 }, in_tenths_ms(dash_s.max(0.1)));
     }
-    site.add(kind, path);
+    site.add_acting(
+        kind,
+        path,
+        vec![Action { t_ms: KICK_OFF_MS, act: Act::Right(Right::Featured(true)) }],
+    );
 }
 
 /// Someone who faces the pitch, and shifts in the seat about once a second.

@@ -1,5 +1,7 @@
 //! A viewer with a low budget gets each update in its turn, however long the change has waited already.
 
+use meridian_world::ExtrasPatch;
+
 use super::*;
 
 const STAGE: RegionId = RegionId(0);
@@ -30,4 +32,30 @@ fn a_viewer_with_a_low_budget_has_a_stalled_writers_changes_within_5_s_of_their_
     let verdict = scenario.run();
     assert!(verdict.failures().iter().all(|&it| it == "stale"), "{verdict}");
     assert!(verdict.is_clean(), "known issue D19: {verdict}");
+}
+
+#[test]
+fn with_less_detail_featured_objects_stay_fresh_through_the_loss_of_their_owner() {
+    let mut scenario = Scenario::strip(1, 3, 0);
+    let (mut ids, mut service) = (scenario.ids_of(STAGE), Role::default());
+    let feature = ExtrasPatch { is_featured: Some(true), ..ExtrasPatch::default() };
+    for (rank, id) in (1..=90).zip(ids.by_ref()) {
+        service.create(after_opening(0), id, spot(STAGE, 500 * rank), 1800);
+        if rank > 85 {
+            service.submit(after_opening(0), id, Edit::Update(feature.clone().into()));
+        }
+        for n in (1..110).filter(|_| rank > 80) {
+            service.move_to(after_opening(100 * u64::from(n)), id, spot(STAGE, 500 * rank + n));
+        }
+    }
+    service.cues.sort_by_key(|(at, _)| *at);
+    let mut viewer = Role::viewer(after_opening(0), ids.next().unwrap(), spot(STAGE, 0));
+    viewer.cues.push((after_opening(0), Cue::SetLessDetail(true)));
+    (scenario.roles, scenario.quiet) = (vec![service, viewer], after_opening(11_000));
+    let owner = scenario.placement()[0][0];
+    scenario.strike(Blow::Kill, &[owner], after_opening(3000), Duration::from_secs(8));
+    let verdict = Simulation::new(&scenario).run();
+    let history = verdict.history.unwrap();
+    assert_kept(&history, &verdict.complaints, &scenario.to_string());
+    assert!(judge(&history).state_age_ms.p99 > 400.0, "the others wait for their sweeps");
 }
