@@ -5,6 +5,7 @@ use meridian_world::{Layer, Place, Threshold};
 
 use crate::{
     Key, Mask, Round, Square,
+    featured::FeaturedKeys,
     grid::Reach,
     groups::{Link, shelters},
     prefetch,
@@ -75,6 +76,7 @@ pub(crate) struct Bodies {
     private: Mask,
     /// The last round for which any object changed its layer.
     relayered: Round,
+    pub featured: FeaturedKeys,
     /// The last round to begin. Changes now belong to the next.
     pub round: Round,
 }
@@ -92,6 +94,7 @@ impl Bodies {
             layers,
             private,
             relayered,
+            featured: FeaturedKeys::default(),
             round: 0,
         }
     }

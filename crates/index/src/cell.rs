@@ -10,6 +10,7 @@ use meridian_world::Place;
 use crate::{
     Key, LOTS, Mask, Round, Slot, Square,
     bodies::{Bodies, Dates},
+    featured::FeaturedSlots,
     groups::CellGroups,
     lanes::{Lanes, prefetch, with_lanes},
     layers::SlotLayers,
@@ -35,6 +36,7 @@ pub(crate) struct Cell {
     pub keys: Arc<Vec<Key>>,
     pub groups: CellGroups,
     pub layers: SlotLayers,
+    pub featured: FeaturedSlots,
     /// The lot of each key.
     tags: Vec<[u8; WORD]>,
     /// The slots in use.
@@ -64,6 +66,7 @@ impl Cell {
             keys: Arc::default(),
             groups: CellGroups::default(),
             layers: SlotLayers::default(),
+            featured: FeaturedSlots::default(),
             tags: Vec::new(),
             taken: Mask::default(),
             away: Mask::default(),
@@ -131,6 +134,7 @@ impl Cell {
         if bodies.has_any_layer_changed_after(self.refreshed) {
             self.taken.iter().for_each(|slot| self.layers.set(slot, bodies.layer(self.keys[slot])));
         }
+        self.featured.refresh(&self.taken, &self.keys, self.refreshed, &bodies.featured);
         self.news.push_back((bodies.round, changed));
         self.refreshed = bodies.round;
         // A crowd has left. Starting afresh costs each eye one slow look.
@@ -214,6 +218,7 @@ impl Cell {
             let slot: Slot = at * WORD + self.taken.words[at].trailing_ones() as usize;
             self.groups.set(slot, key, bodies.link(key));
             self.layers.set(slot, bodies.layer(key));
+            self.featured.set(slot, key, &bodies.featured);
             self.taken.insert(slot);
             (keys[slot], self.tags[at][slot % WORD]) = (key, (key / KEYS_IN_A_RUN) as u8 % LOTS);
         }
