@@ -20,7 +20,7 @@ Three details were needed.
 
 - **A restarting server keeps its votes.** Leaders used to drop any silent voter that the map gave no work, after five election timeouts. That would have removed the seat while its server was away. The map now tells a restart from a drain.
   The price: if a second server *crashes* and returns while the first is still away, their regions wait for the first, or for 30 s until it is lost and only if they have a leader. Before, they waited for the second.
-- **No seat is taken after a stop of all.** A copy of the whole site, with its directory, would go on in the same terms as the original, and a fork between them could not be seen. So a seat waits until a living voter speaks to its id.
+- **No seat is taken after a stop of all.** A copy of the whole site, with its directory, would go on in the same terms as the original, and a fork between them could not be seen. So a seat waits for the word of a living voter.
 - **The vote isn't recorded.** The successor acts as if it had voted in the last term. A note that comes back with an old directory is then harmless beside a true disk.
 
 ## Evidence
@@ -44,9 +44,23 @@ On three real servers with etcd, under writes, one was restarted and another kil
 
 Seats are now among the faults of a changing cluster too (`wider_faults.rs`), and are restored with whole sites (`forks.rs`).
 
+## Whose word counts
+
+A message for the seat's id turned out to prove too little. It could come from a former partner that had missed its own removal, or be a heartbeat that was seconds on its way.
+Either made an old disk a voter, after another process had replaced the seat's voter. A story shows each. The message lacked two facts: that it is new, and that its sender would know.
+
+| option | verdict |
+| --- | --- |
+| Take the seat, and show it as a learner until it has seen a new commit | Mends the display only. A survey trusts any voter that bears its id, so a revived one could still vouch for a pair. On paper. |
+| A process that starts without the directory spends the note later | It may never reach the directory. |
+| **Ask, and take the seat only on an answer** | Chosen. |
+
+The successor sends a *claim* under its own random id, so any answer is newer than the process. Only a voter answers without which the others could have done nothing, in every set of voters that either log has yet to leave.
+With at most four voters and one of them away, every commit needs all the rest. So that voter has every change of voters since the stop, and would know of a replacement.
+The exception is that the first two of four can restart alone, so the last two don't answer for each other. The claim goes out with the first survey, so it costs no time.
+
 ## Limits
 
 - The directory must be up at the stop and at the start, and an embedded one must not restart in between. Otherwise the server rejoins as a stranger, as before.
 - Putting back both etcd and the server's folder, from copies made during that one stop, gives a seat twice.
-- A partner whose own voters are out of date can still call for a seat whose id has been replaced. To Raft that voter has only slept, but it is shown as a voter.
 - The simulator has no orderly restarts, so only replication's own faults and real processes cover this.

@@ -48,6 +48,10 @@ pub(crate) enum Body {
         term: u64,
         probe: Bytes,
     },
+    /// "I hold the seat of this voter. Can the group have gone on without it?"
+    SeatClaim(ReplicaId),
+    /// "Not without me too, and I know of nothing that has replaced it."
+    SeatKept(ReplicaId),
 }
 
 impl Message {

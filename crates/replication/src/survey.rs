@@ -279,7 +279,10 @@ impl Survey<'_> {
 
 /// Whether those of `voters` that are `is_among` some servers could have committed entries without
 /// the rest: as a majority, or as the first two of four.
-fn could_go_on_alone(voters: &Voters, is_among: impl Fn(&ServerId) -> bool) -> bool {
+pub(crate) fn could_go_on_alone(
+    voters: &[ReplicaId],
+    is_among: impl Fn(&ServerId) -> bool,
+) -> bool {
     let count = |voters: &[ReplicaId]| voters.iter().filter(|it| is_among(&it.server())).count();
     is_majority(count(voters), voters.len()) || (voters.len() == 4 && count(&voters[..2]) == 2)
 }

@@ -154,7 +154,7 @@ impl Replica {
             cx.fork.get_or_insert(Fork { region: self.region, server: message.from.server() });
             return;
         }
-        if self.review_seat(cx, &message) {
+        if self.puts_off_enrolment(cx, &message) {
             return;
         }
         self.note_progress(cx, &message);
@@ -180,6 +180,8 @@ impl Replica {
             Body::Promise(_) => self.handle_promise(cx, from),
             Body::SnapshotPart(_) | Body::PartReceipt(_) => {}
             Body::SignOfLife { term, probe } => self.handle_sign_of_life(cx, from, term, probe),
+            Body::SeatClaim(seat) => self.handle_seat_claim(cx, from, seat),
+            Body::SeatKept(seat) => self.handle_seat_kept(cx, seat),
             Body::Refusal => self.handle_refusal(cx),
             Body::Dismissal(position) => self.handle_dismissal(cx, position),
         }
@@ -193,6 +195,7 @@ impl Replica {
         if self.leader_state.is_some() {
             self.keep_leading(cx);
         } else if self.leader(cx).is_none() && !self.is_dormant(cx) {
+            self.claim_seat_when_due(cx);
             self.stand_when_due(cx);
             self.search_when_due(cx);
             self.advance(cx);

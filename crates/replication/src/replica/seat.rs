@@ -9,21 +9,24 @@
 //!
 //! - **A seat is given to one process at most**, which the shell sees to. A second would not know
 //!   what the first had acknowledged.
-//! - **It is taken only when a living voter speaks to its id.** After a stop of all, the folders and
-//!   their seats may have been copied, so the group must restart with a leap (see `fork.rs`). And a
-//!   process that wasn't given the seat may have had a vote since, which this disk knows nothing of.
+//! - **It is taken only on the word of a living voter, given to this very process**, and only of one
+//!   without which the group could have done nothing meanwhile. A process that wasn't given the seat may
+//!   have had a vote since, which this disk knows nothing of, and such a voter would have helped with that.
+//!   After a stop of all there is none: the folders and their seats may have been copied, so the group
+//!   must restart with a leap (see `fork.rs`).
 
-use std::mem;
+use std::{iter, mem};
 
-use meridian_world::{Moment, RegionId};
+use meridian_world::{Moment, RegionId, ServerId};
 use serde::{Deserialize, Serialize};
 
 use super::{Replica, new_raft};
 use crate::{
-    Message, context::Context, entry::Position, message::Body, record::Header, voters::ReplicaId,
+    Message, context::Context, entry::Position, message::Body, record::Header,
+    survey::could_go_on_alone, voters::ReplicaId,
 };
 
-/// For so long a leader that has enrolled a stranger is given to speak to that one's seat.
+/// For so long a replica that a leader has enrolled goes on waiting for an answer to its claim.
 const HEARTBEATS_TO_WAIT: u32 = 3;
 
 /// What one region's voter had when its process stopped in order.
@@ -45,13 +48,14 @@ impl Seat {
     }
 }
 
-/// A seat that waits to be spoken to.
+/// A seat that waits for a partner's word.
 pub(super) struct HeldSeat {
     seat: Seat,
     /// The id and the log that the replica started with. Once either changes, it has gone its own way.
     started_as: (ReplicaId, Position),
     /// When a leader first spoke to that id.
     enrolled_at: Option<Moment>,
+    next_claim: Moment,
 }
 
 impl Replica {
@@ -74,24 +78,69 @@ impl Replica {
     /// Gives a replica that has just started the seat that its server's last process left.
     pub fn hold_seat(&mut self, seat: Seat) {
         let started_as = (self.id(), self.log().last());
-        self.held_seat = Some(HeldSeat { seat, started_as, enrolled_at: None });
+        self.held_seat =
+            Some(HeldSeat { seat, started_as, enrolled_at: None, next_claim: Moment(0) });
     }
 
-    /// Takes the seat that it holds, if `message` is the library's and is for the seat's id. Returns whether
-    /// to ignore the message, since it would make this replica a learner while the seat may yet be called for.
-    pub(super) fn review_seat(&mut self, cx: &mut Context, message: &Message) -> bool {
-        let is_from_raft = matches!(message.body, Body::Raft(_));
-        let Some(mut held) = self.held_seat.take_if(|_| is_from_raft) else { return false };
-        if held.started_as != (self.id(), self.log().last()) || !self.can_fill(cx, &held.seat) {
-            return false;
-        } else if message.to == held.seat.id {
-            self.take_seat(cx, &held.seat);
-            return false;
+    /// Asks each partner that would know whether the seat's voter has been replaced.
+    pub(super) fn claim_seat_when_due(&mut self, cx: &mut Context) {
+        let Some(held) = self.fillable_seat(cx).filter(|held| cx.now >= held.next_claim) else {
+            return;
+        };
+        held.next_claim = cx.now + cx.config.heartbeat;
+        let Seat { id, applied, .. } = held.seat;
+        let applied = applied.max(self.applied());
+        for &partner in self.log().voters_at(applied) {
+            if self.needs_one_of([id, partner], applied) {
+                self.send(cx, partner, Body::SeatClaim(id));
+            }
         }
-        let is_early = |at: &mut Moment| cx.now - *at < cx.config.heartbeat * HEARTBEATS_TO_WAIT;
-        let waits = message.to == self.id() && is_early(held.enrolled_at.get_or_insert(cx.now));
-        self.held_seat = Some(held);
-        waits
+    }
+
+    pub(super) fn handle_seat_claim(&self, cx: &mut Context, claimant: ReplicaId, seat: ReplicaId) {
+        if self.needs_one_of([seat, self.id()], self.applied()) {
+            self.send(cx, claimant, Body::SeatKept(seat));
+        }
+    }
+
+    /// The answer has come to this replica's own random id, so it is no older than this process.
+    pub(super) fn handle_seat_kept(&mut self, cx: &mut Context, seat: ReplicaId) {
+        if self.fillable_seat(cx).is_some_and(|held| held.seat.id == seat)
+            && let Some(held) = self.held_seat.take()
+        {
+            self.take_seat(cx, &held.seat);
+        }
+    }
+
+    /// Whether to ignore `message`, since it would make this replica a learner while its claim may yet be answered.
+    pub(super) fn puts_off_enrolment(&mut self, cx: &Context, message: &Message) -> bool {
+        let is_early = |held: &mut HeldSeat| {
+            cx.now - *held.enrolled_at.get_or_insert(cx.now)
+                < cx.config.heartbeat * HEARTBEATS_TO_WAIT
+        };
+        matches!(message.body, Body::Raft(_))
+            && message.to == self.id()
+            && self.fillable_seat(cx).is_some_and(is_early)
+    }
+
+    /// Whether both are voters from the index `applied` on, and the others can do nothing by themselves.
+    /// Then while one of them is away, every change of voters passes through the other's log.
+    fn needs_one_of(&self, pair: [ReplicaId; 2], applied: u64) -> bool {
+        let later = self.log().voters_after(applied).map(|voters| &voters[..]);
+        let is_other = |server: &ServerId| pair.iter().all(|id| id.server() != *server);
+        pair[0] != pair[1]
+            && iter::once(self.log().voters_at(applied)).chain(later).all(|voters| {
+                pair.iter().all(|id| voters.contains(id)) && !could_go_on_alone(voters, is_other)
+            })
+    }
+
+    /// The seat that it holds. One that it can no longer fill is given up.
+    fn fillable_seat(&mut self, cx: &Context) -> Option<&mut HeldSeat> {
+        let held = self.held_seat.as_ref()?;
+        if held.started_as != (self.id(), self.log().last()) || !self.can_fill(cx, &held.seat) {
+            self.held_seat = None;
+        }
+        self.held_seat.as_mut()
     }
 
     fn take_seat(&mut self, cx: &mut Context, seat: &Seat) {

@@ -109,6 +109,47 @@ fn a_seat_whose_voter_has_been_replaced_does_not_make_an_old_disk_a_voter() {
     cluster.converge(5_000);
 }
 
+/// Stops server 1 in order, and has a process that isn't given its seats replace its voter.
+/// Returns the seats, and the disk as it was at the stop.
+fn replace_a_seats_voter(cluster: &mut Cluster) -> (Vec<Seat>, MemoryDisk) {
+    stop_in_order(cluster, 1);
+    let left = (mem::take(&mut cluster.servers[1].seats), cluster.servers[1].disk.clone());
+    cluster.start(1);
+    assert!(cluster.run_until(3_000, Cluster::is_settled));
+    left
+}
+
+#[test]
+fn nor_does_a_former_partner_that_knows_nothing_of_that() {
+    let mut cluster = Cluster::on_domains("abcd", 4, &[0, 1, 2], USUAL);
+    cluster.isolate(2);
+    cluster.move_to(&[0, 1, 3]);
+    assert!(cluster.run_until(3_000, Cluster::is_settled));
+    let (seats, old) = replace_a_seats_voter(&mut cluster);
+    cluster.network.cuts.clear();
+    cluster.split_off(&[1, 2]);
+    cluster.servers[1].seats = seats;
+    cluster.restart_with(1, old);
+    assert!(!cluster.run_until(5_000, |it| it.role(1) == Role::Voter));
+    cluster.network.cuts.clear();
+    cluster.converge(5_000);
+}
+
+#[test]
+fn nor_does_a_heartbeat_that_was_long_on_its_way() {
+    let mut cluster = three_servers();
+    cluster.network.lags_ms.insert((0, 1), 4_000);
+    cluster.run(100);
+    cluster.network.lags_ms.clear();
+    let (seats, old) = replace_a_seats_voter(&mut cluster);
+    cluster.isolate(1);
+    cluster.servers[1].seats = seats;
+    cluster.restart_with(1, old);
+    assert!(!cluster.run_until(5_000, |it| it.role(1) == Role::Voter));
+    cluster.network.cuts.clear();
+    cluster.converge(5_000);
+}
+
 #[test]
 fn a_restart_beside_a_leader_changes_no_voter() {
     for away_ms in (1_000..1_100).step_by(10) {
