@@ -149,4 +149,4 @@ We didn't screen the machines, and both runs were invalid. Neither lost a change
 - **The balancer enlisted 34 helpers for 13 servers** in the calm run, and 21,000 views were shed. Of the 16 servers that shed most, 11 were on machines with full networks, whose steps began late half of the time or more. So most of it answered starved machines. Relaying then raised the busiest machine to 117,000 packets a second, which fills a network in turn.
 - **The trouble after the kill, the freeze and the cut lasted 3.3, 1.6 and 5.2 s.** That counts whatever else was late meanwhile, and the run had 105,000 late states before its first fault. So these are upper bounds.
 - **Deadlines were missed in the first seconds that each fault no longer excused,** 5 to 8 s after it. For the kill and the freeze we can't tell that from the machines' own trouble.
-- **Repair stopped a region.** Thirty seconds after the kill, while another server was cut off, the dead one's copies were replaced. Server 63 took three copies, added three voters and gave away two regions. A change to one of its regions took 3.7 s to commit, until 2 s after the cut healed. In all, 7,976 changes went unanswered for over a second. Its disk and threads were nearly idle. We haven't found what it waited for.
+- **Repair stopped a region.** Thirty seconds after the kill, while another server was cut off, the dead one's copies were replaced. Server 63 took three copies, added three voters and gave away two regions. A change to one of its regions took 3.7 s to commit, until 2 s after the cut healed. In all, 7,976 changes went unanswered for over a second. Its disk and threads were nearly idle. [It was one stuck link](stalls-under-faults.md).

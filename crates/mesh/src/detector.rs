@@ -39,6 +39,7 @@ pub(crate) struct Detector {
     watch: Watch,
     is_link_heard: bool,
     heard_at: Moment,
+    link_heard_at: Moment,
     /// Since when a word has been due on any path, and on the direct link.
     due_since: Option<Moment>,
     link_due_since: Option<Moment>,
@@ -95,6 +96,17 @@ impl Detector {
 
     /// Something has come on the direct link, if only for another server.
     pub fn note_word_on_link(&mut self, now: Moment) {
+        self.link_heard_at = now;
+        self.excuse_link(now);
+    }
+
+    /// Whether not a byte has come on the direct link for a while. One that is only congested goes on delivering.
+    pub fn is_link_stuck(&self, now: Moment) -> bool {
+        now - self.link_heard_at > timing::LEADER_SILENCE
+    }
+
+    /// Begins the wait for a word on the direct link afresh.
+    pub fn excuse_link(&mut self, now: Moment) {
         (self.is_link_heard, self.link_due_since) = (true, self.is_partner().then_some(now));
     }
 

@@ -302,7 +302,11 @@ impl<M: Payload> Mesh<M> {
             return None;
         }
         link.round_trip.note_bytes(bytes.len());
-        self.update(neighbour, |link| link.detector.note_word_on_link(now.attentive));
+        if !matches!(packet, Packet::Express(_)) {
+            self.update(neighbour, |link| link.detector.note_word_on_link(now.attentive));
+        } else if !link.detector.is_link_stuck(now.attentive) || self.relay(neighbour).is_none() {
+            self.update(neighbour, |link| link.detector.excuse_link(now.attentive));
+        }
         let (from, mut envelope) = match packet {
             Packet::Pulse { .. } => {
                 self.update(neighbour, |peer| peer.hear_pulse(now.attentive));
@@ -477,14 +481,16 @@ impl<M: Payload> Mesh<M> {
         self.packets.push_back((to, bytes));
     }
 
-    /// The first hop toward the `peer` called `to`. Each peer's search starts elsewhere, which spreads relaying around.
+    /// The first hop toward the `peer` called `to`.
     fn path(&self, to: ServerId, peer: &Peer<M>) -> Option<ServerId> {
-        if peer.is_linked() {
-            return Some(to);
-        }
-        let first = peer.first_relay;
+        if peer.is_linked() { Some(to) } else { self.relay(to) }
+    }
+
+    /// A third server that reaches the peer `to`. Each peer's search starts elsewhere, which spreads relaying around.
+    fn relay(&self, to: ServerId) -> Option<ServerId> {
+        let first = self.peers[&to].first_relay;
         let mut hops = self.peers.range(first..).chain(self.peers.range(..first));
         let leads_there = |hop: &Peer<M>| hop.is_linked() && !hop.beat.cut_from.contains(to);
-        hops.find(|(_, hop)| leads_there(hop)).map(|(hop, _)| *hop)
+        hops.find(|(id, hop)| **id != to && leads_there(hop)).map(|(hop, _)| *hop)
     }
 }

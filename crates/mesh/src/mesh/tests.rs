@@ -307,3 +307,18 @@ fn a_server_behind_a_congested_link_is_still_heard() {
     }
     assert_eq!((cluster.reached_by(0), cluster.silences()), (vec![1], 0));
 }
+
+#[test]
+fn a_congested_link_that_carries_nothing_is_bypassed_though_the_express_lane_works() {
+    let mut cluster = Cluster { cuts: vec![(1, 0)], ..Cluster::of(3) };
+    cluster.servers[1].mesh.set_congested(&[ServerId(0)]);
+    for _ in 0..500 / STEP_MS {
+        cluster.servers[1].mesh.send(ServerId(0), ());
+        cluster.run(STEP_MS);
+        while let Some((_, packet)) = cluster.servers[1].mesh.poll_express_packet() {
+            cluster.servers[0].mesh.handle_packet(ServerId(1), &packet);
+        }
+    }
+    assert!(cluster.servers[0].messages > 0);
+    assert_eq!(cluster.silences(), 0);
+}

@@ -1,0 +1,25 @@
+# Stalls under faults, traced
+
+## A region that seemed to stop for 3.7 s
+
+On [64 machines](packets-on-separate-machines.md#side-16-again-after-the-redesign), changes took 3.7 s to commit while a dead server's copies were replaced and another server was cut off. We suspected Raft: a change of voters that needed the server that was cut off.
+
+Each server's metrics, second by second, said otherwise.
+
+- The owner, server 63, committed every entry within milliseconds throughout.
+- Of 64 gateways only one had requests waiting, that of server 60. Its mirror then got 3.7 s of server 63's feed at once, by a rewind.
+- Just then two other servers relayed 20 packets each, and they were the first choices of relay for that pair.
+
+So one TCP connection had stopped, just as the repair sent a burst over it. We don't know why it did, since the run kept no logs. The server that was cut off had no part in it.
+
+**Why it lasted.** A burst marks a link as congested for 3 s, and signs of life then take [a second connection](bugs/h1-large-entry-sets-off-elections.md). Those counted as words on the link, so it was bypassed only after the 3 s.
+But a link that is only congested goes on delivering bytes, and the receiver sees that. Now signs of life excuse a link only for 200 ms after its last byte, which allows for one lost segment, or if there is no third server. A stuck link is bypassed after 0.4 to 0.5 s.
+
+**Why there was a burst.** The repair [moved a third of all copies](placement.md#a-repair-that-moved-a-third-of-all-copies), where a twentieth of those would do.
+
+## A recovery that left a region stopped
+
+`recover` made its plan from one status, in which a region might be between two leaders. It now gives such a region up to 5 s.
+
+A server lists a recovery in the ledger before it carries it out. If the answer to that write was lost, it did nothing, and all copies counted as passed over. A pause was enough for that, since it interrupts any read that has a timeout.
+The read is now repeated. And whatever loses the answer, the server looks whether the ledger has its recovery.
