@@ -49,6 +49,23 @@ on, and only if the plan gains a tenth. These figures are guesses, held by one t
 nothing, and a lasting one causes one edit in an hour. A region's load is its requests, plus 50 a
 second for each viewer. That 50 is an estimate, not a measurement.
 
+## A repair that moved a third of all copies
+
+On 64 real servers, the loss of one with 12 copies made about 280 new copies, and changed 55 owners, all within 2 s ([what that set off](stalls-under-faults.md)).
+The first plan knows no loads. The repair was the first that did, so it evened out every block, though no server was busy. Our tests of few moves had equal loads.
+
+Now, when a server comes or goes, a region moves only if that evens both the loads and the numbers of regions. Load alone still moves regions off a busy server.
+These are the copies that the plan makes, over six to eight choices of the lost server, with loads that differ by up to five times:
+
+| servers | after a loss: before | now | when one joins next: before | now |
+| --- | --- | --- | --- | --- |
+| 16 | 60 to 95 | 16 to 51 | 55 to 78 | 27 to 58 |
+| 64 | 314 to 353 | 16 to 37 | 120 to 183 | 34 to 84 |
+| 256 | 1,048 to 1,096 | 18 to 36 | 158 to 215 | 34 to 80 |
+
+`cargo test -p meridian-placement other_moves -- --nocapture` prints them. What is left over 20 comes from evening out the followers. Tolerating a gap of a whole block there gave 10 to 24 throughout,
+but lets servers' copies differ by a third, so we left it.
+
 ## Wrong guesses
 
 We expected mending to stay compact, since it always takes the nearest regions. But a newcomer

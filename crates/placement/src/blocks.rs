@@ -24,6 +24,14 @@ struct Total {
     position: [u64; 2],
 }
 
+/// What a region's move must make more even.
+#[derive(Clone, Copy, PartialEq)]
+enum Aim {
+    Loads,
+    /// A server has come or gone. That is no reason to pass regions between all the others.
+    LoadsAndSizes,
+}
+
 impl<'a> Blocks<'a> {
     /// Each move searches the whole land. When more are needed, cutting afresh is as good.
     const MAX_MOVES: usize = 1024;
@@ -72,7 +80,7 @@ impl<'a> Blocks<'a> {
                 blocks[block].drain(..).for_each(|region| self.give(region, server));
             }
         }
-        self.level();
+        self.level(Aim::Loads);
         self
     }
 
@@ -117,26 +125,30 @@ impl<'a> Blocks<'a> {
             let heir = heirs.min_by_key(|&server| self.totals[server].load)?;
             self.give(region, heir);
         }
-        self.level().then_some(self)
+        let has_newcomer = self.totals.iter().any(|total| total.regions == 0);
+        let aim = if has_newcomer || !orphans.is_empty() { Aim::LoadsAndSizes } else { Aim::Loads };
+        self.level(aim).then_some(self)
     }
 
     /// Moves regions to the lightest server while that helps, and says whether it finished.
-    fn level(&mut self) -> bool {
+    fn level(&mut self, aim: Aim) -> bool {
         for _ in 0..Self::MAX_MOVES {
-            let Some((region, server)) = self.best_move() else { return true };
+            let Some((region, server)) = self.best_move(aim) else { return true };
             self.take_away(region);
             self.give(region, server);
         }
         false
     }
 
-    fn best_move(&self) -> Option<(usize, usize)> {
+    fn best_move(&self, aim: Aim) -> Option<(usize, usize)> {
         let load = |server: usize| self.totals[server].load;
         let lightest = (0..self.totals.len()).min_by_key(|&server| load(server))?;
         let mean = self.loads.iter().sum::<u64>() / self.totals.len() as u64;
         // A move that all but swaps two servers' loads isn't worth its cost.
         let helps = |&region: &usize| {
-            4 * (load(self.owners[region]) - load(lightest)) > 5 * self.loads[region].max(1)
+            let owner = self.owners[region];
+            4 * (load(owner) - load(lightest)) > 5 * self.loads[region].max(1)
+                && (aim == Aim::Loads || self.size(owner) > self.size(lightest) + 1)
         };
         let region = (0..self.owners.len()).filter(helps).min_by_key(|&region| {
             let owner = self.owners[region];

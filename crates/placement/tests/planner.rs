@@ -46,6 +46,14 @@ impl Cluster {
         self.replan()
     }
 
+    fn copies_made_by(&mut self, change: impl FnOnce(&mut Self) -> usize) -> usize {
+        let before = self.placement.clone();
+        change(self);
+        let made =
+            |(new, old): (&Servers, &Servers)| new.iter().filter(|it| !old.contains(it)).count();
+        self.placement.iter().zip(&before).map(made).sum()
+    }
+
     /// The gap between the available servers with the most and the fewest copies of these ranks.
     fn spread(&self, ranks: usize) -> usize {
         let held = |id| {
@@ -175,6 +183,21 @@ fn one_server_of_many_comes_and_goes_with_few_moves() {
     assert_eq!(cluster.join(), 4);
     assert_eq!(cluster.join(), 3);
     assert!(cluster.spread(3) <= 1);
+}
+
+/// The first plan knows no loads, so by any later one the blocks are uneven.
+#[test]
+fn nor_does_it_set_off_other_moves_where_the_loads_are_uneven() {
+    for (side, servers) in [(8, 16), (16, 64), (32, 256)] {
+        for lost in (0..servers).step_by(servers / 8 + 1) {
+            let mut cluster = Cluster::new([side, side], 0..servers);
+            (0..).zip(&mut cluster.loads).for_each(|(at, load)| *load = 10 + at * at % 41);
+            let after_loss = cluster.copies_made_by(|it| it.lose(lost));
+            let after_join = cluster.copies_made_by(Cluster::join);
+            println!("{servers} servers, {lost} lost: {after_loss} copies, and then {after_join}");
+            assert!(after_loss < 5 * 12 && after_join < 8 * 12, "each server has 12 copies");
+        }
+    }
 }
 
 #[test]
