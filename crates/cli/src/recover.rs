@@ -42,7 +42,7 @@ pub fn run(args: Args) -> Result<()> {
         return drop_old_copies(&console, &status);
     }
     let is_meant = |region: &RegionId| args.regions.is_empty() || args.regions.contains(&region.0);
-    let status = status_without_objection(&console, status, is_meant)?;
+    let status = status_to_plan_by(status, || console.status(), is_meant)?;
     let stopped: Vec<_> = stopped_regions(&status).filter(is_meant).collect();
     if stopped.is_empty() {
         aftermath::print(&status);
@@ -60,18 +60,22 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 /// This `status` or a later one, in which the servers that offer copies hear all that run and may have others.
-fn status_without_objection(
-    console: &Console,
+/// It also gives elections a few seconds to end, since a region that is electing may yet stop.
+fn status_to_plan_by(
     mut status: Status,
+    mut next_status: impl FnMut() -> Result<Status>,
     is_meant: impl Fn(&RegionId) -> bool,
 ) -> Result<Status> {
     let deadline = Instant::now() + GREETING_TIME;
     loop {
-        let objection =
-            stopped_regions(&status).filter(&is_meant).find_map(|it| plan::objection(&status, it));
-        let Some(objection) = objection else { return Ok(status) };
-        ensure!(Instant::now() < deadline, "nothing was changed: {objection}");
-        status = console.status()?;
+        let meant = || stopped_regions(&status).filter(&is_meant);
+        let is_late = Instant::now() >= deadline;
+        if let Some(objection) = meant().find_map(|it| plan::objection(&status, it)) {
+            ensure!(!is_late, "nothing was changed: {objection}");
+        } else if is_late || !meant().any(|it| plan::may_be_electing(&status, it)) {
+            return Ok(status);
+        }
+        status = next_status()?;
     }
 }
 
@@ -152,4 +156,48 @@ fn stopped_regions(status: &Status) -> impl Iterator<Item = RegionId> {
 fn name(status: &Status, id: ServerId) -> String {
     let server = status.servers.iter().find(|server| server.id == id);
     server.map_or_else(|| format!("server {id}"), |server| server.profile.name.clone())
+}
+
+#[cfg(test)]
+mod tests {
+    use meridian_directory::{Health, Phase, Profile, RegionStatus, Risk, ServerStatus, Stopped};
+    use meridian_world::World;
+
+    use super::*;
+
+    /// One region with no owner, on one server that runs.
+    fn status(stopped: Vec<Stopped>) -> Status {
+        let world = "name = 'town'\nregions = [1, 1]\nregion_side_m = 100\nthreshold = 0.02";
+        let region = serde_json::json!({"region": 0, "placement": [0], "voters": []});
+        let (name, peer_address, client_url, admin_url, domain) = Default::default();
+        let server = ServerStatus {
+            id: ServerId(0),
+            profile: Profile { name, peer_address, client_url, admin_url, domain },
+            phase: Phase::Serving,
+            incarnation: Some(1),
+            uptime_ms: 0,
+            halted: None,
+            health: Some(Health { stopped, ..Health::default() }),
+        };
+        Status {
+            world: World::from_toml(world).unwrap(),
+            revision: 1,
+            copies: 1,
+            coordinator: None,
+            has_recovered: false,
+            problems: Vec::new(),
+            doubts: Vec::new(),
+            servers: vec![server],
+            regions: vec![serde_json::from_value::<RegionStatus>(region).unwrap()],
+        }
+    }
+
+    #[test]
+    fn a_region_that_is_electing_as_the_command_begins_is_in_the_plan_if_it_then_stops() {
+        let stopped = serde_json::json!({"region": 0, "last_entry": 9, "missing": []});
+        let stopped = Stopped { risk: Risk::OutOfStep, ..serde_json::from_value(stopped).unwrap() };
+        let next = || Ok(status(vec![stopped.clone()]));
+        let status = status_to_plan_by(status(Vec::new()), next, |_| true).unwrap();
+        assert!(Plan::explain(&status, &[RegionId(0)], false).covers(RegionId(0)));
+    }
 }

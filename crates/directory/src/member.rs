@@ -183,7 +183,7 @@ impl Member {
             }
             let permit = ledger.record_recovery(&orders, ledger.find(&self.name)?, random);
             ledger.revision += 1;
-            if self.directory.write_ledger(&ledger, read_at, None)? {
+            if self.write_claim(&ledger, read_at)? {
                 self.adopt(&ledger)?;
                 // Or this folder could outlive the directory, and not know what it had been through.
                 return Ok(self.state.lock().is_saved.then_some(permit));
@@ -193,6 +193,18 @@ impl Member {
             tracing::warn!("an order to recover can't be taken up: {error}");
             None
         })
+    }
+
+    /// Says whether the directory has taken `ledger`, which lists a new recovery. It may have though its
+    /// answer was lost, and the recovery's regions would then be stopped for nothing.
+    fn write_claim(&self, ledger: &Ledger, read_at: Revision) -> Result<bool, Error> {
+        let outcome = self.directory.write_ledger(ledger, read_at, None);
+        let lists_it =
+            |(theirs, _): (Ledger, _)| theirs.history.includes(ledger.history.identity());
+        if matches!(outcome, Ok(true)) || self.directory.read_ledger()?.is_some_and(lists_it) {
+            return Ok(true);
+        }
+        outcome
     }
 
     /// Writes the next report if this process has the name, and otherwise tries to get it.

@@ -116,6 +116,13 @@ pub fn objection(status: &Status, region: RegionId) -> Option<String> {
     })
 }
 
+/// Whether one of the servers of this ownerless `region` runs, and none has found it stopped.
+pub fn may_be_electing(status: &Status, region: RegionId) -> bool {
+    let placement = &status.regions[region.index()].placement;
+    best_copy(status, region).is_none()
+        && status.servers.iter().any(|it| it.health.is_some() && placement.contains(&it.id))
+}
+
 /// The orders for those of `regions` whose only risk is that they are out of step.
 pub fn orders_for_out_of_step(status: &Status, regions: &[RegionId]) -> Vec<Recovery> {
     let orders = regions.iter().filter_map(|&region| Some(best_copy(status, region)?.1));

@@ -37,7 +37,7 @@ impl Channel {
         while conn.is_handshaking() {
             // No time left is an error too.
             sock.set_read_timeout(Some(deadline.saturating_duration_since(Instant::now())))?;
-            if conn.read_tls(sock)? == 0 {
+            if uninterrupted(|| conn.read_tls(sock))? == 0 {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
             let outcome = conn.process_new_packets();
@@ -79,6 +79,16 @@ impl Channel {
 
 impl Read for Channel {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.duplex().read(buffer)
+        uninterrupted(|| self.duplex().read(buffer))
+    }
+}
+
+/// A read that has a timeout is interrupted even by a pause of the process, and the kernel never restarts it.
+fn uninterrupted(mut read: impl FnMut() -> io::Result<usize>) -> io::Result<usize> {
+    loop {
+        match read() {
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+            outcome => return outcome,
+        }
     }
 }

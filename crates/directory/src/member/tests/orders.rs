@@ -23,6 +23,18 @@ fn an_order_is_carried_out_once_however_often_it_comes() {
     });
 }
 
+#[test]
+fn an_order_is_carried_out_though_the_answer_to_its_claim_is_lost() {
+    in_any_order(|cluster| {
+        cluster.kill(&[1, 2]);
+        let order = cluster.offer(0, &[1, 2]).unwrap();
+        cluster.directory.give(&order).unwrap();
+        cluster.store.0.lock().loses_an_answer = true;
+        cluster.run(3);
+        assert_eq!(cluster.permits.len(), 1);
+    });
+}
+
 /// Server 0 hangs for so long, just as it is ordered to recover. `meanwhile` comes at the start of that.
 fn check_that_it_never_is(seconds: u64, meanwhile: fn(&mut Cluster)) {
     in_any_order(|cluster| {

@@ -6,6 +6,7 @@ use parking_lot::Mutex;
 
 use crate::{
     Error,
+    directory::LEDGER,
     store::{Commit, Entry, Revision, Store},
 };
 
@@ -18,14 +19,19 @@ pub struct Table {
     pub is_down: bool,
     /// The writes that were tried while it was down. A paused etcd makes them when it wakes.
     pub held_up: Vec<Commit>,
+    /// Whether the next write of the ledger is made, and its answer lost.
+    pub loses_an_answer: bool,
     pub last: u64,
 }
 
 impl Table {
     fn reach(&self) -> Result<(), Error> {
-        let (address, problem) = ("memory".to_owned(), "it is down".to_owned());
-        if self.is_down { Err(Error::Unreachable { address, problem, advice: "" }) } else { Ok(()) }
+        if self.is_down { Err(unreachable()) } else { Ok(()) }
     }
+}
+
+fn unreachable() -> Error {
+    Error::Unreachable { address: "memory".into(), problem: "it is down".into(), advice: "" }
 }
 
 impl Store for Memory {
@@ -45,11 +51,12 @@ impl Store for Memory {
         }
         table.last += 1;
         let revision = Revision(table.last);
+        let is_answer_lost = key == LEDGER && std::mem::take(&mut table.loses_an_answer);
         match value {
             Some(value) => table.entries.insert(key.clone(), Entry { key, value, revision }),
             None => table.entries.remove(&key),
         };
-        Ok(Some(revision))
+        if is_answer_lost { Err(unreachable()) } else { Ok(Some(revision)) }
     }
 
     fn wait(&self, key: &str, seen: Revision) -> Result<bool, Error> {
