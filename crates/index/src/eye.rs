@@ -38,6 +38,8 @@ pub struct Eye {
     count: usize,
     /// For each [`Order`](crate::Order), the score that is likely to part the best from the rest.
     pub(crate) cutoffs: [f32; 2],
+    /// Whether it has wished for its nearest since it last looked, and so is likely to again.
+    pub(crate) wants_nearest: bool,
 }
 
 /// What changed between a party's last two looks, and for the eye that last caught up. One serves any number in turn.
@@ -177,7 +179,7 @@ impl Eye {
     pub(crate) fn end_look(&mut self, Candidates { cell, bodies }: Candidates, look: &mut Look) {
         self.count = self.count + look.entered.len() - look.left.len();
         look.since = std::mem::replace(&mut self.looked, bodies.round);
-        self.square = cell.square;
+        (self.square, self.wants_nearest) = (cell.square, false);
         if !Arc::ptr_eq(&self.keys, &cell.keys) {
             self.keys = Arc::clone(&cell.keys);
         }

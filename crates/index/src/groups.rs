@@ -115,10 +115,12 @@ impl CellGroups {
         self.attached.subtract(freed);
         self.exposed.subtract(freed);
         self.listed.subtract(freed);
-        for parent in &mut self.parents {
-            parent.slot = parent.slot.filter(|&slot| !freed.contains(slot as Slot));
-        }
         self.slots.retain(|_, slot| !freed.contains(*slot));
+        for child in self.attached.iter() {
+            let Parent { key, slot } = &mut self.parents[child];
+            let known = slot.filter(|&slot| !freed.contains(slot as Slot));
+            *slot = known.or_else(|| self.slots.get(key).map(|&it| it as u32));
+        }
         self.reparented.retain(|(refreshed, _)| *refreshed > since);
     }
 

@@ -98,6 +98,12 @@ impl Index {
         self.bodies.edited_after(self.bodies.round - rounds)
     }
 
+    /// A hint that that is about to be tested.
+    #[inline(always)]
+    pub fn expect_edited(&self, key: Key) {
+        crate::prefetch(&self.bodies.dates()[key as usize]);
+    }
+
     /// Whether any object has been in a group.
     #[inline]
     pub fn has_groups(&self) -> bool {

@@ -51,22 +51,25 @@ mod key_set;
 mod lanes;
 mod layers;
 mod mask;
+mod masks;
 mod party;
 mod rank;
 mod seats;
 mod shared_cell;
 mod sight;
 mod stance;
+mod vicinity;
 
 pub use edges::Edge;
 pub use eye::{Eye, Look};
 pub use grid::{Square, Tuning};
 pub use index::{Index, LOTS};
-pub use lanes::{Instructions, prefetch, prefetch_at};
+pub use lanes::{Instructions, accelerated, prefetch, prefetch_at};
 pub use mask::{Mask, Slot};
+pub use masks::{Masks, Outline};
 pub use party::{Candidates, Party};
 pub use rank::{Order, Wish};
-pub use seats::{Counter, Exchange, Masks, Outline, SEATS, Seat, Seats, each_seat, select};
+pub use seats::{Counter, Exchange, SEATS, Seat, Seats, each_seat, select};
 
 /// The caller's name for an object. Tables are indexed by it, so keep the numbers dense, and under 2^31 − 1.
 pub type Key = u32;

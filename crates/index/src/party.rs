@@ -1,6 +1,6 @@
 //! Up to 64 eyes of one cell that look together.
 //!
-//! A party keeps its eyes' sets [on their side](crate::seats), so one exclusive or finds an object's enters and
+//! A party keeps its eyes' sets [on their side](crate::masks), so one exclusive or finds an object's enters and
 //! leaves for all of them. That is only a copy: each eye owns its set too, and is told just what has changed.
 //! So an eye may join any party, or miss a look, for the price of one comparison of its whole set.
 
@@ -9,9 +9,12 @@ use crate::{
     bodies::Bodies,
     cell::Cell,
     each_seat,
-    lanes::{Lanes, with_lanes},
+    lanes::{Lanes, prefetch, with_lanes},
     mask::{WORD, slots},
 };
+
+/// How many blocks ahead of their use a party's words are fetched.
+const AHEAD: usize = 8;
 
 /// What some eyes saw when they last looked together.
 #[derive(Debug, Default)]
@@ -53,31 +56,41 @@ pub(crate) struct Flips {
     settled: Seats,
     /// By seat, what has left and what has entered.
     lists: [[Vec<(Slot, Key)>; 2]; SEATS],
+    /// Each slot that has flipped, the seats for which it has, and those that see it now.
+    found: Vec<(Slot, Seats, Seats)>,
 }
 
 impl Default for Flips {
     fn default() -> Self {
-        Self { since: 0, settled: 0, lists: std::array::from_fn(|_| Default::default()) }
+        Self {
+            since: 0,
+            settled: 0,
+            lists: std::array::from_fn(|_| Default::default()),
+            found: Vec::new(),
+        }
     }
 }
 
 impl Flips {
-    /// Makes `seen` the same as `now`, and notes the differences.
+    /// Notes the differences between what was `seen` and what is `now`.
     #[inline(always)]
-    fn find(&mut self, lanes: impl Lanes, seen: &mut Masks, now: &Masks, cell: &Cell) {
-        let mut before = [0; WORD];
-        for (at, (head, words)) in seen.open(cell.keys.len() / WORD).enumerate() {
-            let new = now.block(at);
-            let old = std::mem::replace(head, new.head);
-            if old.some | new.head.some | old.all ^ new.head.all == 0 {
+    fn find(&mut self, lanes: impl Lanes, seen: &Masks, now: &Masks, cell: &Cell) {
+        let mut flipped = [0; WORD];
+        self.found.clear();
+        for at in 0..cell.keys.len() / WORD {
+            seen.prefetch(at + AHEAD);
+            let (old, new) = (seen.block(at), now.block(at));
+            if old.head.some | new.head.some | old.head.all ^ new.head.all == 0 {
                 continue;
             }
-            for slot in slots(at, lanes.replace((old, words), new, self.settled, &mut before)) {
-                let now = words[slot % WORD];
-                for seat in each_seat((now ^ before[slot % WORD]) & self.settled) {
-                    self.lists[seat % SEATS][(now >> seat & 1) as usize]
-                        .push((slot, cell.keys[slot]));
-                }
+            for slot in slots(at, lanes.compare([old, new], self.settled, &mut flipped)) {
+                prefetch(&cell.keys[slot]);
+                self.found.push((slot, flipped[slot % WORD], new.get(slot)));
+            }
+        }
+        for &(slot, flipped, now) in &self.found {
+            for seat in each_seat(flipped) {
+                self.lists[seat % SEATS][(now >> seat & 1) as usize].push((slot, cell.keys[slot]));
             }
         }
     }
@@ -97,6 +110,12 @@ impl Candidates<'_> {
         self.cell.keys[slot]
     }
 
+    /// A hint that it is about to be asked for.
+    #[inline(always)]
+    pub fn expect_key(self, slot: Slot) {
+        prefetch(&self.cell.keys[slot]);
+    }
+
     /// Whether an eye that was in the party's last look can carry on from that.
     #[inline]
     pub fn carries_on(self, party: &Party, eye: &Eye) -> bool {
@@ -108,28 +127,27 @@ impl Candidates<'_> {
     /// The `settled` seats have the eyes that they had at the party's last look, and those [carry on](Self::carries_on).
     pub fn look(self, party: &mut Party, eyes: &[(Seat, &Eye)], settled: Seats, look: &mut Look) {
         let Look { columns, sight, flips, .. } = look;
+        party.seen.expect_all();
         columns.gather(self.cell, self.bodies);
-        sight.find(self, columns, eyes, &party.seen);
+        (0..AHEAD).for_each(|at| party.seen.prefetch(at));
+        sight.find(self, columns, eyes);
         (flips.since, flips.settled) = (party.looked, settled);
         (party.square, party.looked) = (self.cell.square, self.bodies.round);
-        if settled == 0 {
-            return party.seen.copy(&sight.seen);
+        if settled != 0 {
+            each_seat(settled).for_each(|seat| flips.lists[seat].iter_mut().for_each(Vec::clear));
+            with_lanes!(lanes => flips.find(lanes, &party.seen, &sight.seen, self.cell));
         }
-        each_seat(settled).for_each(|seat| flips.lists[seat].iter_mut().for_each(Vec::clear));
-        with_lanes!(lanes => flips.find(lanes, &mut party.seen, &sight.seen, self.cell));
+        party.seen.copy(&sight.seen);
     }
 
-    /// A hint that one of those eyes will soon catch up. Returns the objects that are known to enter or leave then.
+    /// A hint that one of those eyes will soon catch up. Returns the objects that are known to enter then.
     #[inline]
-    pub fn expect<'l>(
-        self,
-        seat: Seat,
-        eye: &Eye,
-        look: &'l Look,
-    ) -> impl Iterator<Item = Key> + use<'l> {
-        let lists = &look.flips.lists[seat][..2 * (look.flips.settled >> seat & 1) as usize];
-        lists.iter().for_each(|flips| eye.expect(flips));
-        lists.iter().flatten().map(|&(_, key)| key)
+    pub fn expect<'l>(self, seat: Seat, eye: &Eye, look: &'l Look) -> &'l [(Slot, Key)] {
+        if look.flips.settled >> seat & 1 == 0 {
+            return &[];
+        }
+        look.flips.lists[seat].iter().for_each(|flips| eye.expect(flips));
+        &look.flips.lists[seat][1]
     }
 
     /// Brings one of those eyes' set up to date. Then `look` says how that has changed.
@@ -183,7 +201,13 @@ impl Candidates<'_> {
         look: &mut Look,
         best: &mut Masks,
     ) {
-        look.ranking.pick((&look.columns, self.cell.origin), &party.seen, (order, wishes), best);
+        let Look { columns, sight, ranking, .. } = look;
+        ranking.pick(
+            (columns, self.cell.origin),
+            (&party.seen, &mut sight.vicinity),
+            (order, wishes),
+            best,
+        );
     }
 
     /// Puts in `slots` those of one of the [`LOTS`](crate::LOTS). An object's lot goes by its key alone.

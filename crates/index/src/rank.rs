@@ -13,8 +13,9 @@ use crate::{
     columns::{Columns, Offset, Strip, offset},
     lanes::{Lanes, with_lanes},
     mask::{WORD, slots},
-    seats::Head,
+    masks::Head,
     stance::{Stance, with_width},
+    vicinity::Vicinity,
 };
 
 /// What makes one object matter more than another.
@@ -24,6 +25,14 @@ pub enum Order {
     Nearest,
     /// The greatest size over distance.
     Largest,
+}
+
+impl Order {
+    /// A score is a squared distance over one more than so many times the sight.
+    #[inline(always)]
+    pub(crate) fn per_sight(self) -> f32 {
+        f32::from(self == Self::Largest)
+    }
 }
 
 /// How many of its best objects one eye of a party wants.
@@ -48,7 +57,7 @@ impl Ranking {
     pub fn pick(
         &mut self,
         (columns, origin): (&Columns, Place),
-        seen: &Masks,
+        (seen, vicinity): (&Masks, &mut Vicinity),
         (order, wishes): (Order, &mut [Wish]),
         best: &mut Masks,
     ) {
@@ -58,8 +67,10 @@ impl Ranking {
         let stance = Stance::new(wishes.iter().map(|it| (it.seat, it.eye.place)), origin);
         let mut cutoffs = Strip([-1.0; _]);
         wishes.iter().for_each(|it| cutoffs.0[it.seat] = it.eye.cutoffs[order as usize]);
+        let widest = cutoffs.0.into_iter().fold(0.0, f32::max);
+        with_lanes!(lanes => vicinity.extend_to(lanes, (order, widest), columns, &stance));
         let counts = with_lanes!(lanes => with_width!(stance, WIDTH => {
-            pass_together::<_, WIDTH>(lanes, (columns, seen), &stance, (order, &cutoffs), best)
+            pass_together::<_, WIDTH>(lanes, (vicinity, seen), &stance, (order, &cutoffs), best)
         }))
         .counts();
         for Wish { seat, eye, count: wanted } in wishes {
@@ -76,6 +87,7 @@ impl Ranking {
                 best.assign(*seat, &self.picked);
             }
             eye.cutoffs[order as usize] = cutoff;
+            eye.wants_nearest |= order == Order::Nearest;
         }
     }
 }
@@ -91,41 +103,28 @@ fn steered(cutoff: f32, count: usize, wanted: &RangeInclusive<usize>) -> f32 {
 #[inline(always)]
 fn pass_together<L: Lanes, const WIDTH: usize>(
     lanes: L,
-    (columns, seen): (&Columns, &Masks),
+    (vicinity, seen): (&Vicinity, &Masks),
     stance: &Stance,
     (order, cutoffs): (Order, &Strip),
     best: &mut Masks,
 ) -> Counter {
-    let mut sets = [0; WORD];
-    // A score is a squared distance over this: one more than the sight, or 1.
-    let per_sight = f32::from(order == Order::Largest);
-    let (widest, mut counter) = (cutoffs.0.into_iter().fold(0.0, f32::max), Counter::default());
-    for (at, (block, (head, words))) in columns.blocks().zip(best.open(columns.words())).enumerate()
-    {
-        let (seen, mut close) = (seen.block(at), 0);
-        *head = Head::default();
-        if seen.head.any() == 0 {
-            continue;
-        }
-        for lane in (0..WORD).step_by(L::F32_LANES) {
-            let row = block.row(lanes, lane);
-            let [least, _] = stance.bounds_squared(lanes, row.place);
-            let reach = row.sight.mul_add(lanes.splat(per_sight * widest), lanes.splat(widest));
-            close |= least.at_most(reach) << lane;
-        }
-        let mut count = 0;
-        for bit in slots(0, close & seen.head.any()) {
-            let ((place, sight), mut within) = (block.candidate(bit), 0 as Seats);
-            let scale = lanes.splat(sight * per_sight + 1.0);
+    let mut counter = Counter::default();
+    best.clear();
+    for (at, (close, candidates)) in vicinity.blocks().enumerate() {
+        let (seen, words, mut some, mut count) = (seen.block(at), best.spare_words(), 0, 0);
+        for (bit, &(place, sight)) in slots(0, close).zip(candidates) {
+            let (scale, mut within) = (lanes.splat(sight * order.per_sight() + 1.0), 0 as Seats);
             for first in (0..WIDTH).step_by(L::F32_LANES) {
                 let distances = stance.distances_squared(lanes, first, place);
                 within |= distances.at_most(lanes.load(&cutoffs.0, first) * scale) << first;
             }
             within &= seen.get(bit);
-            (words[bit % WORD], head.some) = (within, head.some | u64::from(within != 0) << bit);
-            (sets[count % WORD], count) = (within, count + 1);
+            words[count % WORD] = within;
+            some |= u64::from(within != 0) << bit;
+            count += usize::from(within != 0);
         }
-        counter.add_few(lanes, &sets[..count]);
+        counter.add_few(lanes, &words[..count]);
+        best.push(Head { all: 0, some });
     }
     counter
 }

@@ -6,7 +6,7 @@
 use meridian_world::Layer;
 
 use crate::{
-    Candidates, Eye, Mask, Masks, SEATS, Seat, Seats, Slot,
+    Candidates, Eye, Mask, Masks, Order, SEATS, Seat, Seats, Slot,
     bodies::Bodies,
     cell::Cell,
     columns::{Columns, DOUBT, Strip},
@@ -14,8 +14,9 @@ use crate::{
     groups::SHELTER,
     lanes::{Lanes, with_lanes},
     mask::{WORD, slots},
-    seats::Head,
+    masks::Head,
     stance::{Stance, with_width},
+    vicinity::Vicinity,
 };
 
 /// A sight this long may have been cut off at the largest number that it can be.
@@ -27,6 +28,8 @@ pub(crate) struct Sight {
     pub seen: Masks,
     /// What is in view only for the sake of something that hangs from it.
     pub supporting: Masks,
+    /// What may be among the nearest, for the eyes that are likely to wish for those.
+    pub vicinity: Vicinity,
     /// The slots of which floating point can't tell, each with the seats concerned.
     doubts: Vec<(Slot, Seats)>,
     scratch: Mask,
@@ -54,17 +57,16 @@ impl Coarseness {
 }
 
 impl Sight {
-    /// The tests wait for no memory, so they have the `upcoming` masks fetched meanwhile.
     pub fn find(
         &mut self,
         Candidates { cell, bodies }: Candidates,
         columns: &Columns,
         eyes: &[(Seat, &Eye)],
-        upcoming: &Masks,
     ) {
         self.supporting.clear();
         self.seen.clear();
         if cell.square.is_none() {
+            self.vicinity.begin(None);
             eyes.iter().for_each(|&(seat, eye)| self.add_area((cell, bodies), seat, eye));
             return cell.groups.support(
                 cell.groups.attached(),
@@ -74,8 +76,11 @@ impl Sight {
         }
         let stance = Stance::new(eyes.iter().map(|&(seat, eye)| (seat, eye.place)), cell.origin);
         let coarseness = Coarseness::of(eyes, bodies);
+        let wishing = eyes.iter().filter(|(_, eye)| eye.wants_nearest);
+        let near = wishing.map(|(_, eye)| eye.cutoffs[Order::Nearest as usize]).reduce(f32::max);
+        self.vicinity.begin(near.map(|cutoff| (Order::Nearest, cutoff)));
         with_lanes!(lanes => with_width!(stance, WIDTH => {
-            self.test::<_, WIDTH>(lanes, (columns, &cell.taken), upcoming, &stance, &coarseness)
+            self.test::<_, WIDTH>(lanes, (columns, &cell.taken), near, &stance, &coarseness)
         }));
         let mut by_seat = [None; SEATS];
         eyes.iter().for_each(|&(seat, eye)| by_seat[seat] = Some(eye));
@@ -104,27 +109,31 @@ impl Sight {
         &mut self,
         lanes: L,
         (columns, taken): (&Columns, &Mask),
-        upcoming: &Masks,
+        near: Option<f32>,
         stance: &Stance,
         coarseness: &Coarseness,
     ) {
         // Each sight was rounded down to a whole number, so the true one is less than one more.
         let for_all = lanes.splat((1.0 - DOUBT) / coarseness.most);
         let for_any = lanes.splat((1.0 + DOUBT) / coarseness.least);
-        let blocks = columns.blocks().zip(self.seen.open(columns.words()));
-        for (at, (block, (head, words))) in blocks.enumerate() {
-            upcoming.prefetch(at);
-            let (mut by_all, mut by_any) = (0, 0);
+        let cutoff = lanes.splat(near.unwrap_or(-1.0));
+        for (at, (block, &taken)) in columns.blocks().zip(&taken.words).enumerate() {
+            let (mut by_all, mut by_any, mut close) = (0, 0, 0);
             for lane in (0..WORD).step_by(L::F32_LANES) {
                 let row = block.row(lanes, lane);
                 let [least, most] = stance.bounds_squared(lanes, row.place);
                 by_all |= most.at_most(row.sight * for_all) << lane;
+                close |= least.at_most(cutoff) << lane;
                 let is_reached = least.at_most(row.sight.mul_add(for_any, for_any))
                     | lanes.splat(LONGEST_TRUE_SIGHT).at_most(row.sight);
                 by_any |= (is_reached & lanes.splat(0.0).at_most(row.sight)) << lane;
             }
-            *head = Head { all: by_all & taken.word(at), some: by_any & !by_all & taken.word(at) };
-            for bit in slots(0, head.some) {
+            if near.is_some() {
+                self.vicinity.add(block, close & taken);
+            }
+            let head = Head { all: by_all & taken, some: by_any & !by_all & taken };
+            let words = self.seen.spare_words();
+            for (word, bit) in words.iter_mut().zip(slots(0, head.some)) {
                 let (place, sight) = block.candidate(bit);
                 let bound = if sight < LONGEST_TRUE_SIGHT { sight + 1.0 } else { f32::INFINITY };
                 let (low, high) = (sight * (1.0 - DOUBT), bound * (1.0 + DOUBT));
@@ -135,11 +144,12 @@ impl Sight {
                     surely |= distances.at_most(lanes.splat(low)) << first;
                     perhaps |= distances.at_most(lanes.splat(high)) << first;
                 }
-                words[bit % WORD] = surely & stance.seats;
+                *word = surely & stance.seats;
                 if surely != perhaps {
                     self.doubts.push((at * WORD + bit, (surely ^ perhaps) & stance.seats));
                 }
             }
+            self.seen.push(head);
         }
     }
 

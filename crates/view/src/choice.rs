@@ -4,9 +4,11 @@
 //! largest, then each lot whose turn it is. A seat that follows the [list](crate::lists) for those gets
 //! symbols, and any other gets plain records. Either pays the debt, so no version is sent twice as a record.
 
+use std::hint::select_unpredictable;
+
 use meridian_index::{
-    Candidates, Counter, Key, LOTS, Mask, Masks, Outline, SEATS, Seat, Seats, Slot, each_seat,
-    prefetch,
+    Candidates, Counter, Key, LOTS, Mask, Masks, Outline, SEATS, Seat, Seats, Slot, accelerated,
+    each_seat,
 };
 use meridian_protocol::frame::Piece;
 
@@ -21,7 +23,7 @@ use crate::{
 };
 
 /// How many objects ahead of their use their words are fetched.
-const AHEAD: usize = 24;
+const AHEAD: usize = 16;
 
 /// What the seats' rations allow.
 #[derive(Debug, Default)]
@@ -85,6 +87,27 @@ struct Want {
     staying: Seats,
 }
 
+impl Want {
+    /// Sends for its symbol, and for all that an insertion would need.
+    #[inline(always)]
+    fn expect(&self, symbols: &Symbols, view: &View) {
+        let is_new = self.paid & !self.staying != 0;
+        symbols.expect(self.key, is_new);
+        view.objects.prefetch_history(select_unpredictable(is_new, self.key, 0));
+    }
+}
+
+/// Sends for what later `wants` need. That takes two stages, since a track's number must be read to find the rest.
+#[inline(always)]
+fn look_ahead(wants: &[Want], symbols: &Symbols, view: &View) {
+    if let Some(later) = wants.get(2 * AHEAD) {
+        symbols.expect_number(later.key);
+    }
+    if let Some(next) = wants.get(AHEAD) {
+        next.expect(symbols, view);
+    }
+}
+
 /// Each seat's updates. It is also the working memory for choosing them.
 #[derive(Debug)]
 pub(crate) struct Updates {
@@ -103,8 +126,7 @@ pub(crate) struct Updates {
     /// The first so many are those of the list that has its turn.
     wants: Vec<Want>,
     want_count: usize,
-    /// For each of those: a guess at its track, and the seats to which its symbol is an update.
-    tracks: Vec<u32>,
+    /// For each of those, the seats to which its symbol is an update.
     by_symbols: Vec<Seats>,
     newcomers: Vec<Newcomer>,
     insertion: Vec<Piece>,
@@ -115,7 +137,7 @@ pub(crate) struct Updates {
 impl Default for Updates {
     fn default() -> Self {
         let (scripts, aged, urgent, wants, by_symbols, slots, listed_slots) = Default::default();
-        let (want_count, tracks, newcomers, insertion) = Default::default();
+        let (want_count, newcomers, insertion) = Default::default();
         let plain = std::array::from_fn(|_| Default::default());
         Self {
             plain,
@@ -130,7 +152,6 @@ impl Default for Updates {
             slots,
             listed_slots,
             want_count,
-            tracks,
             newcomers,
             insertion,
         }
@@ -209,16 +230,48 @@ impl Choice<'_> {
             return self.pay_plainly();
         };
         lists.resize_with(lists.len().max(at + 1), List::default);
+        lists[at].prefetch();
         let symbols = district.tracks(number).open(self.view, self.view.neighbourhoods.spares());
         let takers = lists[at].begin_turn(symbols, [willing, self.plans.punctual]);
         self.collect(&lists[at], is_chosen);
-        let (script, updates) = self.compose(number, takers, symbols);
-        lists[at].end_turn(script, updates);
+        self.end_turn((number, &mut lists[at]), takers, symbols);
+    }
+
+    #[inline(never)]
+    fn end_turn(&mut self, (number, list): (u8, &mut List), takers: Seats, symbols: &Symbols) {
+        accelerated(
+            #[inline(always)]
+            || {
+                let (script, updates) = self.compose(number, takers, symbols);
+                list.end_turn(script, updates);
+            },
+        );
     }
 
     /// Lists what is wanted, and strikes out the debts that this pays.
-    #[inline(always)]
     fn collect(&mut self, list: &List, is_chosen: impl Fn(Slot) -> Seats) {
+        if self.plans.rationed == 0 {
+            accelerated(
+                #[inline(always)]
+                || self.list_wants::<true>(list, |_| Seats::MAX),
+            );
+            return self.owed.clear();
+        }
+        accelerated(
+            #[inline(always)]
+            || self.list_wants::<false>(list, is_chosen),
+        );
+        if self.view.index.has_groups() {
+            self.note_parents();
+        }
+    }
+
+    #[inline(always)]
+    fn list_wants<const ARE_ALL_PAID: bool>(
+        &mut self,
+        list: &List,
+        is_chosen: impl Fn(Slot) -> Seats,
+    ) {
         let Self { candidates, seen, plans, ref mut owed, .. } = *self;
         let Updates { slots, listed_slots, wants, aged, all_aged, .. } = self.updates;
         let ((entries, followers), present) = (list.entries(), plans.calm | plans.rationed);
@@ -226,39 +279,30 @@ impl Choice<'_> {
         entries.iter().for_each(|entry| slots.insert(entry.slot as Slot));
         let slots = slots.list(listed_slots);
         wants.resize(wants.len().max(slots.len()), Want::default());
-        let (is_calm, mut next, mut count) = (plans.rationed == 0, 0, 0);
+        let (mut next, mut count) = (0, 0);
         for (at, &slot) in slots.iter().enumerate() {
             let entry = entries.get(next).unwrap_or(&Entry::END);
             next += usize::from(entry.slot == slot);
-            let had =
-                std::hint::select_unpredictable(entry.slot == slot, entry.seats & followers, 0);
+            let had = select_unpredictable(entry.slot == slot, entry.seats & followers, 0);
             let slot = slot as Slot;
             let (key, seeing) = (candidates.key(slot), seen.get(slot) & present);
             let (owing, aged) = (owed.get(slot) & seeing, aged.had(owed, slot) | *all_aged);
-            let mut chosen = seeing;
-            if !is_calm {
+            let chosen = seeing & is_chosen(slot);
+            if !ARE_ALL_PAID {
                 // A crowd's slots are far apart, so their waits for memory had better overlap.
                 if let Some(&later) = slots.get(at + AHEAD) {
                     seen.expect(later as Slot);
                     owed.expect(later as Slot);
+                    candidates.expect_key(later as Slot);
                 }
-                chosen &= is_chosen(slot);
                 owed.set(slot, owing & !chosen);
             }
-            let (paid, staying) = (
-                owing & chosen,
-                std::hint::select_unpredictable(entry.key == key, had & chosen, 0),
-            );
+            let (paid, staying) =
+                (owing & chosen, select_unpredictable(entry.key == key, had & chosen, 0));
             wants[count] = Want { slot: slot as u32, key, paid, aged, had, staying };
             count += usize::from(paid | had != 0);
         }
-        if is_calm {
-            owed.clear();
-        }
         self.updates.want_count = count;
-        if self.plans.rationed != 0 && self.view.index.has_groups() {
-            self.note_parents();
-        }
     }
 
     /// An object is only as fresh as its ancestors. So theirs is the turn of whatever a frame says anything about.
@@ -286,53 +330,33 @@ impl Choice<'_> {
         }
     }
 
-    /// Guesses the track of each object that is wanted, and sends for all that its insertion would need.
-    fn find_tracks(&mut self, takers: Seats, symbols: &Symbols) {
-        let Updates { wants, want_count, tracks, listed_slots: inserted, .. } = self.updates;
-        let (wants, mut count) = (&wants[..*want_count], 0);
-        tracks.clear();
-        tracks.extend(wants.iter().enumerate().map(|(at, want)| {
-            inserted[count] = at as u32;
-            count += usize::from(want.paid & takers & !want.staying != 0);
-            symbols.guess(want.key)
-        }));
-        for &at in &inserted[..count] {
-            let key = wants[at as usize].key;
-            self.view.objects.prefetch(key);
-            if let Some((_, predictor)) = symbols.get(key, tracks[at as usize]) {
-                prefetch(predictor);
-            }
-        }
-    }
-
     /// Writes the script of a list's turn for its `takers`, and pays any others plainly. Returns it, and how
     /// many updates its symbols bring.
+    #[inline(always)]
     fn compose(&mut self, list: u8, takers: Seats, symbols: &Symbols) -> (&mut Script, u32) {
-        self.find_tracks(takers, symbols);
-        let Updates {
-            wants,
-            tracks,
-            plain,
-            scripts,
-            script_count,
-            news,
-            by_symbols,
-            newcomers,
-            insertion,
-            ..
-        } = self.updates;
+        let Updates { plain, scripts, script_count, by_symbols, newcomers, .. } = self.updates;
         let (view, uncleared) = (self.view, symbols.uncleared(&self.plans.clearances));
         let ages = self.since.map(|since| view.records.age(view.now - since));
         let [fresh_steps, aged_steps] = self.since.map(|since| few_steps(view.now - since));
         *script_count += 1;
         scripts.resize_with(scripts.len().max(*script_count), Script::default);
         let script = &mut scripts[*script_count - 1];
-        script.begin(list, tracks.len());
-        by_symbols.resize(tracks.len(), 0);
-        for ((want, &track), by_symbol) in wants.iter().zip(&*tracks).zip(&mut *by_symbols) {
+        let wants = &self.updates.wants[..self.updates.want_count];
+        script.begin(list, wants.len());
+        by_symbols.resize(wants.len(), 0);
+        wants.iter().take(2 * AHEAD).for_each(|want| symbols.expect_number(want.key));
+        wants.iter().take(AHEAD).for_each(|want| want.expect(symbols, view));
+        for (at, (want, by_symbol)) in wants.iter().zip(&mut *by_symbols).enumerate() {
+            look_ahead(&wants[at..], symbols, view);
+            let track = symbols.guess(want.key);
             let (&Want { slot, key, paid, aged, had, staying }, mut begun) = (want, None);
             let (symbol, predictor) = match symbols.get(key, track) {
                 Some(found) => found,
+                None if paid & takers | had == 0 => {
+                    *by_symbol = 0;
+                    note_plain(plain, key, paid, aged);
+                    continue;
+                }
                 None => {
                     let (symbol, newcomer) = begun.insert(symbols.begin(key, view));
                     (&*symbol, &newcomer.predictor)
@@ -345,6 +369,7 @@ impl Choice<'_> {
             script.carry_on(kept, symbol, symbols);
             if inserted != 0 {
                 let age = ages[usize::from(aged & inserted != 0)];
+                let insertion = &mut self.updates.insertion;
                 insertion.clear();
                 predictor.insertion(key, view.objects.entry(key).history.drift(age), insertion);
                 script.insert(inserted, insertion);
@@ -370,7 +395,7 @@ impl Choice<'_> {
         let mut counter = Counter::default();
         counter.add(by_symbols);
         let counts = counter.counts();
-        news.iter_mut().zip(counts).for_each(|(news, count)| *news += count);
+        self.updates.news.iter_mut().zip(counts).for_each(|(news, count)| *news += count);
         (script, counts.into_iter().sum())
     }
 }

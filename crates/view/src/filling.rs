@@ -1,14 +1,9 @@
 //! The order in which objects enter a set that is being filled, and where its frames may be cut.
 
 use meridian_index::Index;
-use meridian_world::{HashMap, HashSet, Place, limits};
+use meridian_world::{HashMap, HashSet, Object, Place, limits};
 
-use crate::{
-    Key,
-    admission::Moves,
-    objects::{Entry, Objects},
-    radix,
-};
+use crate::{Key, admission::Moves, objects::Objects, radix};
 
 /// What is needed to put enters in order.
 #[derive(Clone, Copy)]
@@ -23,16 +18,12 @@ impl Filling<'_> {
     pub fn sort(self, moves: &mut Moves, (avatar, from): (Key, Place)) -> usize {
         // Floats' bits are in their order. The top 22 take two passes to sort, and tell distances apart
         // that differ by 3 mm in 100 m.
-        let rank = |key: Key, Entry { object, .. }: &Entry| {
-            let place = match object.data.parent() {
-                None => object.pose.place,
-                Some(_) => self.objects.placed(key, self.index).unwrap_or_default().place,
-            };
+        let rank = |key: Key| {
+            let place = self.index.place_of(key).unwrap_or_default();
             ((place.distance_squared(from) as f32).to_bits() >> 9) + u32::from(key != avatar)
         };
         let enters = &mut moves.enters;
-        let entries = self.objects.entries(enters, |&key| key).zip(&*enters);
-        let mut ranked: Vec<_> = entries.map(|(entry, &key)| (rank(key, entry), key)).collect();
+        let mut ranked = Vec::from_iter(enters.iter().map(|&key| (rank(key), key)));
         radix::sort(&mut ranked, |&(rank, _)| rank.into());
         enters.iter_mut().zip(ranked).for_each(|(key, (_, ranked))| *key = ranked);
         if self.index.has_groups() { self.gather_groups(moves) } else { 0 }
@@ -68,12 +59,12 @@ impl Filling<'_> {
     /// How many of the first `count` of `enters` it takes to fill a frame with their data.
     pub fn count_to_fill(self, enters: &[Key], count: usize) -> usize {
         let mut bytes = 0;
-        let has_room = |entry: &&Entry| {
+        let has_room = |object: &&Object| {
             let before = bytes;
-            bytes += entry.object.data.size_bytes();
+            bytes += object.data.size_bytes();
             before < limits::MAX_ENTERING_BYTES
         };
-        self.objects.entries(enters, |&key| key).take(count).take_while(has_room).count()
+        self.objects.with_data(enters).take(count).take_while(has_room).count()
     }
 
     fn root_of(self, key: Key) -> Key {

@@ -30,9 +30,6 @@ use crate::{
 /// With little data on each object, the first fits the 14 kB that a new connection may send at once.
 const FIRST_ENTERS: usize = 200;
 
-/// A packed frame with fewer plain updates than this doesn't make the view keep shared records for them.
-const WORTH_SHARING: usize = 64;
-
 /// More would push each other out of the cache.
 const FETCHED_MOVES: usize = 128;
 
@@ -144,7 +141,11 @@ impl View {
 
     /// A hint that a frame with these moves will soon be written.
     pub(crate) fn expect_entries(&self, Moves { enters, leaves, .. }: &Moves) {
-        enters.iter().chain(leaves).take(FETCHED_MOVES).for_each(|&key| self.objects.prefetch(key));
+        enters
+            .iter()
+            .chain(leaves)
+            .take(FETCHED_MOVES)
+            .for_each(|&key| self.objects.prefetch_object(key));
     }
 
     /// A hint that it is about to be.
@@ -163,7 +164,7 @@ impl View {
         scratch: &mut Scratch,
         out: &mut Vec<u8>,
     ) -> Written {
-        self.expect_records(viewer, &draft);
+        self.expect_records(&draft);
         self.choose_events(viewer, &draft, &mut scratch.audible);
         let (start, sent) = (out.len(), SentParents::new(self, viewer.looked));
         let has_drops = !draft.moves.dropped_ids.is_empty();
@@ -239,20 +240,13 @@ impl View {
         !candidates.is_empty() && held.any(|key| candidates.contains(&key) && must_wait(key, eye))
     }
 
-    /// Whether so many of a viewer's plain updates are copied from the records that all share.
-    fn shares_records(viewer: &Viewer, keys: &[Key]) -> bool {
-        !viewer.packs || keys.len() >= WORTH_SHARING
-    }
-
-    /// Sends for those records, or else for the objects, which come while other work is done.
-    fn expect_records(&self, viewer: &Viewer, Draft { plain, since, .. }: &Draft) {
+    /// Sends for the first plain updates' shared records, or else for their objects, which come while other work is done.
+    fn expect_records(&self, Draft { plain, since, .. }: &Draft) {
         for (keys, since) in plain.iter().zip(since) {
-            if !Self::shares_records(viewer, keys) {
-                keys.iter().for_each(|&key| self.objects.prefetch(key));
-                continue;
+            match self.records.table(self.records.age(self.now - since)) {
+                Some(records) => keys.iter().for_each(|&key| prefetch(&records[key as usize])),
+                None => keys.iter().take(FETCHED_MOVES).for_each(|&key| self.objects.prefetch(key)),
             }
-            let records = self.records.table(self.records.age(self.now - since), keys);
-            keys.iter().for_each(|&key| prefetch(&records[key as usize]));
         }
     }
 
@@ -347,13 +341,16 @@ impl View {
             let (age, mut own) = (self.records.age(self.now - since), keys);
             let is_cleared = viewer.clearance.covers(self.records.start_of(age));
             let is_secret = |key: &Key| !is_cleared && self.index.layer(*key) != Layer::PUBLIC;
-            if Self::shares_records(viewer, keys) && (is_cleared || !keys.iter().any(is_secret)) {
+            self.records.note_demand(age, keys.len());
+            if let Some(records) = self.records.table(age)
+                && (is_cleared || !keys.iter().any(is_secret))
+            {
                 scratch.missed.clear();
-                writer.shared(self.records.table(age, keys), keys, &mut scratch.missed);
+                writer.shared(records, keys, &mut scratch.missed);
                 own = &scratch.missed;
             }
-            for &key in own {
-                let drift = self.objects.entry(key).history.drift(age);
+            for (&key, entry) in own.iter().zip(self.objects.entries(own, |&key| key)) {
+                let drift = entry.history.drift(age);
                 let drift = if is_secret(&key) { Drift::ANY } else { drift };
                 self.write_update(&mut writer, key, drift, since);
             }
@@ -417,8 +414,8 @@ impl View {
         let moves = &*draft.moves;
         let ((first, mut rest), digest) = (moves.enters.split_at(count), Cell::new(viewer.digest));
         let enters = |keys| {
-            let entries = <[Key]>::iter(keys).zip(self.objects.entries_with_data(keys));
-            entries.map(|(&key, Entry { object, .. })| {
+            let entries = <[Key]>::iter(keys).zip(self.objects.with_data(keys));
+            entries.map(|(&key, object)| {
                 digest.update(|sum| sum.wrapping_add(self.digest_key.terms(object)));
                 (key, object)
             })

@@ -17,18 +17,18 @@ const AHEAD: usize = 32;
 /// A blob's count and length, and a few dozen bytes.
 const USUAL_BLOB_BYTES: usize = 48;
 
-/// An object, in two cache lines.
+/// An object in one cache line, and its source and history in another.
 #[derive(Debug)]
-#[repr(align(128))]
+#[repr(C, align(128))]
 pub(crate) struct Entry {
     pub object: Object,
-    pub source: Source,
-    pub history: History,
     /// Its data has been as it is since this version, if not before.
     pub data_version: Version,
+    pub source: Source,
+    pub history: History,
 }
 
-const _: () = assert!(size_of::<Entry>() == 128);
+const _: () = assert!(size_of::<Entry>() == 128 && std::mem::offset_of!(Entry, source) == 64);
 
 /// When a key was given to its object, and when that was removed, if it has been.
 #[derive(Clone, Copy, Debug)]
@@ -113,6 +113,21 @@ impl Objects {
         prefetch(self.entry(key));
     }
 
+    #[inline(always)]
+    pub fn prefetch_history(&self, key: Key) {
+        prefetch(&self.entry(key).history.changed);
+    }
+
+    #[inline(always)]
+    pub fn prefetch_object(&self, key: Key) {
+        prefetch(&self.entry(key).object.id);
+    }
+
+    #[inline(always)]
+    pub fn prefetch_source(&self, key: Key) {
+        prefetch(&self.entry(key).source.stamp);
+    }
+
     #[inline]
     pub fn prefetch_with_life(&self, key: Key) {
         self.prefetch(key);
@@ -134,28 +149,28 @@ impl Objects {
         prefetch(&self.lives[key as usize].reparented);
     }
 
-    /// The entries of `items`, fetched ahead of their use. Few of them are in the cache.
+    /// The entries of `items`, all but the first few fetched ahead of their use.
     #[inline]
     pub fn entries<T>(
         &self,
         items: &[T],
         key: impl Fn(&T) -> Key,
     ) -> impl ExactSizeIterator<Item = &Entry> {
-        items.iter().take(AHEAD).for_each(|item| self.prefetch(key(item)));
         items.iter().enumerate().map(move |(at, item)| {
             items.get(at + AHEAD).into_iter().for_each(|next| self.prefetch(key(next)));
             self.entry(key(item))
         })
     }
 
-    /// The same, with their data fetched too, as soon as the entries have come to say where it is.
+    /// The objects of `keys`, fetched likewise, and their data as soon as they have come to say where that is.
     #[inline]
-    pub fn entries_with_data(&self, keys: &[Key]) -> impl ExactSizeIterator<Item = &Entry> {
-        let prefetch_data = |&key: &Key| self.prefetch_data(key);
-        keys.iter().take(AHEAD / 2).for_each(prefetch_data);
-        self.entries(keys, |&key| key).enumerate().map(move |(at, entry)| {
-            keys.get(at + AHEAD / 2).into_iter().for_each(prefetch_data);
-            entry
+    pub fn with_data(&self, keys: &[Key]) -> impl ExactSizeIterator<Item = &Object> {
+        keys.iter().take(AHEAD).for_each(|&key| self.prefetch_object(key));
+        keys.iter().take(AHEAD / 2).for_each(|&key| self.prefetch_data(key));
+        keys.iter().enumerate().map(move |(at, &key)| {
+            keys.get(at + AHEAD).into_iter().for_each(|&later| self.prefetch_object(later));
+            keys.get(at + AHEAD / 2).into_iter().for_each(|&next| self.prefetch_data(next));
+            &self.entry(key).object
         })
     }
 

@@ -104,6 +104,9 @@ pub(crate) struct Delays {
     /// While this server is overloaded, how many times as long as usual its steps take. Distant
     /// objects are slowed further, and the nearest never are.
     pub overload: Option<f32>,
+    /// Until this step, lots that an overload has held up just wait for the hand. To send them all
+    /// at once would be another overload.
+    pub recovering_until: Step,
 }
 
 #[derive(Debug)]
@@ -233,7 +236,8 @@ impl Ration {
         // A turn that falls between two frames waits for the second, hence the tick less.
         let wait_ms = (WAIT_MS * stretch - tick_ms).max(1.0);
         let lap_ms = self.lap_ms(is_crowded, delays.overload, stretch, wait_ms);
-        let overdue = now.saturating_sub(self.config.steps_in((lap_ms + tick_ms) as u32));
+        let laps = if is_crowded && now < delays.recovering_until { OVERLOADED_LAPS } else { 1.0 };
+        let overdue = now.saturating_sub(self.config.steps_in((laps * lap_ms + tick_ms) as u32));
         let must_catch_up = stretch > 1.0 && (since + 1..=now).contains(&delays.catch_up_at);
         let overdue = if must_catch_up { now } else { overdue };
         let overdue = (self.paid < overdue).then_some(overdue);
@@ -299,6 +303,13 @@ impl Ration {
             is_in_step,
             wished_lap_ms,
         }
+    }
+
+    /// Whether it soon will be, if so many objects go on changing in each tick.
+    pub fn will_be_crowded(&self, changed: usize) -> bool {
+        let tick_ms = (self.config.steps_per_tick * self.config.step_ms) as f32;
+        let budgets = (self.budget_bytes_per_s / Config::FULL_BUDGET_BYTES_PER_S as f32).max(1.0);
+        !self.is_unlimited && changed as f32 > 1.5 * CROWDED_CHANGES_PER_MS * tick_ms * budgets
     }
 
     /// Counts a frame against the budget.

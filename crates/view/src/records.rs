@@ -3,16 +3,19 @@
 //! The longer a client may have held its state, the more an update must say. So there is a record
 //! for each of a few ages, and a viewer is sent those that cover the oldest state it may hold.
 //!
-//! Most servers' viewers need only one or two of the ages. So an age's records are encoded only while
-//! frames ask for them. Until an object's next change, each viewer then has its update written afresh.
+//! Most updates go by lists. So an age's records are encoded only while frames want more of them than there are
+//! changes. Otherwise, and until an object's next change, each viewer has its update written afresh.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use meridian_index::prefetch;
 use meridian_protocol::frame::{Drift, Record};
 use meridian_world::Object;
 
 use crate::{Config, Key, Step, objects::Entry, tracks::IDLE_STEPS};
+
+/// What a count of changes or of demand is worth after another step.
+const FADING: f32 = 0.98;
 
 /// How old a client's state of an object may be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,37 +72,30 @@ impl History {
 /// The records of one age.
 #[derive(Debug, Default)]
 struct Table {
-    /// By key. All are empty while the table isn't kept.
-    records: Vec<Record>,
-    /// Whether a frame of this step has asked for it. Several threads write frames.
-    is_wanted: AtomicBool,
-    /// For how many more steps it is kept up to date.
-    steps_left: Step,
+    /// By key, while the table is kept.
+    records: Option<Vec<Record>>,
+    /// How many the frames of this step have wanted. Several threads write frames.
+    wanted: AtomicUsize,
+    /// The same for the steps before, which count for less and less.
+    demand: f32,
 }
 
 impl Table {
-    #[inline]
-    fn is_kept(&self) -> bool {
-        self.steps_left > 0
-    }
-
     /// With no `drift`, no record can serve all viewers.
     #[inline(always)]
     fn encode(&mut self, key: Key, object: &Object, drift: Option<Drift>) {
-        if self.is_kept() {
+        if let Some(records) = &mut self.records {
             let record = drift.map(|drift| Record::new(key, object, drift));
-            self.records[key as usize] = record.unwrap_or_default();
+            records[key as usize] = record.unwrap_or_default();
         }
     }
 
-    fn begin_step(&mut self, patience: Step) {
-        if std::mem::take(self.is_wanted.get_mut()) {
-            self.steps_left = patience;
-        } else if self.is_kept() {
-            self.steps_left -= 1;
-            if !self.is_kept() {
-                self.records.fill(Record::default());
-            }
+    fn begin_step(&mut self, changes: f32, key_count: usize) {
+        self.demand = self.demand * FADING + std::mem::take(self.wanted.get_mut()) as f32;
+        if self.demand < changes {
+            self.records = None;
+        } else if self.demand > 2.0 * changes {
+            self.records.get_or_insert_with(|| vec![Record::default(); key_count]);
         }
     }
 }
@@ -111,18 +107,24 @@ pub(crate) struct Records {
     /// The length of each bounded age, and the steps at which its last epoch and this one began.
     spans: [Step; 2],
     epochs: [[Step; 2]; 2],
-    /// For how many steps a table is kept that no frame asks for.
-    patience: Step,
+    /// How many changes there have been, faded as demand is.
+    changes: f32,
+    key_count: usize,
 }
 
 impl Records {
     const SECONDS_MS: u32 = 2_500;
-    const PATIENCE_MS: u32 = 10_000;
+    const WORTH_COUNTING: usize = 16;
 
     pub fn new(config: &Config) -> Self {
         let spans = [config.tick(), config.steps_in(Self::SECONDS_MS).max(config.tick())];
-        let patience = config.steps_in(Self::PATIENCE_MS);
-        Self { tables: Default::default(), spans, epochs: Default::default(), patience }
+        Self {
+            tables: Default::default(),
+            spans,
+            epochs: Default::default(),
+            changes: 0.0,
+            key_count: 0,
+        }
     }
 
     /// Says that changes from here on belong to `step`.
@@ -131,7 +133,10 @@ impl Records {
             let this = step - step % span;
             [this.saturating_sub(span), this]
         });
-        self.tables.iter_mut().for_each(|table| table.begin_step(self.patience));
+        // An idle mirror gives its tables up too.
+        let changes = self.changes + 1.0;
+        self.tables.iter_mut().for_each(|table| table.begin_step(changes, self.key_count));
+        self.changes *= FADING;
     }
 
     /// The age of states that were the newest so many steps ago.
@@ -152,31 +157,36 @@ impl Records {
     }
 
     /// By key. An empty record stands for one that must be written for each viewer.
-    /// A frame asks for it in order to copy the records of `keys`.
-    pub fn table(&self, age: Age, keys: &[Key]) -> &[Record] {
-        let Table { records, is_wanted, .. } = &self.tables[age as usize];
-        // A write would take the cache line away from the other threads.
-        if !keys.is_empty() && !is_wanted.load(Relaxed) {
-            is_wanted.store(true, Relaxed);
+    #[inline]
+    pub fn table(&self, age: Age) -> Option<&[Record]> {
+        self.tables[age as usize].records.as_deref()
+    }
+
+    /// A frame has so many updates of this age.
+    #[inline]
+    pub fn note_demand(&self, age: Age, updates: usize) {
+        // A write takes the cache line away from the other threads.
+        if updates >= Self::WORTH_COUNTING {
+            self.tables[age as usize].wanted.fetch_add(updates, Relaxed);
         }
-        records
     }
 
     #[inline]
     pub fn prefetch(&self, key: Key) {
-        let kept = self.tables.iter().filter(|table| table.is_kept());
-        kept.for_each(|table| prefetch(&table.records[key as usize]));
+        let kept = self.tables.iter().filter_map(|table| table.records.as_ref());
+        kept.for_each(|records| prefetch(&records[key as usize]));
     }
 
     /// Forgets every key.
     pub fn clear(&mut self) {
-        self.tables = Default::default();
+        (self.tables, self.key_count) = Default::default();
     }
 
     /// Makes room for a new object's records, in place of any of its key's last owner.
     pub fn add(&mut self, key: Key) {
-        for Table { records, .. } in &mut self.tables {
-            records.resize(records.len().max(key as usize + 1), Record::default());
+        self.key_count = self.key_count.max(key as usize + 1);
+        for records in self.tables.iter_mut().filter_map(|table| table.records.as_mut()) {
+            records.resize(self.key_count, Record::default());
             records[key as usize] = Record::default();
         }
     }
@@ -227,7 +237,7 @@ mod tests {
     use crate::Source;
 
     #[test]
-    fn a_table_that_nobody_wants_is_left_empty_and_never_out_of_date() {
+    fn a_table_is_kept_only_while_it_is_wanted_more_than_it_changes_and_is_never_out_of_date() {
         let object = Object {
             id: ObjectId(1),
             version: Version(1),
@@ -248,9 +258,14 @@ mod tests {
         };
         for _ in 0..2 {
             change_for(&mut records, 1000);
-            assert!(records.table(Age::Any, &[0])[0].is_empty());
+            records.note_demand(Age::Any, 20);
             change_for(&mut records, 1);
-            assert!(!records.table(Age::Any, &[0])[0].is_empty());
+            assert!(records.table(Age::Any).is_none());
+            records.note_demand(Age::Any, 200);
+            records.begin(0);
+            assert!(records.table(Age::Any).unwrap()[0].is_empty());
+            change_for(&mut records, 1);
+            assert!(!records.table(Age::Any).unwrap()[0].is_empty());
         }
     }
 }

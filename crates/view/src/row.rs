@@ -7,7 +7,7 @@ use crate::{Step, debts::Debts, districts::District, lists::List};
 
 /// An exchange costs about as much as a turn. So it waits until it would take this part off the two rows' spread,
 /// which is the sum of their viewers' squared distances from their centres.
-const SPREAD_OVER_GAIN: u64 = 6;
+const SPREAD_OVER_GAIN: u64 = 32;
 /// Each viewer adds at least the square of this, since a row gains nothing by being smaller still.
 const LEAST_DISTANCE_MM: u64 = 3_000;
 /// Two rows with no more viewers than this between them become one.

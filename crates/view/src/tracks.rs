@@ -5,6 +5,7 @@
 //!
 //! A track begins from nothing but its object's state. So rows that need a new one can each make the same.
 
+use std::hint::select_unpredictable;
 use std::sync::{
     Mutex, OnceLock,
     atomic::{AtomicBool, Ordering::Relaxed},
@@ -193,6 +194,7 @@ impl Tracks {
     fn sift(&mut self, Table { symbols, stirring, .. }: &mut Table, view: &View) {
         let (elapsed, idle_steps) = (self.turn - self.turn_before, self.idle_steps());
         let (is_edited, mut count) = (view.index.edited_within(elapsed), 0);
+        self.subjects.iter().for_each(|subject| view.index.expect_edited(subject.key));
         stirring.resize(self.subjects.len(), 0);
         symbols.clear();
         symbols.extend(self.subjects.iter_mut().enumerate().map(|(number, subject)| {
@@ -281,14 +283,26 @@ impl Symbols {
         [self.tracks.turn_before, self.tracks.turn]
     }
 
-    /// The number of an object's track, if it has one. It is also a hint that its symbol is about to be asked for.
+    /// The number of an object's track, if it has one.
     #[inline(always)]
     pub fn guess(&self, key: Key) -> u32 {
-        let number = self.table.numbers[key as usize];
-        if let Some(symbol) = self.table.symbols.get(number as usize) {
+        self.table.numbers[key as usize]
+    }
+
+    /// A hint that that will soon be asked for.
+    #[inline(always)]
+    pub fn expect_number(&self, key: Key) {
+        prefetch(&self.table.numbers[key as usize]);
+    }
+
+    /// A hint that an object's symbol will be, and perhaps its predictor.
+    #[inline(always)]
+    pub fn expect(&self, key: Key, needs_predictor: bool) {
+        let number = self.guess(key) as usize;
+        if let Some(symbol) = self.table.symbols.get(number) {
             prefetch(symbol);
+            prefetch(&self.tracks.tracks[select_unpredictable(needs_predictor, number, 0)]);
         }
-        number
     }
 
     /// An object's symbol, unless the `guess` was wrong and it has no track.

@@ -294,8 +294,10 @@ impl<'a> Turn<'a> {
             Vec::from_iter(candidates.reparented(look).filter(|&it| changed.contains(it)));
         for at in 0..viewers.len() {
             if let Some(next) = viewers.get(at + 1) {
-                let keys = candidates.expect(sheets[at + 1].seat, &next.eye, look);
-                keys.for_each(|key| view.objects.prefetch(key));
+                for &(slot, key) in candidates.expect(sheets[at + 1].seat, &next.eye, look) {
+                    view.objects.prefetch_source(key);
+                    row.debts.owed.expect(slot);
+                }
             }
             let (viewer, sheet) = (&mut *viewers[at], &mut sheets[at]);
             let Sheet { seat, ref mut moves, ref mut missing, .. } = *sheet;
@@ -435,6 +437,10 @@ impl<'a> Turn<'a> {
                 if share.nearest == 0 {
                     viewer.probation_until = view.now + PROBATION_TICKS * viewer.ration.tick();
                 }
+            }
+            // A list would have to be filled now, and emptied again at once.
+            if sheet.share.is_none() && viewer.ration.will_be_crowded(changed) {
+                viewer.probation_until = viewer.probation_until.max(view.now + 1);
             }
             if viewer.packs {
                 plans.packing |= 1 << sheet.seat;

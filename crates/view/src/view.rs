@@ -34,6 +34,8 @@ const RIDING_MM: u64 = 600;
 const RIDING_MS: u32 = 2_000;
 /// By then the clients of a failed server have found another, and their changes have gone round.
 const LATE_CHANGES_MS: u32 = 2_400;
+/// A crowd's hand goes round in less, and the promises hold again 5 s after an overload.
+const RECOVERY_MS: u32 = 2_000;
 /// An avatar that moves this far in one change may have left the land that is mirrored.
 const JUMP_MM: u64 = 4_000;
 /// Events are kept for longer than it takes a view to move here, or a client to reconnect.
@@ -196,7 +198,9 @@ impl View {
     /// While the server is overloaded, viewers that see many changes get the distant ones less often.
     /// `slowdown` is how many times as long as usual its steps take, or `None` if all is well.
     pub fn set_overload(&mut self, slowdown: Option<f32>) {
-        self.delays.overload = slowdown;
+        if std::mem::replace(&mut self.delays.overload, slowdown).is_some() && slowdown.is_none() {
+            self.delays.recovering_until = self.now + self.config.steps_in(RECOVERY_MS);
+        }
     }
 
     /// Says when the coming step begins, by any clock that doesn't go back. Packed frames tell that to clients.

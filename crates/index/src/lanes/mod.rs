@@ -11,11 +11,7 @@ use bytemuck::{bytes_of, cast_slice, cast_slice_mut, pod_read_unaligned};
 use meridian_world::Place;
 use pulp::Simd;
 
-use crate::{
-    bodies::Spot,
-    columns::offset,
-    seats::{Block, Head},
-};
+use crate::{bodies::Spot, columns::offset, masks::Block};
 
 /// The instructions that the index can work with. All give the same sets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,6 +67,12 @@ macro_rules! with_lanes {
     };
 }
 pub(crate) use with_lanes;
+
+/// Does `work` with the best instructions that there are. It must be `#[inline(always)]` to gain from that.
+#[inline(always)]
+pub fn accelerated<T>(work: impl FnOnce() -> T) -> T {
+    with_lanes!(_lanes => work())
+}
 
 /// Starts to fetch `value` into the cache, so that the waits for several things can overlap.
 #[inline(always)]
@@ -131,21 +133,15 @@ pub(crate) trait Lanes: Simd {
         })
     }
 
-    /// Makes the `words` under an `old` head the same as a `new` block's. Returns the slots that then differ for
-    /// any of `seats`, and leaves in `before` what those had.
+    /// The slots that differ between two blocks for any of `seats`. Leaves in `flipped` for which they do.
     #[inline(always)]
-    fn replace(
-        self,
-        (old, words): (Head, &mut [u64; 64]),
-        new: Block,
-        seats: u64,
-        before: &mut [u64; 64],
-    ) -> u64 {
+    fn compare(self, [old, new]: [Block; 2], seats: u64, flipped: &mut [u64; 64]) -> u64 {
         let mut differing = 0;
-        for bit in crate::mask::slots(0, old.some | new.head.some | old.all ^ new.head.all) {
-            let (bit, now) = (bit % 64, new.get(bit));
-            before[bit] = old.seats(bit, std::mem::replace(&mut words[bit], now));
-            differing |= u64::from((now ^ before[bit]) & seats != 0) << bit;
+        for bit in
+            crate::mask::slots(0, old.head.some | new.head.some | old.head.all ^ new.head.all)
+        {
+            flipped[bit % 64] = (old.get(bit) ^ new.get(bit)) & seats;
+            differing |= u64::from(flipped[bit % 64] != 0) << bit;
         }
         differing
     }

@@ -13,7 +13,7 @@ use pulp::{
 use super::{Instructions, LOW_BITS, Lanes};
 use crate::{
     bodies::Spot,
-    seats::{Block, Head},
+    masks::{Block, rank},
 };
 
 /// Makes a closure one that can be called only once. Any other is called through a shim, which the compiler
@@ -42,9 +42,12 @@ pub(super) fn prefetch(line: *const i8) {
 
 /// The seats of the `at`-th eight slots of a block.
 #[inline(always)]
-fn eight(V4 { avx512f, .. }: V4, Block { head, words }: Block, at: usize) -> __m512i {
+fn eight(V4 { avx512f, .. }: V4, Block { head, stored, words }: Block, at: usize) -> __m512i {
     let (all, some) = ((head.all >> (8 * at)) as u8, (head.some >> (8 * at)) as u8);
-    let own = avx512f._mm512_maskz_mov_epi64(some, cast(words.as_chunks::<8>().0[at]));
+    let packed =
+        cast(*words[rank(stored, 8 * at).min(56)..].first_chunk::<8>().expect("it has 64"));
+    let own = avx512f._mm512_mask_expand_epi64(packed, (stored >> (8 * at)) as u8, packed);
+    let own = avx512f._mm512_maskz_mov_epi64(some, own);
     avx512f._mm512_mask_mov_epi64(own, all, cast([u64::MAX; 8]))
 }
 
@@ -65,23 +68,12 @@ impl Lanes for V4 {
     }
 
     #[inline(always)]
-    fn replace(
-        self,
-        (old, words): (Head, &mut [u64; 64]),
-        new: Block,
-        seats: u64,
-        before: &mut [u64; 64],
-    ) -> u64 {
-        let mut differing = 0;
-        for at in 0..8 {
-            let (had, now) = (eight(self, Block { head: old, words }, at), eight(self, new, at));
-            (words.as_chunks_mut::<8>().0[at], before.as_chunks_mut::<8>().0[at]) =
-                (cast(now), cast(had));
-            let flipped = self.avx512f._mm512_xor_si512(had, now);
-            differing |= u64::from(self.avx512f._mm512_test_epi64_mask(flipped, cast([seats; 8])))
-                << (8 * at);
+    fn compare(self, [old, new]: [Block; 2], seats: u64, flipped: &mut [u64; 64]) -> u64 {
+        for (at, flipped) in flipped.as_chunks_mut::<8>().0.iter_mut().enumerate() {
+            let all = self.avx512f._mm512_xor_si512(eight(self, old, at), eight(self, new, at));
+            *flipped = cast(self.avx512f._mm512_and_si512(all, cast([seats; 8])));
         }
-        differing
+        self.having(seats, flipped)
     }
 
     #[inline(always)]
