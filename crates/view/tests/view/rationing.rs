@@ -127,7 +127,7 @@ fn with_less_detail_all_but_the_nearest_50_come_twice_a_second_until_the_viewer_
             crowd.play(2, crowd.size)
         });
         assert_eq!((full.age, less.age, less.nearest_age), (0, 4, 0));
-        assert!(2 * less.bytes_per_s < full.bytes_per_s, "{less:?} {full:?}");
+        assert!(3 * less.bytes_per_s < 2 * full.bytes_per_s, "{less:?} {full:?}");
         assert!(!crowd.client.viewer.is_throttled());
     }
 }

@@ -298,8 +298,8 @@ fn the_nearest_64_featured_objects_are_owed_promptly_in_any_crowd() {
     for (first, is_kept, broken) in [(937, true, &[Stale][..]), (936, true, &[]), (937, false, &[])]
     {
         let stage = |story: &mut Story| {
-            (first..=1010).for_each(|id| _ = story.write(2000, id, feature(true)));
-            story.write(2500, 1000, feature(is_kept));
+            (first..=1010).for_each(|id| _ = story.write(600, id, feature(true)));
+            story.write(700, 1000, feature(is_kept));
         };
         staged_concert(1502, 1000, 300, stage).check(broken);
     }
