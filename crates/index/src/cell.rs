@@ -22,7 +22,7 @@ pub(crate) const PATIENCE: Round = 32;
 
 /// Keys are dealt into lots so many at a time. Keys in a row mostly have slots in a row, and entries in
 /// one page of the caller's tables, so a lot's turn touches far less memory than if they were dealt singly.
-const KEYS_IN_A_RUN: Key = 16;
+pub const KEYS_IN_A_RUN: Key = 16;
 
 /// The processor finds the rest of a longer list by itself.
 const FETCHED_WORDS: usize = 16;

@@ -53,6 +53,11 @@ impl Outline {
         self.0.clone_from(&masks.heads);
     }
 
+    /// Whether they had no slot.
+    pub fn is_empty(&self) -> bool {
+        self.0.iter().all(|head| head.any() == 0)
+    }
+
     /// Of the seats that now have `slot` in those `masks`: all that had it then, and perhaps more.
     ///
     /// Adding slots [to all](Masks::add_to_all) leaves the words as they were, so that adds none.
@@ -98,6 +103,17 @@ impl Masks {
     pub fn get(&self, slot: Slot) -> Seats {
         let head = self.heads.get(slot / WORD);
         head.map_or(0, |head| head.seats(slot, self.word(slot).copied().unwrap_or(0)))
+    }
+
+    /// The same, but faster if few slots need a word.
+    #[inline(always)]
+    pub fn get_from_uniform(&self, slot: Slot) -> Seats {
+        let head = self.heads.get(slot / WORD).copied().unwrap_or_default();
+        if head.some >> (slot % WORD) & 1 == 0 {
+            return head.seats(slot, 0);
+        }
+        std::hint::cold_path();
+        self.get(slot)
     }
 
     /// Its word if it has one, and otherwise any.

@@ -1,6 +1,6 @@
 //! Writing frames, on as many threads as they are worth.
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use meridian_relay::{FromView, ViewId};
 use meridian_view::{Scratch, Viewer};
 use meridian_world::{ObjectId, ServerId, Workers};
@@ -11,7 +11,7 @@ use crate::{
     view_table::name_of,
 };
 
-/// A thread takes at least so many viewers at a time, and always whole neighbourhoods.
+/// A thread takes at least so many viewers at a time, and always whole rows.
 const FEWEST_AT_A_TIME: usize = 16;
 
 /// A message, after the session that it is for.
@@ -40,9 +40,29 @@ pub(crate) struct FrameWriter {
 struct Job {
     scratch: Scratch,
     frame: Vec<u8>,
+    arena: Arena,
     frames: Vec<Letter>,
     /// For each view that lacks any.
     missing: Vec<Vec<ObjectId>>,
+}
+
+/// What frames are cut from. The front frees them, and that is dear if each is an allocation of another thread's.
+#[derive(Default)]
+struct Arena(BytesMut);
+
+impl Arena {
+    /// A frame that waits for a slow client keeps this much.
+    const BYTES: usize = 32 << 10;
+
+    fn copy(&mut self, frame: &[u8]) -> Bytes {
+        if frame.len() > Self::BYTES / 4 {
+            return Bytes::copy_from_slice(frame);
+        } else if frame.len() > self.0.capacity() {
+            self.0 = BytesMut::with_capacity(Self::BYTES);
+        }
+        self.0.extend_from_slice(frame);
+        self.0.split().freeze()
+    }
 }
 
 /// What some views' turns came to.
@@ -103,8 +123,7 @@ impl Job {
                 let Due { view, is_fed } = due;
                 let session = view.session();
                 view.send_frames(mirror, (scratch, out), |header, frame| {
-                    self.frames
-                        .push((session, FromView::Frame(header, Bytes::copy_from_slice(frame))));
+                    self.frames.push((session, FromView::Frame(header, self.arena.copy(frame))));
                 });
                 out.clear();
                 self.frames.extend(

@@ -230,7 +230,6 @@ impl Choice<'_> {
             return self.pay_plainly();
         };
         lists.resize_with(lists.len().max(at + 1), List::default);
-        lists[at].prefetch();
         let symbols = district.tracks(number).open(self.view, self.view.neighbourhoods.spares());
         let takers = lists[at].begin_turn(symbols, [willing, self.plans.punctual]);
         self.collect(&lists[at], is_chosen);
@@ -279,14 +278,18 @@ impl Choice<'_> {
         entries.iter().for_each(|entry| slots.insert(entry.slot as Slot));
         let slots = slots.list(listed_slots);
         wants.resize(wants.len().max(slots.len()), Want::default());
-        let (mut next, mut count) = (0, 0);
+        let are_all_fresh = *all_aged == 0 && aged.is_empty();
+        let (wants, mut next, mut count) = (wants.as_mut_slice(), 0, 0);
         for (at, &slot) in slots.iter().enumerate() {
             let entry = entries.get(next).unwrap_or(&Entry::END);
             next += usize::from(entry.slot == slot);
             let had = select_unpredictable(entry.slot == slot, entry.seats & followers, 0);
             let slot = slot as Slot;
             let (key, seeing) = (candidates.key(slot), seen.get(slot) & present);
-            let (owing, aged) = (owed.get(slot) & seeing, aged.had(owed, slot) | *all_aged);
+            let (owing, aged) = match ARE_ALL_PAID && are_all_fresh {
+                true => (owed.get_from_uniform(slot) & seeing, 0),
+                false => (owed.get(slot) & seeing, aged.had(owed, slot) | *all_aged),
+            };
             let chosen = seeing & is_chosen(slot);
             if !ARE_ALL_PAID {
                 // A crowd's slots are far apart, so their waits for memory had better overlap.

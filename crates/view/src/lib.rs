@@ -24,6 +24,7 @@ mod export;
 mod extra_frame;
 mod filling;
 mod frame;
+mod fresh_keys;
 mod groups;
 mod hearing;
 mod held;

@@ -29,7 +29,7 @@ const MOST_CHURNING_TURNS: u8 = 4;
 const REST_STEPS: Step = 500;
 
 /// The processor finds the rest of a longer list by itself.
-const FETCHED_ENTRIES: usize = 128;
+const FETCHED_ENTRIES: usize = 256;
 
 /// An object in a list, and the seats that have it there.
 #[derive(Clone, Copy, Debug, Default)]

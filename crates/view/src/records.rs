@@ -200,6 +200,7 @@ impl Records {
         (drift, has_data): (Drift, bool),
         now: Step,
     ) {
+        self.changes += 1.0;
         // Nothing is read back once it is written: a wide read of narrow writes would stall.
         let history = &mut entry.history;
         let drift = if history.pace == Pace::Concealed { Drift::ANY } else { drift };

@@ -197,6 +197,18 @@ impl<'a> Joiner<'a> {
     }
 
     #[inline]
+    pub fn extend_from_slice(&mut self, pieces: &[Piece]) {
+        #[cfg(target_arch = "x86_64")]
+        if let (eights @ [_, ..], rest) = pieces.as_chunks()
+            && let Some(tail) = super::wide_join::join(self.frame, (self.bits, self.count), eights)
+        {
+            (self.bits, self.count) = tail;
+            return rest.iter().for_each(|&piece| self.push(piece));
+        }
+        self.extend(pieces.iter().copied());
+    }
+
+    #[inline]
     pub fn push(&mut self, piece: Piece) {
         self.bits |= piece.0 >> 8 << self.count;
         self.count += piece.bit_count();

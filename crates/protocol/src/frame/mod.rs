@@ -24,6 +24,8 @@ mod symbol;
 mod tests;
 mod turns;
 mod update;
+#[cfg(target_arch = "x86_64")]
+mod wide_join;
 mod writer;
 
 pub use bits::Piece;

@@ -55,7 +55,7 @@ impl<'a> Turns<'a> {
     /// Adds symbols to the turn. In all it needs one for each entry, besides its insertions.
     #[inline]
     pub fn extend(&mut self, pieces: &[Piece]) {
-        self.joiner.extend(pieces.iter().copied());
+        self.joiner.extend_from_slice(pieces);
     }
 
     /// Adds each of `pieces` whose mask has the bit `lane`.
