@@ -5,6 +5,7 @@ use meridian_world::{Layer, Place, Threshold};
 
 use crate::{
     Key, Mask, Round, Square,
+    dates::Dates,
     featured::FeaturedKeys,
     grid::Reach,
     groups::{Link, shelters},
@@ -32,25 +33,16 @@ impl Spot {
 
 /// An object's size, and where it is registered.
 #[derive(Clone, Copy, Debug)]
-#[repr(align(16))]
 pub(crate) struct Body {
     pub size_mm: u32,
     pub radius_mm: u32,
     pub reach: Reach,
-}
-
-/// All that a cell reads of an object that keeps its slot: the low bits of two rounds.
-#[derive(Clone, Copy, Debug, Default)]
-#[repr(align(8))]
-pub(crate) struct Dates {
-    /// When it was last set, as against carried.
-    pub edited: u32,
-    /// When its reach or its link last changed.
-    pub refiled: u32,
+    /// The low bits of the round in which it was last set, for when [`Dates`] don't reach back far enough.
+    edited: u32,
 }
 
 impl Body {
-    const ABSENT: Self = Self { size_mm: 0, radius_mm: 0, reach: Reach::NOWHERE };
+    const ABSENT: Self = Self { size_mm: 0, radius_mm: 0, reach: Reach::NOWHERE, edited: 0 };
 
     /// Whether it belongs in the list of a cell, or with `None` in that of all objects.
     #[inline]
@@ -65,7 +57,7 @@ pub(crate) struct Bodies {
     threshold: Threshold,
     spots: Vec<Spot>,
     bodies: Vec<Body>,
-    dates: Vec<Dates>,
+    dates: Dates,
     /// By key, as far as the last that has been in a group.
     links: Vec<Link>,
     /// The keys whose links may say anything. No other's link need be read.
@@ -97,6 +89,11 @@ impl Bodies {
             featured: FeaturedKeys::default(),
             round: 0,
         }
+    }
+
+    pub fn advance(&mut self) {
+        self.round += 1;
+        self.dates.sweep(self.round);
     }
 
     pub fn threshold(&self) -> Threshold {
@@ -143,9 +140,8 @@ impl Bodies {
         &self.spots
     }
 
-    /// By key.
     #[inline]
-    pub fn dates(&self) -> &[Dates] {
+    pub fn dates(&self) -> &Dates {
         &self.dates
     }
 
@@ -165,7 +161,7 @@ impl Bodies {
     pub fn prefetch(&self, key: Key) {
         self.spots.get(key as usize).into_iter().for_each(prefetch);
         self.bodies.get(key as usize).into_iter().for_each(prefetch);
-        self.dates.get(key as usize).into_iter().for_each(prefetch);
+        self.dates.prefetch(key);
         self.link(key).into_iter().for_each(prefetch);
     }
 
@@ -190,7 +186,7 @@ impl Bodies {
         self.make_room_for(key);
         self.links.resize(self.links.len().max(key as usize + 1), Link::ALONE);
         self.linked.insert(key as usize);
-        self.dates[key as usize].refiled = self.coming_round();
+        self.dates.note_refiling(key, self.round + 1);
         &mut self.links[key as usize]
     }
 
@@ -218,7 +214,8 @@ impl Bodies {
     #[inline(always)]
     pub fn note_edit(&mut self, key: Key) {
         self.make_room_for(key);
-        self.dates[key as usize].edited = self.coming_round();
+        self.bodies[key as usize].edited = self.coming_round();
+        self.dates.note_edit(key, self.round + 1);
     }
 
     pub fn note_new_parent(&mut self, key: Key) {
@@ -230,7 +227,7 @@ impl Bodies {
         if key as usize >= self.len() {
             self.spots.resize(key as usize + 1, Spot::ABSENT);
             self.bodies.resize(key as usize + 1, Body::ABSENT);
-            self.dates.resize(key as usize + 1, Dates::default());
+            self.dates.grow(key as usize + 1, self.round);
         }
     }
 
@@ -251,15 +248,16 @@ impl Bodies {
 
     pub fn set_reach(&mut self, key: Key, reach: Reach) {
         self.bodies[key as usize].reach = reach;
-        self.dates[key as usize].refiled = self.coming_round();
+        self.dates.note_refiling(key, self.round + 1);
     }
 
     /// Returns the reach that it had.
     pub fn remove(&mut self, key: Key) -> Reach {
         self.make_room_for(key);
         self.spots[key as usize] = Spot::ABSENT;
-        self.dates[key as usize].refiled = self.coming_round();
-        std::mem::replace(&mut self.bodies[key as usize], Body::ABSENT).reach
+        self.dates.note_refiling(key, self.round + 1);
+        let body = &mut self.bodies[key as usize];
+        std::mem::replace(body, Body { edited: body.edited, ..Body::ABSENT }).reach
     }
 
     /// A test of whether some low bits are of a round after `round`. Comparing ages lets them wrap.
@@ -272,7 +270,7 @@ impl Bodies {
     /// A test of whether a key has been set after `round`. Being carried doesn't count.
     #[inline]
     pub fn edited_after(&self, round: Round) -> impl Fn(Key) -> bool {
-        let (is_recent, dates) = (self.is_after(round), self.dates());
-        move |key| is_recent(dates[key as usize].edited)
+        let is_recent = self.is_after(round);
+        move |key| is_recent(self.get(key).edited)
     }
 }

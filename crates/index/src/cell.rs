@@ -9,7 +9,8 @@ use meridian_world::Place;
 
 use crate::{
     Key, LOTS, Mask, Round, Slot, Square,
-    bodies::{Bodies, Dates},
+    bodies::Bodies,
+    dates::{self, Date},
     featured::FeaturedSlots,
     groups::CellGroups,
     lanes::{Lanes, prefetch, with_lanes},
@@ -19,6 +20,8 @@ use crate::{
 
 /// How many rounds an unwatched cell is kept, and a departed candidate's slot reserved.
 pub(crate) const PATIENCE: Round = 32;
+// A cell is refreshed or dropped within two and a quarter times as many.
+const _: () = assert!(3 * PATIENCE <= dates::MEMORY);
 
 /// Keys are dealt into lots so many at a time. Keys in a row mostly have slots in a row, and entries in
 /// one page of the caller's tables, so a lot's turn touches far less memory than if they were dealt singly.
@@ -157,10 +160,11 @@ impl Cell {
     /// The slots whose objects have been edited since the last refresh, and those whose objects have been refiled.
     #[inline(always)]
     fn find_changes(&self, lanes: impl Lanes, bodies: &Bodies) -> (Mask, Vec<Slot>) {
-        let (is_recent, all) = (bodies.is_after(self.refreshed), bodies.dates());
+        let is_recent = dates::within(bodies.round - self.refreshed, bodies.round);
+        let all = bodies.dates().all();
         let (keys, _) = self.keys.as_chunks::<WORD>();
         let (mut words, mut refiled_slots) = (Vec::with_capacity(keys.len()), Vec::new());
-        let (mut dates, mut edited, mut refiled) = ([Dates::default(); WORD], [0; WORD], [0; WORD]);
+        let (mut dates, mut edited, mut refiled) = ([Date::default(); WORD], [0; WORD], [0; WORD]);
         prefetch(&keys[..keys.len().min(FETCHED_WORDS)]);
         for (at, (keys, taken)) in keys.iter().zip(&self.taken.words).enumerate() {
             for bit in 0..WORD {

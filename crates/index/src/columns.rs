@@ -10,7 +10,7 @@ use crate::{
     Round,
     bodies::Bodies,
     cell::Cell,
-    lanes::{Floats, Lanes, with_lanes},
+    lanes::{Floats, Lanes, prefetch, with_lanes},
     mask::WORD,
 };
 
@@ -106,8 +106,12 @@ impl Columns {
         self.words = keys.len();
         self.blocks.resize(self.blocks.len().max(keys.len()), Zeroable::zeroed());
         let origin = cell.origin;
-        with_lanes!(lanes => for (keys, block) in keys.iter().zip(&mut self.blocks) {
-            for (at, keys) in keys.as_chunks::<8>().0.iter().enumerate() {
+        with_lanes!(lanes => for (word, block) in self.blocks[..keys.len()].iter_mut().enumerate() {
+            // Keys mostly come in runs, so this is nearly every line.
+            for &key in keys.get(word + 2).map_or(&[][..], |later| later).iter().step_by(2) {
+                prefetch(&spots[key as usize]);
+            }
+            for (at, keys) in keys[word].as_chunks::<8>().0.iter().enumerate() {
                 let mut eight = [&spots[keys[0] as usize]; 8];
                 for lane in 1..8 {
                     eight[lane] = &spots[keys[lane] as usize];

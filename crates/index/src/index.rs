@@ -8,6 +8,7 @@ use crate::{
     Candidates, Edge, Eye, Key, Look, Mask, Party, Square, Tuning,
     bodies::Bodies,
     cell::{Cell, PATIENCE},
+    dates,
     edges::{Edges, Side},
     grid::{Grid, Reach},
     shared_cell::SharedCell,
@@ -92,16 +93,12 @@ impl Index {
         self.bodies.note_new_parent(key);
     }
 
-    /// A test of whether an object has been set or edited in the last so many `rounds`.
+    /// A test of whether an object may have been set or edited in the last so many `rounds`.
     #[inline]
     pub fn edited_within(&self, rounds: u64) -> impl Fn(Key) -> bool {
-        self.bodies.edited_after(self.bodies.round - rounds)
-    }
-
-    /// A hint that that is about to be tested.
-    #[inline(always)]
-    pub fn expect_edited(&self, key: Key) {
-        crate::prefetch(&self.bodies.dates()[key as usize]);
+        let is_recent = dates::within(rounds.min(dates::MEMORY), self.bodies.round);
+        let (is_unknown, all) = (rounds > dates::MEMORY, self.bodies.dates().all());
+        move |key| is_unknown | is_recent(all[key as usize].edited)
     }
 
     /// Whether any object has been in a group.
@@ -214,7 +211,7 @@ impl Index {
 
     /// Begins a round, in which looks see all changes so far. Make none until its last look.
     pub fn advance(&mut self) {
-        self.bodies.round += 1;
+        self.bodies.advance();
         let round = self.bodies.round;
         if round.is_multiple_of(PATIENCE / 4) {
             self.cells.retain(|_, cell| round - cell.get_mut().watched < PATIENCE);

@@ -41,6 +41,7 @@
 mod bodies;
 mod cell;
 mod columns;
+mod dates;
 mod edges;
 mod eye;
 mod featured;

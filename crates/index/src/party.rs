@@ -173,6 +173,17 @@ impl Candidates<'_> {
         }
     }
 
+    /// After a look: takes from each settled seat's mask what has just come into its view.
+    pub fn remove_entered(self, look: &Look, masks: &mut Masks) {
+        let found = if look.flips.settled == 0 { &[] } else { look.flips.found.as_slice() };
+        with_lanes!(_lanes => for (at, &(slot, flipped, now)) in found.iter().enumerate() {
+            if let Some(&(later, ..)) = found.get(at + 2 * AHEAD) {
+                masks.expect(later);
+            }
+            masks.remove(slot, flipped & now);
+        });
+    }
+
     /// After a look: the objects that have had another parent since then. One may come twice.
     pub fn reparented(self, look: &Look) -> impl Iterator<Item = Slot> {
         let since = if look.flips.settled == 0 { self.bodies.round } else { look.flips.since };

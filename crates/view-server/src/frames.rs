@@ -11,9 +11,6 @@ use crate::{
     view_table::name_of,
 };
 
-/// A thread takes at least so many viewers at a time, and always whole rows.
-const FEWEST_AT_A_TIME: usize = 16;
-
 /// A message, after the session that it is for.
 pub(crate) type Letter = ((ServerId, ViewId), FromView);
 
@@ -106,11 +103,7 @@ impl FrameWriter {
 
 /// How many of the first viewers to take together, without parting neighbours.
 pub(crate) fn neighbours(due: &[Due]) -> usize {
-    let is_cut = |&at: &usize| {
-        let [last, next] = [at - 1, at].map(|at| due.get(at).map(|it| it.view.viewer()));
-        !last.zip(next).is_some_and(|(last, next)| last.is_with(next))
-    };
-    (FEWEST_AT_A_TIME..due.len()).find(is_cut).unwrap_or(due.len().max(1))
+    Viewer::count_for_one_thread(due.iter().map(|it| it.view.viewer()))
 }
 
 impl Job {

@@ -21,7 +21,7 @@ mod lost_children;
 use std::num::NonZeroU32;
 
 use meridian_feed::Observation;
-use meridian_index::{Eye, Index, Look, Slot};
+use meridian_index::{Eye, Index, Look, Slot, prefetch};
 use meridian_protocol::frame::Carry;
 use meridian_world::{HashMap, HashSet, Object, ObjectId, RegionId, Stamp, Viewpoint};
 
@@ -36,6 +36,8 @@ use crate::{
 pub(crate) const READ_STEPS: Step = 8;
 /// A search of the brought objects costs about as much as looking up so many ids in the mirror.
 const SEARCH_OVER_LOOKUP: usize = 2;
+/// How many ids ahead of their use keys are fetched.
+const AHEAD: usize = 24;
 
 /// How far each region's feed is complete.
 #[derive(Debug)]
@@ -116,8 +118,11 @@ impl Claims {
                 found.into_iter().for_each(|at| claim(key, at));
             }
         } else {
-            for (at, brought) in brought.iter().enumerate() {
-                objects.last_key(brought.id).into_iter().for_each(|key| claim(key, at));
+            for (at, Brought { id, .. }) in brought.iter().enumerate() {
+                if let Some(later) = brought.get(at + AHEAD) {
+                    objects.expect_key(later.id);
+                }
+                objects.last_key(*id).into_iter().for_each(|key| claim(key, at));
             }
         }
     }
@@ -336,7 +341,12 @@ impl Admission {
             claims.note(&self.brought, entered, gate.objects);
         }
         let entries = gate.objects.entries(entered, |&(_, key)| key);
-        for (&(slot, key), entry) in entered.iter().zip(entries) {
+        for (number, (&(slot, key), entry)) in entered.iter().zip(entries).enumerate() {
+            if let Some(at) = entered.get(number + AHEAD).and_then(|it| claims.find(it.1)) {
+                prefetch(&self.brought[at]);
+                // That is its position too, unless an earlier frame has named some.
+                self.held.expect(at);
+            }
             if let Some(brought) = claims.find(key).map(|at| &mut self.brought[at]) {
                 let known = brought.known(&self.held);
                 brought.is_in_view = true;

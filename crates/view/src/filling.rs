@@ -1,7 +1,7 @@
 //! The order in which objects enter a set that is being filled, and where its frames may be cut.
 
 use meridian_index::Index;
-use meridian_world::{HashMap, HashSet, Object, Place, limits};
+use meridian_world::{HashMap, HashSet, Place, limits};
 
 use crate::{Key, admission::Moves, objects::Objects, radix};
 
@@ -59,12 +59,12 @@ impl Filling<'_> {
     /// How many of the first `count` of `enters` it takes to fill a frame with their data.
     pub fn count_to_fill(self, enters: &[Key], count: usize) -> usize {
         let mut bytes = 0;
-        let has_room = |object: &&Object| {
+        let has_room = |key: &&Key| {
             let before = bytes;
-            bytes += object.data.size_bytes();
+            bytes += self.objects.data_bytes(**key);
             before < limits::MAX_ENTERING_BYTES
         };
-        self.objects.with_data(enters).take(count).take_while(has_room).count()
+        enters.iter().take(count).take_while(has_room).count()
     }
 
     fn root_of(self, key: Key) -> Key {

@@ -321,7 +321,7 @@ impl View {
         if !viewer.packs {
             return Writer::new(out, avatar.version).for_viewer(avatar.id);
         }
-        let time_ms = self.time_ms.unwrap_or(self.now * u64::from(self.config.step_ms));
+        let time_ms = self.time_ms();
         let elapsed_ms =
             time_ms.saturating_sub(std::mem::replace(&mut viewer.last_packed_ms, time_ms));
         let packing = Packing { elapsed_ms, origin: place };

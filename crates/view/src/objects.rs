@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use meridian_feed::Observation;
 use meridian_index::{Index, prefetch, prefetch_at};
 use meridian_protocol::frame::Drift;
+use meridian_region::IdTable;
 use meridian_world::{Data, HashMap, Layer, Object, ObjectId, Pose, Stamp, Threshold, Version};
 
 use crate::{Key, Source, Step, fresh_keys::FreshKeys, records::History};
@@ -90,7 +91,9 @@ pub(crate) struct Objects {
     entries: Vec<Entry>,
     lives: Vec<Life>,
     /// Those that linger too.
-    keys: HashMap<ObjectId, Key>,
+    keys: IdTable<Key>,
+    /// By key, about what its data takes on the wire.
+    data_bytes: Vec<u32>,
     lingering: VecDeque<(Step, Key)>,
     /// For each that lingers, the version at which it was deleted or out of reach.
     last_seen: HashMap<Key, Observation>,
@@ -186,13 +189,30 @@ impl Objects {
         let is_right = |&key: &Key| {
             self.entry(key).object.id == id && self.lives[key as usize].removed.is_none()
         };
-        guess.filter(is_right).or_else(|| self.keys.get(&id).copied().filter(is_right))
+        guess.filter(is_right).or_else(|| self.keys.get(id).copied().filter(is_right))
     }
 
     /// The key of an object that is in the mirror, or lingers.
     #[inline]
     pub fn last_key(&self, id: ObjectId) -> Option<Key> {
-        self.keys.get(&id).copied()
+        self.keys.get(id).copied()
+    }
+
+    /// A hint that that will soon be asked for.
+    #[inline]
+    pub fn expect_key(&self, id: ObjectId) {
+        self.keys.prefetch(id);
+    }
+
+    /// Call it when an object has come, or has new data.
+    pub fn weigh(&mut self, key: Key) {
+        self.data_bytes.resize(self.entries.len(), 0);
+        self.data_bytes[key as usize] = self.entry(key).object.data.size_bytes() as u32;
+    }
+
+    #[inline]
+    pub fn data_bytes(&self, key: Key) -> usize {
+        self.data_bytes[key as usize] as usize
     }
 
     /// The newest news of an object that is in the mirror, or lingers.
@@ -243,7 +263,7 @@ impl Objects {
 
     /// Whether there are keys, and no object has one or lingers.
     pub fn are_all_gone(&self) -> bool {
-        !self.free.is_empty() && self.keys.is_empty() && self.lingering.is_empty()
+        !self.free.is_empty() && self.keys.count() == 0 && self.lingering.is_empty()
     }
 
     /// What each key from `first` on stands for, if its object is in the mirror.
@@ -254,7 +274,7 @@ impl Objects {
 
     /// Takes back an object that still lingers, as it was.
     pub fn revive(&mut self, id: ObjectId) -> Option<Key> {
-        let key = *self.keys.get(&id)?;
+        let key = *self.keys.get(id)?;
         self.lives[key as usize].removed = None;
         self.last_seen.remove(&key);
         Some(key)
@@ -386,7 +406,7 @@ impl Objects {
             let object = &mut self.entries[key as usize].object;
             // It may have been revived and removed again, even in the same step.
             if self.lives[key as usize].removed == Some(then)
-                && self.keys.remove(&object.id).is_some()
+                && self.keys.remove(object.id).is_some()
             {
                 object.data = Data::default();
                 self.last_seen.remove(&key);

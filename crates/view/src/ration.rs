@@ -175,10 +175,11 @@ impl Ration {
         (!self.is_unlimited).then_some(self.budget_bytes_per_s)
     }
 
-    /// Whether its plans go by just how many updates are owed, and not only by whether any are.
-    pub fn weighs_debts(&self, delays: Delays) -> bool {
+    /// Whether its plans go by just how many updates are owed, and not only by whether any are besides so
+    /// many that have just `changed`.
+    pub fn weighs_debts(&self, delays: Delays, changed: usize) -> bool {
         let is_low = self.budget_bytes_per_s < Config::FULL_BUDGET_BYTES_PER_S as f32;
-        is_low || self.spends_budget || delays.overload.is_some()
+        is_low || self.spends_budget || delays.overload.is_some() && changed <= WORTH_CHOOSING
     }
 
     pub fn set_steps_per_tick(&mut self, steps: u32) {

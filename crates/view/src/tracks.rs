@@ -194,7 +194,6 @@ impl Tracks {
     fn sift(&mut self, Table { symbols, stirring, .. }: &mut Table, view: &View) {
         let (elapsed, idle_steps) = (self.turn - self.turn_before, self.idle_steps());
         let (is_edited, mut count) = (view.index.edited_within(elapsed), 0);
-        self.subjects.iter().for_each(|subject| view.index.expect_edited(subject.key));
         stirring.resize(self.subjects.len(), 0);
         symbols.clear();
         symbols.extend(self.subjects.iter_mut().enumerate().map(|(number, subject)| {

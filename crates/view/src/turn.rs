@@ -282,6 +282,7 @@ impl<'a> Turn<'a> {
         updates.all_aged = 0;
         updates.urgent.clear();
         row.debts.owed.add_to_all(changed);
+        candidates.remove_entered(look, &mut row.debts.owed);
         Some(candidates)
     }
 
@@ -294,9 +295,8 @@ impl<'a> Turn<'a> {
             Vec::from_iter(candidates.reparented(look).filter(|&it| changed.contains(it)));
         for at in 0..viewers.len() {
             if let Some(next) = viewers.get(at + 1) {
-                for &(slot, key) in candidates.expect(sheets[at + 1].seat, &next.eye, look) {
+                for &(_, key) in candidates.expect(sheets[at + 1].seat, &next.eye, look) {
                     view.objects.prefetch_source(key);
-                    row.debts.owed.expect(slot);
                 }
             }
             let (viewer, sheet) = (&mut *viewers[at], &mut sheets[at]);
@@ -321,7 +321,6 @@ impl<'a> Turn<'a> {
             let (owed, mut entered) = (&mut row.debts.owed, 0);
             if settled & bit != 0 {
                 for &(slot, _) in look.entered_slots() {
-                    owed.remove(slot, bit);
                     entered +=
                         usize::from(changed.contains(slot) && viewer.eye.seen().contains(slot));
                 }
@@ -410,7 +409,14 @@ impl<'a> Turn<'a> {
             owed.any(older);
             older.subtract(changed);
             counts = [seen.count(changed, None), [u32::from(!older.is_empty()); SEATS]];
-            if viewers.iter().any(|viewer| viewer.ration.weighs_debts(view.delays)) {
+            let weighs_debts = |(viewer, sheet): (&&mut Viewer, &Sheet)| match sheet.tally {
+                Tally::Together { entered } => {
+                    let changed = (counts[0][sheet.seat] as usize).saturating_sub(entered);
+                    viewer.ration.weighs_debts(view.delays, changed)
+                }
+                Tally::Own { .. } => false,
+            };
+            if viewers.iter().zip(&*sheets).any(weighs_debts) {
                 counts[1] = seen.count(older, Some(owed));
             }
         }

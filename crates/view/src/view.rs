@@ -5,7 +5,7 @@ use meridian_index::{Eye, Index, Mask, prefetch};
 use meridian_region::{Emitted, Line};
 use meridian_world::{
     Data, Extras, Land, Layer, Layers, MAX_GROUP_DEPTH, Moment, Object, ObjectId, Place, Pose,
-    RegionId, Stamp, Threshold, Version, Viewpoint, World,
+    RegionId, Stamp, Threshold, Version, Viewpoint, World, timing,
 };
 
 use crate::{
@@ -206,6 +206,10 @@ impl View {
     /// Says when the coming step begins, by any clock that doesn't go back. Packed frames tell that to clients.
     pub fn set_time(&mut self, now: Moment) {
         self.time_ms = self.time_ms.max(Some((now - Moment(0)).as_millis() as u64));
+    }
+
+    pub(crate) fn time_ms(&self) -> u64 {
+        self.time_ms.unwrap_or(self.now * u64::from(self.config.step_ms))
     }
 
     /// Some region can't be heard. A low budget lets an update wait for many seconds, which one that
@@ -413,6 +417,7 @@ impl View {
     }
 
     fn index_extras(&mut self, key: Key) {
+        self.objects.weigh(key);
         let data = &self.objects.entry(key).object.data;
         self.index.set_featured(key, data.extras().is_featured);
         // One that has a parent is on that one's layer.
@@ -441,12 +446,13 @@ impl View {
     fn is_riding(&self, viewer: &mut Viewer, place: Place) -> bool {
         let version =
             viewer.avatar_key.map(|key| self.objects.entry(key).object.version).unwrap_or_default();
-        // A walker's changes may come in a bunch.
-        let is_long = |(old, then): (Place, Version)| {
-            let changes = version.0.saturating_sub(then.0).clamp(1, u32::MAX.into());
+        // A walker's changes may come in a bunch, and on a late server they may have been merged.
+        let is_long = |(old, then, then_ms): (Place, Version, u64)| {
+            let ticks = self.time_ms().saturating_sub(then_ms) / timing::TICK.as_millis() as u64;
+            let changes = version.0.saturating_sub(then.0).max(ticks).clamp(1, u32::MAX.into());
             old.distance_squared(place) >= (RIDING_MM * changes).saturating_pow(2)
         };
-        if viewer.stood.replace((place, version)).is_some_and(is_long) {
+        if viewer.stood.replace((place, version, self.time_ms())).is_some_and(is_long) {
             viewer.riding_until = self.now + self.config.steps_in(RIDING_MS);
         }
         self.now < viewer.riding_until

@@ -1,6 +1,6 @@
 //! What is kept for one viewer.
 
-use meridian_index::{Eye, Mask, Slot, Square};
+use meridian_index::{Eye, Mask, SEATS, Slot, Square};
 use meridian_protocol::frame::Values;
 use meridian_world::{ObjectId, Place, Stamp, Version};
 
@@ -42,8 +42,8 @@ pub struct Viewer {
     pub(crate) due: Step,
     /// Until this step, it is due at every one if its arrival isn't complete.
     pub(crate) hurried_until: Step,
-    /// Where its last frame was seen from and at which version of its avatar, and until which step it counts as riding.
-    pub(crate) stood: Option<(Place, Version)>,
+    /// Where its last frame was seen from, at which version of its avatar and at what time, and until which step it counts as riding.
+    pub(crate) stood: Option<(Place, Version, u64)>,
     pub(crate) riding_until: Step,
     /// Where it was at its last two looks, in this view or an earlier one.
     pub(crate) trail: [Option<Standpoint>; 2],
@@ -79,12 +79,28 @@ impl Viewer {
         u128::from(district) << 64 | x << 48 | y << 32 | u128::from(row)
     }
 
-    /// Whether the two share so much work that one thread should write both their frames.
+    /// Whether the two are in one row, so that one thread must write both their frames.
     pub fn is_with(&self, other: &Self) -> bool {
         let company = |it: &Self| {
             it.seating.filter(|_| !it.is_guest).map(|at| (at.neighbourhood, at.row, it.aimed))
         };
         company(self).is_some() && company(self) == company(other)
+    }
+
+    /// How many of these viewers, which are in order, one thread should take next.
+    ///
+    /// Each thread must gather a cell's candidates for itself, so a cell's rows go together unless they are much of what is left.
+    pub fn count_for_one_thread<'a>(mut due: impl ExactSizeIterator<Item = &'a Self>) -> usize {
+        const FEWEST: usize = 16;
+        let enough = (due.len() / 4).max(SEATS + SEATS / 2);
+        let Some(mut last) = due.next() else { return 1 };
+        let goes_on = |&(next, count): &(&'a Self, usize)| {
+            let before = std::mem::replace(&mut last, next);
+            count < FEWEST
+                || before.is_with(next)
+                || before.square == next.square && !next.is_guest && count < enough
+        };
+        1 + due.zip(1..).take_while(goes_on).count()
     }
 
     /// The slot of its avatar, which has this key.

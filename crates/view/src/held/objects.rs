@@ -74,6 +74,15 @@ impl HeldObjects {
         Known::Observed { last: Observation { version, pose, layer }, lacks }
     }
 
+    /// A hint that that will soon be asked for.
+    #[inline(always)]
+    pub(crate) fn expect(&self, position: usize) {
+        let row_bytes = usize::from(self.edges[COLUMNS]);
+        if let Some(row) = self.rows.get(position * row_bytes..(position + 1) * row_bytes) {
+            crate::prefetch(row);
+        }
+    }
+
     /// Whether a table that came from another server is whole, and in order.
     pub fn is_sound(&self) -> bool {
         let is_whole = self.edges.is_sorted()

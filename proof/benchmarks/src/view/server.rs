@@ -295,7 +295,6 @@ impl Job {
     }
 }
 
-/// How many of the first viewers one thread takes together. A real view server cuts them likewise.
 fn neighbours(due: &[&mut Viewer]) -> usize {
-    (16..due.len()).find(|&at| !due[at - 1].is_with(due[at])).unwrap_or(due.len())
+    Viewer::count_for_one_thread(due.iter().map(|it| &**it))
 }
