@@ -9,7 +9,9 @@ import type { Place, Rotation, WorldObject } from "./world.js";
 // A turn's head has its list's number, and these flags.
 const [RESETS_LIST, RESETS_ALL] = [0x40, 0x80];
 // The kinds of symbol.
-const [UNCHANGED, REMARKED_CHANGE, INSERTION, REMOVAL, END] = [1, 2, 3, 4, 5];
+const [UNCHANGED, ABRUPT_CHANGE, REMARKED_CHANGE, INSERTION, REMOVAL, END] = [1, 2, 3, 4, 5, 6];
+// The forms of a remark.
+const [NEW_STRIDE, WAKING, ANYTHING] = [0, 1, 2];
 // In place of an insertion's count of low bits: the number is sent whole.
 const [WHOLE_VERSION, WHOLE_COORDINATE] = [7, 15];
 export const [HANDLE_ORDER, VERSION_BITS, SIZE_ORDER] = [16, 4, 10];
@@ -91,7 +93,7 @@ class List<H extends Held> {
       this.#order.push(row);
       if (kind === UNCHANGED) continue;
       spoken.push(row);
-      if (kind !== INSERTION) this.#readChange(from, this.#seek(row), kind === REMARKED_CHANGE);
+      if (kind !== INSERTION) this.#readChange(from, this.#seek(row), kind);
     }
     from.check();
     if (walked < before.length) throw new MalformedError("a turn ends before its list does");
@@ -101,20 +103,20 @@ class List<H extends Held> {
     return spoken;
   }
 
-  #readChange(from: BitReader, at: number, hasRemark: boolean): void {
-    let wakes = false;
-    if (hasRemark && from.flag()) this.#motion.stride += from.signed(2);
+  #readChange(from: BitReader, at: number, kind: number): void {
+    const form = kind === REMARKED_CHANGE ? from.unary(ANYTHING) : undefined;
+    if (form === NEW_STRIDE || (form === ANYTHING && from.flag())) this.#motion.readStride(from);
+    const jolts = form === undefined ? kind === ABRUPT_CHANGE : from.flag();
+    let wakes = form === WAKING || (jolts && this.#motion.isSteered);
     let version = this.#version(at) + this.#motion.stride;
-    if (hasRemark) {
+    if (form === ANYTHING) {
       wakes = from.flag();
-      if (from.flag()) {
-        if (from.flag()) this.#motion.switchStyle();
-        if (from.flag()) this.#numbers[at + SIZE] = readSize(from);
-        if (from.flag()) version = from.long(VERSION_BITS);
-      }
+      if (from.flag()) this.#motion.switchStyle();
+      if (from.flag()) this.#numbers[at + SIZE] = readSize(from);
+      if (from.flag()) version = from.long(VERSION_BITS);
     }
     this.#setVersion(at, version);
-    this.#motion.readChange(from, wakes);
+    this.#motion.readChange(from, jolts, wakes);
   }
 
   /** Returns the new entry's row. */

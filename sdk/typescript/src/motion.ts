@@ -31,13 +31,14 @@ const ALL_PARTS = 31;
 
 /** Each field's bit in a mask. The fields x and y rest and move together. */
 const PARTS = [1, 1, 2, 4, 8, 16];
-const FIRST_SCALES = [40, 40, 40, 80, 80, 80];
+const FIRST_SCALES = [40, 40, 40, 78, 78, 78];
 const SPEED_ORDERS = [9, 9, 4, 6, 6, 6];
 // By a line's age from 1.
 const NOISE_GAINS = [3, 5, 6, 8, 9, 9, 10, 10, 11, 11, 12, 12];
 const SPEED_GAINS = [32, 19, 13, 9, 7, 5, 4, 4, 3, 2, 2, 2];
 
 const short = (value: number) => Math.max(-32_768, Math.min(value, 32_767));
+const wrap16 = (value: number) => (value << 16) >> 16;
 const whole = (quarters: number) => (quarters + 2) >> 2;
 
 /**
@@ -75,6 +76,16 @@ export class Motion {
     this.#set(STRIDE, versions);
   }
 
+  get isSteered(): boolean {
+    return this.#get(AGE) === STEERED;
+  }
+
+  /** Reads by how much the stride changes. */
+  readStride(from: BitReader): void {
+    const coded = from.number(this.#get(AGE) === UNSEEN || this.stride > 4 ? 4 : 0);
+    this.stride += coded % 2 ? (coded + 1) / 2 : -coded / 2 - 1;
+  }
+
   place(): Place {
     return { x: this.#get(X), y: this.#get(Y), z: this.#get(Z) };
   }
@@ -105,14 +116,14 @@ export class Motion {
     for (let field = X; field <= ROLL; field++) {
       if (this.#get(QUIET) & PARTS[field]!) continue;
       this.#set(SCALE + field, from.bits(7));
-      this.#set(SPEED + field, (from.signed(SPEED_ORDERS[field]!) << 16) >> 16);
+      this.#set(SPEED + field, wrap16(from.signed(SPEED_ORDERS[field]!)));
       if (this.#get(AGE) === STEERED) continue;
-      this.#set(LAG + field, (from.signed(this.#order(field) + 2) << 16) >> 16);
+      this.#set(LAG + field, wrap16(from.signed(this.#order(field) + 2)));
     }
   }
 
   /** Reads one change. */
-  readChange(from: BitReader, wakes: boolean): void {
+  readChange(from: BitReader, jolts: boolean, wakes: boolean): void {
     const asked = wakes ? this.#get(RESTING) : this.#get(RESTING) & ~this.#get(QUIET);
     let coded = ALL_PARTS & ~this.#get(RESTING);
     if (asked) {
@@ -124,7 +135,7 @@ export class Motion {
     this.#set(QUIET, ALL_PARTS & ~coded);
     this.#set(RESTING, ALL_PARTS);
     if (this.#get(AGE) === STEERED) this.#steer(from, coded);
-    else this.#goStraight(from, coded);
+    else this.#goStraight(from, coded, jolts || this.#get(AGE) === UNSEEN);
   }
 
   #get(index: number): number {
@@ -160,7 +171,7 @@ export class Motion {
   /** Adds a guess and its coded miss to a field, and returns what that comes to. */
   #move(field: number, guess: number, coded: number): number {
     const sum = (guess + signed(coded)) | 0;
-    const delta = field >= YAW ? (sum << 16) >> 16 : sum;
+    const delta = field >= YAW ? wrap16(sum) : sum;
     const value = (this.#get(field) + delta) | 0;
     this.#set(field, field >= YAW ? value & 0xffff : value);
     if (delta !== 0) this.#set(RESTING, this.#get(RESTING) & ~PARTS[field]!);
@@ -173,55 +184,54 @@ export class Motion {
     this.#set(LAG + field, 0);
   }
 
-  #fit(field: number, coded: number, noiseGain: number, speedGain: number): void {
-    const expected = this.#expected(field);
-    const error = 4 * (whole(expected) + signed(coded)) - expected;
-    const gained = ((((speedGain * error) / this.#get(STRIDE)) | 0) + 32) >> 6;
-    this.#set(SPEED + field, short(this.#get(SPEED + field) + gained));
-    this.#set(LAG + field, short((8 - noiseGain * error) >> 4));
-  }
-
-  #goStraight(from: BitReader, coded: number): void {
-    const isFirst = this.#get(AGE) === UNSEEN;
-    const isJolted = (coded & 1) !== 0 && this.#readLine(from) && !isFirst;
+  #goStraight(from: BitReader, coded: number, jolts: boolean): void {
+    const age = this.#get(AGE);
+    const startsLine = (coded & 1) !== 0 && jolts;
+    if (startsLine) {
+      this.#startLine(from);
+    } else if (coded & 1) {
+      this.#set(AGE, Math.min(age + 1, NOISE_GAINS.length));
+      this.#followLine(from, X, NOISE_GAINS[age - 1]!, SPEED_GAINS[age - 1]!);
+      this.#followLine(from, Y, NOISE_GAINS[age - 1]!, SPEED_GAINS[age - 1]!);
+    }
     for (let field = Z; field <= ROLL; field++) {
       if (!(coded & PARTS[field]!)) continue;
-      const order = this.#order(field);
-      const miss = field === YAW && isJolted ? from.number(14) : from.rice(order, 3);
-      const delta = this.#move(field, whole(this.#expected(field)), miss);
-      if (width(miss) <= order + SURPRISE_BITS) this.#fit(field, miss, 11, 1);
-      else this.#restart(field, field >= YAW && this.#get(AGE) === 1 ? 0 : 4 * delta);
-      this.#rescale(field, Math.min(width(miss), order + SURPRISE_BITS), 2);
+      if (field === YAW && startsLine && from.flag()) {
+        this.#move(YAW, whole(this.#expected(YAW)), from.bits(16));
+        this.#restart(YAW, 0);
+      } else {
+        this.#followLine(from, field, 9, 1);
+      }
     }
   }
 
-  /** Reads x and y, and says whether they start a new line. */
-  #readLine(from: BitReader): boolean {
-    const isFirst = this.#get(AGE) === UNSEEN;
-    const mostX = this.#order(X) + SURPRISE_BITS;
-    const mostY = this.#order(Y) + SURPRISE_BITS;
-    const missX = from.rice(isFirst ? 10 : this.#order(X), 3);
-    const isXJolted = isFirst || width(missX) > mostX;
-    const missY = isXJolted
-      ? from.number(Math.min(Math.max(width(missX) - 1, this.#order(Y)), 24))
-      : from.rice(this.#order(Y), 3);
-    const deltaX = this.#move(X, whole(this.#expected(X)), missX);
-    const deltaY = this.#move(Y, whole(this.#expected(Y)), missY);
-    const isJolted = isXJolted || width(missY) > mostY;
-    if (isJolted) {
-      this.#restart(X, 4 * deltaX);
-      this.#restart(Y, 4 * deltaY);
-      this.#set(AGE, 1);
+  /** Reads x and y at a jolt. */
+  #startLine(from: BitReader): void {
+    const age = this.#get(AGE);
+    const pace = (Math.abs(this.#expected(X)) | Math.abs(this.#expected(Y))) >> 3;
+    const order = age === UNSEEN ? 6 + width(this.#get(STRIDE)) : Math.max(width(pace), 9);
+    for (let field = X; field <= Y; field++) {
+      this.#restart(field, 4 * this.#move(field, whole(this.#expected(field)), from.number(order)));
+      this.#set(SCALE + field, Math.min(this.#get(SCALE + field) + (age === 1 ? 4 : 0), 120));
+    }
+    this.#set(AGE, 1);
+  }
+
+  /** Reads a field, and moves its line toward the new value. */
+  #followLine(from: BitReader, field: number, noiseGain: number, speedGain: number): void {
+    const expected = this.#expected(field);
+    const order = this.#order(field);
+    const miss = from.rice(order, 3);
+    const delta = this.#move(field, whole(expected), miss);
+    if (width(miss) > order + SURPRISE_BITS) {
+      this.#restart(field, field >= YAW && this.#get(AGE) === 1 ? 0 : 4 * delta);
     } else {
-      this.#fit(X, missX, NOISE_GAINS[this.#get(AGE) - 1]!, SPEED_GAINS[this.#get(AGE) - 1]!);
-      this.#fit(Y, missY, NOISE_GAINS[this.#get(AGE) - 1]!, SPEED_GAINS[this.#get(AGE) - 1]!);
-      this.#set(AGE, Math.min(this.#get(AGE) + 1, NOISE_GAINS.length));
+      const error = 4 * (whole(expected) + signed(miss)) - expected;
+      const gain = (speedGain * ((4096 / this.#get(STRIDE)) | 0)) >> 6;
+      this.#set(SPEED + field, wrap16(this.#get(SPEED + field) + ((gain * error + 2048) >> 12)));
+      this.#set(LAG + field, wrap16((8 - noiseGain * error) >> 4));
     }
-    if (!isFirst) {
-      this.#rescale(X, Math.min(width(missX), mostX), 2);
-      this.#rescale(Y, Math.min(width(missY), mostY), 2);
-    }
-    return isJolted;
+    this.#rescale(field, Math.min(width(miss), order + SURPRISE_BITS), 2);
   }
 
   #steer(from: BitReader, coded: number): void {

@@ -38,6 +38,8 @@ impl Piece {
 ///
 /// Each method returns the number that crossed. A sender sends `value`, and a receiver ignores it.
 pub(super) trait Channel {
+    const SENDS: bool;
+
     /// The low `count` bits of a number, which are at most 56.
     fn bits(&mut self, value: u64, count: u32) -> u64;
 
@@ -124,6 +126,8 @@ impl<S: FnMut(Piece)> Sender<S> {
 }
 
 impl<S: FnMut(Piece)> Channel for Sender<S> {
+    const SENDS: bool = true;
+
     #[inline(always)]
     fn bits(&mut self, value: u64, count: u32) -> u64 {
         let value = low_bits(value, count);
@@ -139,7 +143,12 @@ impl<S: FnMut(Piece)> Channel for Sender<S> {
 
     #[inline(always)]
     fn rice(&mut self, value: u32, order: u32, steps: u32) -> u32 {
-        let taken = (value >> order).min(steps);
+        let quotient = value >> order;
+        if steps > 1 && quotient <= steps {
+            self.bits((u64::from(value) << 1 | 1) << quotient, quotient + 1 + order);
+            return value;
+        }
+        let taken = quotient.min(steps);
         let rest = u64::from(value - (taken << order)) + (1 << order);
         let count = (rest | 1).ilog2();
         let zeros = taken + count - order;
@@ -287,6 +296,8 @@ fn rice_value(bits: u64, count: u32, taken: u32, order: u32) -> u64 {
 }
 
 impl Channel for Receiver<'_> {
+    const SENDS: bool = false;
+
     #[inline(always)]
     fn bits(&mut self, _: u64, count: u32) -> u64 {
         let value = low_bits(self.peek(), count);

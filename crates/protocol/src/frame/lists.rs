@@ -78,7 +78,7 @@ impl Lists {
         let mut next = || before.next().ok_or("a turn has more symbols than its list has entries");
         loop {
             match Kind::End.cross(receiver) {
-                kind @ (Kind::Change | Kind::RemarkedChange) => {
+                kind @ (Kind::Change | Kind::AbruptChange | Kind::RemarkedChange) => {
                     self.spoken.push(list.len() as u32);
                     // In its new place, since a copy of what has just been written would stall.
                     list.push_mut(*next()?).predictor.read_change(kind, receiver)?;

@@ -6,14 +6,18 @@
 mod insertion;
 mod judge;
 mod motion;
+mod remark;
 
 use meridian_world::{Place, Pose, Rotation, Version};
 
-use self::{judge::Judge, motion::Motion};
+use self::{
+    judge::Judge,
+    motion::{Deltas, Motion},
+    remark::Remark,
+};
 use super::{
-    bits::{Channel, Piece, Receiver, Sender},
+    bits::{Piece, Receiver, Sender},
     bytes::Problem,
-    enter::{SIZE_ORDER, VERSION_BITS},
     symbol::Kind,
 };
 
@@ -33,51 +37,6 @@ pub struct Predictor {
 }
 
 const _: () = assert!(size_of::<Predictor>() == 64);
-
-/// What is unusual about a change.
-#[derive(Clone, Copy, Default)]
-struct Remark {
-    /// It spans so many more versions than the last.
-    longer_by: i32,
-    /// A field moves that was quiet.
-    wakes: bool,
-    switches_style: bool,
-    size_mm: Option<u32>,
-    /// For a version that no stride leads to.
-    version: Option<Version>,
-}
-
-impl Remark {
-    #[inline(always)]
-    fn is_empty(self) -> bool {
-        self.longer_by == 0 && !self.wakes && !self.is_rare()
-    }
-
-    #[inline(always)]
-    fn is_rare(self) -> bool {
-        self.switches_style || self.size_mm.is_some() || self.version.is_some()
-    }
-
-    #[inline(always)]
-    fn cross(self, channel: &mut impl Channel) -> Self {
-        let mut crossed = Self::default();
-        if channel.flag(self.longer_by != 0) {
-            crossed.longer_by = channel.signed(self.longer_by, 2);
-        }
-        crossed.wakes = channel.flag(self.wakes);
-        if channel.flag(self.is_rare()) {
-            crossed.switches_style = channel.flag(self.switches_style);
-            if channel.flag(self.size_mm.is_some()) {
-                crossed.size_mm = Some(channel.number(self.size_mm.unwrap_or(0), SIZE_ORDER));
-            }
-            if channel.flag(self.version.is_some()) {
-                let version = self.version.unwrap_or_default().0;
-                crossed.version = Some(Version(channel.long(version, VERSION_BITS)));
-            }
-        }
-        crossed
-    }
-}
 
 impl Default for Predictor {
     fn default() -> Self {
@@ -135,72 +94,58 @@ impl Predictor {
         let [yaw, pitch, roll] = self.angles;
         let moved = |to: u32, from| to.wrapping_sub(from).cast_signed();
         let turned = |to: u16, from| i32::from(to.wrapping_sub(from).cast_signed());
-        let deltas = [
+        let mut deltas = Deltas([
             moved(place.x, x),
             moved(place.y, y),
             moved(place.z, z),
             turned(rotation.yaw, yaw),
             turned(rotation.pitch, pitch),
             turned(rotation.roll, roll),
-        ];
+        ]);
         let stride = u8::try_from(version.0.wrapping_sub(self.version.0)).ok();
-        let remark = Remark {
+        let mut remark = Remark {
             longer_by: stride.map_or(0, |it| i32::from(it) - i32::from(self.motion.stride())),
+            jolts: false,
             wakes: self.motion.is_woken_by(&deltas),
             switches_style: self.judge.take_verdict(),
             size_mm: (size_mm != self.pose().size_mm).then_some(size_mm),
             version: stride.is_none().then_some(version),
         };
+        let before = self.motion;
+        self.motion.prepare(remark);
+        remark.jolts = self.motion.is_jolted_by(&deltas);
+        *self = Self { motion: self.motion, judge: self.judge, ..Self::new(version, pose) };
         let mut sender = Sender::new(|piece| pieces.push(piece));
-        if remark.is_empty() {
-            Kind::Change.cross(&mut sender);
-        } else {
-            Kind::RemarkedChange.cross(&mut sender);
-            remark.cross(&mut sender);
+        if remark.kind(&before).cross(&mut sender) == Kind::RemarkedChange {
+            remark.cross(&mut sender, &before);
         }
-        let misses = self.change(&mut sender, remark, &deltas);
-        self.judge.weigh(&misses, self.motion.is_steered());
+        let misses = self.motion.cross(&mut sender, &mut deltas, remark);
+        self.judge.weigh(misses, self.motion.is_steered());
         sender.finish();
     }
 
     /// Reads the rest of a change, whose `kind` has been read.
     #[inline(always)]
     pub(super) fn read_change(&mut self, kind: Kind, from: &mut Receiver) -> Result<(), Problem> {
-        let mut remark = Remark::default();
+        let mut remark = Remark::abrupt(kind == Kind::AbruptChange, &self.motion);
         if kind == Kind::RemarkedChange {
-            remark = remark.cross(from);
+            remark = remark.cross(from, &self.motion);
             from.check()?;
             if !(1..=255).contains(&remark.longer_by.saturating_add(self.motion.stride().into())) {
                 return Err(BAD_STRIDE);
             }
+            self.motion.prepare(remark);
+            self.size_mm = remark.size_mm.map_or(self.size_mm, three_bytes);
         }
-        self.change(from, remark, &[0; 6]);
-        Ok(())
-    }
-
-    /// Returns by how much each field's guess missed.
-    #[inline(always)]
-    fn change(
-        &mut self,
-        channel: &mut impl Channel,
-        remark: Remark,
-        deltas: &[i32; 6],
-    ) -> [i32; 6] {
-        self.motion.lengthen_stride(remark.longer_by);
         let next = Version(self.version.0.wrapping_add(self.motion.stride().into()));
         self.version = remark.version.unwrap_or(next);
-        if let Some(size_mm) = remark.size_mm {
-            self.size_mm = three_bytes(size_mm);
-        }
-        if remark.switches_style {
-            self.motion.switch_style();
-        }
-        let crossed = self.motion.cross(channel, deltas, remark.wakes);
+        let mut deltas = Deltas::default();
+        self.motion.cross(from, &mut deltas, remark);
         for axis in 0..3 {
-            self.place[axis] = self.place[axis].wrapping_add_signed(crossed.deltas[axis]);
-            self.angles[axis] = self.angles[axis].wrapping_add(crossed.deltas[3 + axis] as u16);
+            self.place[axis] = self.place[axis].wrapping_add_signed(deltas.0[axis]);
+            self.angles[axis] = self.angles[axis].wrapping_add(deltas.0[3 + axis] as u16);
         }
-        crossed.misses
+        Ok(())
     }
 }
 

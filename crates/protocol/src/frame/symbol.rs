@@ -8,6 +8,8 @@ pub(super) enum Kind {
     /// A change with nothing in it but the misses.
     Change,
     Unchanged,
+    /// A change that starts a new line, or if it is steered wakes a field.
+    AbruptChange,
     /// A change that also has a remark.
     RemarkedChange,
     Insertion,
@@ -22,9 +24,10 @@ impl Kind {
         match channel.unary(self as u32, Self::End as u32) {
             0 => Self::Change,
             1 => Self::Unchanged,
-            2 => Self::RemarkedChange,
-            3 => Self::Insertion,
-            4 => Self::Removal,
+            2 => Self::AbruptChange,
+            3 => Self::RemarkedChange,
+            4 => Self::Insertion,
+            5 => Self::Removal,
             _ => Self::End,
         }
     }

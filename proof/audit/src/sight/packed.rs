@@ -12,9 +12,10 @@ use crate::world::State;
 
 const CHANGE: i64 = 0;
 const UNCHANGED: i64 = 1;
-const REMARK: i64 = 2;
-const INSERTION: i64 = 3;
-const REMOVAL: i64 = 4;
+pub const ABRUPT: i64 = 2;
+pub const REMARK: i64 = 3;
+const INSERTION: i64 = 4;
+const REMOVAL: i64 = 5;
 
 /// The rest of a packed frame's head.
 #[derive(Clone, Copy)]
@@ -94,10 +95,10 @@ impl Sight {
         let (mut passed, mut touched) = (Vec::with_capacity(ahead.len()), Vec::new());
         loop {
             let mut next = || ahead.pop_front().context("a turn walks past its list's end");
-            match bits.unary(5)? {
-                symbol @ (CHANGE | REMARK) => {
+            match bits.unary(6)? {
+                symbol @ (CHANGE | ABRUPT | REMARK) => {
                     let mut entry = next()?;
-                    entry.change(symbol == REMARK, bits)?;
+                    entry.change(symbol, bits)?;
                     touched.push(passed.len());
                     passed.push(entry);
                 }

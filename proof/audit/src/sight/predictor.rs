@@ -6,6 +6,7 @@ use anyhow::{Result, ensure};
 
 use super::bits::{Bits, unzigzag, width};
 use super::nearest;
+use super::packed::{ABRUPT, REMARK};
 use crate::wire::{Place, Rotation};
 use crate::world::State;
 
@@ -70,8 +71,12 @@ impl Entry {
         (state.place, state.rotation) = (Place { x, y, z }, Rotation { yaw, pitch, roll });
     }
 
-    pub fn change(&mut self, has_remark: bool, bits: &mut Bits) -> Result<()> {
-        let (wakes, version) = if has_remark { self.read_remark(bits)? } else { (false, None) };
+    pub fn change(&mut self, symbol: i64, bits: &mut Bits) -> Result<()> {
+        let (jolts, wakes, version) = match symbol {
+            REMARK => self.read_remark(bits)?,
+            ABRUPT => (true, self.age == STEERED, None),
+            _ => (false, false, None),
+        };
         self.version = version.unwrap_or(self.version + self.stride as u64);
         let mut coded = [false; 6];
         for (part, rest) in PARTS.into_iter().zip(self.rests) {
@@ -87,7 +92,7 @@ impl Entry {
         if self.age == STEERED {
             self.read_steered(coded, bits)?;
         } else {
-            self.read_straight(coded, bits)?;
+            self.read_straight(coded, jolts, bits)?;
         }
         self.rests = PARTS.map(|part| match coded[part.start] {
             false => 2,
@@ -143,15 +148,18 @@ impl Entry {
         Ok(())
     }
 
-    /// Gives whether it wakes, and the version if it sets one.
-    fn read_remark(&mut self, bits: &mut Bits) -> Result<(bool, Option<u64>)> {
-        if bits.flag()? {
-            self.set_stride(self.stride + bits.signed(2)?)?;
+    /// Gives whether it jolts, whether it wakes, and the version if it sets one.
+    fn read_remark(&mut self, bits: &mut Bits) -> Result<(bool, bool, Option<u64>)> {
+        let form = bits.unary(2)?;
+        if form == 0 || form == 2 && bits.flag()? {
+            let k = if self.age == 0 || self.stride > 4 { 4 } else { 0 };
+            self.set_stride(self.stride + unzigzag(1 + bits.number(k)?))?;
+        }
+        let jolts = bits.flag()?;
+        if form != 2 {
+            return Ok((jolts, form == 1 || jolts && self.age == STEERED, None));
         }
         let wakes = bits.flag()?;
-        if !bits.flag()? {
-            return Ok((wakes, None));
-        }
         if bits.flag()? {
             self.age = if self.age == STEERED { 1 } else { STEERED };
             for field in &mut self.fields {
@@ -161,7 +169,7 @@ impl Entry {
         if bits.flag()? {
             self.size_mm = bits.number(10)? as u32;
         }
-        Ok((wakes, bits.flag()?.then(|| bits.long(4)).transpose()?))
+        Ok((jolts, wakes, bits.flag()?.then(|| bits.long(4)).transpose()?))
     }
 
     fn set_stride(&mut self, stride: i64) -> Result<()> {
@@ -198,53 +206,55 @@ impl Entry {
         Ok(())
     }
 
-    fn read_straight(&mut self, coded: [bool; 6], bits: &mut Bits) -> Result<()> {
-        let (is_first, stride) = (self.age == 0, self.stride);
-        let mut is_jolt = false;
-        if coded[X] {
-            let [x, y, ..] = &mut self.fields;
-            let x_miss = bits.rice(if is_first { 10 } else { x.order() }, 3)?;
-            is_jolt = is_first || x.is_surprise(x_miss);
-            let y_miss = match is_jolt {
-                true => bits.number((width(x_miss) - 1).clamp(y.order(), 24))?,
-                false => bits.rice(y.order(), 3)?,
-            };
-            is_jolt |= y.is_surprise(y_miss);
-            for (field, miss) in [(x, x_miss), (y, y_miss)] {
-                let error = field.advance_along_line(miss, stride);
-                match is_jolt {
-                    true => field.restart_line(stride),
-                    false => field.fit(error, stride, NOISE[self.age], GAIN[self.age]),
-                }
-                if !is_first {
-                    field.rescale(width(miss).min(field.order() + 3), 2);
-                }
+    fn read_straight(&mut self, coded: [bool; 6], jolts: bool, bits: &mut Bits) -> Result<()> {
+        let (age, stride) = (self.age, self.stride);
+        let starts = coded[X] && (jolts || age == 0);
+        let [x, y, ..] = &mut self.fields;
+        if starts {
+            let most = x.expected(stride).abs().max(y.expected(stride).abs());
+            let k = if age == 0 { 6 + width(stride) } else { width(most >> 3).max(9) };
+            for field in [x, y] {
+                field.advance_along_line(bits.number(k)?, stride);
+                field.restart_line(stride);
+                field.scale = (field.scale + if age == 1 { 4 } else { 0 }).min(120);
             }
-            self.age = if is_jolt { 1 } else { (self.age + 1).min(12) };
+            self.age = 1;
+        } else if coded[X] {
+            self.follow(X, NOISE[age], GAIN[age], bits)?;
+            self.follow(Y, NOISE[age], GAIN[age], bits)?;
+            self.age = (age + 1).min(12);
         }
         for index in (Z..=ROLL).filter(|&index| coded[index]) {
-            let field = &mut self.fields[index];
-            let miss = match index == YAW && is_jolt && !is_first {
-                true => bits.number(14)?,
-                false => bits.rice(field.order(), 3)?,
-            };
-            let error = field.advance_along_line(miss, stride);
-            if !field.is_surprise(miss) {
-                field.fit(error, stride, 11, 1);
-            } else if field.is_angle && self.age == 1 {
+            if index == YAW && starts && bits.flag()? {
+                let field = &mut self.fields[YAW];
+                field.advance_along_line(bits.bits(16)?, stride);
                 (field.speed, field.lag) = (0, 0);
             } else {
-                field.restart_line(stride);
+                self.follow(index, 9, 1, bits)?;
             }
-            field.rescale(width(miss).min(field.order() + 3), 2);
         }
+        Ok(())
+    }
+
+    fn follow(&mut self, index: usize, noise: i64, gain: i64, bits: &mut Bits) -> Result<()> {
+        let field = &mut self.fields[index];
+        let miss = bits.rice(field.order(), 3)?;
+        let error = field.advance_along_line(miss, self.stride);
+        if !field.is_surprise(miss) {
+            field.fit(error, self.stride, noise, gain);
+        } else if field.is_angle && self.age == 1 {
+            (field.speed, field.lag) = (0, 0);
+        } else {
+            field.restart_line(self.stride);
+        }
+        field.rescale(width(miss).min(field.order() + 3), 2);
         Ok(())
     }
 }
 
 impl Field {
     fn new(is_angle: bool, value: u32) -> Self {
-        Self { is_angle, value, delta: 0, speed: 0, lag: 0, scale: if is_angle { 80 } else { 40 } }
+        Self { is_angle, value, delta: 0, speed: 0, lag: 0, scale: if is_angle { 78 } else { 40 } }
     }
 
     fn order(&self) -> i64 {
@@ -263,9 +273,13 @@ impl Field {
         self.value = if self.is_angle { (value as u16).into() } else { value as u32 };
     }
 
+    fn expected(&self, stride: i64) -> i64 {
+        self.speed * stride + self.lag
+    }
+
     /// Gives the `error` that a fit takes.
     fn advance_along_line(&mut self, miss: i64, stride: i64) -> i64 {
-        let expected = self.speed * stride + self.lag;
+        let expected = self.expected(stride);
         let guess = (expected + 2) >> 2;
         self.advance(guess, miss);
         4 * (guess + unzigzag(miss)) - expected
@@ -276,8 +290,9 @@ impl Field {
     }
 
     fn fit(&mut self, error: i64, stride: i64, noise: i64, gain: i64) {
-        self.speed = short(self.speed + ((gain * error / stride + 32) >> 6));
-        self.lag = short((8 - noise * error) >> 4);
+        let gained = (((gain * (4096 / stride)) >> 6) * error + 2048) >> 12;
+        self.speed = ((self.speed + gained) as i16).into();
+        self.lag = (((8 - noise * error) >> 4) as i16).into();
     }
 
     fn rescale(&mut self, width: i64, rate: i64) {

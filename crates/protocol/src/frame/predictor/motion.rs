@@ -4,6 +4,7 @@
 //! changes, until a *jolt* starts a new line. *Steered* motion bends all the time, so only its last
 //! change counts. Speeds and lags are in quarters of a field's unit.
 
+use super::{judge::Misses, remark::Remark};
 use crate::frame::{
     bits::{Channel, unzigzag, width, zigzag},
     bytes::Problem,
@@ -19,7 +20,7 @@ const ROLL: usize = 5;
 /// Each field's bit in a mask. The fields x and y rest and move together.
 const PARTS: [u8; 6] = [1, 1, 2, 4, 8, 16];
 const ALL_PARTS: u8 = 31;
-const FIRST_SCALES: [u8; 6] = [40, 40, 40, 80, 80, 80];
+const FIRST_SCALES: [u8; 6] = [40, 40, 40, 78, 78, 78];
 const MOST_ORDER: u32 = 15;
 
 /// For x and y, by the line's age from 1: the sixteenths of an error that are put down to noise, and
@@ -39,17 +40,17 @@ const LINE_GAINS: [(i32, i32); 12] = [
     (12, 2),
 ];
 /// The same for the other fields, which are seldom on a slope.
-const LEVEL_GAINS: (i32, i32) = (11, 1);
+const LEVEL_GAINS: (i32, i32) = (9, 1);
 
 /// In place of a line's age: no change has been seen, or the motion is steered.
 const UNSEEN: u8 = 0;
 const STEERED: u8 = 15;
 
-/// The order of a first change of x, and of the yaw at a jolt.
-const UNSEEN_ORDER: u32 = 10;
-const JOLTED_YAW_ORDER: u32 = 14;
 /// A miss with so many more bits than its order is a surprise.
 const SURPRISE_BITS: u32 = 3;
+/// The least order of a jolt. That of a first change is this much more than the width of its stride.
+const LEAST_JOLT_ORDER: u32 = 9;
+const FIRST_ORDER: u32 = 6;
 /// At a lower speed, the faster axis says little of the time that has passed.
 const LEAST_PACING_SPEED: i32 = 32;
 
@@ -71,61 +72,71 @@ pub(super) struct Motion {
     stride: u8,
 }
 
-/// One change as both ends know it.
-#[derive(Default)]
-pub(super) struct Crossed {
-    pub deltas: [i32; 6],
-    /// They are 0 for a surprise.
-    pub misses: [i32; 6],
+/// What a change adds to each field. A receiver starts from zeros.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Deltas(pub [i32; 6]);
+
+impl Deltas {
+    #[inline(always)]
+    fn moving_parts(&self) -> u8 {
+        let [x, y, z, yaw, pitch, roll] = self.0;
+        let bit = |delta: i32, field: usize| u8::from(delta != 0) * PARTS[field];
+        bit(x | y, X) | bit(z, Z) | bit(yaw, YAW) | bit(pitch, PITCH) | bit(roll, ROLL)
+    }
 }
 
 /// What the fields of one change have in common.
 struct Change<'a, C> {
     channel: &'a mut C,
-    /// Only a sender has them.
-    deltas: &'a [i32; 6],
+    deltas: &'a mut Deltas,
+    /// The parts that are coded.
+    coded: u8,
     stride: i32,
-    crossed: Crossed,
+    /// 4,096 over the stride.
+    share: i32,
+    misses: Misses,
 }
 
 impl<C: Channel> Change<'_, C> {
-    /// Codes one field's miss, and returns that as it was coded.
+    /// Codes one field's miss by some `code`, and returns that as it was coded.
     #[inline(always)]
-    fn miss(&mut self, field: usize, guess: i32, order: u32, steps: u32) -> u32 {
-        let wrap = |it: i32| if field >= YAW { i32::from(it as i16) } else { it };
-        let miss = wrap(self.deltas[field].wrapping_sub(guess));
-        let coded = self.channel.rice(zigzag(miss), order, steps);
-        self.crossed.misses[field] = unzigzag(coded);
-        self.crossed.deltas[field] = wrap(guess.wrapping_add(unzigzag(coded)));
+    fn miss(&mut self, field: usize, guess: i32, code: impl FnOnce(&mut C, u32) -> u32) -> u32 {
+        let coded = code(self.channel, self.own_miss(field, guess));
+        if !C::SENDS {
+            self.deltas.0[field] = wrap(field, guess.wrapping_add(unzigzag(coded)));
+        }
         coded
     }
 
-    /// Rounds toward zero.
+    /// What only a sender knows until it has been coded.
     #[inline(always)]
-    fn for_a_version(&self, amount: i32) -> i32 {
-        if self.stride == 1 { amount } else { amount / self.stride }
+    fn own_miss(&self, field: usize, guess: i32) -> u32 {
+        zigzag(wrap(field, self.deltas.0[field].wrapping_sub(guess)))
     }
 
-    /// The speed of this change alone, in `parts` to a unit.
+    /// The speed of this change alone, in `parts` to a unit. It is rounded toward zero.
     #[inline(always)]
     fn speed(&self, field: usize, parts: i32) -> i16 {
-        short(self.for_a_version(self.crossed.deltas[field].saturating_mul(parts)))
+        let amount = i64::from(self.deltas.0[field]) * i64::from(parts);
+        let speed = if self.stride == 1 { amount } else { amount / i64::from(self.stride) };
+        speed.clamp(i16::MIN.into(), i16::MAX.into()) as i16
     }
 }
 
 #[inline(always)]
-fn short(value: i32) -> i16 {
-    value.clamp(i16::MIN.into(), i16::MAX.into()) as i16
+fn rice<C: Channel>(order: u32, steps: u32) -> impl FnOnce(&mut C, u32) -> u32 {
+    #[inline(always)]
+    move |channel, miss| channel.rice(miss, order, steps)
+}
+
+#[inline(always)]
+fn wrap(field: usize, delta: i32) -> i32 {
+    if field >= YAW { i32::from(delta as i16) } else { delta }
 }
 
 #[inline(always)]
 fn whole(quarters: i32) -> i32 {
     (quarters + 2) >> 2
-}
-
-#[inline(always)]
-fn moving_parts(deltas: &[i32; 6]) -> u8 {
-    (X..=ROLL).fold(0, |parts, field| parts | (u8::from(deltas[field] != 0) * PARTS[field]))
 }
 
 impl Motion {
@@ -144,9 +155,10 @@ impl Motion {
         self.stride
     }
 
+    /// The order of a change of stride. A short stride is mostly off by one, because a move was late.
     #[inline(always)]
-    pub fn lengthen_stride(&mut self, versions: i32) {
-        self.stride = self.stride.wrapping_add(versions as u8);
+    pub fn stride_order(&self) -> u32 {
+        if self.age == UNSEEN || self.stride > 4 { 4 } else { 0 }
     }
 
     #[inline(always)]
@@ -154,42 +166,67 @@ impl Motion {
         self.age == STEERED
     }
 
-    pub fn switch_style(&mut self) {
-        (self.age, self.lags) = (if self.is_steered() { 1 } else { STEERED }, [0; 6]);
+    /// Takes the stride and the style that a change is to have.
+    #[inline(always)]
+    pub fn prepare(&mut self, remark: Remark) {
+        self.stride = self.stride.wrapping_add(remark.longer_by as u8);
+        if remark.switches_style {
+            (self.age, self.lags) = (if self.is_steered() { 1 } else { STEERED }, [0; 6]);
+        }
     }
 
     #[inline(always)]
-    pub fn is_woken_by(&self, deltas: &[i32; 6]) -> bool {
-        moving_parts(deltas) & self.quiet != 0
+    pub fn is_woken_by(&self, deltas: &Deltas) -> bool {
+        deltas.moving_parts() & self.quiet != 0
     }
 
-    /// Codes one change.
+    /// Whether a sender had better start a new line.
     #[inline(always)]
-    pub fn cross(&mut self, channel: &mut impl Channel, deltas: &[i32; 6], wakes: bool) -> Crossed {
-        let asked = if wakes { self.resting } else { self.resting & !self.quiet };
+    pub fn is_jolted_by(&self, Deltas(deltas): &Deltas) -> bool {
+        let is_off = |field: usize| {
+            let miss = deltas[field].wrapping_sub(whole(self.expected(field)));
+            self.is_surprise(field, zigzag(miss))
+        };
+        ![UNSEEN, STEERED].contains(&self.age)
+            && is_off(X) | is_off(Y)
+            && deltas[X] | deltas[Y] != 0
+    }
+
+    /// Codes one change, for which it has been [prepared](Self::prepare).
+    #[inline(always)]
+    pub fn cross(
+        &mut self,
+        channel: &mut impl Channel,
+        deltas: &mut Deltas,
+        remark: Remark,
+    ) -> Misses {
+        let asked = if remark.wakes { self.resting } else { self.resting & !self.quiet };
         let mut coded = ALL_PARTS & !self.resting;
         if asked != 0 {
-            let moving = moving_parts(deltas);
-            for part in [1, 2, 4, 8, 16] {
-                let count = u32::from(asked & part != 0);
-                coded |= channel.bits((moving & part != 0).into(), count) as u8 * part;
+            let (moving, mut left) = (deltas.moving_parts(), asked);
+            while left != 0 {
+                let part = left & left.wrapping_neg();
+                coded |= u8::from(channel.flag(moving & part != 0)) * part;
+                left ^= part;
             }
             self.forget(asked & !coded);
         }
+        let stride = i32::from(self.stride);
+        let share = if stride <= 1 { 4096 } else { 4096 / stride };
         let mut change =
-            Change { channel, deltas, stride: self.stride.into(), crossed: Crossed::default() };
+            Change { channel, deltas, coded, stride, share, misses: Misses::default() };
         match self.age {
-            STEERED => self.steer(&mut change, coded),
-            _ => self.go_straight(&mut change, coded),
+            STEERED => self.steer(&mut change),
+            age => self.go_straight(&mut change, remark.jolts || age == UNSEEN),
         }
         self.quiet = ALL_PARTS & !coded;
-        self.resting = ALL_PARTS & !moving_parts(&change.crossed.deltas);
-        change.crossed
+        self.resting = ALL_PARTS & !change.deltas.moving_parts();
+        change.misses
     }
 
     #[inline(always)]
     fn forget(&mut self, parts: u8) {
-        for field in (X..=ROLL).filter(|&field| parts & PARTS[field] != 0) {
+        for field in (X..=ROLL).filter(|&field| parts != 0 && parts & PARTS[field] != 0) {
             (self.speeds[field], self.lags[field], self.scales[field]) =
                 (0, 0, FIRST_SCALES[field]);
         }
@@ -197,7 +234,12 @@ impl Motion {
 
     #[inline(always)]
     fn order(&self, field: usize) -> u32 {
-        u32::from(self.scales[field] >> 3)
+        u32::from(self.scales[field] >> 3) & MOST_ORDER
+    }
+
+    #[inline(always)]
+    fn is_surprise(&self, field: usize, miss: u32) -> bool {
+        miss >> self.order(field) >= 1 << SURPRISE_BITS
     }
 
     /// Takes a scale so many sixteenths of the way to a miss of this width.
@@ -208,106 +250,108 @@ impl Motion {
     }
 
     #[inline(always)]
-    fn expected(&self, field: usize, stride: i32) -> i32 {
-        i32::from(self.speeds[field]) * stride + i32::from(self.lags[field])
+    fn expected(&self, field: usize) -> i32 {
+        i32::from(self.speeds[field]) * i32::from(self.stride) + i32::from(self.lags[field])
     }
 
     #[inline(always)]
-    fn go_straight(&mut self, change: &mut Change<impl Channel>, coded: u8) {
-        let is_first = self.age == UNSEEN;
-        let is_jolted = coded & PARTS[X] != 0 && self.cross_line(change) && !is_first;
-        self.cross_level::<Z>(change, coded, is_jolted);
-        self.cross_level::<YAW>(change, coded, is_jolted);
-        self.cross_level::<PITCH>(change, coded, is_jolted);
-        self.cross_level::<ROLL>(change, coded, is_jolted);
-    }
-
-    /// Codes x and y, and says whether they start a new line.
-    #[inline(always)]
-    fn cross_line(&mut self, change: &mut Change<impl Channel>) -> bool {
-        let is_first = self.age == UNSEEN;
-        let expected = [X, Y].map(|field| self.expected(field, change.stride));
-        let orders = [X, Y].map(|field| self.order(field));
-        let order = if is_first { UNSEEN_ORDER } else { orders[X] };
-        let of_x = width(change.miss(X, whole(expected[X]), order, 3));
-        let mut is_jolted = is_first || of_x > orders[X] + SURPRISE_BITS;
-        let (order, steps) = match is_jolted {
-            true => (of_x.saturating_sub(1).clamp(orders[Y], 24), 1),
-            false => (orders[Y], 3),
-        };
-        let of_y = width(change.miss(Y, whole(expected[Y]), order, steps));
-        is_jolted |= of_y > orders[Y] + SURPRISE_BITS;
-        if is_jolted {
-            for field in [X, Y] {
-                (self.speeds[field], self.lags[field]) = (change.speed(field, 4), 0);
-                change.crossed.misses[field] = 0;
-            }
-            self.age = 1;
-        } else {
+    fn go_straight(&mut self, change: &mut Change<impl Channel>, jolts: bool) {
+        let moves = change.coded & PARTS[X] != 0;
+        if moves && jolts {
+            self.start_line(change);
+        } else if moves {
             let gains = LINE_GAINS[usize::from(self.age) - 1];
-            [X, Y].into_iter().for_each(|field| self.fit(change, field, expected[field], gains));
             self.age = (self.age + 1).min(LINE_GAINS.len() as u8);
+            self.follow_line::<X>(change, gains);
+            self.follow_line::<Y>(change, gains);
         }
-        if !is_first {
-            self.rescale(X, of_x.min(orders[X] + SURPRISE_BITS), 2);
-            self.rescale(Y, of_y.min(orders[Y] + SURPRISE_BITS), 2);
+        self.follow_line::<Z>(change, LEVEL_GAINS);
+        if !(moves && jolts && self.cross_new_heading(change)) {
+            self.follow_line::<YAW>(change, LEVEL_GAINS);
         }
-        is_jolted
+        self.follow_line::<PITCH>(change, LEVEL_GAINS);
+        self.follow_line::<ROLL>(change, LEVEL_GAINS);
     }
 
-    /// Codes one of the other fields, if it is among those `coded`.
+    /// Codes x and y at a jolt. The faster it went, the more a turn or a stop misses by.
     #[inline(always)]
-    fn cross_level<const FIELD: usize>(
+    fn start_line(&mut self, change: &mut Change<impl Channel>) {
+        let expected = [self.expected(X), self.expected(Y)];
+        let order = match self.age {
+            UNSEEN => FIRST_ORDER + width(self.stride),
+            _ => width((expected[X].unsigned_abs() | expected[Y].unsigned_abs()) >> 3)
+                .max(LEAST_JOLT_ORDER),
+        };
+        // One jolt after another may be noise that is wider than was thought.
+        let widening = if self.age == 1 { 4 } else { 0 };
+        change.miss(X, whole(expected[X]), rice(order, 1));
+        change.miss(Y, whole(expected[Y]), rice(order, 1));
+        for field in [X, Y] {
+            (self.speeds[field], self.lags[field]) = (change.speed(field, 4), 0);
+            self.scales[field] = (self.scales[field] + widening).min(8 * MOST_ORDER as u8);
+        }
+        self.age = 1;
+    }
+
+    /// At a jolt: codes whether the yaw leaps, and then that leap. To face along a new line is not to spin.
+    #[inline(always)]
+    fn cross_new_heading(&mut self, change: &mut Change<impl Channel>) -> bool {
+        let guess = whole(self.expected(YAW));
+        let leaps = self.is_surprise(YAW, change.own_miss(YAW, guess));
+        let leaps = change.coded & PARTS[YAW] != 0 && change.channel.flag(leaps);
+        if leaps {
+            change.miss(
+                YAW,
+                guess,
+                #[inline(always)]
+                |channel, miss| channel.bits(miss.into(), u16::BITS) as u32,
+            );
+            (self.speeds[YAW], self.lags[YAW]) = (0, 0);
+        }
+        leaps
+    }
+
+    /// Codes a field if it is among those coded, and moves its line toward the new value.
+    #[inline(always)]
+    fn follow_line<const FIELD: usize>(
         &mut self,
         change: &mut Change<impl Channel>,
-        coded: u8,
-        is_jolted: bool,
+        (noise, gain): (i32, i32),
     ) {
-        if coded & PARTS[FIELD] == 0 {
+        if change.coded & PARTS[FIELD] == 0 {
             return;
         }
-        let (expected, usual) = (self.expected(FIELD, change.stride), self.order(FIELD));
-        let (order, steps) =
-            if FIELD == YAW && is_jolted { (JOLTED_YAW_ORDER, 1) } else { (usual, 3) };
-        let of_miss = width(change.miss(FIELD, whole(expected), order, steps));
-        if of_miss > usual + SURPRISE_BITS {
-            // To face along a new line is not to spin.
+        let (expected, order) = (self.expected(FIELD), self.order(FIELD));
+        let guess = whole(expected);
+        let miss = change.miss(FIELD, guess, rice(order, 3));
+        if self.is_surprise(FIELD, miss) {
+            std::hint::cold_path();
             let speed = if FIELD >= YAW && self.age == 1 { 0 } else { change.speed(FIELD, 4) };
-            (self.speeds[FIELD], self.lags[FIELD], change.crossed.misses[FIELD]) = (speed, 0, 0);
-        } else {
-            self.fit(change, FIELD, expected, LEVEL_GAINS);
+            (self.speeds[FIELD], self.lags[FIELD]) = (speed, 0);
+            return self.rescale(FIELD, order + SURPRISE_BITS, 2);
         }
-        self.rescale(FIELD, of_miss.min(usual + SURPRISE_BITS), 2);
-    }
-
-    /// Moves a line toward the newest value, which was no surprise.
-    #[inline(always)]
-    fn fit(
-        &mut self,
-        change: &Change<impl Channel>,
-        field: usize,
-        expected: i32,
-        gains: (i32, i32),
-    ) {
-        let error = 4 * (whole(expected) + change.crossed.misses[field]) - expected;
-        let gained = (change.for_a_version(gains.1 * error) + 32) >> 6;
-        self.speeds[field] = short(i32::from(self.speeds[field]) + gained);
-        self.lags[field] = short((8 - gains.0 * error) >> 4);
+        let error =
+            4 * (guess + wrap(FIELD, change.deltas.0[FIELD].wrapping_sub(guess))) - expected;
+        let gained = (((gain * change.share) >> 6) * error + 2048) >> 12;
+        self.speeds[FIELD] = self.speeds[FIELD].wrapping_add(gained as i16);
+        self.lags[FIELD] = ((8 - noise * error) >> 4) as i16;
+        self.rescale(FIELD, width(miss), 2);
+        change.misses.note(FIELD, miss);
     }
 
     #[inline(always)]
-    fn steer(&mut self, change: &mut Change<impl Channel>, coded: u8) {
-        let pace = if coded & PARTS[X] == 0 {
+    fn steer(&mut self, change: &mut Change<impl Channel>) {
+        let pace = if change.coded & PARTS[X] == 0 {
             None
         } else if self.speeds[Y].unsigned_abs() > self.speeds[X].unsigned_abs() {
             self.cross_course::<Y, X>(change)
         } else {
             self.cross_course::<X, Y>(change)
         };
-        self.cross_steered::<Z, Z>(change, coded, pace);
-        self.cross_steered::<YAW, YAW>(change, coded, None);
-        self.cross_steered::<PITCH, PITCH>(change, coded, None);
-        self.cross_steered::<ROLL, ROLL>(change, coded, None);
+        self.cross_steered::<Z, Z>(change, pace);
+        self.cross_steered::<YAW, YAW>(change, None);
+        self.cross_steered::<PITCH, PITCH>(change, None);
+        self.cross_steered::<ROLL, ROLL>(change, None);
     }
 
     /// Codes x and y. A sender's clock is uneven, and the faster axis tells how much time has really
@@ -318,31 +362,31 @@ impl Motion {
         change: &mut Change<impl Channel>,
     ) -> Option<i32> {
         let speed = i32::from(self.speeds[FASTER]);
-        self.cross_steered::<FASTER, X>(change, ALL_PARTS, None);
-        let distance = change.crossed.deltas[FASTER].saturating_mul(4096);
+        self.cross_steered::<FASTER, X>(change, None);
+        let distance = change.deltas.0[FASTER].saturating_mul(4096);
         let pace =
             (speed.abs() > LEAST_PACING_SPEED).then(|| (distance / speed).clamp(-0xFFFF, 0xFFFF));
-        self.cross_steered::<SLOWER, Y>(change, ALL_PARTS, pace);
+        self.cross_steered::<SLOWER, Y>(change, pace);
         pace
     }
 
-    /// Codes a field by one of the scales, if it is among those `coded`.
+    /// Codes a field by one of the scales, if it is among those coded.
     #[inline(always)]
     fn cross_steered<const FIELD: usize, const SCALE: usize>(
         &mut self,
         change: &mut Change<impl Channel>,
-        coded: u8,
         pace: Option<i32>,
     ) {
-        if coded & PARTS[FIELD] == 0 {
+        if change.coded & PARTS[FIELD] == 0 {
             return;
         }
         let speed = i32::from(self.speeds[FIELD]);
         let guess = pace.map_or(whole(speed * change.stride), |pace| (speed * pace + 2048) >> 12);
-        let miss = change.miss(FIELD, guess, self.order(SCALE), 2);
+        let miss = change.miss(FIELD, guess, rice(self.order(SCALE), 2));
         self.rescale(SCALE, width(miss), 7);
         // A turn tends to die away.
         self.speeds[FIELD] = change.speed(FIELD, if FIELD >= YAW { 2 } else { 4 });
+        change.misses.note(FIELD, miss);
     }
 
     /// Codes all that it has learnt. A receiver starts from [`Self::UNKNOWN`].

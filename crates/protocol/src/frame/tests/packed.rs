@@ -78,7 +78,7 @@ fn the_documented_example_is_what_is_written() {
         frames.push(turn(0, 1, &pieces));
         bit_counts.push(pieces[0].bit_count());
     }
-    assert_eq!([0, 1, 29].map(|at| bit_counts[at]), [23, 13, 3]);
+    assert_eq!([0, 1, 29].map(|at| bit_counts[at]), [22, 13, 3]);
     frames[..3].iter().for_each(|frame| super::assert_documented(frame));
 }
 
