@@ -103,5 +103,4 @@ These count frames alone, without notices. In a crowd three quarters of the byte
 ## Not done
 
 - A viewer with a lowered budget, or one that spends its budget, gets its distant objects as plain records, since its hand goes at a pace of its own.
-- Less detail at a distance, and featured objects. Each would be one more `take_turn` in `choice.rs`, with its own list and a word of seats for each object.
 - Phases are dealt by arrival and not by place, so a row's box is five times the area that it could be.

@@ -101,6 +101,41 @@ One run each, all valid and clean, with N at 3 or 4. Every byte to viewers is co
 By their layout, a frame's notice, its head and its WebSocket header take about 55 bytes. That is 0.3 of an update in this small city, whose frames have 190 updates.
 28 of those bytes are the floor. It can't be sent less often, since its tag vouches for the set as this very frame leaves it. Sending only the bytes that differ from the last floor would save about 9, which is 0.04 an update. That was not built.
 
+## A second round
+
+The city took 4.74 bytes and the concert 6.4. So we had a decoder count the bits of each kind of symbol, in `meridian-benchmarks view` with `--wobble 20 --seed 881`.
+
+| share of a frame | `city --side 3` | `concert` |
+| --- | --- | --- |
+| changes with no remark | 80% | 58% |
+| changes with one | 0.2% | 11% |
+| insertions | 7% | 18% |
+| heads, enters and leaves | 8% | 10% |
+| plain records | 2.4% | 1.4% |
+
+We had expected insertions to come from enters. Most came from objects that start again after a rest. Each paid for a plain record, then for an insertion of all that its predictor had learnt from that one change.
+
+Then we tuned the model again, on traces of real lists. These are the bits of a change that each rule saves, by itself:
+
+| rule | wobble | human | concert, distant |
+| --- | --- | --- | --- |
+| The server says where a line ends, and the new line's order follows from the old speed | 0.02 | 0 | 0.73 |
+| A remark has short forms for a new stride and for a waking | 0 | 0.16 | 0.76 |
+| At a jolt, a flag says whether the yaw leaps | 0 | 0.02 | 0.35 |
+| An angle's first order is 9, and not 10 | 0.03 | −0.04 | 0.14 |
+| The judge is quicker to call motion steered | −0.03 | 0.18 | 0 |
+| **All, in the real coder** | **30.14 to 30.28** | **42.22 to 41.82** | **44.77 to 42.85** |
+
+These failed, each tuned by itself:
+
+- A code with three equally likely buckets gained 0.2 bits on wobble, which is uniform, and lost 0.4 to 0.6 on the others.
+- A scale that follows the quotient, and not the width, gained 0.45 bits without wobble and nothing elsewhere.
+- Lines of up to 30 changes, and wider codes for young lines, gained under 0.1.
+
+So the city's changes stay 4.7 bits above their noise, and 1 of those is the symbol's kind. Human motion is as far from its goal as it was.
+
+**Encoding is no faster.** We took the divisions and the clamps out of each field, and a change still has 680 instructions: about 90 for each of four fields, 230 before them, and 60 after.
+
 ## Enters
 
 The goal for a login or a teleport was 70% of its bytes. **It was missed.** Bytes an enter, for the whole sets of one avatar in 97, 30 s into seed 313:
