@@ -119,7 +119,8 @@ impl Receipt {
     /// for any reason at all if the object `is_claimable`.
     fn stranger(&self, is_claimable: bool) -> Option<ObjectId> {
         let is_refused = self.refusal.is_some_and(|why| {
-            is_claimable || matches!(why, Refusal::NotInControl | Refusal::Unavailable)
+            is_claimable
+                || matches!(why, Refusal::NotInControl | Refusal::NotOwner | Refusal::Unavailable)
         });
         self.player().filter(|&player| is_refused && player != Author::UNNAMED)
     }
@@ -161,7 +162,7 @@ impl Receipt {
         let is_continued = match self.outcome() {
             Ok(version) => gap == 1 && next.outcome() == Ok(version.next()),
             // Any player may be refused so on any object, and must not weigh it down by that.
-            refusal @ Err(Refusal::NotInControl) => {
+            refusal @ Err(Refusal::NotInControl | Refusal::NotOwner) => {
                 next.outcome() == refusal && next.player != Author::UNNAMED
             }
             Err(_) => false,

@@ -9,7 +9,8 @@ use meridian_region::{
     Answer, Asker, Batch, Command, Lead, Operation, Pace, Player, Replaced, Request, Roll, WriterId,
 };
 use meridian_world::{
-    Data, Edit, ObjectId, Offset, Patch, Place, Refusal, Rotation, ServerId, Stamp,
+    Area, Data, Edit, Extras, ExtrasPatch, Movement, ObjectId, Offset, Parcel, Patch, Place,
+    Refusal, Reserved, Rotation, RulesPatch, Ruling, ServerId, Stamp,
 };
 use proptest::prelude::*;
 
@@ -26,6 +27,11 @@ enum Step {
     SendAway(u64),
     Delete(u64),
     LogIn(u64),
+    SetRules(u64, RulesPatch),
+    /// A service moves the avatar.
+    Displace,
+    Acknowledge,
+    CloseParcel,
     Settle,
 }
 
@@ -79,8 +85,19 @@ fn any_step() -> impl Strategy<Value = Step> {
     let parent =
         prop_oneof![4 => Just(ADA), 2 => prop::sample::select(&THINGS[..]), 1 => Just(CART)];
     let offset_mm = prop_oneof![4 => 0..400, 1 => 2400..2600, 1 => 4990..5400];
+    let movement = (prop::option::of(prop_oneof![Just(0), 50..500_u32]), any::<bool>());
+    let rules =
+        (movement, any::<bool>()).prop_map(|((top_speed_mm_per_s, forbids_teleports), size)| {
+            RulesPatch {
+                reserved: Some(Reserved { size, ..Reserved::NONE }),
+                movement: Some(Movement { top_speed_mm_per_s, forbids_teleports }),
+                ..RulesPatch::default()
+            }
+        });
     prop_oneof![
         20 => moved,
+        1 => (prop_oneof![Just(ADA), child()], rules).prop_map(|(id, rules)| Step::SetRules(id, rules)),
+        2 => prop_oneof![1 => Just(Step::Displace), 4 => Just(Step::Acknowledge), 1 => Just(Step::CloseParcel)],
         8 => (child(), parent, offset_mm).prop_map(|(child, parent, mm)| Step::Hang(child, parent, mm)),
         1 => child().prop_map(Step::SendAway),
         1 => child().prop_map(Step::Delete),
@@ -158,8 +175,34 @@ impl Run {
             Step::Delete(id) => _ = stage.edit(id, Edit::Delete),
             Step::LogIn(id) => {
                 stage.player = Some(player(id, None));
-                _ = stage.edit(id, Edit::Login(pose_in(B), Data::default()));
+                let extras =
+                    Extras { acknowledges_moves: id == ADA && stage.sequence > 3, ..Extras::NONE };
+                _ = stage.edit(id, Edit::Login(pose_in(B), Data::default().with_extras(extras)));
                 stage.player = None;
+            }
+            Step::SetRules(id, ref rules) => {
+                _ = stage.update(
+                    id,
+                    ExtrasPatch { rules: rules.clone(), ..ExtrasPatch::default() }.into(),
+                );
+            }
+            Step::Displace => _ = stage.edit(ADA, move_to(B)),
+            Step::Acknowledge => {
+                let acknowledged_move =
+                    stage.find(ADA).and_then(|(_, it)| it.data.extras().rules.unacknowledged_move);
+                stage.player = Some(player(ADA, None));
+                _ = stage.update(
+                    ADA,
+                    ExtrasPatch { acknowledged_move, ..ExtrasPatch::default() }.into(),
+                );
+                stage.player = None;
+            }
+            Step::CloseParcel => {
+                let area = Area { min: [1500, 0], max: [2500, 999] };
+                let ruling = Ruling::Parcel(Parcel { area, accounts: Some(Vec::new()) });
+                for region in &mut stage.regions {
+                    serve_now(region, 2, Operation::Rule(ruling.clone().into(), Stamp(1)));
+                }
             }
             Step::Settle => {}
         }

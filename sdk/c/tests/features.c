@@ -15,6 +15,8 @@ static struct {
   char payload[32], threshold[32];
   size_t layers, owned, revocations;
   MeridianArea area;
+  char owner[32];
+  uint64_t reserved;
 } last;
 
 static void remember(Game *game, const MeridianEvent *event) {
@@ -30,6 +32,10 @@ static void remember(Game *game, const MeridianEvent *event) {
   if (event->kind == MERIDIAN_EVENT_KIND_ANSWER && event->object.id) {
     last.read_version = event->object.version;
     meridian_object_area(&event->object, &last.area);
+    MeridianRules rules;
+    OK(meridian_object_rules(&event->object, &rules));
+    snprintf(last.owner, sizeof last.owner, "%.*s", (int)rules.owner.length, rules.owner.length ? (const char *)rules.owner.data : "");
+    last.reserved = rules.reserved.properties;
   }
   if (event->scan) {
     last.owned = event->scan->owned_count;
@@ -227,6 +233,46 @@ static void skipped_respawn(Game *service) {
   close_game(slow);
 }
 
+static void outfits_and_rules(Game *service, Game *ada, Game *bob) {
+  enum { SWORD = CUP + 2 };
+  MeridianGarment hat = {.slot = 39, .offset = {0, -5, 900}, .size_mm = 300, .data = BYTES("hat")}, worn[40];
+  uint64_t request, version = UPDATE(ada, .id = ADA, .outfit = &hat, .garment_count = 1).version;
+  UNTIL(bob, bob->versions[ADA] == version);
+  MeridianObject wearer = seen(bob, ADA);
+  size_t count;
+  OK(meridian_outfit(&wearer, worn, 40, &count));
+  CHECK(count == 1 && worn[0].slot == 39 && worn[0].offset.y == -5 && says(worn[0].data, "hat"));
+
+  OK(CREATE(service, .id = SWORD, .fields = PLACED | MERIDIAN_FIELD_OWNER | MERIDIAN_FIELD_RESERVED, .place = HERE,
+            .size_mm = 900, .owner = "bob", .reserved = {MERIDIAN_RESERVED_FIELD_SIZE, 1ull << 63}).status);
+  CHECK(UPDATE(ada, .id = SWORD).status == MERIDIAN_STATUS_NOT_OWNER);
+  CHECK(UPDATE(bob, .id = SWORD, .fields = MERIDIAN_FIELD_SIZE, .size_mm = 1).status == MERIDIAN_STATUS_RESERVED);
+  OK(read_object(service, SWORD).status);
+  CHECK(!strcmp(last.owner, "bob") && last.reserved == 1ull << 63);
+
+  const MeridianArea plot = {90000, 90000, 95000, 95000};
+  const MeridianChange trespass = {.id = SWORD, .fields = MERIDIAN_FIELD_PLACE, .place = {91000, 91000, 0}};
+  OK(meridian_set_parcel(service->client, &plot, (const char *[]){"ada"}, 1, &request));
+  OK(await(service, request).status);
+  CHECK(make(bob, trespass).status == MERIDIAN_STATUS_ON_PARCEL);
+  OK(meridian_free_parcel(service->client, &plot, &request));
+  OK(await(service, request).status);
+  OK(make(bob, trespass).status);
+
+  OK(UPDATE(service, .id = BOB, .fields = MERIDIAN_FIELD_PLACE | MERIDIAN_FIELD_MOVEMENT, .place = trespass.place,
+            .movement = {MERIDIAN_MOVEMENT_FLAG_HAS_TOP_SPEED, 0}).status);
+  const MeridianChange escape = {.id = BOB, .fields = MERIDIAN_FIELD_PLACE, .place = HERE};
+  CHECK(make(bob, escape).status == MERIDIAN_STATUS_MOVED);
+  UNTIL(bob, bob->counts[MERIDIAN_EVENT_KIND_MOVED]);
+  CHECK(make(bob, escape).status == MERIDIAN_STATUS_TOO_FAST);
+
+  Game *eve = log_in("EVE", 3, HERE);
+  OK(meridian_ban(service->client, "eve", UINT64_MAX, "cheating", NULL));
+  UNTIL(eve, eve->end);
+  CHECK(eve->end == MERIDIAN_STATUS_CLOSED_BANNED);
+  close_game(eve);
+}
+
 static void endings(Game *ada, Game *bob) {
   Game *stranger = open_with((MeridianOptions){0}, "NO_TOKEN");
   UNTIL(stranger, stranger->end);
@@ -274,6 +320,7 @@ int main(void) {
   cameras_and_subscriptions(service);
   skipped_frames(service);
   skipped_respawn(service);
+  outfits_and_rules(service, ada, bob);
   endings(ada, bob);
   token_while_dialling(service);
   close_game(service);

@@ -25,6 +25,7 @@ static class Features
         Attachments();
         CamerasAndSubscriptions();
         HandlersThatMisbehave();
+        OutfitsAndRules();
         Endings();
     }
 
@@ -187,6 +188,41 @@ static class Features
         ada.Update(new Change { Id = Cup, Data = Bytes("last") });
         Until(() => data == "last");
         Throws<ObjectDisposedException>(() => client.Read(Cup));
+    }
+
+    static void OutfitsAndRules()
+    {
+        const ulong Sword = Cup + 2;
+        var hat = new Garment { Slot = 39, Offset = new Place(0, -5, 900), SizeMm = 300, Data = Bytes("hat") };
+        Client eve = Open(new Change { Id = 3, Place = Here, SizeMm = 1800, Outfit = new[] { hat } }, "EVE");
+        Until(() => bob.Sees(3));
+        Garment worn = bob.Seen(3).CopyOutfit().Single();
+        Check(worn.Slot == 39 && worn.Offset.y == -5 && Text(worn.Data.Span) == "hat");
+
+        var reserved = new Reserved { Size = true, Properties = 1ul << 63 };
+        Make(service.Create, new Change { Id = Sword, Place = Here, SizeMm = 900, Owner = "bob", Reserved = reserved });
+        Make(ada.Update, new Change { Id = Sword }, Status.NotOwner);
+        Make(bob.Update, new Change { Id = Sword, SizeMm = 1 }, Status.Reserved);
+        Rules? rules = null;
+        service.Read(Sword, it => rules = it.Object.Rules);
+        Until(() => rules.HasValue);
+        Check(rules.Value.Owner == "bob" && rules.Value.Reserved.Equals(reserved));
+
+        var plot = new Area(90000, 90000, 95000, 95000);
+        var trespass = new Change { Id = Sword, Place = new Place(91000, 91000, 0) };
+        Check(Await(then => service.SetParcel(plot, new[] { "ada" }, then)).Status == Status.Ok);
+        Make(bob.Update, trespass, Status.OnParcel);
+        Check(Await(then => service.FreeParcel(plot, then)).Status == Status.Ok);
+        Make(bob.Update, trespass);
+
+        Place? moved = null;
+        bob.Moved += it => moved = it.Place;
+        Make(service.Update, new Change { Id = Bob, Place = trespass.Place, Movement = new Movement { TopSpeedMmPerS = 0 } });
+        Until(() => moved?.x == 91000);
+        Make(bob.Update, new Change { Id = Bob, Place = Here }, Status.TooFast);
+
+        service.Ban("eve", DateTimeOffset.MaxValue, "cheating");
+        Until(() => eve.End?.Status == Status.ClosedBanned);
     }
 
     static void Endings()

@@ -30,7 +30,7 @@ impl Stage {
         Self::start(servers, false)
     }
 
-    /// With TLS, and tokens for a service and two players.
+    /// With TLS, and tokens for a service and three players.
     pub fn secure(servers: usize) -> Self {
         let mut stage = Self::start(servers, true);
         let pem = fs::read_to_string(&stage.cluster.keys().authority).unwrap();
@@ -39,6 +39,7 @@ impl Stage {
             ("SERVICE", "service test"),
             ("ADA", "player ada --avatar 1 --objects 10-19"),
             ("BOB", "player bob --avatar 2 --objects 20-29"),
+            ("EVE", "player eve --avatar 3"),
         ] {
             let arguments = format!("token --token-key token.key --world town {claims}");
             let token = succeed(

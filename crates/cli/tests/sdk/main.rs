@@ -8,6 +8,7 @@ mod failures;
 mod layers;
 mod objects;
 mod observer;
+mod rules;
 #[path = "../../../client/examples/stroll.rs"]
 #[expect(dead_code, reason = "its main is not this one")]
 mod stroll;

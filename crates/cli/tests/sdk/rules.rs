@@ -1,0 +1,194 @@
+//! Outfits and a game's own rules, for players with tokens, across servers, their failures and a backup.
+
+use std::{fs, process::Command, time::SystemTime};
+
+use meridian_client::{
+    Area, Client, CloseReason, Config, Data, Error, Extras, ExtrasPatch, Garment, Layer, Movement,
+    News, ObjectId, Offset, Outfit, Patch, Place, Refusal, Reserved, RulesPatch, Status, World,
+};
+use meridian_launcher::{ClusterPlan, LocalCluster};
+use tempfile::TempDir;
+
+use crate::town::*;
+
+const MERIDIAN: &str = env!("CARGO_BIN_EXE_meridian");
+const ADA: ObjectId = ObjectId(1);
+const BOB: ObjectId = ObjectId(2);
+/// Two of Ada's ids.
+const SWORD: ObjectId = ObjectId(10);
+const SIGN: ObjectId = ObjectId(11);
+const HEALTH: u8 = 3;
+
+struct Game {
+    cluster: LocalCluster,
+    folder: TempDir,
+}
+
+impl Game {
+    fn start(servers: usize) -> Self {
+        let config = "name = 'town'\nregions = [4, 4]\nregion_side_m = 256\nthreshold = 0.02";
+        let (folder, world) = (TempDir::new().unwrap(), World::from_toml(config).unwrap());
+        let plan = ClusterPlan::new(MERIDIAN, folder.path(), world, servers);
+        Self {
+            cluster: LocalCluster::start(ClusterPlan { is_secure: true, ..plan }).unwrap(),
+            folder,
+        }
+    }
+
+    fn run(&self, words: &str) -> String {
+        let output = Command::new(MERIDIAN)
+            .current_dir(&self.folder)
+            .args(words.split(' '))
+            .output()
+            .unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        String::from_utf8(output.stdout).unwrap().trim().to_owned()
+    }
+
+    fn operate(&self, words: &str) -> String {
+        let (token, server) = (self.config("operator olga").token, &self.cluster.urls()[0]);
+        self.run(&format!("{words} --server {server} --trust authority.pem --token {token}"))
+    }
+
+    fn config(&self, claims: &str) -> Config {
+        let token = self.run(&format!("token --token-key token.key --world town {claims}"));
+        let trusted_pem = fs::read_to_string(&self.cluster.keys().authority).ok();
+        Config { token, trusted_pem, ..Config::new(self.cluster.urls()) }
+    }
+
+    async fn service(&self) -> Client {
+        soon(Client::connect(self.config("service game"))).await.unwrap()
+    }
+
+    async fn log_in(&self, avatar: ObjectId, extras: Extras) -> Result<Client, Error> {
+        let (name, id) = (if avatar == ADA { "ada" } else { "bob" }, avatar.0);
+        let config = self.config(&format!("player {name} --avatar {id} --objects {id}0-{id}9"));
+        soon(Client::log_in_with(config, avatar, person(HERE), Data::default().with_extras(extras)))
+            .await
+    }
+
+    /// Ada has sold her sword to Bob, is wounded and may not teleport. Bob has a parcel around [`FAR`].
+    async fn check_rules(&self) {
+        let properties = [(HEALTH, &b"full"[..])].into_iter().collect();
+        let ada = self.log_in(ADA, Extras { properties, ..Extras::NONE }).await.unwrap();
+        let bob = self.log_in(BOB, Extras::NONE).await.unwrap();
+        assert_eq!(ada.read(ADA).await.unwrap().data.extras().properties.get(HEALTH), b"low");
+        assert_eq!(
+            ada.set_properties(ADA, &[(HEALTH, b"full")]).await,
+            Err(Refusal::Reserved.into())
+        );
+        assert_eq!(ada.move_to(ADA, FAR).await, Err(Refusal::TooFast.into()));
+        assert_eq!(ada.delete(SWORD).await, Err(Refusal::NotOwner.into()));
+        assert_eq!(ada.create(SIGN, person(FAR), b"").await, Err(Refusal::OnParcel.into()));
+        bob.move_to(SWORD, FAR).await.unwrap();
+        bob.move_to(SWORD, HERE).await.unwrap();
+        assert_eq!(bob.move_to(SIGN, HERE).await, Err(Refusal::Forbidden.into()));
+        let stranger = Client::connect(self.config("player eve --avatar 3")).await.err();
+        assert!(
+            matches!(stranger, Some(Error::Closed { reason: CloseReason::Banned, .. })),
+            "{stranger:?}"
+        );
+        ada.log_out().await.and(bob.log_out().await).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn rules_outlast_a_logout_every_servers_death_and_a_backup() {
+    let mut game = Game::start(3);
+    let (service, ada) = (game.service().await, game.log_in(ADA, Extras::NONE).await.unwrap());
+    game.operate("ban eve --for 7d");
+    ada.create(SWORD, person(HERE), b"").await.unwrap();
+    let sale = RulesPatch { owner: Some(Some("bob".into())), ..RulesPatch::default() };
+    service.set_rules(SWORD, sale).await.unwrap();
+    let rules = RulesPatch {
+        reserved: Some(Reserved { properties: 1 << HEALTH, ..Reserved::NONE }),
+        movement: Some(Movement { forbids_teleports: true, ..Movement::NONE }),
+        ..RulesPatch::default()
+    };
+    let properties = [(HEALTH, &b"low"[..])].into_iter().collect();
+    service
+        .update(ADA, ExtrasPatch { rules, properties, ..ExtrasPatch::default() }.into())
+        .await
+        .unwrap();
+    service.set_parcel(Area::under(FAR).widened(10_000), &["bob"]).await.unwrap();
+    drop((service, ada));
+
+    (0..3).for_each(|server| game.cluster.kill(server));
+    (0..3).for_each(|server| game.cluster.restart(server).unwrap());
+    game.cluster.wait_until_ready().unwrap();
+    soon(game.check_rules()).await;
+    game.cluster.kill(1);
+    soon(game.check_rules()).await;
+
+    game.operate("export world.jsonl");
+    let restored = Game::start(1);
+    restored.operate(&format!("import {}", game.folder.path().join("world.jsonl").display()));
+    assert!(restored.operate("ban").starts_with("\"eve\" for another "));
+    soon(async {
+        while Client::connect(restored.config("player eve --avatar 3")).await.is_ok() {}
+    })
+    .await;
+    soon(restored.check_rules()).await;
+}
+
+#[tokio::test]
+async fn a_ban_ends_a_session_says_why_and_can_be_lifted() {
+    let game = Game::start(2);
+    let (service, ada) = (game.service().await, game.log_in(ADA, Extras::NONE).await.unwrap());
+    let until_s = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 3600;
+    assert_eq!(ada.ban("bob", until_s, "spite").await, Err(Refusal::Forbidden.into()));
+    assert_eq!(ada.set_parcel(Area::under(HERE), &["ada"]).await, Err(Refusal::Forbidden.into()));
+    service.ban("ada", until_s, "cheating").await.unwrap();
+    assert_eq!(close_reason(&mut ada.listen()).await, CloseReason::Banned);
+    assert!(ada.read(ADA).await.unwrap_err().to_string().contains("cheating"));
+    game.operate("ban ada --undo");
+    soon(async { while game.log_in(ADA, Extras::NONE).await.is_err() {} }).await;
+}
+
+#[tokio::test]
+async fn an_outfit_comes_with_its_wearer_and_changes_by_the_garment() {
+    let game = Game::start(2);
+    let garment = |slot: u8| {
+        let offset = Offset::new(-1, 2, 20 * i32::from(slot));
+        (slot, Garment { offset, size_mm: 10, data: [slot; 50][..].into(), ..Garment::default() })
+    };
+    let mut outfit = Outfit::from_iter((0..40).map(garment));
+    let ada = game.log_in(ADA, Extras { outfit: outfit.clone(), ..Extras::NONE }).await.unwrap();
+    let bob = game.log_in(BOB, Extras::NONE).await.unwrap();
+    let mut listener = bob.listen();
+    let seen = || bob.with_set(|set| set.get(ADA).unwrap().data.extras().outfit.clone());
+    until_enter(&mut listener, ADA).await;
+    assert_eq!(seen(), outfit);
+
+    let changes = Outfit::from_iter([(0, Garment::default()), (39, garment(7).1)]);
+    outfit.apply(&changes);
+    let version = ada.put_on(ADA, changes).await.unwrap();
+    until_version(&mut listener, ADA, version.0).await;
+    assert_eq!(seen(), outfit);
+    bob.move_to(BOB, FAR).await.unwrap();
+    let version = ada.move_to(ADA, FAR).await.unwrap();
+    until_version(&mut listener, ADA, version.0).await;
+    assert_eq!(seen(), outfit);
+    assert_eq!(
+        ada.put_on(ADA, Outfit::from_iter([garment(40)])).await,
+        Err(Refusal::BadOutfit.into())
+    );
+}
+
+#[tokio::test]
+async fn a_move_that_was_on_its_way_does_not_undo_a_services() {
+    let game = Game::start(2);
+    let (service, ada) = (game.service().await, game.log_in(ADA, Extras::NONE).await.unwrap());
+    let mut listener = ada.listen();
+    for (layer, from, to) in [(Layer::PUBLIC, HERE, FAR), (Layer(7), FAR, HERE)] {
+        let hiding = ExtrasPatch { layer: Some(layer), ..ExtrasPatch::default() };
+        service.update(ADA, Patch { place: Some(to), ..hiding.into() }).await.unwrap();
+        assert_eq!(ada.move_to(ADA, from).await, Err(Refusal::Moved.into()));
+        until(
+            &mut listener,
+            |it| matches!(it, News::Status(Status::Moved(it)) if it.pose.place == to),
+        )
+        .await;
+        ada.move_to(ADA, Place { z: 1, ..to }).await.unwrap();
+    }
+}

@@ -1,0 +1,473 @@
+//! Outfits and a game's own rules, on regions too large to know each other's parcels.
+
+mod kit;
+
+use std::num::NonZeroU32;
+
+use kit::{stage::*, *};
+use meridian_region::{Answer, Operation, Pace, Player, Region};
+use meridian_world::{
+    Area, Ban, ControlChange, Data, Edit, Extras, ExtrasPatch, Garment, Land, Movement, Object,
+    ObjectId, Offset, Outfit, Parcel, Patch, Place, Pose, Refusal, Reserved, Rotation, RulesPatch,
+    Ruling, SavedRule, Stamp, Tenure,
+};
+
+const WIDE: Land = Land { region_side_mm: 1_000_000, ..LAND };
+const ADA: u64 = 100;
+const BOB: u64 = 200;
+/// The town's, and not a player's.
+const GEM: u64 = 5;
+const HALTED: Movement = Movement { top_speed_mm_per_s: Some(0), forbids_teleports: false };
+const WALKING: Movement = Movement { top_speed_mm_per_s: Some(1000), forbids_teleports: true };
+
+/// Ada, Bob and a gem are 100 m from the western edge.
+struct Town {
+    stage: Stage,
+    second: u64,
+}
+
+impl Town {
+    fn new() -> Self {
+        let regions = WIDE.regions().map(|id| Region::new(id, WIDE)).collect();
+        let mut town = Self { stage: Stage { regions, sequence: 0, player: None }, second: 1000 };
+        town.service(GEM, create(100));
+        [ADA, BOB].into_iter().for_each(|it| town.by(it, it, login(100)).unwrap());
+        town
+    }
+
+    /// A player's change, under the cluster's caps of 10 m/s and a teleport each second.
+    fn by(&mut self, avatar: u64, id: u64, edit: Edit) -> Result<(), Refusal> {
+        let pace = Pace {
+            at: Stamp(self.second * 1_000_000),
+            waited_us: 0,
+            held_up_ms: 0,
+            speed_mm_per_s: NonZeroU32::new(10_000).unwrap(),
+            teleport_gap_s: 1,
+            teleport_burst: NonZeroU32::new(10).unwrap(),
+        };
+        self.stage.player = Some(Player {
+            avatar: Some(ObjectId(avatar)),
+            objects: Some((ObjectId(avatar + 1), ObjectId(avatar + 20))),
+            account: Some(if avatar == ADA { "ada" } else { "bob" }.into()),
+            pace: Some(pace),
+            ..Player::default()
+        });
+        let outcome = self.edit(id, edit);
+        self.stage.player = None;
+        outcome
+    }
+
+    /// Each change is followed by a restart of every region from its snapshot.
+    fn edit(&mut self, id: u64, edit: Edit) -> Result<(), Refusal> {
+        let outcome = self.stage.edit(id, edit);
+        for region in &mut self.stage.regions {
+            region.check_invariants();
+            let restored = Region::restore(&region.snapshot());
+            assert!(restored == *region);
+            *region = restored;
+        }
+        outcome
+    }
+
+    #[track_caller]
+    fn service(&mut self, id: u64, edit: Edit) {
+        self.edit(id, edit).unwrap();
+    }
+
+    fn as_holder(&mut self, id: u64, mut patch: Patch) -> Result<(), Refusal> {
+        let control = self.read(id).data.extras().control;
+        let tenure = Tenure { avatar: control.holder.unwrap(), term: control.term };
+        patch.extras.get_or_insert_default().control = Some(ControlChange::Use(tenure));
+        self.by(tenure.avatar.0, id, Edit::Update(patch))
+    }
+
+    /// Sends a ruling to every region, and returns whether all took it.
+    fn rule(&mut self, writer: u64, stamp: u64, ruling: Ruling) -> bool {
+        let operation = Operation::Rule(ruling.into(), Stamp(stamp));
+        let regions = self.stage.regions.iter_mut();
+        let answers = Vec::from_iter(regions.map(|it| serve_now(it, writer, operation.clone())));
+        answers.iter().all(|it| *it == Answer::Ruled(true))
+    }
+
+    /// Gives Bob the 20 m from `x_m` on.
+    fn give_bob(&mut self, x_m: u32) {
+        assert!(self.rule(2, 1, parcel(x_m, Some(&["bob"]))));
+    }
+
+    fn read(&self, id: u64) -> Object {
+        self.stage.find(id).unwrap().1
+    }
+
+    fn x_m(&self, id: u64) -> u32 {
+        let object = self.read(id);
+        assert_eq!(object.data.parent(), None);
+        object.pose.place.x / 1000
+    }
+
+    fn rules(&self) -> Vec<SavedRule> {
+        self.stage.regions.iter().flat_map(|it| scan(it).rules).collect()
+    }
+
+    fn expire(&mut self, avatar: u64) {
+        for at in (0..self.stage.regions.len()).cycle().take(30) {
+            commit(&mut self.stage.regions[at], &absence_of(ObjectId(avatar)));
+        }
+        settle(&mut self.stage.regions);
+        assert_eq!(self.stage.find(avatar), None);
+    }
+}
+
+fn pose(x_m: u32) -> Pose {
+    Pose { place: Place::new(x_m * 1000, 50_000, 0), size_mm: 100, ..Pose::default() }
+}
+
+fn create(x_m: u32) -> Edit {
+    Edit::Create(pose(x_m), Data::default())
+}
+
+fn login(x_m: u32) -> Edit {
+    Edit::Login(pose(x_m), Data::default())
+}
+
+fn login_with(extras: Extras) -> Edit {
+    Edit::Login(pose(100), Data::default().with_extras(extras))
+}
+
+fn to(x_m: u32) -> Patch {
+    Patch { place: Some(pose(x_m).place), ..Patch::default() }
+}
+
+fn go(x_m: u32) -> Edit {
+    Edit::Update(to(x_m))
+}
+
+fn hang(parent: u64, x_m: i32) -> Edit {
+    let offset = Offset::new(x_m * 1000, 0, 0);
+    Edit::Update(Patch::attach_at(ObjectId(parent), offset, Rotation::default()))
+}
+
+fn extras(edit: impl FnOnce(&mut ExtrasPatch)) -> Edit {
+    let mut extras = ExtrasPatch::default();
+    edit(&mut extras);
+    Edit::Update(extras.into())
+}
+
+fn sell_to(account: Option<&str>) -> Edit {
+    extras(|it| it.rules.owner = Some(account.map(Into::into)))
+}
+
+fn limit(movement: Movement) -> Edit {
+    extras(|it| it.rules.movement = Some(movement))
+}
+
+fn lend_to(avatar: u64) -> Edit {
+    let set = ControlChange::Set { holder: Some(ObjectId(avatar)), is_claimable: false };
+    extras(|it| it.control = Some(set))
+}
+
+fn property(number: u8, value: &[u8]) -> Edit {
+    Edit::Update(Patch::of_properties([(number, value)]))
+}
+
+fn outfit(slots: impl IntoIterator<Item = u8>, bytes: usize) -> Outfit {
+    let garment = Garment { size_mm: 300, data: vec![1; bytes][..].into(), ..Garment::default() };
+    slots.into_iter().map(|slot| (slot, garment.clone())).collect()
+}
+
+fn parcel(x_m: u32, accounts: Option<&[&str]>) -> Ruling {
+    let area = Area { min: [x_m * 1000, 40_000], max: [x_m * 1000 + 20_000, 60_000] };
+    let accounts = accounts.map(|all| all.iter().map(|&it| it.into()).collect());
+    Ruling::Parcel(Parcel { area, accounts })
+}
+
+#[test]
+fn an_outfit_goes_wherever_its_avatar_does_and_what_that_holds_stays_behind() {
+    for does_expire in [false, true] {
+        let town = &mut Town::new();
+        town.by(ADA, ADA, login_with(Extras { outfit: outfit(0..40, 50), ..Extras::NONE }))
+            .unwrap();
+        town.service(GEM, hang(ADA, 1));
+        town.by(ADA, ADA, go(2500)).unwrap();
+        assert_eq!(town.read(ADA).data.extras().outfit, outfit(0..40, 50));
+        match does_expire {
+            true => town.expire(ADA),
+            false => town.by(ADA, ADA, Edit::Delete).unwrap(),
+        }
+        let objects = town.stage.regions.iter().flat_map(|it| scan(it).owned);
+        assert_eq!(Vec::from_iter(objects.map(|it| it.id.0)), [BOB, GEM]);
+        town.by(ADA, ADA, login(2500)).unwrap();
+        assert!(town.read(ADA).data.extras().outfit.is_empty());
+    }
+}
+
+#[test]
+fn an_outfit_is_for_an_avatar_and_cannot_grow_beyond_its_cap_piece_by_piece() {
+    let town = &mut Town::new();
+    let put_on = |slot, bytes| extras(|it| it.outfit = outfit([slot], bytes));
+    assert_eq!(town.edit(GEM, put_on(0, 1)), Err(Refusal::WrongKind));
+    town.by(ADA, ADA, put_on(0, 2000)).and(town.by(ADA, ADA, put_on(1, 48))).unwrap();
+    assert_eq!(town.by(ADA, ADA, put_on(2, 1)), Err(Refusal::BadOutfit));
+    assert_eq!(town.by(BOB, ADA, put_on(0, 1)), Err(Refusal::NotOwner));
+    let take_off = extras(|it| it.outfit = Outfit::from_iter([(0, Garment::default())]));
+    town.by(ADA, ADA, take_off).unwrap();
+    assert_eq!(town.read(ADA).data.extras().outfit, outfit([1], 48));
+}
+
+#[test]
+fn the_maker_of_an_object_that_has_been_sold_has_no_say_over_it() {
+    let (town, sword) = (&mut Town::new(), ADA + 1);
+    town.by(ADA, sword, create(100)).and(town.by(ADA, ADA + 2, create(100))).unwrap();
+    town.service(sword, sell_to(Some("bob")));
+    for x_m in [101, 2500] {
+        town.by(BOB, sword, go(x_m)).unwrap();
+        for edit in [go(102), hang(ADA, 0), property(1, b"blunt"), Edit::Delete, create(100)] {
+            assert_eq!(town.by(ADA, sword, edit), Err(Refusal::NotOwner));
+        }
+        assert_eq!(town.by(ADA, ADA + 2, hang(sword, 0)), Err(Refusal::Forbidden));
+    }
+    town.by(BOB, sword, hang(BOB, 0)).unwrap();
+    town.service(sword, sell_to(None));
+    assert_eq!(town.by(BOB, sword, Edit::Delete), Err(Refusal::NotOwner));
+    town.by(ADA, sword, Edit::Delete).unwrap();
+}
+
+#[test]
+fn nor_can_it_delete_that_along_with_a_parent() {
+    let town = &mut Town::new();
+    town.by(ADA, ADA + 1, create(100)).and(town.by(ADA, ADA + 2, create(100))).unwrap();
+    town.by(ADA, ADA + 2, hang(ADA + 1, 2)).unwrap();
+    town.service(ADA + 2, sell_to(Some("bob")));
+    town.by(ADA, ADA + 1, Edit::DeleteWithChildren).unwrap();
+    assert_eq!(town.x_m(ADA + 2), 102);
+}
+
+#[test]
+fn a_buyer_has_the_object_and_not_its_id() {
+    let town = &mut Town::new();
+    town.service(GEM, sell_to(Some("bob")));
+    town.by(BOB, BOB, Edit::Delete).and(town.by(BOB, BOB, login(100))).unwrap();
+    town.by(BOB, GEM, Edit::Delete).unwrap();
+    for (id, edit) in [(GEM, create(100)), (GEM, go(100)), (GEM + 1, go(100))] {
+        assert_eq!(town.by(BOB, id, edit), Err(Refusal::NotOwner));
+    }
+}
+
+#[test]
+fn neither_an_owner_nor_a_holder_sets_a_reserved_field() {
+    let town = &mut Town::new();
+    let reserved = Reserved { data: true, size: true, outfit: true, properties: 1 << 63 };
+    town.by(ADA, ADA + 1, create(100)).unwrap();
+    town.service(GEM, lend_to(ADA));
+    for id in [ADA, ADA + 1, GEM] {
+        town.service(id, extras(|it| it.rules.reserved = Some(reserved)));
+        let mut update = |patch| match id {
+            GEM => town.as_holder(id, patch),
+            _ => town.by(ADA, id, Edit::Update(patch)),
+        };
+        update(to(1500)).and(update(Patch::of_properties([(62, &b"free"[..])]))).unwrap();
+        for patch in [
+            Patch::of_properties([(63, &b"rich"[..])]),
+            Patch::of_properties([(63, &b""[..])]),
+            Patch { size_mm: Some(1), ..to(1501) },
+            Patch { data: Some(b"gold"[..].into()), ..Patch::default() },
+            ExtrasPatch { outfit: outfit([0], 1), ..ExtrasPatch::default() }.into(),
+        ] {
+            assert_eq!(update(patch), Err(Refusal::Reserved));
+        }
+    }
+}
+
+#[test]
+fn no_login_sheds_or_forges_a_reserved_field() {
+    for absence in ["none", "a logout", "an expiry", "a long one"] {
+        let town = &mut Town::new();
+        let reserved = Reserved { size: true, properties: 0b110, ..Reserved::NONE };
+        town.service(ADA, extras(|it| it.rules.reserved = Some(reserved)));
+        town.service(ADA, property(1, b"wounded"));
+        town.by(ADA, ADA, go(1500)).unwrap();
+        match absence {
+            "none" => {}
+            "an expiry" => town.expire(ADA),
+            _ => town.by(ADA, ADA, Edit::Delete).unwrap(),
+        }
+        if absence == "a long one" {
+            for _ in 0..3 {
+                town.stage.regions.iter_mut().for_each(|it| wait(it, 30));
+                settle(&mut town.stage.regions);
+            }
+            assert!(matches!(town.rules()[..], [SavedRule::Avatar(ObjectId(ADA), _)]));
+            continue;
+        }
+        let properties = [1, 2, 3].into_iter().map(|number| (number, &b"forged"[..])).collect();
+        let data = Data::default().with_extras(Extras { properties, ..Extras::NONE });
+        town.by(ADA, ADA, Edit::Login(Pose { size_mm: 1, ..pose(100) }, data)).unwrap();
+        let Object { pose, data, .. } = town.read(ADA);
+        let properties = Vec::from_iter(data.extras().properties.iter());
+        assert_eq!(properties, [(1, &b"wounded"[..]), (3, b"forged")], "{absence}");
+        assert_eq!((pose.size_mm, data.extras().rules.reserved), (100, reserved));
+    }
+}
+
+#[test]
+fn a_service_sets_rules_for_an_avatar_before_its_first_login() {
+    let (town, newcomer) = (&mut Town::new(), 300);
+    let rules = RulesPatch { movement: Some(HALTED), is_for_avatar: true, ..RulesPatch::default() };
+    let patch =
+        Patch { place: to(2500).place, ..ExtrasPatch { rules, ..Default::default() }.into() };
+    assert_eq!(town.edit(newcomer, limit(HALTED)), Err(Refusal::UnknownId));
+    town.service(newcomer, Edit::Update(patch));
+    town.by(newcomer, newcomer, login(100)).unwrap();
+    assert_eq!(town.x_m(newcomer), 2500);
+}
+
+#[test]
+fn a_top_speed_takes_the_place_of_the_clusters_across_a_border() {
+    let town = &mut Town::new();
+    town.by(ADA, ADA, go(997)).unwrap();
+    town.service(ADA, limit(WALKING));
+    town.by(ADA, ADA, go(1002)).unwrap();
+    assert_eq!(town.by(ADA, ADA, go(1003)), Err(Refusal::TooFast));
+    town.second += 1;
+    town.by(ADA, ADA, go(1003)).unwrap();
+    town.service(ADA, limit(Movement { top_speed_mm_per_s: Some(100_000), ..WALKING }));
+    town.second += 1;
+    assert_eq!(town.by(ADA, ADA, go(1104)), Err(Refusal::TooFast));
+    town.by(ADA, ADA, go(1103)).unwrap();
+}
+
+#[test]
+fn a_halted_avatar_gets_away_by_no_login_vehicle_or_friend() {
+    let town = &mut Town::new();
+    town.by(ADA, ADA + 1, create(100)).and(town.by(BOB, BOB + 1, create(100))).unwrap();
+    town.service(ADA, limit(HALTED));
+    for edit in [go(101), hang(ADA + 1, 0), hang(BOB + 1, 0)] {
+        assert_eq!(town.by(ADA, ADA, edit), Err(Refusal::TooFast));
+    }
+    town.by(ADA, ADA, Edit::Update(Patch { rotation: Some(NORTH), ..to(100) })).unwrap();
+    town.by(ADA, ADA, login(2500)).and(town.by(ADA, ADA, Edit::Delete)).unwrap();
+    town.by(ADA, ADA, login(1500)).unwrap();
+    assert_eq!(town.x_m(ADA), 100);
+
+    // She was aboard before she was halted.
+    for (driver, outcome) in [(ADA, Err(Refusal::TooFast)), (BOB, Ok(()))] {
+        town.service(ADA, limit(Movement::NONE));
+        town.by(ADA, ADA, hang(driver + 1, 0)).unwrap();
+        town.service(ADA, limit(HALTED));
+        assert_eq!(town.by(driver, driver + 1, go(105)), outcome);
+    }
+    assert_eq!(town.x_m(ADA), 100);
+}
+
+#[test]
+fn a_vehicle_has_its_own_top_speed_even_when_it_is_carried() {
+    let (town, car) = (&mut Town::new(), ADA + 1);
+    town.by(ADA, car, create(100)).and(town.by(ADA, ADA, hang(car, 0))).unwrap();
+    town.service(ADA, limit(WALKING));
+    assert_eq!(town.by(ADA, car, go(200)), Err(Refusal::TooFast));
+    town.service(car, limit(Movement { top_speed_mm_per_s: Some(20_000), ..WALKING }));
+    town.by(ADA, car, go(200)).unwrap();
+    assert_eq!(town.by(ADA, car, go(201)), Err(Refusal::TooFast));
+
+    town.service(ADA, limit(Movement::NONE));
+    town.by(ADA, ADA, Edit::Update(Patch::detach())).and(town.by(ADA, car, hang(ADA, 0))).unwrap();
+    assert_eq!(town.by(ADA, ADA, go(900)), Err(Refusal::TooFast));
+}
+
+#[test]
+fn a_services_move_stands_until_the_client_has_acknowledged_just_that_one() {
+    let town = &mut Town::new();
+    town.by(ADA, ADA, login_with(Extras { acknowledges_moves: true, ..Extras::NONE })).unwrap();
+    let [first, second] = [1500, 2500].map(|x_m| {
+        town.service(ADA, go(x_m));
+        extras(|it| it.acknowledged_move = Some(town.read(ADA).version))
+    });
+    town.by(ADA, ADA, first).and(town.by(ADA, ADA, property(0, b"waving"))).unwrap();
+    for edit in [go(101), hang(GEM, 0)] {
+        assert_eq!(town.by(ADA, ADA, edit), Err(Refusal::Moved));
+    }
+    town.by(ADA, ADA, second).and(town.by(ADA, ADA, go(2501))).unwrap();
+
+    // An older client would never acknowledge it.
+    town.service(BOB, go(2500));
+    town.by(BOB, BOB, go(2501)).unwrap();
+}
+
+#[test]
+fn a_stranger_puts_nothing_on_a_parcel_from_near_or_far() {
+    for x_m in [200, 990, 1100, 2900] {
+        let town = &mut Town::new();
+        town.give_bob(x_m);
+        for (player, outcome) in [(ADA, Err(Refusal::OnParcel)), (BOB, Ok(()))] {
+            town.by(player, player + 1, create(100)).unwrap();
+            town.by(player, player + 2, create(100)).unwrap();
+            town.by(player, player + 2, hang(player, 0)).unwrap();
+            let throw = Edit::Update(Patch { place: to(x_m + 20).place, ..Patch::detach() });
+            assert_eq!(town.by(player, player + 1, go(x_m + 15)), outcome, "{x_m}");
+            assert_eq!(town.by(player, player + 2, throw), outcome, "{x_m}");
+            assert_eq!(town.by(player, player + 3, create(x_m)), outcome, "{x_m}");
+        }
+        assert_eq!((town.x_m(ADA + 1), town.stage.at(ADA + 2).unwrap().1), (100, ADA));
+        assert_eq!(town.stage.find(ADA + 3), None);
+        town.by(ADA, ADA + 1, go(x_m + 21)).and(town.by(ADA, ADA + 3, create(x_m - 1))).unwrap();
+        town.service(ADA + 1, go(x_m));
+        town.by(ADA, ADA + 1, property(0, b"lit")).and(town.by(ADA, ADA + 1, go(100))).unwrap();
+    }
+}
+
+#[test]
+fn nor_does_it_reach_in_with_a_child() {
+    let (town, pole, sign) = (&mut Town::new(), ADA + 1, ADA + 2);
+    town.give_bob(1000);
+    town.by(ADA, pole, create(950)).and(town.by(ADA, sign, create(950))).unwrap();
+    assert_eq!(town.by(ADA, sign, hang(pole, 55)), Err(Refusal::OnParcel));
+    town.by(ADA, sign, hang(pole, -55)).unwrap();
+    let about_turn =
+        Patch { rotation: Some(Rotation { yaw: 32_768, ..NORTH }), ..Patch::default() };
+    for edit in [Edit::Update(about_turn), go(1060)] {
+        assert_eq!(town.by(ADA, pole, edit), Err(Refusal::OnParcel));
+    }
+}
+
+#[test]
+fn what_a_stranger_carries_or_drives_onto_a_parcel_goes_back_when_it_is_left_there() {
+    for end in ["a logout", "an expiry"] {
+        let (town, car, bag) = (&mut Town::new(), ADA + 1, ADA + 2);
+        town.give_bob(1000);
+        town.by(ADA, car, create(990)).and(town.by(ADA, bag, create(990))).unwrap();
+        town.by(ADA, ADA, hang(car, 0)).and(town.by(ADA, bag, hang(ADA, 0))).unwrap();
+        town.by(ADA, car, go(995)).and(town.by(ADA, car, go(1010))).unwrap();
+        assert_eq!(town.by(ADA, bag, Edit::Update(Patch::detach())), Err(Refusal::OnParcel));
+        match end {
+            "an expiry" => town.expire(ADA),
+            _ => town.by(ADA, ADA, Edit::Delete).unwrap(),
+        }
+        assert_eq!([car, bag].map(|id| town.x_m(id)), [995, 990], "{end}");
+    }
+}
+
+#[test]
+fn so_does_a_vehicle_whose_driver_steps_off() {
+    let (town, car) = (&mut Town::new(), ADA + 1);
+    town.give_bob(110);
+    town.by(ADA, car, create(100)).and(town.by(ADA, ADA, hang(car, 0))).unwrap();
+    town.by(ADA, car, go(115)).unwrap();
+    let driven = town.read(car).version;
+    town.by(ADA, ADA, Edit::Update(Patch::detach())).unwrap();
+    assert_eq!([ADA, car].map(|id| town.x_m(id)), [115, 100]);
+    assert_eq!(town.read(car).version, driven.next());
+}
+
+#[test]
+fn of_two_rulings_the_later_stands_in_whatever_order_they_come() {
+    let town = &mut Town::new();
+    let ban = |until_s| Ruling::Ban(Ban { account: "ada".into(), until_s, reason: "spam".into() });
+    for [set, lifted] in [[parcel(990, Some(&[])), parcel(990, None)], [ban(1 << 40), ban(0)]] {
+        assert!(town.rule(2, 10, set.clone()) && town.rule(2, 10, set.clone()));
+        assert_eq!(town.rules(), [SavedRule::Ruling(set.clone())]);
+        assert!(town.rule(4, 20, lifted) && !town.rule(2, 10, set));
+        assert_eq!(town.rules(), []);
+    }
+    town.stage.regions.iter_mut().for_each(|it| wait(it, 30));
+    assert!(!town.rule(2, 10, parcel(990, Some(&[]))) && !town.rule(2, 10, ban(1 << 40)));
+    assert_eq!(town.rules(), []);
+}
