@@ -92,6 +92,7 @@ pub(crate) fn player_of(grant: &Grant) -> Option<Player> {
         avatar: grant.avatar.filter(|_| grant.role == Role::Player)?,
         objects: grant.objects.map(|(first, last)| first..=last),
         may_be_camera: grant.camera,
+        account: grant.subject.clone(),
         layers: grant.layers.iter().map(|layer| layer.0).collect(),
     })
 }

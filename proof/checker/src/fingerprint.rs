@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use crc32fast::Hasher;
-use meridian_world::{Object, Pose};
+use meridian_world::{Garment, Object, Pose};
 
 /// Making a hasher probes the processor, which costs more than hashing a state.
 static FRESH: LazyLock<Hasher> = LazyLock::new(Hasher::new);
@@ -34,6 +34,17 @@ pub(crate) fn of_property((number, value): (u8, &[u8])) -> [u32; 3] {
     [number.into(), value.len() as u32, crc(value)]
 }
 
+/// The fingerprint that a garment would have as an object.
+pub(crate) fn state_of_garment(&Garment { offset, rotation, size_mm, ref data }: &Garment) -> u32 {
+    of_parts(&Pose { place: offset.into(), size_mm, rotation }, crc(data))
+}
+
+/// The property that stands for a garment with so many `bytes` of data. That of an empty slot is empty.
+pub(crate) fn of_garment(slot: u32, bytes: u32, state: u32) -> [u32; 3] {
+    let is_worn = state != of_parts(&Pose::default(), 0);
+    [slot.wrapping_add(64), bytes.saturating_add(is_worn.into()), state]
+}
+
 /// The same with a layer and control, unless the object is public and has none. Who the holder is
 /// counts for nothing, since other viewers aren't told.
 pub(crate) fn with_rights(plain: u32, layer: u32, [is_claimable, is_held]: [bool; 2]) -> u32 {
@@ -58,7 +69,9 @@ pub(crate) fn of(object: &Object) -> u32 {
 
 fn of_loose(object: &Object) -> u32 {
     let extras = object.data.extras();
-    let properties = extras.properties.iter().map(of_property);
+    let garments = (extras.outfit.iter())
+        .map(|(slot, it)| of_garment(slot.into(), it.data.len() as u32, state_of_garment(it)));
+    let properties = extras.properties.iter().map(of_property).chain(garments);
     let plain = of_parts(&object.pose, with_properties(crc(&object.data), properties));
     with_rights(
         plain,

@@ -1,5 +1,7 @@
 //! Writing a history, cheaply enough for bots that must keep a schedule.
 
+mod rules;
+
 use std::{
     collections::BTreeMap,
     fs,
@@ -154,6 +156,9 @@ impl ChangeLog {
         let line = self.0.word("player").number(at.0).number(session).number(player.avatar.0);
         let line = line.optional(objects).number(player.may_be_camera.into());
         player.layers.iter().fold(line, |line, &layer| line.number(layer.into())).end_line();
+        if !player.account.is_empty() {
+            self.0.word("account").numbers([at.0, session]).remark(&player.account).end_line();
+        }
     }
 
     /// How a session stands with its avatar's region from now on. At first it is in touch.
@@ -197,6 +202,7 @@ impl ChangeLog {
             .optional(change.expected.map(|version| [version.0]))
             .rights(&change.edit);
         self.0.hanging(&change.edit);
+        self.0.rules(&change.edit);
         for property in change.edit.properties().iter().flat_map(|it| it.iter()) {
             self.0.word(" property").optional(Some(fingerprint::of_property(property)));
         }

@@ -378,6 +378,7 @@ impl Chain<'_> {
         let revived_at = self.reports.get(&(version + 1)).and_then(|it| it.revived_at);
         for guess in &guesses {
             next.extend(guess.orphaned());
+            next.extend(self.others.rulings.has_parcels().then(|| guess.put_back()).flatten());
             next.extend(
                 self.earliest_expiry(guess, commit).map(|earliest| guess.expired(earliest)),
             );
@@ -618,8 +619,8 @@ impl Chain<'_> {
         let mut earliest = Vec::from_iter(sights);
         earliest.sort_by_key(|it| it.from);
         let (track, mut seen) = (&self.track, HashSet::default());
-        let untold = |Ties { hung_by, tenure, .. }| {
-            (hung_by, is_leapt_term(tenure.term).then_some(tenure.term))
+        let untold = |Ties { hung_by, tenure, rules, .. }| {
+            (hung_by, rules, is_leapt_term(tenure.term).then_some(tenure.term))
         };
         earliest.retain(|it| seen.insert(untold(track.ties(it.ties))));
         self.track.alternatives.insert(version, earliest);

@@ -4,15 +4,18 @@
 //! taken effect, and then the checker follows every story that fits the answers.
 
 mod hanging;
+mod inheritance;
 
 use meridian_world::{MAX_DATA_BYTES, MAX_HEIGHT_MM, MAX_SIZE_MM, ObjectId, Pose, Refusal};
 
+use self::inheritance::Inheritance;
 use super::{
     Parts, Presence, State, Ties,
     groups::{Cause, Loss, Step},
     ledger::{Answer, Submission, Verb, Writer},
     properties::Properties,
     rights::{CAMERA, Rights, SettingsTable, Tenure},
+    rules::{Rules, garment_bytes},
 };
 use crate::{Terms, distance::Allowance, fingerprint, spans::Time};
 
@@ -31,6 +34,10 @@ pub(super) struct Guess {
     pub loss: Loss,
     rights: Rights,
     properties: Properties,
+    outfit: Properties,
+    rules: Rules,
+    /// If it is an avatar that is logged out.
+    saved: Option<Box<Inheritance>>,
     /// The session that logged it in, if it is an avatar.
     pub player: Option<Writer>,
     /// Whether that session has a player's token.
@@ -58,7 +65,7 @@ impl Guess {
             Verb::Create => self.body.is_none(),
             Verb::Login => self.body.is_none() || self.player.is_some(),
             Verb::Update | Verb::Delete | Verb::Emit => {
-                self.body.is_some() && !self.overflows(change) || change.is_lone_access()
+                self.body.is_some() && !self.overflows(change) || change.needs_no_login()
             }
         };
         let is_avatar = match change.verb {
@@ -116,6 +123,7 @@ impl Guess {
         let (old_parent, was, was_live) = (self.parent, self.known_pose(), self.body.is_some());
         let is_present =
             change.verb != Verb::Delete && (self.body.is_some() || change.verb != Verb::Update);
+        let inherited = self.apply_rules(change, version, is_present);
         self.rights.apply(
             (change.verb, change.rights.as_deref()),
             (version, change.scheduled),
@@ -126,9 +134,11 @@ impl Guess {
         }
         self.properties.apply(&change.more().properties);
         let (old, old_crc) = self.body.filter(|_| change.verb == Verb::Update).unwrap_or_default();
-        let (hanging, is_update) = (change.more().hanging, change.verb == Verb::Update);
+        let is_pinned = inherited.as_ref().is_some_and(|it| it.pins(change));
+        let hanging = if is_pinned { Default::default() } else { change.more().hanging };
+        let is_update = change.verb == Verb::Update;
         self.parent = hanging.parent.unwrap_or(if is_update { self.parent } else { 0 });
-        if hanging.parent.is_some() || !is_update {
+        if hanging.parent.is_some() || !is_update || change.asked().rules.owner.is_some() {
             self.hung_by = change.player.as_ref().filter(|_| self.parent != 0).map(|it| it.avatar);
         }
         self.loss = if hanging.with_children {
@@ -151,6 +161,7 @@ impl Guess {
         };
         let data_crc = change.data.map_or(old_crc, |[_, crc]| crc);
         self.body = is_present.then_some((pose, data_crc));
+        inherited.into_iter().for_each(|it| self.inherit(*it, change));
         let kept = Parts { layer: unnamed.layer && self.parent == 0, ..unnamed };
         self.step = None;
         if self.parent != old_parent && kept.any() {
@@ -184,6 +195,7 @@ impl Guess {
         let gone = Self {
             body: None,
             player: None,
+            saved: self.inheritance(),
             parent,
             hung_by,
             unreported,
@@ -219,7 +231,14 @@ impl Guess {
 
     pub fn ties(&self) -> Ties {
         let is_players_avatar = self.is_players_avatar && self.player.is_some();
-        Ties { tenure: self.tenure(), hung_by: self.hung_by, is_players_avatar }
+        let (rules, outfit_bytes) = (self.rules, garment_bytes(&self.outfit) as u16);
+        Ties {
+            tenure: self.tenure(),
+            hung_by: self.hung_by,
+            is_players_avatar,
+            rules,
+            outfit_bytes,
+        }
     }
 
     pub fn is_present(&self) -> bool {
@@ -255,7 +274,10 @@ impl Guess {
         };
         let Rights { layer, tenure, settings, .. } = self.rights;
         let control = [tenure.is_claimable, tenure.holder.is_some()];
-        let data_crc = fingerprint::with_properties(*data_crc, self.properties.0.iter().copied());
+        let data_crc = fingerprint::with_properties(
+            *data_crc,
+            self.properties.0.iter().chain(&self.outfit.0).copied(),
+        );
         State {
             from: self.scheduled,
             layer,
@@ -293,6 +315,7 @@ pub(super) fn flaws(
         (is_off_land, Refusal::OffLand),
         (change.size_mm.is_some_and(|size| size == 0 || size > MAX_SIZE_MM), Refusal::BadSize),
         (change.data.is_some_and(|[len, _]| len as usize > MAX_DATA_BYTES), Refusal::DataTooLong),
+        (change.rights.as_ref().is_some_and(|it| it.rules.has_bad_outfit(0)), Refusal::BadOutfit),
     ]
     .into_iter()
     .chain([(

@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use meridian_world::{Land, ObjectId};
+use meridian_world::{Land, ObjectId, Place};
 
 use super::{MAX_DEPTH, Stance, State, Ties, Track, Truth};
 use crate::{
@@ -223,6 +223,11 @@ impl<'a> Instant<'a> {
             stance = Some(Stance::new(place, rotation, layer, stance.as_ref()));
         }
         stance
+    }
+
+    /// Where `id` is in the world.
+    pub fn place(&mut self, id: ObjectId) -> Option<Place> {
+        Some(self.stance(id)?.composed.kept_under(None, self.land()).0)
     }
 
     pub fn land(&self) -> &'a Land {

@@ -18,6 +18,7 @@ use super::{
     players::Player,
     properties::Properties,
     rights::{Asked, PUBLIC},
+    rulings::Rulings,
 };
 use crate::{
     HistoryError,
@@ -26,6 +27,8 @@ use crate::{
     line::{Line, Problem, UNKNOWN_WORD},
     spans::{NEVER, Span, Time, seconds},
 };
+
+const NO_PLAYER: Problem = "this session is no player's";
 
 /// A session: which log it is in, and its number there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -127,13 +130,21 @@ impl Submission {
         }
     }
 
-    /// Whether it only grants or revokes a layer, for which its avatar need not be logged in.
-    pub fn is_lone_access(&self) -> bool {
+    /// Whether it gives its object another place, offset or parent.
+    pub fn is_a_move(&self) -> bool {
+        self.verb == Verb::Update
+            && (self.place.is_some() || self.more().hanging != Hanging::default())
+    }
+
+    /// Whether it only grants or revokes a layer, or sets what an avatar's next login inherits.
+    pub fn needs_no_login(&self) -> bool {
         let is_empty =
             (self.place, self.size_mm, self.rotation, self.data) == (None, None, None, None);
         is_empty
             && self.more.is_none()
             && self.rights.as_ref().is_some_and(|it| it.is_only_access())
+            || self.rights.as_ref().is_some_and(|it| it.is_only_for_avatar())
+                && self.more().hanging == Hanging::default()
     }
 
     /// Whether it is a player's, and may be allowed only for what that player's view shows.
@@ -185,6 +196,9 @@ pub(super) struct Sessions {
     /// By avatar: each session that was closed as superseded, and when.
     pub superseded: HashMap<ObjectId, Vec<(Writer, Time)>>,
     pub readings: Vec<Reading>,
+    pub rulings: Rulings,
+    /// Each player that was closed as banned, from when that may have been decided until it was read.
+    pub banned: Vec<(Arc<Player>, Span)>,
     /// By avatar.
     pub players: HashMap<ObjectId, Arc<Player>>,
 }
@@ -211,8 +225,16 @@ impl Ledger {
         let parts: Result<Vec<Self>, _> = logs.par_iter().enumerate().map(read_one).collect();
         let mut whole = Self::default();
         for part in parts? {
-            let Sessions { quits, contacts, turned_away, superseded, readings, players } =
-                part.sessions;
+            let Sessions {
+                quits,
+                contacts,
+                turned_away,
+                superseded,
+                readings,
+                rulings,
+                banned,
+                players,
+            } = part.sessions;
             whole.sessions.quits.extend(quits);
             whole.sessions.contacts.extend(contacts);
             whole.sessions.turned_away.extend(turned_away);
@@ -220,6 +242,8 @@ impl Ledger {
                 whole.sessions.superseded.entry(avatar).or_default().extend(closed);
             }
             whole.sessions.readings.extend(readings);
+            whole.sessions.rulings.extend(rulings);
+            whole.sessions.banned.extend(banned);
             whole.sessions.players.extend(players);
             for (id, changes) in part.objects {
                 let slot = whole.slot(id);
@@ -356,6 +380,16 @@ impl Reader {
                 let player = session.player.insert(Player::read(line)?.into());
                 all.players.insert(player.avatar, player.clone());
             }
+            b"account" => {
+                let player = session.player.as_mut().ok_or(NO_PLAYER)?;
+                Arc::make_mut(player).account = line.remark();
+                all.players.insert(player.avatar, player.clone());
+            }
+            b"banned" => {
+                let since = at - Time::from(session.round_trip.microseconds);
+                all.banned.push((session.player.clone().ok_or(NO_PLAYER)?, since..at + 1));
+            }
+            b"parcel" | b"ban" | b"ruled" => all.rulings.read(word, writer, at, line)?,
             b"read" => {
                 let (under_way, id) = (line.time()?..at + 1, ObjectId(line.number()?));
                 let (version, player) = (line.number()?, session.player.clone());

@@ -18,6 +18,8 @@ mod refusals;
 mod reports;
 mod rights;
 mod rollbacks;
+mod rules;
+mod rulings;
 mod skips;
 mod stored;
 mod survival;
@@ -25,7 +27,7 @@ mod track;
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use meridian_world::{HashMap, Land, ObjectId};
+use meridian_world::{HashMap, HashSet, Land, ObjectId};
 use rayon::prelude::*;
 
 use self::{
@@ -33,6 +35,7 @@ use self::{
     eyesight::Eyesight,
     ledger::{Ledger, Reading, Sessions, Submission, TurnedAway, Verb},
     reports::Reports,
+    rulings::{Certainty, Rulings},
     stored::Stored,
 };
 pub use self::{contact::Contact, players::Player, recovered::check_recovered};
@@ -72,6 +75,9 @@ pub(crate) struct Truth {
     attached: usize,
     /// By avatar.
     players: HashMap<ObjectId, Arc<Player>>,
+    /// The objects for which any change sets a rule.
+    ruled: HashSet<ObjectId>,
+    rulings: Rulings,
 }
 
 impl Truth {
@@ -85,6 +91,8 @@ impl Truth {
             children: HashMap::default(),
             attached: 0,
             players: HashMap::default(),
+            ruled: HashSet::default(),
+            rulings: Rulings::default(),
         }
     }
 
@@ -105,6 +113,7 @@ impl Truth {
         for pass in 0..passes {
             let mut objects;
             Ledger { objects, sessions, .. } = Ledger::read(&logs, |id| id.0 % passes == pass)?;
+            truth.note_rules(&objects, &sessions, terms);
             // What these changes may do depends on other objects, so they are judged once all are traced.
             let depends = |it: &Submission| {
                 it.player.is_some() || it.has_control() || it.more().hanging != Default::default()
@@ -140,6 +149,19 @@ impl Truth {
         let findings = self.trace(avatars, evidence).merged(self.trace(others, evidence));
         groups::date_orphans(self);
         findings.merged(groups::place_groups(self, evidence.stored, evidence.terms))
+    }
+
+    fn note_rules(&mut self, objects: &[Changes], sessions: &Sessions, terms: &Terms) {
+        let sets_rules =
+            |it: &Submission| it.rights.as_ref().is_some_and(|it| it.rules.is_for_services());
+        let ruled = objects.par_iter().filter(|(_, all)| all.iter().any(sets_rules));
+        self.ruled.extend(ruled.map(|(id, _)| *id).collect::<Vec<_>>());
+        self.rulings.clone_from(&sessions.rulings);
+        self.rulings.may_be_lost = terms.forced.is_some();
+    }
+
+    fn has_rules(&self, id: ObjectId) -> bool {
+        self.ruled.contains(&id)
     }
 
     fn note_parents(&mut self, id: ObjectId, changes: &[Submission]) {
@@ -198,9 +220,22 @@ impl Truth {
                 findings.broke(Promise::Refused, at, || format!("{who} was turned away: {why}"));
             }
         }
+        for (player, span) in &sessions.banned {
+            if !self.rulings.is_banned(player, span.clone(), terms, Certainty::Perhaps) {
+                findings.false_refusals += 1;
+                findings.broke(Promise::Refused, span.end, || {
+                    format!("player {} was closed as banned, though it was not", player.avatar)
+                });
+            }
+        }
         for &Reading { ref player, ref under_way, id, version } in &sessions.readings {
             let sight = Eyesight::new(self, terms, player, id, under_way.clone());
-            if !player.owns(id) && !sight.may_know_of(id, version) {
+            let is_sold = self.track(id).is_some_and(|track| {
+                let states = track.possible(version);
+                !states.is_empty()
+                    && !states.iter().any(|it| player.owns_with(id, track.ties(it.ties)))
+            });
+            if (is_sold || !player.has_id(id)) && !sight.may_know_of(id, version) {
                 findings.broke(Promise::Revealed, under_way.end, || {
                     format!(
                         "player {} read version {version} of {id}, which is hidden",

@@ -5,10 +5,13 @@
 //! change may be accepted only if no rule was against it at its commit. The rules are the checker's
 //! own reading of docs/building/attachments.md and docs/building/layers.md, and call none of the servers' code.
 
+mod of_the_game;
+
 use std::cell::Cell;
 
 use meridian_world::{ObjectId, Refusal};
 
+pub(super) use self::of_the_game::OF_THE_GAME;
 use super::{
     Instant,
     eyesight::Eyesight,
@@ -57,11 +60,12 @@ pub(super) const OF_PLAYERS: &[Rule] = &[
         it.change.asked().is_claim() && it.misses(it.id)
     }),
     (Refusal::UnknownParent, "it boarded what it didn't see", |it, at| {
-        let others = it.named().filter(|&to| !it.owns(to));
-        others.is_some_and(|to| it.misses(to) || it.lacks_layer_of(at, to))
+        it.named().is_some_and(|to| {
+            !it.has_id(to) && it.misses(to) || !it.owns(at, to) && it.lacks_layer_of(at, to)
+        })
     }),
     (Refusal::Forbidden, "the parent was on a layer that it may not see", |it, at| {
-        it.named().is_some_and(|to| it.owns(to) && it.lacks_layer_of(at, to))
+        it.named().is_some_and(|to| it.owns(at, to) && it.lacks_layer_of(at, to))
     }),
     (Refusal::Forbidden, "it boarded an avatar, or what one carries", |it, at| {
         let parent = it.named().filter(|&to| it.is_avatar() && at.parent(it.id) != Some(to));
@@ -69,9 +73,9 @@ pub(super) const OF_PLAYERS: &[Rule] = &[
     }),
     (Refusal::Forbidden, "it hung a rider on what another avatar carries", |it, at| {
         let parent = it.named().filter(|&to| at.parent(it.id) != Some(to));
-        parent
-            .is_some_and(|to| at.upward(to).into_iter().any(|up| at.is_avatar(up) && !it.owns(up)))
-            && it.descendant(at).is_some_and(|below| at.is_avatar(below))
+        parent.is_some_and(|to| {
+            at.upward(to).into_iter().any(|up| at.is_avatar(up) && !it.has_id(up))
+        }) && it.descendant(at).is_some_and(|below| at.is_avatar(below))
     }),
     (Refusal::Forbidden, "it named a layer that it may not see", |it, at| {
         it.change.asked().layer().is_some_and(|layer| layer != CAMERA && it.lacks_layer(at, layer))
@@ -82,7 +86,7 @@ pub(super) const OF_PLAYERS: &[Rule] = &[
     (Refusal::Forbidden, "it took another player into a private group", |it, at| {
         let parent = it.named().filter(|&to| at.parent(it.id) != Some(to));
         parent.is_some_and(|to| at.seen_layer(to).is_some_and(|it| it != PUBLIC))
-            && it.descendant(at).is_some_and(|below| at.is_avatar(below) && !it.owns(below))
+            && it.descendant(at).is_some_and(|below| at.is_avatar(below) && !it.has_id(below))
     }),
     (Refusal::Forbidden, "it became a camera while it carried something", |it, at| {
         it.change.verb == Verb::Login
@@ -105,8 +109,12 @@ impl Case<'_> {
         self.descendant.get().filter(hangs)
     }
 
-    fn owns(&self, id: ObjectId) -> bool {
-        self.player.as_ref().is_some_and(|(player, _)| player.owns(id))
+    fn has_id(&self, id: ObjectId) -> bool {
+        self.player.as_ref().is_some_and(|(player, _)| player.has_id(id))
+    }
+
+    fn owns(&self, at: &mut Instant, id: ObjectId) -> bool {
+        self.player.as_ref().is_some_and(|(player, _)| player.owns(at, id))
     }
 
     fn is_avatar(&self) -> bool {
@@ -203,7 +211,7 @@ impl Case<'_> {
         // above it, or else towards the highest of the player's objects.
         let above = at.upward(parent);
         let avatar = above.iter().copied().find(|&it| at.is_avatar(it));
-        let carrier = avatar.or_else(|| above.into_iter().rfind(|&it| self.owns(it)));
+        let carrier = avatar.or_else(|| above.into_iter().rfind(|&it| self.owns(at, it)));
         let carried = self.load(at, self.id) + carrier.map_or(0, |it| self.load(at, it)) - 1;
         carried > most as usize
     }
@@ -236,7 +244,7 @@ impl Case<'_> {
         let (Some((player, _)), Some(parent)) = (&self.player, self.named()) else { return false };
         let root = at.root(self.id);
         let holder = at.ties(root).tenure.holder;
-        let may_move = holder.map_or(player.owns(root), |it| it == player.avatar);
+        let may_move = holder.map_or(player.owns(at, root), |it| it == player.avatar);
         root != self.id && !may_move && at.root(parent) != root
     }
 
@@ -249,7 +257,7 @@ impl Case<'_> {
                 let ties = at.ties(id);
                 ties.hung_by.is_some_and(|by| match ties.tenure.holder {
                     Some(holder) => holder != by,
-                    None => !at.truth.players.get(&by).is_some_and(|it| it.owns(id)),
+                    None => !at.truth.players.get(&by).is_some_and(|it| it.owns(at, id)),
                 })
             })
     }
@@ -264,12 +272,12 @@ pub(super) fn may_change_seen_layer(
     below: &[ObjectId],
     layer: u32,
 ) -> bool {
-    player.owns(id)
+    player.owns(at, id)
         && at.ties(id).tenure.holder.is_none()
         && below.iter().all(|&below| {
             let ties = at.ties(below);
             ties.tenure.holder.is_none()
-                && (player.owns(below)
+                && (player.owns(at, below)
                     || ties.hung_by.is_some()
                     || at.is_avatar(id) && at.own_layer(below) == Some(layer) && is_worn(at, below))
         })

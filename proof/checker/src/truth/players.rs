@@ -7,9 +7,12 @@ use std::{collections::BTreeSet, ops::RangeInclusive};
 use meridian_world::ObjectId;
 use serde::{Deserialize, Serialize};
 
-use super::ledger::{Submission, Verb};
+use super::{
+    Instant, Ties,
+    ledger::{Submission, Verb},
+};
 use crate::{
-    Caps,
+    Caps, fingerprint,
     line::{Line, Problem},
 };
 
@@ -24,6 +27,9 @@ pub struct Player {
     pub may_be_camera: bool,
     /// The private layers that each of its logins starts with.
     pub layers: BTreeSet<u32>,
+    /// The name by which owners, parcels and bans know it.
+    #[serde(default)]
+    pub account: String,
 }
 
 impl Player {
@@ -33,6 +39,7 @@ impl Player {
             objects: line.optional()?.map(|[first, last]| ObjectId(first)..=ObjectId(last)),
             may_be_camera: line.number::<u8>()? > 0,
             layers: BTreeSet::new(),
+            account: String::new(),
         };
         while !line.is_empty() {
             player.layers.insert(line.number()?);
@@ -40,21 +47,46 @@ impl Player {
         Ok(player)
     }
 
-    pub(super) fn owns(&self, id: ObjectId) -> bool {
+    pub(super) fn account_crc(&self) -> u32 {
+        fingerprint::crc(self.account.as_bytes())
+    }
+
+    pub(super) fn owns(&self, at: &mut Instant, id: ObjectId) -> bool {
+        self.owns_with(id, if at.truth.has_rules(id) { at.ties(id) } else { Ties::default() })
+    }
+
+    pub(super) fn owns_with(&self, id: ObjectId, ties: Ties) -> bool {
+        ties.rules.owner.map_or(self.has_id(id), |owner| owner == self.account_crc())
+    }
+
+    pub(super) fn has_id(&self, id: ObjectId) -> bool {
         id == self.avatar || self.objects.as_ref().is_some_and(|it| it.contains(&id))
     }
 
-    /// Why it may never make `change` to `id`, if there is such a reason.
-    pub(super) fn objection(&self, id: ObjectId, change: &Submission) -> Option<&'static str> {
+    /// Why it may never make `change` to `id`, if there is such a reason. Only what `has_rules` can have an owner.
+    pub(super) fn objection(
+        &self,
+        id: ObjectId,
+        change: &Submission,
+        has_rules: impl Fn(ObjectId) -> bool,
+    ) -> Option<&'static str> {
+        let may_own = |id| self.has_id(id) || has_rules(id);
         let (asked, is_avatar) = (change.asked(), id == self.avatar);
         let parent = change.more().hanging.named();
         let is_boarding = is_avatar && change.verb == Verb::Update;
         let is_under_control = asked.has_control();
         [
-            (!is_under_control && !self.owns(id), "the object is not its own"),
+            (!is_under_control && !may_own(id), "the object is not its own"),
+            (change.verb == Verb::Create && !self.has_id(id), "the id is not its own"),
             (is_avatar && change.verb == Verb::Create, "its avatar can only log in"),
             (!is_avatar && change.verb == Verb::Login, "that is not its avatar"),
-            (!is_boarding && parent.is_some_and(|it| !self.owns(it)), "the parent is not its own"),
+            (!is_boarding && parent.is_some_and(|it| !may_own(it)), "the parent is not its own"),
+            (
+                (asked.is_claim() || change.verb == Verb::Login)
+                    && parent.is_some_and(|it| !self.has_id(it)),
+                "its token lacks the parent",
+            ),
+            (asked.rules.is_for_services(), "only a service sets rules"),
             (asked.has_access() || asked.has_area(), "only a service grants layers or subscribes"),
             (asked.is_camera() && !self.may_be_camera, "its token allows no camera"),
             (is_under_control && asked.actor() != Some(self.avatar), "it acts as someone else"),

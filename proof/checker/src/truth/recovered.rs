@@ -41,9 +41,12 @@ pub fn check_recovered(
     // leaps. The first content counts, and any answer or frame that shows the second is a violation.
     let reports = Reports::read(history, &mut Findings::default())?;
     let (forced, mut truth) = (time(*forced.start())..time(*forced.end()), Truth::new(&terms));
-    for (id, changes) in &Ledger::read(&history.logs_of("changes"), |_| true)?.objects {
+    let Ledger { objects: changed, sessions, .. } =
+        Ledger::read(&history.logs_of("changes"), |_| true)?;
+    truth.note_rules(&changed, &sessions, &terms);
+    for (id, changes) in &changed {
         findings.changes += changes.len() as u64;
-        check_answers(*id, changes, forced.end, &history.run, &mut findings);
+        check_answers(*id, changes, &truth, forced.end, &history.run, &mut findings);
         check_changes(*id, changes, forced.end, objects.get(id), &mut findings);
         let track = tracks::track(*id, reports.of(*id), changes, stored.get(*id), &forced);
         if track.end == End::Unknown {
@@ -67,6 +70,7 @@ pub fn check_recovered(
 fn check_answers(
     id: ObjectId,
     changes: &[Submission],
+    truth: &Truth,
     forced_at: Time,
     run: &Run,
     findings: &mut Findings,
@@ -77,7 +81,9 @@ fn check_answers(
                 (Promise::Replayed, "overtook a change that was written earlier")
             }
             Answer::Accepted(_)
-                if change.player.as_ref().is_some_and(|it| it.objection(id, change).is_some()) =>
+                if change.player.as_ref().is_some_and(|it| {
+                    it.objection(id, change, |it| truth.has_rules(it)).is_some()
+                }) =>
             {
                 (Promise::Exceeded, "was accepted, though the player's token forbids it")
             }
@@ -111,7 +117,7 @@ fn check_changes(
     let first_later = accepted.iter().find(|(_, it)| it.scheduled >= forced_at).map(|it| it.0);
     // A layer can be granted to an id that has no object, so a grant leaves what the change before it left.
     let leaves_an_object = |version| {
-        let before = accepted.iter().rfind(|(its, it)| *its <= version && !it.is_lone_access());
+        let before = accepted.iter().rfind(|(its, it)| *its <= version && !it.needs_no_login());
         before.is_some_and(|(its, it)| {
             it.verb != Verb::Delete && first_later.is_some_and(|first| *its >= first)
         })

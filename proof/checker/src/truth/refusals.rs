@@ -13,6 +13,7 @@ use super::{
     ledger::{Submission, Verb, Writer},
     oracle::{self, Case},
     rights::CAMERA,
+    rulings::Certainty,
     skips::may_skip,
 };
 use crate::{
@@ -80,8 +81,9 @@ impl Request<'_> {
     }
 
     fn rules(&self) -> impl Iterator<Item = &'static oracle::Rule> + Clone {
-        let of_players = if self.change.player.is_some() { oracle::OF_PLAYERS } else { &[] };
-        oracle::OF_GROUPS.iter().chain(of_players)
+        let of_players =
+            self.change.player.as_ref().map(|_| [oracle::OF_PLAYERS, oracle::OF_THE_GAME]);
+        oracle::OF_GROUPS.iter().chain(of_players.into_iter().flatten().flatten())
     }
 
     /// Why the change should not have been accepted, if there is a reason. It was answered `version`.
@@ -89,10 +91,17 @@ impl Request<'_> {
         let (id, change, caps) = (self.track.id, self.change, &self.terms.run.caps);
         let accepted = |promise, why: &str| Some((promise, format!("was accepted, though {why}")));
         if let Some(player) = &change.player {
-            if let Some(why) = player.objection(id, change) {
+            if let Some(why) = player.objection(id, change, |it| self.truth.has_rules(it)) {
                 return accepted(Promise::Exceeded, why);
             } else if let Some(cap) = player.cap_passed(id, change, caps) {
                 return accepted(Promise::Exceeded, &format!("it passed the cap on {cap}"));
+            } else if self.truth.rulings.is_banned(
+                player,
+                self.under_way(),
+                self.terms,
+                Certainty::Surely,
+            ) {
+                return accepted(Promise::Exceeded, "its account was banned");
             }
         } else if change.more().hanging == Default::default() {
             return None;
@@ -100,9 +109,18 @@ impl Request<'_> {
         let before = version.checked_sub(u64::from(change.verb != Verb::Emit))?;
         let is_plain = change.rights.is_none() && change.more().hanging == Default::default();
         let is_free = |it: &State| self.track.ties(it.ties).tenure.holder.is_none();
-        if version >= self.track.untraced_from.min(self.track.states.len() as u64)
+        let is_avatar = change.player.as_ref().is_some_and(|it| it.avatar == id);
+        // A login of an avatar that may not teleport goes where that was, whatever parent it names.
+        let is_pinned = change.verb == Verb::Login
+            && change.more().hanging.named().is_some()
+            && self.truth.has_rules(id)
+            && self.track.possible(version).iter().any(|it| it.parent == 0);
+        if is_pinned
+            || version >= self.track.untraced_from.min(self.track.states.len() as u64)
             || is_plain
                 && !self.truth.is_parent(id)
+                && !self.truth.has_rules(id)
+                && (is_avatar || !self.truth.rulings.has_parcels())
                 && self.track.possible(before).iter().all(is_free)
         {
             return None;
@@ -144,10 +162,12 @@ impl Request<'_> {
                 return may_be_superseded(self.truth, avatar, change.writer, change.answered);
             }
             // A player must not learn from a change under control whether an id is in use.
-            (Refusal::UnknownId, _) if change.is_lone_access() || change.asked().has_term() => {
+            (Refusal::UnknownId, _) if change.needs_no_login() || change.asked().has_term() => {
                 return false;
             }
-            (Refusal::Forbidden, Some(player)) => player.objection(id, change).is_some(),
+            (Refusal::Forbidden, Some(player)) => {
+                player.objection(id, change, |it| self.truth.has_rules(it)).is_some()
+            }
             (Refusal::OverLimit, Some(player)) => player.cap_passed(id, change, caps).is_some(),
             _ => false,
         };
@@ -220,6 +240,12 @@ impl Request<'_> {
                 change.place.is_some()
                     && track.settings.area(it.settings).is_some() != asked.has_area()
             }),
+            Refusal::BadOutfit => match updated {
+                Some(state) => {
+                    asked.rules.has_bad_outfit(track.ties(state.ties).outfit_bytes.into())
+                }
+                None => change.needs_no_login() && asked.rules.has_bad_outfit(usize::MAX),
+            },
             Refusal::PropertiesTooLong => bytes_after() > MAX_PROPERTY_BYTES,
             Refusal::OverLimit => {
                 let most = self.terms.run.caps.property_bytes.filter(|_| change.player.is_some());

@@ -6,7 +6,10 @@ use std::collections::BTreeSet;
 
 use meridian_world::{Land, ObjectId, Place, Refusal, Threshold};
 
-use super::ledger::Verb;
+use super::{
+    ledger::Verb,
+    rules::{AskedRules, Rules},
+};
 use crate::{
     line::{Line, Problem},
     rule::Rule,
@@ -52,6 +55,7 @@ pub(super) struct Asked {
     access: Option<(Access, u32)>,
     control: Option<Control>,
     area: Option<Area>,
+    pub rules: AskedRules,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -100,7 +104,7 @@ impl Asked {
             b"claim" => self.control = in_term(Act::Claim, line)?,
             b"use" => self.control = in_term(Act::Use, line)?,
             b"release" => self.control = in_term(Act::Release, line)?,
-            _ => return Ok(false),
+            _ => return self.rules.read(word, line),
         }
         Ok(true)
     }
@@ -142,8 +146,23 @@ impl Asked {
     }
 
     pub fn is_only_access(&self) -> bool {
-        let has_more = self.layer.is_some() || self.threshold.is_some() || self.area.is_some();
-        self.has_access() && !has_more && !self.has_control()
+        self.has_access() && !self.has_more() && self.rules == AskedRules::default()
+    }
+
+    /// Whether all of it can be saved for an avatar that is logged out.
+    pub fn is_only_for_avatar(&self) -> bool {
+        let AskedRules { is_for_avatar, owner, acknowledged_move, .. } = self.rules;
+        is_for_avatar
+            && (owner, acknowledged_move) == (None, None)
+            && !self.has_more()
+            && !self.has_access()
+    }
+
+    fn has_more(&self) -> bool {
+        self.layer.is_some()
+            || self.threshold.is_some()
+            || self.area.is_some()
+            || self.has_control()
     }
 
     pub fn has_control(&self) -> bool {
@@ -158,11 +177,12 @@ impl Asked {
         matches!(self.control, Some(Control::InTerm { act: Act::Claim, .. }))
     }
 
-    /// Counts the term that it names as the checker counts versions.
+    /// Counts the term or the move that it names as the checker counts versions.
     pub fn renumber_term(&mut self, renumber: impl Fn(u64) -> u64) {
         if let Some(Control::InTerm { term, .. }) = &mut self.control {
             *term = renumber(*term);
         }
+        self.rules.acknowledged_move = self.rules.acknowledged_move.map(renumber);
     }
 
     /// Whether it may be made under this `tenure`.
@@ -182,7 +202,8 @@ impl Asked {
     pub fn suits(&self, is_avatar: bool) -> bool {
         let is_for_avatar =
             self.threshold.is_some() || self.access.is_some() || !self.layers.is_empty();
-        if is_avatar { self.control.is_none() } else { !is_for_avatar }
+        self.rules.suits(is_avatar)
+            && if is_avatar { self.control.is_none() } else { !is_for_avatar }
     }
 
     /// Why it is illegal whatever the object's state, in a world with this `rule`.
@@ -228,6 +249,8 @@ pub(crate) struct Ties {
     pub hung_by: Option<ObjectId>,
     /// Whether it is an avatar that a player has logged in.
     pub is_players_avatar: bool,
+    pub rules: Rules,
+    pub outfit_bytes: u16,
 }
 
 /// All of this that is known of one id at one version.

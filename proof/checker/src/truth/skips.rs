@@ -90,7 +90,7 @@ impl Skips {
             let open = || tried().filter(|it| it.is_open() && it.scheduled <= at);
             // A grant makes no object, so it may have followed a login that was never answered.
             let may_follow = |it: &Submission| {
-                it.is_lone_access() && report.body.is_some() && open().any(is_creation)
+                it.needs_no_login() && report.body.is_some() && open().any(is_creation)
             };
             match first.filter(|(it, _)| *it <= version) {
                 Some((first, change)) if is_creation(change) && !may_follow(change) => {
@@ -138,7 +138,7 @@ impl Skips {
 }
 
 fn is_creation(change: &Submission) -> bool {
-    matches!(change.verb, Verb::Create | Verb::Login) || change.is_lone_access()
+    matches!(change.verb, Verb::Create | Verb::Login) || change.needs_no_login()
 }
 
 /// Whether an id that had no object at version `before` may have been forgotten `at` some time.
@@ -169,9 +169,9 @@ pub(super) fn without_placeholders(
             || changes.iter().filter(|it| report.committed.is_some_and(|at| it.scheduled <= at));
         // A grant or a revocation makes such a version too, and its answer may have been lost.
         let is_access = || {
-            due().any(|it| it.is_open() && it.is_lone_access())
+            due().any(|it| it.is_open() && it.needs_no_login())
                 && due().all(|it| it.more().hanging.named().is_none())
-                || version as u32 > 0 && lost_attempts.iter().any(Submission::is_lone_access)
+                || version as u32 > 0 && lost_attempts.iter().any(Submission::needs_no_login)
         };
         let is_placeholder = !was_present
             && report.body.is_none()

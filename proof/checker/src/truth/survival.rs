@@ -38,7 +38,7 @@ fn loss_of_commit(
 
 fn loss_of_acknowledgement(changes: &[Submission], record: Option<Record>) -> Option<String> {
     // A layer can be granted to an id that has no object.
-    let accepted = changes.iter().filter(|it| !it.is_lone_access());
+    let accepted = changes.iter().filter(|it| !it.needs_no_login());
     let (version, last) =
         accepted.filter_map(|it| Some((it.version()?, it))).max_by_key(|(version, _)| *version)?;
     let record = record.filter(|it| it.is_owned || it.version >= version);

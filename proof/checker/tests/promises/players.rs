@@ -26,8 +26,13 @@ fn in_term(term: u64) -> Tenure {
 fn market() -> Story {
     let mut story = street();
     let objects = Some(ObjectId(BAG)..=ObjectId(HAT));
-    let player =
-        Player { avatar: ObjectId(AVATAR), objects, may_be_camera: false, layers: [].into() };
+    let player = Player {
+        avatar: ObjectId(AVATAR),
+        objects,
+        may_be_camera: false,
+        layers: [].into(),
+        account: "ada".into(),
+    };
     story.players.insert(AVATAR, player);
     story.write(700, CART, control(ControlChange::Set { holder: None, is_claimable: true }));
     story.write(2000, BAG, create(101_000)).session = AVATAR;

@@ -230,7 +230,13 @@ fn a_recovery_gives_no_player_a_right() {
     for (layer, broken) in [(0, &[][..]), (7, &[Exceeded])] {
         let mut story = street();
         let (avatar, objects) = (ObjectId(AVATAR), Some(ObjectId(CART)..=ObjectId(CART)));
-        let player = Player { avatar, objects, may_be_camera: false, layers: [].into() };
+        let player = Player {
+            avatar,
+            objects,
+            may_be_camera: false,
+            layers: [].into(),
+            account: "ada".into(),
+        };
         story.players.insert(AVATAR, player);
         story.write(7000, CART, crate::groups::put_on(layer)).session = AVATAR;
         check(&story.serve(), broken);
@@ -447,7 +453,13 @@ fn a_child_is_no_load_only_between_its_parents_restoration_and_its_own() {
     for (is_bulb_restored, broken) in [(true, &[][..]), (false, &[Exceeded])] {
         let mut story = street();
         let (avatar, objects) = (ObjectId(AVATAR), Some(ObjectId(STAND)..=ObjectId(STAND)));
-        let player = Player { avatar, objects, may_be_camera: false, layers: [].into() };
+        let player = Player {
+            avatar,
+            objects,
+            may_be_camera: false,
+            layers: [].into(),
+            account: "ada".into(),
+        };
         story.players.insert(AVATAR, player);
         story.write(500, STAND, create(250_000));
         story.write(550, STAND, crate::groups::put_on(7));

@@ -60,6 +60,8 @@ pub struct Scenario {
     pub(crate) min_log_bytes: usize,
     /// With a crowd, how much of a step each view is said to take. A few are too many for one server.
     pub(crate) time_of_a_view: Option<Duration>,
+    /// Plain frames have none, so then no client asks for those.
+    pub(crate) has_outfits: bool,
     pub(crate) feed: meridian_feed::Config,
     pub(crate) most_latency_us: u32,
     /// What each way of each link between servers carries. No seed draws this, so bytes take no time.
@@ -191,6 +193,7 @@ impl Scenario {
             machines,
             min_log_bytes: dice.scale(1 << 10..=1 << 17) as usize,
             time_of_a_view: None,
+            has_outfits: false,
             feed: meridian_feed::Config::default(),
             most_latency_us: dice.scale(100..=2000),
             link_bytes_per_s: None,

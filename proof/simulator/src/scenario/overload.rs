@@ -81,6 +81,7 @@ impl Scenario {
         let script = recipe.generate().expect("the recipe is legal");
         let is_spread = seed < FIRST_SEED_WITH_FREE_SERVICES || seed.is_multiple_of(2);
         Self {
+            has_outfits: false,
             weather: Weather::Showers,
             bug: None,
             links: Links::Local,

@@ -72,6 +72,8 @@ struct Client<'a> {
     /// A player's unanswered claims and boardings, each with the object that it must see. An entry goes
     /// once the set has lacked that.
     needs: Vec<(u64, ObjectId)>,
+    /// Its unanswered requests for parcels and bans.
+    rulings: BTreeSet<u64>,
     /// What it has improvised, and may replay.
     past: Vec<Change>,
     /// As the history last had it.
@@ -227,6 +229,7 @@ impl Simulation<'_> {
                 avatar: grant.avatar.unwrap_or_default(),
                 objects: grant.objects.map(|(first, last)| first..=last),
                 may_be_camera: grant.camera,
+                account: grant.subject.clone(),
                 layers: grant.layers.iter().map(|it| it.0).collect(),
             };
             self.clients.log.player(index as u64, self.agenda.now, &player);
@@ -294,6 +297,14 @@ impl Simulation<'_> {
             Deed::Read(id) => self.clients.read(index, self.agenda.now, id),
             Deed::Scan(region) => {
                 self.clients.all[index].session.iter_mut().for_each(|it| _ = it.scan(region))
+            }
+            Deed::Rule(ruling) => {
+                let client = &mut self.clients.all[index];
+                if let Some(Ok(request)) = client.session.as_mut().map(|it| it.rule(ruling.clone()))
+                {
+                    client.rulings.insert(request);
+                    self.clients.log.ruling(index as u64, request, self.agenda.now, &ruling);
+                }
             }
             Deed::HangUp => {
                 self.mischief.isolate(role, self.agenda.now);
@@ -378,7 +389,9 @@ impl Simulation<'_> {
                     self.clients.all[index].pipes.insert(id, pipe);
                     continue;
                 }
-                Action::Send(id, message) if index % ONE_PLAIN_IN == ONE_PLAIN_IN - 1 => {
+                Action::Send(id, message)
+                    if index % ONE_PLAIN_IN == ONE_PLAIN_IN - 1 && !self.scenario.has_outfits =>
+                {
                     (id, Segment::Message(asking_for_plain_frames(message)))
                 }
                 Action::Send(id, message) => (id, Segment::Message(message)),
@@ -404,7 +417,11 @@ impl Simulation<'_> {
                 self.take_answer(index, sequence, id, outcome)
             }
             News::Read { request, result, .. } => self.take_reading(index, request, result),
-            News::Scanned { .. } if self.clients.all[index].role.is_some() => {}
+            News::Scanned { request, result } if self.clients.all[index].role.is_some() => {
+                if self.clients.all[index].rulings.remove(&request) && result.is_ok() {
+                    self.clients.log.ruled(index as u64, request, self.agenda.now);
+                }
+            }
             News::Scanned { request, result } => {
                 let region = self.clients.scans.remove(&request).expect("only the auditor scans");
                 self.clients.scanned.extend(result.map(|scan| (region, scan)));
@@ -464,6 +481,11 @@ impl Simulation<'_> {
             Err(Refusal::NotInControl) => self.count("changes refused for want of control", 1),
             Err(Refusal::Forbidden) => self.count("changes refused as forbidden", 1),
             Err(Refusal::OverLimit) => self.count("changes refused as over a cap", 1),
+            Err(Refusal::NotOwner) => self.count("changes refused by a rule: an owner", 1),
+            Err(Refusal::Reserved) => self.count("changes refused by a rule: a reserved field", 1),
+            Err(Refusal::TooFast) => self.count("changes refused by a rule: movement", 1),
+            Err(Refusal::Moved) => self.count("changes refused by a rule: a service's move", 1),
+            Err(Refusal::OnParcel) => self.count("changes refused by a rule: a parcel", 1),
             Err(_) => {}
         }
     }
@@ -493,6 +515,7 @@ impl Simulation<'_> {
         let is_replaced = client.role.and_then(|role| role.replaced).is_some_and(|at| at <= now);
         match why {
             Error::Stopped => {}
+            Error::Closed { reason: CloseReason::Banned, .. } => log.banned(index as u64, now),
             Error::Closed { reason: CloseReason::Superseded, .. } => {
                 log.superseded(index as u64, now)
             }

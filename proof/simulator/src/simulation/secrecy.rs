@@ -141,7 +141,7 @@ impl<'a> Performance<'a> {
         let named = match &deed {
             Deed::Submit(change) => [Some(change.id), change.edit.parent()],
             Deed::Read(id) => [Some(*id), None],
-            Deed::HangUp | Deed::Scan(_) => [None; 2],
+            Deed::HangUp | Deed::Scan(_) | Deed::Rule(_) => [None; 2],
         };
         self.probes += u64::from(
             client != KEEPER && named.iter().flatten().any(|it| self.hidden.contains(it)),

@@ -14,12 +14,13 @@ use crate::{
     Promise,
     composition::length_mm,
     findings::Findings,
-    spans::Span,
+    spans::{NEVER, Span},
     truth::{
         Instant, Parts, Presence, State, Track, Truth,
         oracle::{is_worn, may_change_seen_layer},
         players::Player,
         rights::{CAMERA, PUBLIC},
+        rulings::Certainty,
     },
 };
 
@@ -34,6 +35,8 @@ pub(crate) enum Step {
     StayedOn,
     /// A player logged in over its live avatar, and named no layer.
     LoggedInAgain(Arc<Player>),
+    /// Its driver left it on a parcel of others.
+    PutBack,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -170,7 +173,7 @@ pub(in crate::truth) fn check_steps(truth: &Truth, track: &Track, findings: &mut
             Step::Deleted => (Promise::Lost, "is gone, though nothing deleted it"),
             Step::StayedOn => (Promise::Exceeded, "changed hands, and stayed on its parent"),
             Step::LoggedInAgain(_) => (Promise::WrongState, "has the wrong layer after a login"),
-            Step::Rehung { .. } => {
+            Step::Rehung { .. } | Step::PutBack => {
                 (Promise::WrongState, "has a parent, a pose or a layer without cause")
             }
         };
@@ -196,6 +199,7 @@ impl Version<'_> {
             (Step::Deleted, None) => {
                 losses_above(before, id).iter().any(|loss| takes_along(before, loss, id))
             }
+            (Step::PutBack, Some(_)) => may_be_astray(before, id),
             (Step::StayedOn, Some(after)) => !self.must_come_off(before, after),
             (Step::LoggedInAgain(player), Some(after)) => {
                 let below = before.below(id);
@@ -245,8 +249,11 @@ impl Version<'_> {
         let new = before.stance(ObjectId(after.parent)).map(|it| it.composed);
         let (place, rotation) = own.composed.kept_under(new.as_ref(), before.land());
         let unknown = after.unreported;
-        (!kept.place || unknown.place || after.place == place)
-            && (!kept.rotation || unknown.rotation || after.rotation == rotation)
+        (!kept.place || unknown.place || after.place == place || may_be_astray(before, id))
+            && (!kept.rotation
+                || unknown.rotation
+                || after.rotation == rotation
+                || may_be_astray(before, id))
             && (!kept.layer
                 || unknown.layer
                 || after.layer == self.layer_alone(before, after, own.layer))
@@ -268,17 +275,32 @@ impl Version<'_> {
             return layer;
         }
         // Going back to its own layer must not do what its player has no right to.
-        let is_own = |id| matches!(self.step, Step::Rehung { cause: Cause::Asked(Some(it)), .. } if it.owns(id));
+        let asker = match self.step {
+            Step::Rehung { cause: Cause::Asked(asker), .. } => asker.as_deref(),
+            _ => None,
+        };
         let is_barred = !self.track.settings.allows(after.settings, own)
             || before.below(id).into_iter().any(|it| {
                 let ties = before.ties(it);
                 ties.tenure.holder.is_some()
                     || ties.hung_by.is_none()
-                        && !is_own(it)
+                        && !asker.is_some_and(|asker| asker.owns(before, it))
                         && !(before.own_layer(it) == Some(own) && is_worn(before, it))
             });
         if is_barred && before.ties(id).is_players_avatar { layer } else { own }
     }
+}
+
+/// Whether `id`, or anything that hangs from it, stands where there ever is a parcel.
+fn may_be_astray(before: &mut Instant, id: ObjectId) -> bool {
+    let rulings = &before.truth.rulings;
+    let is_closed = |place| rulings.is_closed(place, None, &(-NEVER..NEVER), Certainty::Perhaps);
+    rulings.has_parcels()
+        && !before.is_avatar(id)
+        && [id]
+            .into_iter()
+            .chain(before.below(id))
+            .any(|it| before.place(it).is_some_and(is_closed))
 }
 
 /// How the parent of `id` may be deleted by its next version. One that goes with its own parent
@@ -310,7 +332,9 @@ fn is_left_behind(before: &mut Instant, id: ObjectId) -> bool {
         authors.filter(|it| it.1 != id).any(|&(_, driver)| {
             track.possible(next).iter().any(|after| {
                 let passage = Passage { rider: id, driver, moved, after };
-                passage.is_too_large(before) || passage.is_forbidden(before)
+                passage.is_too_large(before)
+                    || passage.is_forbidden(before)
+                    || passage.may_be_too_fast(before)
             })
         })
     })
@@ -343,6 +367,11 @@ impl Passage<'_> {
             })
     }
 
+    fn may_be_too_fast(&self, before: &mut Instant) -> bool {
+        let mut bound = before.below(self.rider).into_iter().chain([self.rider, self.moved]);
+        bound.any(|it| before.ties(it).rules.movement.is_set())
+    }
+
     /// It would join a private group or a third avatar's load, or take to another layer something
     /// that has a holder, or that a service has hung on it.
     fn is_forbidden(&self, before: &mut Instant) -> bool {
@@ -369,5 +398,6 @@ impl Passage<'_> {
 fn takes_along(before: &mut Instant, loss: &Loss, id: ObjectId) -> bool {
     let Loss::WithChildren(player) = loss else { return false };
     !before.is_avatar(id)
-        && (player.as_ref()).is_none_or(|it| it.owns(id) && before.ties(id).tenure.holder.is_none())
+        && (player.as_ref())
+            .is_none_or(|it| it.owns(before, id) && before.ties(id).tenure.holder.is_none())
 }

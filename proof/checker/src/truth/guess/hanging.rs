@@ -53,6 +53,16 @@ impl Guess {
         [detached].into_iter().chain(self.player.is_none().then_some(deleted)).collect()
     }
 
+    /// What it is in the version that it takes if a player leaves it on a parcel of others.
+    pub fn put_back(&self) -> Option<Self> {
+        self.body.filter(|_| {
+            self.parent == 0 && self.player.is_none() && self.step != Some(Step::PutBack)
+        })?;
+        let mut next = Self { is_unasked: true, step: Some(Step::PutBack), ..self.clone() };
+        next.forget(Parts { layer: false, ..Parts::ALL });
+        Some(next)
+    }
+
     /// Its holder has just changed, by a change that names no parent. That may have detached it.
     pub(super) fn changed_hands(self, sets_layer: bool) -> Vec<Self> {
         if self.parent == 0 {

@@ -1,12 +1,15 @@
 //! What a hostile player, or the service beside it, does at one turn.
 
+mod rules;
+
 use meridian_access::Grant;
 use meridian_world::{
     Access, Attachment, Change, Control, ControlChange, Data, Edit, Emission, ExtrasPatch, Layer,
     MAX_SIZE_MM, Object, ObjectId, Offset, Patch, Place, Pose, Properties, RegionId, Rotation,
-    Tenure, Version, World,
+    Ruling, Tenure, Version, World,
 };
 
+pub(super) use self::rules::dress_for_login;
 use super::{AVATARS, LAYERS, OWN_IDS, PROPS, Stage};
 use crate::dice::Dice;
 
@@ -14,6 +17,7 @@ pub(crate) enum Deed {
     Submit(Change),
     Read(ObjectId),
     Scan(RegionId),
+    Rule(Ruling),
     /// Breaks its connection, so that it sends all that is unanswered again.
     HangUp,
 }
@@ -39,7 +43,11 @@ impl Improviser<'_> {
         let avatar = self.grant.and_then(|it| it.avatar);
         (0..count)
             .map(|_| match avatar {
+                Some(avatar) if self.stage.has_rules && self.dice.chance(30) => {
+                    Deed::Submit(self.of_player_under_rules(avatar))
+                }
                 Some(avatar) => self.of_player(avatar),
+                None if self.stage.has_rules && self.dice.chance(45) => self.of_rule_maker(),
                 None if self.dice.chance(4) => {
                     Deed::Scan(RegionId(self.dice.index(self.world.land.region_count()) as u32))
                 }
@@ -61,7 +69,8 @@ impl Improviser<'_> {
             _ => None,
         };
         let id = id.unwrap_or_else(|| self.own_id(me));
-        let is_own = (me.0..=me.0 + OWN_IDS).contains(&id.0);
+        let is_own = (me.0..=me.0 + OWN_IDS).contains(&id.0)
+            || (self.find)(id).is_some_and(|it| rules::is_sold_to(me, it));
         let parent = match self.dice.roll(0..=9) {
             0 => self.any_id(),
             1..=7 if id == me => self.one_that(|it| it.id != me).unwrap_or(me),
@@ -251,6 +260,12 @@ impl Improviser<'_> {
     }
 
     fn own_id(&mut self, me: ObjectId) -> ObjectId {
+        if self.stage.has_rules
+            && self.dice.chance(25)
+            && let Some(id) = self.one_that(|it| rules::is_sold_to(me, it))
+        {
+            return id;
+        }
         let most = if self.dice.chance(5) { OWN_IDS } else { OWN_IDS - 1 };
         ObjectId(me.0 + u64::from(self.dice.roll(1..=most as u32)))
     }

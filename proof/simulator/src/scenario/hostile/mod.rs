@@ -63,6 +63,20 @@ impl Scenario {
         }
         scenario
     }
+
+    /// Draws the scenario of `seed` that has only the hostile players, and a service that sets a game's rules.
+    pub fn with_rules(seed: u64) -> Self {
+        let mut dice = Dice::new(seed.rotate_left(32) ^ u64::from_be_bytes(*b"by rules"));
+        let long_stop = dice.chance(LONG_STOP_PERCENT / 2).then(|| LongStop::new(&mut dice));
+        let mut scenario = Self::draw(dice.any(), FIRST_SEED_WITH_GROUPS, long_stop);
+        (scenario.caps, scenario.time_of_a_view, scenario.has_outfits) =
+            (caps(&mut dice), None, true);
+        let stage = Stage { has_rules: true, ..Stage::draw(&mut dice, &scenario.world) };
+        let mut cast = Cast { dice, world: &scenario.world, stage, span: OPENING..scenario.quiet };
+        let mut roles = vec![cast.service(), cast.service()];
+        AVATARS.into_iter().for_each(|avatar| cast.player(avatar, &mut roles));
+        Self { roles, ..scenario }
+    }
 }
 
 fn caps(dice: &mut Dice) -> Caps {
@@ -90,6 +104,8 @@ fn grant(dice: &mut Dice, avatar: ObjectId) -> Grant {
 pub(crate) struct Stage {
     middle: [u32; 2],
     radius_mm: u32,
+    /// Whether outfits and a game's rules are in use there.
+    has_rules: bool,
 }
 
 impl Stage {
@@ -100,7 +116,11 @@ impl Stage {
             _ => dice.roll(1..=count - 1) * side_mm,
         });
         let sight_mm = world.threshold.sight(MAX_SIZE_MM).radius_mm();
-        Self { middle, radius_mm: (side_mm / dice.pick(&[1, 3, 10])).min(sight_mm / 4).min(60_000) }
+        Self {
+            middle,
+            radius_mm: (side_mm / dice.pick(&[1, 3, 10])).min(sight_mm / 4).min(60_000),
+            has_rules: false,
+        }
     }
 
     pub fn place(&self, dice: &mut Dice, world: &World) -> Place {
@@ -158,6 +178,9 @@ impl Cast<'_> {
             if self.dice.chance(12) {
                 let layer = self.dice.pick(&[LAYERS[0], LAYERS[0], LAYERS[1], Layer::CAMERA]);
                 data.edit_extras(|extras| extras.layer = layer);
+            }
+            if self.stage.has_rules {
+                improviser::dress_for_login(&mut self.dice, &mut data);
             }
             let mut role = Role {
                 avatar: Some((avatar, place)),

@@ -1,0 +1,113 @@
+//! The rules that a game sets, as docs/building/rules.md has them. They hold for players only.
+
+use meridian_world::{ObjectId, Place, Refusal};
+
+use super::{Case, Rule};
+use crate::truth::{Instant, Stance, ledger::Verb, rulings::Certainty};
+
+pub(in crate::truth) const OF_THE_GAME: &[Rule] = &[
+    (Refusal::NotOwner, "the object had another owner", |it, at| {
+        it.has_id(it.id) && it.is_stranger(at)
+    }),
+    (Refusal::Forbidden, "the object was not its own", |it, at| {
+        !it.has_id(it.id) && it.is_stranger(at)
+    }),
+    (Refusal::Forbidden, "the parent was not its own, or not in sight", |it, at| {
+        let parent = it.named().filter(|_| !it.is_avatar());
+        parent.is_some_and(|to| !it.owns(at, to) || !it.has_id(to) && it.misses(to))
+    }),
+    (Refusal::Reserved, "it set a reserved field", |it, at| {
+        it.change.verb == Verb::Update && at.ties(it.id).rules.reserved.is_named_by(it.change)
+    }),
+    (Refusal::Moved, "a service's move had yet to be acknowledged", |it, at| {
+        let is_other = |version| Some(version) != it.change.asked().rules.acknowledged_move;
+        it.change.is_a_move() && at.ties(it.id).rules.unacknowledged_move.is_some_and(is_other)
+    }),
+    (Refusal::TooFast, "it went farther than a rule allows", |it, at| it.is_too_fast(at)),
+    (Refusal::OnParcel, "it put an object on a parcel of others", |it, at| it.trespasses(at)),
+];
+
+impl Case<'_> {
+    fn is_stranger(&self, at: &mut Instant) -> bool {
+        !self.change.has_control() && !self.owns(at, self.id)
+    }
+
+    /// A history doesn't show how much walking was saved up. So any rule is a cause for a refusal, and only a
+    /// step that no savings would pay for is against an accepted change.
+    fn is_too_fast(&self, at: &mut Instant) -> bool {
+        let moved = self.descendant(at).unwrap_or(self.id);
+        let rule = at.ties(moved).rules.movement;
+        if self.was_refused {
+            return rule.is_set() || self.change.verb == Verb::Login && at.truth.has_rules(self.id);
+        } else if !rule.is_set() || self.change.verb != Verb::Update {
+            return false;
+        }
+        let boards =
+            moved == self.id && self.named().is_some_and(|to| at.parent(self.id) != Some(to));
+        // A vehicle may be faster than its riders, and leaves behind a guest that it may not take along.
+        let is_bound = match self.riders_down_to(at, moved)[..] {
+            [] => true,
+            [rider] => self.has_id(rider) && (rule.is_halted() || rider != moved),
+            _ => false,
+        };
+        let from =
+            at.state(self.id, |it| (it.parent == 0 && !it.unreported.place).then_some(it.place));
+        let step = from.flatten().zip(self.change.place).filter(|_| is_bound);
+        boards && rule.is_halted() || step.is_some_and(|(from, to)| rule.forbids_step(from, to))
+    }
+
+    fn trespasses(&self, at: &mut Instant) -> bool {
+        let Some((player, _)) = self.player.as_ref().filter(|_| at.truth.rulings.has_parcels())
+        else {
+            return false;
+        };
+        let moved = self.descendant(at).unwrap_or(self.id);
+        if self.is_avatar()
+            || !matches!(self.change.verb, Verb::Create | Verb::Update)
+            || !self.riders_down_to(at, moved).is_empty()
+        {
+            return false;
+        }
+        let Some(place) = self.place_after(at, moved) else { return false };
+        let certainty = if self.was_refused { Certainty::Perhaps } else { Certainty::Surely };
+        let under_way = self.change.scheduled..self.change.answered + 1;
+        at.truth.rulings.is_closed(place, Some(player.account_crc()), &under_way, certainty)
+            && (self.was_refused
+                || at.place(moved) != Some(place) && !self.is_taken_along(at, player.avatar))
+    }
+
+    /// Whether the object ends up in a hand, or is a vehicle with this `avatar` aboard.
+    fn is_taken_along(&self, at: &mut Instant, avatar: ObjectId) -> bool {
+        match self.parent_after(at) {
+            Some(parent) => self.change.verb == Verb::Update && at.is_avatar(parent),
+            None => at.upward(avatar).contains(&self.id),
+        }
+    }
+
+    /// The avatars that hang from the object on the way to `last`, which is counted too.
+    fn riders_down_to(&self, at: &mut Instant, last: ObjectId) -> Vec<ObjectId> {
+        let way = at.upward(last).into_iter().take_while(|&it| it != self.id);
+        way.filter(|&it| at.is_avatar(it)).collect()
+    }
+
+    /// Where in the world the change leaves the object, or a descendant.
+    fn place_after(&self, at: &mut Instant, moved: ObjectId) -> Option<Place> {
+        let parent = self.parent_after(at);
+        let (above, before) = (parent.and_then(|it| at.stance(it)), at.stance(self.id));
+        let kept = match at.parent(self.id) == parent {
+            true => at.state(self.id, |it| (it.place, it.rotation)),
+            false => before
+                .map(|it| it.composed.kept_under(above.map(|it| it.composed).as_ref(), at.land())),
+        };
+        let place =
+            self.change.place.or(self.change.more().hanging.offset).or(kept.map(|it| it.0))?;
+        let rotation = self.change.rotation.or(kept.map(|it| it.1))?;
+        let mut stance = Stance::new(place, rotation, 0, above.as_ref());
+        let way = Vec::from_iter(at.upward(moved).into_iter().take_while(|&it| it != self.id));
+        for id in way.into_iter().rev() {
+            let (place, rotation) = at.state(id, |it| (it.place, it.rotation))?;
+            stance = Stance::new(place, rotation, 0, Some(&stance));
+        }
+        Some(stance.composed.kept_under(None, at.land()).0)
+    }
+}
