@@ -929,3 +929,13 @@ a founding folder that was replaced must now exit, and only the new paced walker
 | change | why |
 | --- | --- |
 | The test that a predictor tells nothing of a hidden walk is now the first of `view/tests/view/hidden_motion.rs` | Stricter: its two pasts differ in their fields and timing as well as their pace, and it failed on code that passed the old one. |
+
+## Outfits and a game's own rules
+
+| change | why |
+| --- | --- |
+| `access/tests/grants.rs`: a token no longer refuses the deletion of an id outside its range, only the creation | The player may own that object. The region refuses a stranger, which `region/tests/rules.rs` and `cli/tests/sdk/rules.rs` check, and so do all hostile seeds. |
+| `region/tests/rights.rs`: in the last test, Ada is given the cart before she hangs her object on it | No session ever let that change through. Now the region refuses it too. The assertions are the same. |
+| `backup`: the format that must be refused as unknown is 3, and was 2 | Format 2 now exists. |
+| `session`: the test of padding names an id with each sequence number | Stricter: an answer for another id must not be held. |
+| The checker's rule that a player changes only its own objects now asks who owned the object at the commit | It is as it was for every object on which no change sets a rule. |

@@ -57,8 +57,10 @@ fn a_player_changes_only_what_is_its_own_and_only_within_the_caps() {
         (FIRST + 99, create(1), Ok(())),
         (FIRST + 100, create(1), Err(OverLimit)),
         (LAST, Edit::Delete, Ok(())),
-        (LAST + 1, Edit::Delete, Err(Forbidden)),
-        (FIRST - 1, Edit::Delete, Err(Forbidden)),
+        (LAST + 1, create(1), Err(Forbidden)),
+        (FIRST - 1, create(1), Err(Forbidden)),
+        // It may have bought that object, which only the region knows.
+        (LAST + 1, Edit::Delete, Ok(())),
     ] {
         assert_eq!(permit(Role::Player, Some(AVATAR), id, edit.clone()), verdict, "{id} {edit:?}");
     }

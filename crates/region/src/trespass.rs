@@ -39,7 +39,10 @@ pub(crate) fn distant_judge(attempt: Attempt, forest: &Forest, site: Site) -> Op
     let place = attempt.edit().place().filter(|_| !attempt.submission.as_avatar)?;
     let target = Some(site.land.region_at(place)).filter(|&it| it != site.here)?;
     let (id, record) = (attempt.id(), &forest[attempt.id()]);
-    let needs_none = knows(site, reach(id, place, forest)) || is_aboard(player.avatar, id, forest);
+    let stays_attached = record.parent().is_some() && attempt.edit().attachment().parent.is_none();
+    let needs_none = stays_attached
+        || knows(site, reach(id, place, forest))
+        || is_aboard(player.avatar, id, forest);
     (!needs_none && plan::admits(record, attempt).is_ok()).then_some(target)
 }
 

@@ -18,7 +18,12 @@ const FORBIDDEN: Result<(), Refusal> = Err(Refusal::Forbidden);
 
 fn player(avatar: u64) -> Option<Player> {
     let objects = Some((ObjectId(avatar + 1), ObjectId(avatar + 20)));
-    Some(Player { avatar: Some(ObjectId(avatar)), objects, ..Player::default() })
+    Some(Player {
+        avatar: Some(ObjectId(avatar)),
+        objects,
+        account: Some(avatar.to_string().as_str().into()),
+        ..Player::default()
+    })
 }
 
 fn extras(edit: impl FnOnce(&mut ExtrasPatch)) -> Patch {
@@ -897,6 +902,7 @@ fn a_rider_on_what_another_rider_carries_is_left_behind_where_it_was() {
     by(stage, BOB, |it| it.update(BOB + 1, seat(BOB, 900))).unwrap();
     by(stage, BOB, |it| it.update(BOB, seat(ADA + 1, -500))).unwrap();
 
+    stage.update(CART, extras(|it| it.rules.owner = Some(Some("100".into())))).unwrap();
     by(stage, ADA, |it| it.update(ADA + 1, attach(CART))).unwrap();
     assert_eq!([BOB, CY].map(|id| state(stage, id).0), [0, 0]);
     assert_eq!([BOB, CY].map(|id| stage.find(id).unwrap().1.pose.place.z), [0, 400]);

@@ -175,6 +175,11 @@ fn the_first_seeds_with_quick_changes_of_parent_keep_every_promise_and_so_do_tho
 }
 
 #[test]
+fn no_hostile_player_gets_round_a_games_rules_in_the_first_seeds() {
+    check_first(30, "0 --rules");
+}
+
+#[test]
 fn nothing_hidden_shows_in_the_first_tests_of_secrecy() {
     let giveaways: Vec<_> =
         (100..160).into_par_iter().filter_map(|seed| giveaway(seed, None)).collect();

@@ -18,7 +18,7 @@
 #include <stdint.h>
 
 // It rises whenever a struct or a function changes. Put it in `MeridianOptions`.
-#define MERIDIAN_ABI_VERSION 1
+#define MERIDIAN_ABI_VERSION 2
 
 // The number under which a login in `MeridianOptions` is answered.
 #define MERIDIAN_LOGIN_REQUEST 1
@@ -59,6 +59,13 @@ enum MeridianStatus
   MERIDIAN_STATUS_BAD_PROPERTY = 23,
   MERIDIAN_STATUS_PROPERTIES_TOO_LONG = 24,
   MERIDIAN_STATUS_BAD_AREA = 25,
+  MERIDIAN_STATUS_BAD_OUTFIT = 30,
+  MERIDIAN_STATUS_BAD_RULE = 31,
+  MERIDIAN_STATUS_NOT_OWNER = 32,
+  MERIDIAN_STATUS_RESERVED = 33,
+  MERIDIAN_STATUS_TOO_FAST = 34,
+  MERIDIAN_STATUS_MOVED = 35,
+  MERIDIAN_STATUS_ON_PARCEL = 36,
   // For a reason that is newer than this library.
   MERIDIAN_STATUS_CLOSED = 100,
   MERIDIAN_STATUS_CLOSED_MALFORMED = 101,
@@ -71,6 +78,7 @@ enum MeridianStatus
   // This is also how a logout ends.
   MERIDIAN_STATUS_CLOSED_AVATAR_GONE = 108,
   MERIDIAN_STATUS_CLOSED_OVER_LIMIT = 109,
+  MERIDIAN_STATUS_CLOSED_BANNED = 110,
   MERIDIAN_STATUS_CLOSED_TOO_SLOW = 120,
   MERIDIAN_STATUS_CLOSED_BUSY = 121,
   MERIDIAN_STATUS_CLOSED_UNAVAILABLE = 122,
@@ -145,6 +153,9 @@ enum MeridianEventKind
   // The session is over, for the reason `status`, explained by `text`. This is the last event.
   // A change that has had no answer may or may not have taken effect.
   MERIDIAN_EVENT_KIND_ENDED = 15,
+  // A service has moved the avatar, which is now `object`. Move on from there: the moves that were
+  // made before this poll are refused with `MERIDIAN_STATUS_MOVED`.
+  MERIDIAN_EVENT_KIND_MOVED = 20,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -199,6 +210,12 @@ enum MeridianField
   MERIDIAN_FIELD_THRESHOLD = 256,
   MERIDIAN_FIELD_RADIUS = 512,
   MERIDIAN_FIELD_AREA = 1024,
+  MERIDIAN_FIELD_FEATURED = 2048,
+  MERIDIAN_FIELD_OWNER = 4096,
+  MERIDIAN_FIELD_RESERVED = 8192,
+  MERIDIAN_FIELD_MOVEMENT = 16384,
+  // It has no member. A service says so that the id is an avatar's, which may be logged out.
+  MERIDIAN_FIELD_FOR_AVATAR = 32768,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -269,12 +286,54 @@ enum MeridianObjectFlag
   MERIDIAN_OBJECT_FLAG_HELD = 4,
   // It is a subscription's camera. Only a read or a scan says so.
   MERIDIAN_OBJECT_FLAG_HAS_AREA = 8,
+  // It wears something, which `meridian_outfit` gives.
+  MERIDIAN_OBJECT_FLAG_HAS_OUTFIT = 16,
+  // It belongs to an account. Only a read or a scan says so.
+  MERIDIAN_OBJECT_FLAG_HAS_OWNER = 32,
+  // Crowds get its changes promptly. Only a read or a scan says so.
+  MERIDIAN_OBJECT_FLAG_FEATURED = 64,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
 typedef enum MeridianObjectFlag MeridianObjectFlag;
 #else
 typedef uint32_t MeridianObjectFlag;
+#endif // __STDC_VERSION__ >= 202311L
+#endif // __cplusplus
+
+// The bits of a `MeridianReserved`'s `fields`.
+enum MeridianReservedField
+#if defined(__cplusplus) || __STDC_VERSION__ >= 202311L
+  : uint32_t
+#endif // defined(__cplusplus) || __STDC_VERSION__ >= 202311L
+ {
+  MERIDIAN_RESERVED_FIELD_DATA = 1,
+  MERIDIAN_RESERVED_FIELD_SIZE = 2,
+  MERIDIAN_RESERVED_FIELD_OUTFIT = 4,
+};
+#ifndef __cplusplus
+#if __STDC_VERSION__ >= 202311L
+typedef enum MeridianReservedField MeridianReservedField;
+#else
+typedef uint32_t MeridianReservedField;
+#endif // __STDC_VERSION__ >= 202311L
+#endif // __cplusplus
+
+// The bits of a `MeridianMovement`'s `flags`.
+enum MeridianMovementFlag
+#if defined(__cplusplus) || __STDC_VERSION__ >= 202311L
+  : uint32_t
+#endif // defined(__cplusplus) || __STDC_VERSION__ >= 202311L
+ {
+  // Its `top_speed_mm_per_s` takes the place of the cluster's cap, even if that is 0.
+  MERIDIAN_MOVEMENT_FLAG_HAS_TOP_SPEED = 1,
+  MERIDIAN_MOVEMENT_FLAG_FORBIDS_TELEPORTS = 2,
+};
+#ifndef __cplusplus
+#if __STDC_VERSION__ >= 202311L
+typedef enum MeridianMovementFlag MeridianMovementFlag;
+#else
+typedef uint32_t MeridianMovementFlag;
 #endif // __STDC_VERSION__ >= 202311L
 #endif // __cplusplus
 
@@ -316,6 +375,32 @@ typedef struct MeridianArea {
   uint32_t max_y;
 } MeridianArea;
 
+// One thing that an avatar wears. In a change, one that has nothing but its slot takes off what is there.
+typedef struct MeridianGarment {
+  // From 0 to 39.
+  uint8_t slot;
+  // Relative to the avatar, as the rotation is.
+  struct MeridianPlace offset;
+  struct MeridianRotation rotation;
+  uint32_t size_mm;
+  struct MeridianBytes data;
+} MeridianGarment;
+
+// What only services may set.
+typedef struct MeridianReserved {
+  // Bits of `MeridianReservedField`.
+  uint32_t fields;
+  // Bit n stands for property n.
+  uint64_t properties;
+} MeridianReserved;
+
+// How players may move an avatar or a vehicle.
+typedef struct MeridianMovement {
+  // Bits of `MeridianMovementFlag`.
+  uint32_t flags;
+  uint32_t top_speed_mm_per_s;
+} MeridianMovement;
+
 // One request to alter one object. docs/reference/protocol.md says which members go with which verb.
 typedef struct MeridianChange {
   // A `MeridianVerb`.
@@ -355,6 +440,15 @@ typedef struct MeridianChange {
   // In a service's login, subscribes to all objects in this area. In an update of that id,
   // moves the subscription. The library fills in the camera's place, size and layer.
   struct MeridianArea area;
+  // For an avatar: the garments to put on or take off. A login names all that it wears.
+  const struct MeridianGarment *outfit;
+  size_t garment_count;
+  // This and the rest are for a service. If it isn't 0, crowds get the object's changes promptly.
+  uint32_t featured;
+  // The account whose it is. Null means none.
+  const char *owner;
+  struct MeridianReserved reserved;
+  struct MeridianMovement movement;
 } MeridianChange;
 
 // Where to connect, and as whom. A member that is 0 or null gets its default.
@@ -407,7 +501,7 @@ typedef struct MeridianObject {
   uint64_t holder;
   // The term of control, to name in a claim or in a holder's change.
   uint64_t term;
-  // For `meridian_property` and `meridian_object_area`.
+  // For the functions that take an object.
   const void *internal;
 } MeridianObject;
 
@@ -474,6 +568,15 @@ typedef struct MeridianDrawPose {
   float size_mm;
 } MeridianDrawPose;
 
+// An object's rules, from a read or a scan.
+typedef struct MeridianRules {
+  // Its owner's name, in UTF-8 with no zero byte at the end. It is empty if there is none, and for a
+  // player if it is another.
+  struct MeridianBytes owner;
+  struct MeridianReserved reserved;
+  struct MeridianMovement movement;
+} MeridianRules;
+
 #ifdef __cplusplus
 extern "C" {
 #endif // __cplusplus
@@ -518,6 +621,25 @@ MeridianStatus meridian_read(struct MeridianClient *client, uint64_t id, uint64_
 
 // Asks for all that one region stores. Regions are counted row by row from 0.
 MeridianStatus meridian_scan(struct MeridianClient *client, uint32_t region, uint64_t *request);
+
+// For a service: reserves an area for these accounts, in place of any that the same area had.
+MeridianStatus meridian_set_parcel(struct MeridianClient *client,
+                                   const struct MeridianArea *area,
+                                   const char *const *accounts,
+                                   size_t account_count,
+                                   uint64_t *request);
+
+// For a service: ends the parcel that has just this area.
+MeridianStatus meridian_free_parcel(struct MeridianClient *client,
+                                    const struct MeridianArea *area,
+                                    uint64_t *request);
+
+// For a service or an operator: keeps an account out until a time, in seconds since 1970. 0 lifts a ban.
+MeridianStatus meridian_ban(struct MeridianClient *client,
+                            const char *account,
+                            uint64_t until_s,
+                            const char *reason,
+                            uint64_t *request);
 
 // Changes the most that this viewer wants to be sent. 0 means the server's default.
 MeridianStatus meridian_set_budget(struct MeridianClient *client, uint32_t bytes_per_s);
@@ -567,6 +689,16 @@ MeridianStatus meridian_property(const struct MeridianObject *object,
 
 // The area of a subscription's camera, from a read or a scan.
 MeridianStatus meridian_object_area(const struct MeridianObject *object, struct MeridianArea *area);
+
+// Writes as many of an avatar's garments as fit into your array, and says how many it wears. That is 40 at most.
+MeridianStatus meridian_outfit(const struct MeridianObject *object,
+                               struct MeridianGarment *garments,
+                               size_t capacity,
+                               size_t *count);
+
+// The game's rules for an object, from a read or a scan.
+MeridianStatus meridian_object_rules(const struct MeridianObject *object,
+                                     struct MeridianRules *rules);
 
 // Makes the library hit a bug, in this call or on its own thread, to test that a game survives it.
 MeridianStatus meridian_test_panic(struct MeridianClient *client, bool on_its_thread);

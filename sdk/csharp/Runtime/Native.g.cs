@@ -22,7 +22,7 @@ namespace Meridian
         /// <summary>
         ///  It rises whenever a struct or a function changes. Put it in `MeridianOptions`.
         /// </summary>
-        internal const uint ABI_VERSION = 1;
+        internal const uint ABI_VERSION = 2;
         /// <summary>
         ///  The number under which a login in `MeridianOptions` is answered.
         /// </summary>
@@ -96,6 +96,24 @@ namespace Meridian
         internal static extern Status meridian_scan(void* client, uint region, ulong* request);
 
         /// <summary>
+        ///  For a service: reserves an area for these accounts, in place of any that the same area had.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "meridian_set_parcel", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Status meridian_set_parcel(void* client, Area* area, byte** accounts, System.UIntPtr account_count, ulong* request);
+
+        /// <summary>
+        ///  For a service: ends the parcel that has just this area.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "meridian_free_parcel", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Status meridian_free_parcel(void* client, Area* area, ulong* request);
+
+        /// <summary>
+        ///  For a service or an operator: keeps an account out until a time, in seconds since 1970. 0 lifts a ban.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "meridian_ban", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Status meridian_ban(void* client, byte* account, ulong until_s, byte* reason, ulong* request);
+
+        /// <summary>
         ///  Changes the most that this viewer wants to be sent. 0 means the server's default.
         /// </summary>
         [DllImport(__DllName, EntryPoint = "meridian_set_budget", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
@@ -162,6 +180,18 @@ namespace Meridian
         /// </summary>
         [DllImport(__DllName, EntryPoint = "meridian_object_area", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
         internal static extern Status meridian_object_area(NativeObject* @object, Area* area);
+
+        /// <summary>
+        ///  Writes as many of an avatar's garments as fit into your array, and says how many it wears. That is 40 at most.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "meridian_outfit", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Status meridian_outfit(NativeObject* @object, NativeGarment* garments, System.UIntPtr capacity, System.UIntPtr* count);
+
+        /// <summary>
+        ///  The game's rules for an object, from a read or a scan.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "meridian_object_rules", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Status meridian_object_rules(NativeObject* @object, NativeRules* rules);
 
         /// <summary>
         ///  Makes the library hit a bug, in this call or on its own thread, to test that a game survives it.
@@ -251,6 +281,21 @@ namespace Meridian
         ///  moves the subscription. The library fills in the camera's place, size and layer.
         /// </summary>
         public Area area;
+        /// <summary>
+        ///  For an avatar: the garments to put on or take off. A login names all that it wears.
+        /// </summary>
+        public NativeGarment* outfit;
+        public System.UIntPtr garment_count;
+        /// <summary>
+        ///  This and the rest are for a service. If it isn't 0, crowds get the object's changes promptly.
+        /// </summary>
+        public uint featured;
+        /// <summary>
+        ///  The account whose it is. Null means none.
+        /// </summary>
+        public byte* owner;
+        public NativeReserved reserved;
+        public NativeMovement movement;
     }
 
     /// <summary>
@@ -378,6 +423,69 @@ namespace Meridian
     }
 
     /// <summary>
+    ///  One thing that an avatar wears. In a change, one that has nothing but its slot takes off what is there.
+    /// </summary>
+    [StructLayout(LayoutKind.Sequential)]
+    internal unsafe partial struct NativeGarment
+    {
+        /// <summary>
+        ///  From 0 to 39.
+        /// </summary>
+        public byte slot;
+        /// <summary>
+        ///  Relative to the avatar, as the rotation is.
+        /// </summary>
+        public Place offset;
+        public Rotation rotation;
+        public uint size_mm;
+        public NativeBytes data;
+    }
+
+    /// <summary>
+    ///  What only services may set.
+    /// </summary>
+    [StructLayout(LayoutKind.Sequential)]
+    internal unsafe partial struct NativeReserved
+    {
+        /// <summary>
+        ///  Bits of `MeridianReservedField`.
+        /// </summary>
+        public uint fields;
+        /// <summary>
+        ///  Bit n stands for property n.
+        /// </summary>
+        public ulong properties;
+    }
+
+    /// <summary>
+    ///  How players may move an avatar or a vehicle.
+    /// </summary>
+    [StructLayout(LayoutKind.Sequential)]
+    internal unsafe partial struct NativeMovement
+    {
+        /// <summary>
+        ///  Bits of `MeridianMovementFlag`.
+        /// </summary>
+        public uint flags;
+        public uint top_speed_mm_per_s;
+    }
+
+    /// <summary>
+    ///  An object's rules, from a read or a scan.
+    /// </summary>
+    [StructLayout(LayoutKind.Sequential)]
+    internal unsafe partial struct NativeRules
+    {
+        /// <summary>
+        ///  Its owner's name, in UTF-8 with no zero byte at the end. It is empty if there is none, and for a
+        ///  player if it is another.
+        /// </summary>
+        public NativeBytes owner;
+        public NativeReserved reserved;
+        public NativeMovement movement;
+    }
+
+    /// <summary>
     ///  Millimetres: east, north and up in the world, or ahead, left and up from a parent.
     /// </summary>
     [StructLayout(LayoutKind.Sequential)]
@@ -465,7 +573,7 @@ namespace Meridian
         /// </summary>
         public ulong term;
         /// <summary>
-        ///  For `meridian_property` and `meridian_object_area`.
+        ///  For the functions that take an object.
         /// </summary>
         public void* @internal;
     }
@@ -540,6 +648,14 @@ namespace Meridian
         Threshold = 256,
         Radius = 512,
         Area = 1024,
+        Featured = 2048,
+        Owner = 4096,
+        Reserved = 8192,
+        Movement = 16384,
+        /// <summary>
+        ///  It has no member. A service says so that the id is an avatar's, which may be logged out.
+        /// </summary>
+        ForAvatar = 32768,
     }
 
     /// <summary>
@@ -661,6 +777,33 @@ namespace Meridian
         ///  A change that has had no answer may or may not have taken effect.
         /// </summary>
         Ended = 15,
+        /// <summary>
+        ///  A service has moved the avatar, which is now `object`. Move on from there: the moves that were
+        ///  made before this poll are refused with `MERIDIAN_STATUS_MOVED`.
+        /// </summary>
+        Moved = 20,
+    }
+
+    /// <summary>
+    ///  The bits of a `MeridianReserved`'s `fields`.
+    /// </summary>
+    internal enum ReservedField : uint
+    {
+        Data = 1,
+        Size = 2,
+        Outfit = 4,
+    }
+
+    /// <summary>
+    ///  The bits of a `MeridianMovement`'s `flags`.
+    /// </summary>
+    internal enum MovementFlag : uint
+    {
+        /// <summary>
+        ///  Its `top_speed_mm_per_s` takes the place of the cluster's cap, even if that is 0.
+        /// </summary>
+        HasTopSpeed = 1,
+        ForbidsTeleports = 2,
     }
 
     /// <summary>
@@ -697,6 +840,13 @@ namespace Meridian
         BadProperty = 23,
         PropertiesTooLong = 24,
         BadArea = 25,
+        BadOutfit = 30,
+        BadRule = 31,
+        NotOwner = 32,
+        Reserved = 33,
+        TooFast = 34,
+        Moved = 35,
+        OnParcel = 36,
         /// <summary>
         ///  For a reason that is newer than this library.
         /// </summary>
@@ -713,6 +863,7 @@ namespace Meridian
         /// </summary>
         ClosedAvatarGone = 108,
         ClosedOverLimit = 109,
+        ClosedBanned = 110,
         ClosedTooSlow = 120,
         ClosedBusy = 121,
         ClosedUnavailable = 122,
@@ -776,6 +927,18 @@ namespace Meridian
         ///  It is a subscription's camera. Only a read or a scan says so.
         /// </summary>
         HasArea = 8,
+        /// <summary>
+        ///  It wears something, which `meridian_outfit` gives.
+        /// </summary>
+        HasOutfit = 16,
+        /// <summary>
+        ///  It belongs to an account. Only a read or a scan says so.
+        /// </summary>
+        HasOwner = 32,
+        /// <summary>
+        ///  Crowds get its changes promptly. Only a read or a scan says so.
+        /// </summary>
+        Featured = 64,
     }
 
 

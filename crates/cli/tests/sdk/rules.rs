@@ -46,7 +46,11 @@ impl Game {
     }
 
     fn operate(&self, words: &str) -> String {
-        let (token, server) = (self.config("operator olga").token, &self.cluster.urls()[0]);
+        let (token, server) = (
+            self.config(if words.starts_with("import") { "service game" } else { "operator olga" })
+                .token,
+            &self.cluster.urls()[0],
+        );
         self.run(&format!("{words} --server {server} --trust authority.pem --token {token}"))
     }
 

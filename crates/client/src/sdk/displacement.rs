@@ -60,6 +60,11 @@ impl Displacement {
         self.unconfirmed = self.unconfirmed.saturating_sub(1);
     }
 
+    /// Whether a game that has seen the avatar at this version knows of a move that awaits its acknowledgement.
+    pub fn is_known_at(&self, seen: Version) -> bool {
+        self.version.is_some_and(|it| it <= seen)
+    }
+
     /// Sends the acknowledgement, unless its frame is among the newest few that the game has yet to take.
     pub fn review(&mut self, untaken_frames: u64, moves: &mut Moves, session: &mut Session) {
         if self.unconfirmed == 0

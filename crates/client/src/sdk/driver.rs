@@ -95,6 +95,10 @@ impl Shared {
     /// Changes the state, and has the driver look at it.
     pub fn act<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
         let mut state = self.lock();
+        let State { displacement, audience, moves, session, .. } = &mut *state;
+        if displacement.is_known_at(audience.taken_move()) {
+            displacement.review(0, moves, session);
+        }
         let result = change(&mut state);
         state.deliver_events();
         self.changed.notify_one();

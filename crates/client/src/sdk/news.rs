@@ -1,6 +1,9 @@
 //! Telling the application what happens to its set.
 
-use std::sync::{Arc, OnceLock, atomic::Ordering::Relaxed};
+use std::sync::{
+    Arc, OnceLock,
+    atomic::{AtomicU64, Ordering::Relaxed},
+};
 
 use meridian_protocol::frame;
 use meridian_world::{Blob, Moment, Object, ObjectId, Pose, Version, ViewSettings, World};
@@ -53,6 +56,7 @@ pub struct Listener {
     news: mpsc::Receiver<Option<News>>,
     end: Arc<OnceLock<Error>>,
     taken: Arc<Taken>,
+    taken_move: Arc<AtomicU64>,
     /// Wakes the client's driver.
     changed: Arc<Notify>,
 }
@@ -63,6 +67,9 @@ impl Listener {
         while let Some(item) = self.news.recv().await {
             self.taken.news.fetch_add(1, Relaxed);
             if let Some(news) = item {
+                if let News::Status(Status::Moved(avatar)) = &news {
+                    self.taken_move.fetch_max(avatar.version.0, Relaxed);
+                }
                 return Ok(news);
             }
             self.taken.frames.fetch_add(1, Relaxed);
@@ -104,6 +111,7 @@ pub trait Observer: Send {
 pub(super) struct Audience {
     listeners: Vec<Queue>,
     observer: Option<Box<dyn Observer>>,
+    taken_move: Arc<AtomicU64>,
 }
 
 struct Queue {
@@ -114,7 +122,7 @@ struct Queue {
 
 impl Audience {
     pub fn new(observer: Option<Box<dyn Observer>>) -> Self {
-        Self { listeners: Vec::new(), observer }
+        Self { observer, ..Self::default() }
     }
 
     /// Calls the observer, if there is one.
@@ -133,7 +141,12 @@ impl Audience {
         let queue = Queue { news: sender, end: Arc::default(), backlog: Backlog::default() };
         let (end, taken) = (Arc::clone(&queue.end), Arc::clone(&queue.backlog.taken));
         self.listeners.push(queue);
-        Listener { news, end, taken, changed }
+        Listener { news, end, taken, taken_move: Arc::clone(&self.taken_move), changed }
+    }
+
+    /// The avatar's version in the newest [`Status::Moved`] that any listener has handed over.
+    pub fn taken_move(&self) -> Version {
+        Version(self.taken_move.load(Relaxed))
     }
 
     /// The news since the last frame is complete.

@@ -32,6 +32,9 @@ pub(super) struct Case<'a> {
     /// Where the history leaves open what a view said, the server gets the benefit of the doubt.
     /// So this says which way the doubt falls.
     pub was_refused: bool,
+    /// Whether it may have been merged with the move before it, and with the one after it. Such moves are judged
+    /// together, as the last of them.
+    pub may_be_merged: [bool; 2],
     /// An object that may hang from this one. The rules about descendants are asked of one at a time,
     /// since asking of all together would try every combination of their versions.
     pub descendant: Cell<Option<ObjectId>>,
@@ -241,11 +244,15 @@ impl Case<'_> {
 
     /// Whether a passenger's change may have had to send its whole vehicle to another region.
     pub fn may_send_anothers_group(&self, at: &mut Instant) -> bool {
-        let (Some((player, _)), Some(parent)) = (&self.player, self.named()) else { return false };
+        let Some((player, _)) = &self.player else { return false };
         let root = at.root(self.id);
         let holder = at.ties(root).tenure.holder;
         let may_move = holder.map_or(player.owns(at, root), |it| it == player.avatar);
-        root != self.id && !may_move && at.root(parent) != root
+        let may_visit_a_parcel =
+            self.change.place.is_some() && !self.is_avatar() && at.truth.rulings.has_parcels();
+        root != self.id
+            && !may_move
+            && self.named().map_or(may_visit_a_parcel, |to| at.root(to) != root)
     }
 
     /// Whether it moves an object that a player hung there, and has since lost the right to move.

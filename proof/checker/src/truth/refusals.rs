@@ -57,8 +57,23 @@ impl Request<'_> {
             caps: &self.terms.run.caps,
             player,
             was_refused,
+            may_be_merged: self.may_be_merged(),
             descendant: None.into(),
         }
+    }
+
+    fn may_be_merged(&self) -> [bool; 2] {
+        let is_plain = |it: &Submission| {
+            it.is_a_move() && it.rights.is_none() && *it.more() == Default::default()
+        };
+        let are_merged = |pair: &[Submission]| {
+            pair.iter().all(is_plain)
+                && pair[0].writer == pair[1].writer
+                && pair[1].scheduled <= pair[0].answered
+        };
+        let own = self.changes.element_offset(self.change).expect("it is one of them");
+        [own.wrapping_sub(1)..own + 1, own..own + 2]
+            .map(|pair| self.changes.get(pair).is_some_and(are_merged))
     }
 
     /// Nothing, and then each object that may have hung from this one at some time in `span`.

@@ -52,7 +52,10 @@ impl Case<'_> {
         };
         let from =
             at.state(self.id, |it| (it.parent == 0 && !it.unreported.place).then_some(it.place));
-        let step = from.flatten().zip(self.change.place).filter(|_| is_bound);
+        let step = from
+            .flatten()
+            .zip(self.change.place)
+            .filter(|_| is_bound && self.may_be_merged == [false; 2]);
         boards && rule.is_halted() || step.is_some_and(|(from, to)| rule.forbids_step(from, to))
     }
 
@@ -67,6 +70,9 @@ impl Case<'_> {
             || !self.riders_down_to(at, moved).is_empty()
         {
             return false;
+        }
+        if self.may_be_merged[1] {
+            return self.was_refused;
         }
         let Some(place) = self.place_after(at, moved) else { return false };
         let certainty = if self.was_refused { Certainty::Perhaps } else { Certainty::Surely };

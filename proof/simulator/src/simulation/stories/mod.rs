@@ -67,6 +67,7 @@ impl Scenario {
             avatar_grace_ms: 30_000,
         };
         Self {
+            has_outfits: false,
             weather: Weather::Showers,
             bug: None,
             links: Links::Local,
