@@ -2,6 +2,9 @@
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("cargo::rerun-if-changed=proto");
-    prost_build::compile_fds(protox::compile(["meridian.proto"], ["proto"])?)?;
+    prost_build::Config::new()
+        .boxed("Notice.talk")
+        .enum_attribute("Failure", "#[derive(serde::Serialize, serde::Deserialize)]")
+        .compile_fds(protox::compile(["meridian.proto"], ["proto"])?)?;
     Ok(())
 }

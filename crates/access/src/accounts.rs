@@ -40,6 +40,8 @@ const EVENT_COST: usize = 5;
 const PROPERTIES_COST: usize = 2;
 /// Data is sent on to every viewer of its object.
 const DATA_BYTES_A_MESSAGE: usize = 64;
+/// A call goes to only one service.
+const CALL_BYTES_A_MESSAGE: usize = 256;
 /// A long message takes time to decode, whatever is in it.
 const BYTES_A_MESSAGE: usize = 8 << 10;
 
@@ -153,6 +155,11 @@ impl Accounts {
     /// Counts the rest of a message that has turned out to be a Watch.
     pub fn charge_watch(&mut self, now: Moment, who: &Identity) -> Result<(), Denial> {
         self.charge(now, who, WATCH_COST - 1)
+    }
+
+    /// Counts the rest of a message that has turned out to be a call of so many `bytes`.
+    pub fn charge_call(&mut self, now: Moment, who: &Identity, bytes: usize) -> Result<(), Denial> {
+        self.charge(now, who, 1 + bytes / CALL_BYTES_A_MESSAGE)
     }
 
     /// Counts the rest of a message that has turned out to hold `changes`.

@@ -50,6 +50,11 @@ impl Identity {
         self.account.is_some()
     }
 
+    /// Whether it was let in without a token, as in a world that asks for none.
+    pub fn is_anonymous(&self) -> bool {
+        self.expires_at == Moment(u64::MAX)
+    }
+
     /// The most changes that may be waiting for the client to read their answers.
     pub fn window(&self) -> u32 {
         if self.is_player() { PLAYER_WINDOW } else { SERVICE_WINDOW }

@@ -1,7 +1,7 @@
 //! Everything that can go wrong.
 
-use meridian_protocol::Malformed;
 pub use meridian_protocol::wire::close::Reason as CloseReason;
+use meridian_protocol::{Malformed, wire::Failure};
 use meridian_world::Refusal;
 
 /// Why a request failed, or why a session ended.
@@ -12,6 +12,9 @@ pub enum Error {
     /// The cluster refused this one request. The session goes on.
     #[error("refused: {0}")]
     Refused(Refusal),
+    /// This one call or message failed. The session goes on.
+    #[error("{0}")]
+    Talk(Failure),
     /// This one request was not taken. The session goes on.
     #[error("too many requests are waiting for their answers; let some finish first")]
     Full,
@@ -47,5 +50,11 @@ pub enum Error {
 impl From<Refusal> for Error {
     fn from(refusal: Refusal) -> Self {
         Self::Refused(refusal)
+    }
+}
+
+impl From<Failure> for Error {
+    fn from(failure: Failure) -> Self {
+        Self::Talk(failure)
     }
 }

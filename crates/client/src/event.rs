@@ -5,7 +5,7 @@ use std::time::Duration;
 use meridian_protocol::wire;
 use meridian_world::{CutAnswer, Layers, Object, ObjectId, Outcome, Refusal, RegionId};
 
-use crate::{CloseReason, Error};
+use crate::{Call, CloseReason, Error, Failure};
 
 /// One of a session's connections. A session never uses an id twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -51,6 +51,17 @@ pub enum Event {
         /// What the region stores.
         result: Result<Box<Scan>, Refusal>,
     },
+    /// A call or a send has its outcome.
+    Talked {
+        /// What [`Session::call`](crate::Session::call) or [`Session::send_message`](crate::Session::send_message) returned.
+        request: u64,
+        /// The service's reply. A send has an empty one.
+        result: Result<Vec<u8>, Failure>,
+    },
+    /// A player calls this service, and awaits [a reply](crate::Session::reply).
+    Called(Box<Call>),
+    /// A service has sent this player a message.
+    Message(Vec<u8>),
     /// Something changed about the service.
     Status(Status),
     /// The session is over. This is its last event.

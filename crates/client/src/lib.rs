@@ -22,6 +22,7 @@ mod roster;
 mod sdk;
 mod session;
 mod spare;
+mod talk;
 mod timestamps;
 mod transfer;
 mod unanswered;
@@ -30,7 +31,7 @@ pub use config::Config;
 pub use error::{CloseReason, Error};
 pub use event::{Action, ConnectionId, Event, Scan, Status};
 pub use holder::Holder;
-pub use meridian_protocol::frame::Set;
+pub use meridian_protocol::{MAX_TALK_BYTES, frame::Set, wire::Failure};
 pub use meridian_world::{
     Access, Area, Blob, Change, Control, Data, Edit, Emission, Extras, ExtrasPatch, Layer, Layers,
     Object, ObjectId, Offset, Patch, Place, Pose, Properties, Refusal, RegionId, Rotation, Tenure,
@@ -39,3 +40,4 @@ pub use meridian_world::{
 #[cfg(feature = "tokio")]
 pub use sdk::{Client, Listener, News, Observer};
 pub use session::Session;
+pub use talk::{Addressee, Call};

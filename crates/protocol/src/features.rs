@@ -19,6 +19,8 @@ impl Features {
     pub const REPORTS: Self = Self(512);
     /// An overloaded server grants credit, and the client merges the moves that wait for it.
     pub const MERGES: Self = Self(1024);
+    /// The client knows calls and messages.
+    pub const TALK: Self = Self(1 << 16);
     /// All that this release knows.
     pub const ALL: Self = Self(
         Self::EXTRAS.0
@@ -26,6 +28,7 @@ impl Features {
             | Self::PARTS.0
             | Self::PACKED.0
             | Self::REPORTS.0
+            | Self::TALK.0
             | Self::MERGES.0,
     );
 

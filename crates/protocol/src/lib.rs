@@ -9,10 +9,12 @@ pub mod frame;
 mod fuzz;
 mod message;
 mod submit;
+mod talk;
 
 pub use features::Features;
 pub use message::{Malformed, join_notice, split_message};
 pub use submit::Submit;
+pub use talk::{MAX_TALK_BYTES, TALK_WINDOW};
 
 /// The version of the protocol that this crate speaks.
 pub const PROTOCOL: u32 = 2;

@@ -7,12 +7,26 @@
 use std::mem;
 
 use bytes::Bytes;
-use serde::Serialize;
+use meridian_talk::Letter;
+use serde::{Deserialize, Serialize};
 
 use crate::Message;
 
 /// A shorter frame is copied out of its packet, so that it doesn't keep the rest in memory.
 const LONG_FRAME_BYTES: usize = 16 << 10;
+
+/// One of the things in a packet.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Item {
+    Message(Message),
+    Letter(Letter),
+}
+
+impl Item {
+    fn frame_mut(&mut self) -> Option<&mut Bytes> {
+        if let Self::Message(message) = self { message.frame_mut() } else { None }
+    }
+}
 
 /// A packet that is being filled.
 pub(crate) struct Packet {
@@ -27,7 +41,7 @@ impl Packet {
         Self { bytes: postcard::to_stdvec(header).expect("plain data"), frames: Vec::new() }
     }
 
-    pub fn push(&mut self, mut message: Message) {
+    pub fn push(&mut self, mut message: Item) {
         meridian_region::append(&message, &mut self.bytes);
         if let Some(frame) = message.frame_mut() {
             meridian_region::append(&frame.len(), &mut self.bytes);
@@ -51,8 +65,8 @@ impl Packet {
 }
 
 /// Reads a message from `rest`, which is a part of `packet`. Returns what follows it too.
-pub(crate) fn read_message<'a>(packet: &Bytes, rest: &'a [u8]) -> Option<(Message, &'a [u8])> {
-    let (mut message, rest) = postcard::take_from_bytes::<Message>(rest).ok()?;
+pub(crate) fn read_message<'a>(packet: &Bytes, rest: &'a [u8]) -> Option<(Item, &'a [u8])> {
+    let (mut message, rest) = postcard::take_from_bytes::<Item>(rest).ok()?;
     let Some(frame) = message.frame_mut() else { return Some((message, rest)) };
     let (bytes, rest) = postcard::take_from_bytes::<&[u8]>(rest).ok()?;
     *frame = match bytes.len() {
@@ -90,7 +104,7 @@ mod tests {
         let mut packet = Packet::new(&());
         for frame in frames.clone() {
             let body = frame.map_or(FromView::Unknown, |frame| FromView::Frame(header, frame));
-            packet.push(Message { view, body: Body::FromView(body) });
+            packet.push(Item::Message(Message { view, body: Body::FromView(body) }));
         }
         let packet = packet.finish();
         let rest = frames.into_iter().fold(&packet[..], |rest, frame| {

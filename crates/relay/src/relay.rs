@@ -11,12 +11,13 @@ use std::{
 
 use bytes::Bytes;
 use meridian_mesh::{Arrival, DuplicateFilter};
+use meridian_talk::Letter;
 use meridian_world::{HashMap, Land, Moment, ServerId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Message,
-    packet::{Packet, read_message},
+    packet::{Item, Packet, read_message},
 };
 
 /// Every peer is sent a packet at least this often, so that no teleport waits for a handshake.
@@ -56,6 +57,8 @@ pub struct Received {
     pub has_restarted: bool,
     /// In order.
     pub messages: Vec<Message>,
+    /// For the exchange, in order.
+    pub letters: Vec<Letter>,
 }
 
 impl Relay {
@@ -88,7 +91,12 @@ impl Relay {
 
     /// Adds a message to the next packet for `to`.
     pub fn send(&mut self, to: ServerId, message: Message) {
-        self.packet_for(to).push(message);
+        self.packet_for(to).push(Item::Message(message));
+    }
+
+    /// The same for a letter to that server's exchange.
+    pub fn post(&mut self, to: ServerId, letter: Letter) {
+        self.packet_for(to).push(Item::Letter(letter));
     }
 
     fn packet_for(&mut self, to: ServerId) -> &mut Packet {
@@ -122,17 +130,20 @@ impl Relay {
             return None;
         }
         let has_restarted = mem::replace(last_heard, incarnation) != incarnation;
-        let mut messages = Vec::new();
+        let (mut messages, mut letters) = (Vec::new(), Vec::new());
         while !rest.is_empty() {
-            let read = read_message(&packet, rest);
-            let Some((message, after)) = read.filter(|(it, _)| it.is_sound(&self.land)) else {
-                tracing::warn!(server = %from, "dropped a relayed message that makes no sense");
-                break;
-            };
-            messages.push(message);
-            rest = after;
+            let (item, after) = read_message(&packet, rest).unzip();
+            match item {
+                Some(Item::Message(it)) if it.is_sound(&self.land) => messages.push(it),
+                Some(Item::Letter(it)) => letters.push(it),
+                _ => {
+                    tracing::warn!(server = %from, "dropped a relayed message that makes no sense");
+                    break;
+                }
+            }
+            rest = after.unwrap_or_default();
         }
-        Some(Received { from, has_restarted, messages })
+        Some(Received { from, has_restarted, messages, letters })
     }
 }
 

@@ -9,6 +9,7 @@ use meridian_placement::Map;
 use meridian_protocol::wire::close::Reason;
 use meridian_region::Operation;
 use meridian_relay::{ToView, ViewId};
+use meridian_talk::Exchange;
 use meridian_world::{Moment, ObjectId, Place, ServerId, Stamp, Version};
 
 use crate::{SessionCounters, Signer, attendance::Attendance, farewell::Farewell};
@@ -53,6 +54,8 @@ pub struct Context<'a> {
     pub balancer: &'a mut Balancer,
     /// The way to the regions.
     pub gateway: &'a mut Gateway,
+    /// The way for calls and messages.
+    pub exchange: &'a mut Exchange,
     /// Where this server's mirror last saw an object.
     pub locate: &'a dyn Fn(ObjectId) -> Option<Sighting>,
     /// What is giving way now.

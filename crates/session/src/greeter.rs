@@ -19,6 +19,7 @@ use crate::{
     round_trip::RoundTrip,
     session::Session,
     signer::Ticket,
+    talk,
     viewing::Viewing,
 };
 
@@ -77,6 +78,7 @@ pub(crate) fn welcome(
         return Err(Farewell::new(Reason::Busy, "the server is overloaded; try again shortly"));
     }
 
+    let features = Features::known(hello.features);
     let stride_mm = shared.caps.speed_mm_per_s.filter(|_| who.is_player()).map(Replaced::stride_mm);
     notice.servers = cx.urls(cx.balancer.fallbacks());
     notice.welcome = Some(wire::Welcome {
@@ -85,7 +87,7 @@ pub(crate) fn welcome(
         window: who.window(),
         server: Some(shared.me.0),
         copies: cx.map.copies() as u32,
-        features: Features::known(hello.features).bits(),
+        features: features.bits(),
         stride_mm: stride_mm.map_or(0, |it| it.max(1) as u32),
     });
     let writer = WriterId::new(shared.signer.writer(ticket.number, bearer), who.is_player());
@@ -93,21 +95,24 @@ pub(crate) fn welcome(
         shared.attendance.arrive(writer);
         let round_trip = RoundTrip::new(cx.now, cx.now - greeted_at);
         let avatar = Avatar::new(cx.now, avatar, near);
-        let reports = Features::known(hello.features).has(Features::REPORTS);
-        let reporting = if reports { Reporting::Reports } else { Reporting::Silent };
-        let mut pacer = Pacer::new(reporting, cx.now - greeted_at);
+        let mut pacer = Pacer::new(reporting(features), cx.now - greeted_at);
         pacer.greet(notice);
         let mut viewing = Viewing::new(cx.now, (id, writer), avatar, round_trip, pacer);
         viewing.restrict_to(who.grant());
         viewing.fit_tick(&shared.view);
-        viewing.set_features(Features::known(hello.features));
+        viewing.set_features(features);
         viewing
     });
     viewing.iter_mut().zip(transfer).for_each(|(viewing, it)| viewing.adopt(it, shared));
     shared.accounts.connect(cx.now, &who);
     cx.gateway.open(id, writer);
-    let credit = Features::known(hello.features).has(Features::MERGES).then(Credit::default);
+    talk::welcome((id, &who, avatar), features, cx);
+    let credit = features.has(Features::MERGES).then(Credit::default);
     Ok(Session::new(cx.now, id, who, viewing, credit))
+}
+
+fn reporting(features: Features) -> Reporting {
+    if features.has(Features::REPORTS) { Reporting::Reports } else { Reporting::Silent }
 }
 
 /// Whether the cluster has no room for a new player, or else this server or the one that would compute

@@ -64,6 +64,10 @@ impl<O> Line<O> {
         &mut self.outlet
     }
 
+    pub fn is_muted(&self) -> bool {
+        self.is_muted
+    }
+
     pub fn into_outlet(self) -> O {
         self.outlet
     }

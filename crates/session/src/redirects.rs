@@ -50,6 +50,7 @@ pub(crate) struct Redirects {
     stays_until: Moment,
     /// The server that it was last sent to, on account of a broken link.
     sent_to: Option<ServerId>,
+    is_pinned: bool,
 }
 
 impl Redirects {
@@ -61,7 +62,13 @@ impl Redirects {
             transfer: None,
             stays_until,
             sent_to: None,
+            is_pinned: false,
         }
+    }
+
+    /// A move would interrupt a service's calls, so it is no longer asked to make one only to save work.
+    pub fn pin(&mut self) {
+        self.is_pinned = true;
     }
 
     /// The Redirect that is due, if any. A client that only writes brings so many `changes`.
@@ -78,13 +85,15 @@ impl Redirects {
         } else if shared.spare_redirects == 0 {
             return None;
         }
+        let stays = self.is_pinned && !cx.balancer.is_draining();
         let redirect = match viewing {
             Some(viewing) => match viewing.silent_server() {
                 Some(server) => self.avoid_broken_link(server, lot, cx),
+                None if stays => None,
                 None => self.review_viewer(viewing.link(), lot, cx, shared),
             },
             None if cx.balancer.is_draining() => self.leave(cx.balancer.refuges(), lot, cx),
-            None if cx.now < self.stays_until => None,
+            None if stays || cx.now < self.stays_until => None,
             None => {
                 let lighter = cx.balancer.shed_writer(cx.now, changes, lot);
                 self.leave(

@@ -271,7 +271,7 @@ fn guard(call: impl FnOnce() -> Result<(), Problem>) -> Status {
 }
 
 /// A panic may leave the client half changed, so it ends the session.
-unsafe fn with(
+pub(crate) unsafe fn with(
     client: *mut Client,
     call: impl FnOnce(&mut Client) -> Result<(), Problem>,
 ) -> Status {
@@ -285,7 +285,7 @@ unsafe fn with(
     status
 }
 
-unsafe fn ask(
+pub(crate) unsafe fn ask(
     client: *mut Client,
     number: *mut u64,
     request: impl FnOnce(&Client) -> Result<Request, Problem>,

@@ -187,7 +187,7 @@ impl Client {
                 self.world.get_or_insert(Described { world, copies, name, threshold }).copies =
                     copies;
             }
-            Message::Status(status) => self.events.add_status(status),
+            Message::Aside(news) => self.apply(news, self.now_s),
             Message::Frame { news, avatar_version, server_time_ms, at } => {
                 self.server_time_ms = server_time_ms;
                 let at_s = at.duration_since(self.epoch).as_secs_f64();
@@ -240,6 +240,8 @@ impl Client {
             News::Settings(settings) => self.events.add_settings(&settings),
             News::Emitted(id, payload) => self.events.add_emitted(id, payload),
             News::Dropped(count) => self.events.add(EventKind::Dropped).value = count.into(),
+            News::Called(call) => self.events.add_call(*call),
+            News::Message(payload) => _ = self.events.add_payload(EventKind::Message, payload),
             News::Status(status) => self.events.add_status(status),
         }
     }

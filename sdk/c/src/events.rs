@@ -38,7 +38,8 @@ pub enum EventKind {
     /// follows brings the set up to date, and ends with a frame whose `value` is 0.
     Skipped = 7,
     /// `request` has its final answer, which is `status`, explained by `text`. If that is OK, a
-    /// change made the version `value`, a read found `object`, or a scan found `scan`.
+    /// change made the version `value`, a read found `object`, a scan found `scan`, or a call was
+    /// answered with `payload`.
     Answer = 8,
     /// The server at the address `text` has taken the session.
     Connected = 9,
@@ -56,6 +57,11 @@ pub enum EventKind {
     /// The session is over, for the reason `status`, explained by `text`. This is the last event.
     /// A change that has had no answer may or may not have taken effect.
     Ended = 15,
+    /// The account `text`, whose avatar is `value` or 0, calls this service with `payload`. Pass
+    /// `request` to `meridian_reply`.
+    Called = 16,
+    /// A service has sent this player `payload`.
+    Message = 17,
 }
 
 /// One thing that happened. The members that its kind doesn't set are zero, and `text` is empty.
@@ -148,6 +154,19 @@ impl Events {
         self.replaced.push(payload.into());
     }
 
+    pub fn add_call(&mut self, sdk::Call { id, account, avatar, payload }: sdk::Call) {
+        let text = self.text(account);
+        let event = self.add_payload(EventKind::Called, payload);
+        (event.request, event.text, event.value) = (id, text, avatar.unwrap_or_default().0);
+    }
+
+    pub fn add_payload(&mut self, kind: EventKind, payload: Vec<u8>) -> &mut Event {
+        let (data, length) = self.keep(payload);
+        let event = self.add(kind);
+        event.payload = Bytes { data, length };
+        event
+    }
+
     pub fn add_settings(&mut self, settings: &ViewSettings) {
         let text =
             self.text(settings.threshold.as_ref().map(Threshold::to_string).unwrap_or_default());
@@ -181,6 +200,7 @@ impl Events {
                 self.replaced.push(object.data);
             }
             Ok(Answer::Scanned(scan)) => self.add(kind).scan = self.scan(scan),
+            Ok(Answer::Talked(payload)) => _ = self.add_payload(kind, payload),
             Err(error) => self.add_error(kind, &error),
         }
         self.list.last_mut().expect("one was just added").request = request;

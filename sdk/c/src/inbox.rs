@@ -11,7 +11,7 @@ use std::{
 };
 
 use meridian_client::{
-    Error, News, Object, ObjectId, Observer, Pose, Scan, Set, Status, Version, ViewSettings, World,
+    Error, News, Object, ObjectId, Observer, Pose, Scan, Set, Version, ViewSettings, World,
 };
 use meridian_world::HashSet;
 use tokio::sync::oneshot;
@@ -25,7 +25,8 @@ const MAX_EXTRA: usize = 1 << 20;
 /// What the game is told.
 pub enum Message {
     Welcome(World, u32),
-    Status(Status),
+    /// News that is part of no frame, and so is not skipped with one.
+    Aside(News),
     Frame {
         news: Vec<Item>,
         avatar_version: Version,
@@ -55,12 +56,19 @@ pub enum Answer {
     Written(Option<Version>),
     Read(Object),
     Scanned(Box<Scan>),
+    /// A call's reply, or nothing for a send.
+    Talked(Vec<u8>),
 }
 
 impl Message {
     /// What it counts against the queue's bound. The client bounds the answers that it awaits.
     fn weight(&self) -> usize {
-        if let Self::Frame { news, .. } = self { news.len() + 1 } else { 1 }
+        1 + match self {
+            Self::Frame { news, .. } => news.len(),
+            Self::Aside(News::Called(call)) => call.payload.len() / size_of::<Item>(),
+            Self::Aside(News::Message(payload)) => payload.len() / size_of::<Item>(),
+            _ => 0,
+        }
     }
 
     fn frames(&self) -> u64 {
@@ -184,7 +192,9 @@ impl Observer for Gatherer {
 
     fn on_news(&mut self, news: News) {
         match news {
-            News::Status(status) => self.send_status(Message::Status(status)),
+            News::Status(_) | News::Called(_) | News::Message(_) => {
+                self.send_status(Message::Aside(news))
+            }
             news => self.frame.push(Item::Other(news)),
         }
     }

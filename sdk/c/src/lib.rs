@@ -23,4 +23,5 @@ mod options;
 mod pointers;
 mod scene;
 mod status;
+mod talk;
 mod values;

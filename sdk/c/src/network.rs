@@ -12,7 +12,9 @@ use futures_util::{
     future::LocalBoxFuture,
     stream::{self, FuturesUnordered},
 };
-use meridian_client::{Change, Client, Config, Edit, Error, ObjectId, Place, RegionId, Rotation};
+use meridian_client::{
+    Addressee, Change, Client, Config, Edit, Error, ObjectId, Place, RegionId, Rotation,
+};
 use tokio::{
     runtime,
     sync::{mpsc, oneshot, watch},
@@ -29,6 +31,8 @@ static ENDING: Mutex<Vec<JoinHandle<()>>> = Mutex::new(Vec::new());
 pub enum Command {
     Ask(u64, Request),
     SetBudget(u32),
+    SetTakesCalls(bool),
+    Reply(u64, Vec<u8>),
     CatchUp,
     NoteProgress,
     Panic,
@@ -39,6 +43,8 @@ pub enum Request {
     MoveLatest(ObjectId, Place, Option<Rotation>),
     Read(ObjectId),
     Scan(RegionId),
+    Call(Vec<u8>),
+    Send(Addressee, Vec<u8>),
 }
 
 /// Dropping it tells the thread to end, and doesn't wait for that.
@@ -121,7 +127,7 @@ async fn serve(
     let mut answers = FuturesUnordered::new();
     let pass_on = |(number, answer): (u64, Result<Answer, Error>)| {
         // Any other error is the session's, and leaves it open whether the change was made.
-        if matches!(answer, Ok(_) | Err(Error::Refused(_) | Error::Full)) {
+        if matches!(answer, Ok(_) | Err(Error::Refused(_) | Error::Talk(_) | Error::Full)) {
             outlet.send(Message::Answer(number, answer));
         }
     };
@@ -134,6 +140,10 @@ async fn serve(
                     answers.push(ask(client, request).map(move |answer| (number, answer)));
                 }
                 Command::SetBudget(bytes_per_s) => client.set_budget(bytes_per_s),
+                Command::SetTakesCalls(takes_calls) => client.set_takes_calls(takes_calls),
+                Command::Reply(call, payload) => {
+                    client.reply(call, &payload).expect("its length has been checked");
+                }
                 Command::CatchUp => client.with_set(|set| outlet.catch_up(set)),
                 Command::NoteProgress => client.note_progress(),
                 Command::Panic => panic!("meridian_test_panic was called"),
@@ -171,6 +181,10 @@ fn ask(client: &Client, request: Request) -> LocalBoxFuture<'static, Result<Answ
         }
         Request::MoveLatest(id, place, rotation) => {
             client.move_latest(id, place, rotation).map_ok(Answer::Written).boxed_local()
+        }
+        Request::Call(payload) => client.call(&payload).map_ok(Answer::Talked).boxed_local(),
+        Request::Send(to, payload) => {
+            client.send(to, &payload).map_ok(|()| Answer::Talked(Vec::new())).boxed_local()
         }
         Request::Read(id) => client.read(id).map_ok(Answer::Read).boxed_local(),
         Request::Scan(region) => client.scan(region).map_ok(Answer::Scanned).boxed_local(),

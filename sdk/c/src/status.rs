@@ -2,7 +2,7 @@
 
 use std::ffi::CStr;
 
-use meridian_client::{CloseReason, Error, Refusal};
+use meridian_client::{CloseReason, Error, Failure, Refusal};
 
 /// How a call, a request or a session ended. Codes under 100 are the refusals of docs/reference/protocol.md,
 /// and those from 100 to 199 are 100 more than its reasons for closing.
@@ -69,6 +69,16 @@ pub enum Status {
     Panicked = 207,
     /// The system refused a thread or a file.
     CannotStart = 208,
+    /// No service answers calls, or the player that a message was for is not connected.
+    NoListener = 301,
+    /// A call or a message will get no answer, and may or may not have been delivered.
+    Interrupted = 302,
+    /// A call or a message was not delivered, since its receiver is too far behind.
+    Congested = 303,
+    /// Only a service sends messages, and an operator makes no calls.
+    NotAllowed = 304,
+    /// A call, a reply or a message carries at most 4,096 bytes.
+    TooLong = 305,
 }
 
 /// Why a call did nothing.
@@ -120,6 +130,11 @@ impl From<&Error> for Status {
     fn from(error: &Error) -> Self {
         match *error {
             Error::Refused(refusal) => refusal.into(),
+            Error::Talk(Failure::NoListener) => Self::NoListener,
+            Error::Talk(Failure::Interrupted | Failure::Delivered) => Self::Interrupted,
+            Error::Talk(Failure::Congested) => Self::Congested,
+            Error::Talk(Failure::NotAllowed) => Self::NotAllowed,
+            Error::Talk(Failure::TooLong) => Self::TooLong,
             Error::Full => Self::Full,
             Error::Closed { reason, .. } => reason.into(),
             Error::Unreachable { .. } => Self::Unreachable,

@@ -27,7 +27,7 @@ fn the_header_is_current() {
 fn the_declarations_for_csharp_are_current() {
     let folder = tempfile::tempdir().unwrap();
     let file = folder.path().join("Native.g.cs");
-    let modules = ["api", "change", "events", "glide", "options", "status", "values"];
+    let modules = ["api", "change", "events", "glide", "options", "status", "talk", "values"];
     let builder = csbindgen::Builder::default()
         .always_included_types(["Verb", "Field", "AccessVerb", "ControlVerb", "ObjectFlag"])
         .csharp_dll_name("meridian_c")

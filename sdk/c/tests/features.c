@@ -261,12 +261,48 @@ static void token_while_dialling(Game *service) {
   close_game(late);
 }
 
+static void keep_shop(Game *game, const MeridianEvent *event) {
+  if (event->kind != MERIDIAN_EVENT_KIND_CALLED) return;
+  CHECK(event->value == ADA && *event->text && says(event->payload, "hat"));
+  OK(meridian_reply(game->client, event->request, (const uint8_t *)"sold", 4));
+  OK(meridian_send(game->client, event->text, 0, (const uint8_t *)"thanks", 6, NULL));
+}
+
+static void go_shopping(Game *game, const MeridianEvent *event) {
+  (void)game;
+  if (event->kind == MERIDIAN_EVENT_KIND_MESSAGE) CHECK(says(event->payload, "thanks"));
+  if (event->kind == MERIDIAN_EVENT_KIND_ANSWER && !event->status) CHECK(says(event->payload, "sold"));
+}
+
+static void calls_and_messages(Game *ada) {
+  static const uint8_t too_long[4097];
+  uint64_t request;
+  Game *shop = open_with((MeridianOptions){0}, "SERVICE");
+  shop->on_event = keep_shop, ada->on_event = go_shopping;
+  OK(meridian_call(ada->client, NULL, 0, &request));
+  CHECK(await(ada, request).status == MERIDIAN_STATUS_NO_LISTENER);
+  CHECK(meridian_call(ada->client, too_long, sizeof too_long, NULL) == MERIDIAN_STATUS_TOO_LONG);
+  CHECK(meridian_send(shop->client, NULL, 0, NULL, 0, NULL) == MERIDIAN_STATUS_INVALID_ARGUMENT);
+  OK(meridian_send(ada->client, NULL, BOB, NULL, 0, &request));
+  CHECK(await(ada, request).status == MERIDIAN_STATUS_NOT_ALLOWED);
+
+  OK(meridian_set_takes_calls(shop->client, true));
+  UNTIL(shop, shop->counts[MERIDIAN_EVENT_KIND_CONNECTED]);
+  OK(meridian_call(ada->client, (const uint8_t *)"hat", 3, &request));
+  UNTIL(shop, shop->counts[MERIDIAN_EVENT_KIND_CALLED]);
+  OK(await(ada, request).status);
+  UNTIL(ada, ada->counts[MERIDIAN_EVENT_KIND_MESSAGE]);
+  ada->on_event = remember;
+  close_game(shop);
+}
+
 int main(void) {
   Game *service = open_with((MeridianOptions){0}, "SERVICE");
   Game *ada = log_in("ADA", ADA, HERE), *bob = log_in("BOB", BOB, (MeridianPlace){101000, 100000, 0});
   service->on_event = ada->on_event = remember;
   objects_and_properties(ada);
   events(ada, bob);
+  calls_and_messages(ada);
   too_much(service, ada);
   layers_and_thresholds(service, ada);
   control(service, ada, bob);

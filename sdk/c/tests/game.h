@@ -29,7 +29,7 @@ typedef struct Game {
   uint64_t versions[MAX_IDS];
   size_t enters[MAX_IDS];
   Answer answers[MAX_REQUESTS];
-  size_t counts[MERIDIAN_EVENT_KIND_ENDED + 1];
+  size_t counts[MERIDIAN_EVENT_KIND_MESSAGE + 1];
   MeridianStatus end;
   char server[100];
   void (*on_event)(struct Game *, const MeridianEvent *);

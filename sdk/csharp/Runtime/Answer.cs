@@ -17,6 +17,8 @@ namespace Meridian
         public WorldObject Object;
         /// <summary>What a scan found.</summary>
         public Scan Scan;
+        /// <summary>A service's reply to a call. It is empty for any other request.</summary>
+        public byte[] Payload;
 
         internal unsafe Answer(NativeEvent* native, Handle lender)
         {
@@ -24,6 +26,7 @@ namespace Meridian
             Status = native->status;
             Message = *native->text == 0 ? null : Marshaller.Text(native->text);
             Version = native->value;
+            Payload = Marshaller.Span(native->payload).ToArray();
             Object = new WorldObject(&native->@object, lender);
             Scan = native->scan == null ? null : new Scan(native->scan, lender);
         }

@@ -6,6 +6,18 @@ namespace Meridian
     /// <summary>Hears an emitted event. The payload is lent for the length of the call.</summary>
     public delegate void EmittedHandler(ulong id, ReadOnlySpan<byte> payload);
 
+    /// <summary>A player's call, as a service gets it.</summary>
+    public struct Call
+    {
+        /// <summary>What to name in the reply.</summary>
+        public ulong Id;
+        /// <summary>The subject of the caller's token. It is empty in a world without tokens.</summary>
+        public string Account;
+        /// <summary>The avatar that the caller views from, or 0.</summary>
+        public ulong Avatar;
+        public byte[] Payload;
+    }
+
     /// <summary>
     /// One session with a cluster, which outlives any one server. Use it from one thread, and call
     /// <see cref="Poll"/> from the game's loop: all events and callbacks run inside that. No method
@@ -41,6 +53,10 @@ namespace Meridian
         /// <summary>An object, given as it last was, went out of view or was deleted.</summary>
         public event Action<WorldObject> Left;
         public event EmittedHandler Emitted;
+        /// <summary>A player calls this service, and awaits a <see cref="Reply"/>.</summary>
+        public event Action<Call> Called;
+        /// <summary>A service has sent this player a message.</summary>
+        public event Action<byte[]> MessageReceived;
         /// <summary>So many emitted events were left out, the farthest first, to keep to the budget.</summary>
         public event Action<uint> Dropped;
         /// <summary>The viewer's own threshold, or empty for the world's, and the private layers that it sees.</summary>
@@ -144,6 +160,29 @@ namespace Meridian
             return Await(request, then);
         }
 
+        /// <summary>Calls the game's backend with up to 4,096 bytes. The answer's payload is one service's reply.</summary>
+        public ulong Call(byte[] payload, Action<Answer> then = null)
+        {
+            ulong request;
+            fixed (byte* bytes = payload) handle.Check(Native.meridian_call(handle.Pointer, bytes, LengthOf(payload), &request));
+            return Await(request, then);
+        }
+
+        /// <summary>For a service: sends up to 4,096 bytes to the player with this account.</summary>
+        public ulong Send(string account, byte[] payload, Action<Answer> then = null) => Send(account, 0, payload, then);
+
+        /// <summary>For a service: sends up to 4,096 bytes to the player with this avatar.</summary>
+        public ulong Send(ulong avatar, byte[] payload, Action<Answer> then = null) => Send(null, avatar, payload, then);
+
+        /// <summary>For a service: begins or stops taking its share of the players' calls.</summary>
+        public void SetTakesCalls(bool takesCalls) => handle.Check(Native.meridian_set_takes_calls(handle.Pointer, takesCalls));
+
+        /// <summary>Answers a call with up to 4,096 bytes.</summary>
+        public void Reply(ulong call, byte[] payload)
+        {
+            fixed (byte* bytes = payload) handle.Check(Native.meridian_reply(handle.Pointer, call, bytes, LengthOf(payload)));
+        }
+
         /// <summary>The server's clock when it made the last frame polled, or 0. It may jump when another server takes the view over.</summary>
         public ulong ServerTimeMs
         {
@@ -185,6 +224,24 @@ namespace Meridian
             return Await(request, then);
         }
 
+        ulong Send(string account, ulong avatar, byte[] payload, Action<Answer> then)
+        {
+            ulong request;
+            try
+            {
+                byte* name = marshaller.Copy(account, "the account");
+                fixed (byte* bytes = payload) handle.Check(Native.meridian_send(handle.Pointer, name, avatar, bytes, LengthOf(payload), &request));
+            }
+            finally { marshaller.Free(); }
+            return Await(request, then);
+        }
+
+        static UIntPtr LengthOf(byte[] payload)
+        {
+            if (payload == null) throw new ArgumentNullException(nameof(payload));
+            return (UIntPtr)payload.Length;
+        }
+
         ulong Await(ulong request, Action<Answer> then)
         {
             if (then != null) callbacks.Add(request, then);
@@ -199,6 +256,8 @@ namespace Meridian
                 case EventKind.Update: Updated?.Invoke(new WorldObject(&it->@object, handle), it->changed_properties); break;
                 case EventKind.Leave: Left?.Invoke(new WorldObject(&it->@object, handle)); break;
                 case EventKind.Emitted: Emitted?.Invoke(it->@object.id, Marshaller.Span(it->payload)); break;
+                case EventKind.Called: Called?.Invoke(new Call { Id = it->request, Account = Marshaller.Text(it->text), Avatar = it->value, Payload = Marshaller.Span(it->payload).ToArray() }); break;
+                case EventKind.Message: MessageReceived?.Invoke(Marshaller.Span(it->payload).ToArray()); break;
                 case EventKind.Dropped: Dropped?.Invoke((uint)it->value); break;
                 case EventKind.Settings: SettingsChanged?.Invoke(Marshaller.Text(it->text), Numbers(it)); break;
                 case EventKind.Frame: FrameEnded?.Invoke(it->value); break;

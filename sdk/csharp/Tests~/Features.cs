@@ -20,6 +20,7 @@ static class Features
         Until(() => ada.Sees(Bob) && bob.Sees(Ada));
         ObjectsAndProperties();
         Events();
+        CallsAndMessages();
         LayersAndThresholds();
         Control();
         Attachments();
@@ -41,6 +42,22 @@ static class Features
         Answer answer = Await(then => verb(change, then));
         if (answer.Status != expected) throw new Exception($"{answer.Status} for {change.Id}: {answer.Message}");
         return answer.Version;
+    }
+
+    static void CallsAndMessages()
+    {
+        Check(Await(then => ada.Call(new byte[0], then)).Status == Status.NoListener);
+        Call call = default(Call);
+        service.Called += it => service.Reply((call = it).Id, Bytes("sold"));
+        service.SetTakesCalls(true);
+        Check(Text(Await(then => ada.Call(Bytes("hat"), then)).Payload) == "sold");
+        Check(call.Avatar == Ada && Text(call.Payload) == "hat");
+        var heard = new List<string>();
+        ada.MessageReceived += it => heard.Add(Text(it));
+        Check(Await(then => service.Send(call.Account, Bytes("one"), then)).Status == Status.Ok);
+        Check(Await(then => service.Send(Ada, Bytes("two"), then)).Status == Status.Ok);
+        Until(() => heard.SequenceEqual(new[] { "one", "two" }));
+        Check(Await(then => bob.Send(Ada, Bytes("spam"), then)).Status == Status.NotAllowed);
     }
 
     static void ObjectsAndProperties()

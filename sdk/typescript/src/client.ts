@@ -8,6 +8,7 @@ import { budget, checkedOptions, type Options } from "./options.js";
 import * as requests from "./requests.js";
 import { CAMERA_LAYER, type ControlChange, type ViewSettings } from "./rights.js";
 import { Session } from "./session.js";
+import { type Addressee, addressee, type CallHandler } from "./talk.js";
 import { worldPose } from "./transform.js";
 import type {
   Change,
@@ -211,6 +212,27 @@ export class Client {
     if (!isWhole(region) || region >= columns * rows)
       throw new RefusedError("OFF_LAND", `region ${region}`);
     return (await this.#query(`region ${region}`, (n) => requests.scan(n, region))) as Scan;
+  }
+
+  /**
+   * Calls the game's backend with up to 4,096 bytes, and resolves to the answer of one service.
+   * It is never sent twice. After the failure `INTERRUPTED` the service may have had it.
+   */
+  async call(payload: Uint8Array): Promise<Uint8Array> {
+    return this.#session.say(undefined, payload);
+  }
+
+  /**
+   * For a service: takes its share of the players' calls, until the function that this returns is
+   * called. If `handler` throws, that is logged, and the caller is told that no answer will come.
+   */
+  answerCalls(handler: CallHandler): () => void {
+    return this.#session.talk.offer(check.callable("the handler", handler));
+  }
+
+  /** For a service: sends a player up to 4,096 bytes. Resolves once they are on its connection. */
+  async send(to: Addressee, payload: Uint8Array): Promise<void> {
+    await this.#session.say(addressee(to), payload);
   }
 
   /** Changes the most that this viewer wants to be sent. 0 means the server's default. */

@@ -59,6 +59,18 @@ const CLOSE_REASONS = {
   22: "UNAVAILABLE",
 } as const;
 
+/** What each failure of a call or a message means. Their codes count from 1. */
+const FAILURES = {
+  NO_LISTENER: "no service answers calls, or that player is not connected",
+  INTERRUPTED: "no answer will come, so it may or may not have been delivered",
+  CONGESTED: "its receiver is too far behind; try again later",
+  NOT_ALLOWED: "only a service sends messages, and an operator makes no calls",
+  TOO_LONG: "a call, a reply or a message carries at most 4,096 bytes",
+} as const;
+
+/** Why a call or a message failed. Only after `INTERRUPTED` may it have been delivered. */
+export type Failure = keyof typeof FAILURES;
+
 /** Why a request was refused. Every one but `FORGOTTEN` means that it had no effect. */
 export type Refusal = keyof typeof REFUSALS;
 
@@ -69,6 +81,10 @@ export function refusalOf(code: number): Refusal {
   const refusal = Object.entries(REFUSALS).find(([, [its]]) => its === code)?.[0];
   if (refusal === undefined) throw new MalformedError(`a refusal has the unknown code ${code}`);
   return refusal as Refusal;
+}
+
+export function failureOf(code: number): Failure {
+  return (Object.keys(FAILURES)[code - 1] ?? "INTERRUPTED") as Failure;
 }
 
 export function closeReasonOf(code: number): CloseReason {
@@ -88,6 +104,15 @@ export class RefusedError extends MeridianError {
     explanation: string = REFUSALS[refusal][1],
   ) {
     super(`${subject}: ${explanation}`);
+  }
+}
+
+/** This one call or message failed. The session goes on. */
+export class TalkError extends MeridianError {
+  override readonly name = "TalkError";
+
+  constructor(readonly failure: Failure) {
+    super(FAILURES[failure]);
   }
 }
 

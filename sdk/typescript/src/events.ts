@@ -6,6 +6,8 @@ import type { SetEvents } from "./set.js";
 export interface ClientEvents extends SetEvents {
   /** A whole frame has been applied. The set is what this version of the avatar sees. */
   frame(avatarVersion: number): void;
+  /** A service has sent this player a message. */
+  message(payload: Uint8Array): void;
   /** A server took the session: at first, after a redirect, or after a loss. */
   connected(url: string): void;
   /** The server is gone or silent. The set is kept, and grows old until the next `connected`. */
@@ -32,6 +34,7 @@ const NAMES: Record<Name, true> = {
   dropped: true,
   settings: true,
   frame: true,
+  message: true,
   connected: true,
   lost: true,
   turnedAway: true,

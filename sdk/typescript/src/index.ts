@@ -5,18 +5,21 @@ export {
   ArgumentError,
   type CloseReason,
   ClosedError,
+  type Failure,
   FullError,
   MalformedError,
   MeridianError,
   type Refusal,
   RefusedError,
   StoppedError,
+  TalkError,
   UnreachableError,
 } from "./errors.js";
 export type { ClientEvents } from "./events.js";
 export { Interpolator, type InterpolatorOptions } from "./interpolator.js";
 export type { Options } from "./options.js";
 export { CAMERA_LAYER, type Control, SOMEONE_ELSE, type ViewSettings } from "./rights.js";
+export type { Addressee, Call, CallHandler } from "./talk.js";
 export type {
   Camera,
   Condition,

@@ -10,6 +10,7 @@ import {
 } from "./errors.js";
 import { type Reader, signed } from "./reader.js";
 import { type Control, readControlMessage, type ViewSettings } from "./rights.js";
+import { type Heard, readTalk } from "./talk.js";
 import type { Scan, World, WorldObject } from "./world.js";
 
 /** Close codes from this one up are about one server. Those below it are final. */
@@ -35,6 +36,7 @@ export interface Notice {
   ping?: number;
   report?: boolean;
   credit?: number;
+  talk?: Heard;
   greeting?: Greeting;
   moved?: boolean;
   /** What follows the notice is no frame, but the next bytes of a long message. */
@@ -70,6 +72,7 @@ export interface Welcome {
 export interface Redirect {
   urls: string[];
   transfer?: Uint8Array;
+  isLeaving?: boolean;
 }
 
 export interface Close {
@@ -108,6 +111,7 @@ export function readNotice(message: Reader): Notice {
     33: (field) => explanations.set(...readExplanation(field)),
     46: (field) => (notice.credit = field.varint()),
     45: (field) => (notice.report = field.varint() !== 0),
+    70: (field) => (notice.talk = readTalk(field)),
   });
   notice.answers = sequences.map((number, index) => {
     const zigzag = outcomes[index];
@@ -161,6 +165,7 @@ function readRedirect(message: Reader): Redirect {
   message.fields({
     1: (field) => redirect.urls.push(field.string()),
     2: (field) => (redirect.transfer = field.bytes()),
+    3: (field) => (redirect.isLeaving = field.varint() !== 0),
   });
   return redirect;
 }

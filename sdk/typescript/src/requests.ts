@@ -1,6 +1,7 @@
 // What a client sends. The field numbers are those of meridian.proto.
 
 import type { Area } from "./areas.js";
+import type { Addressee } from "./talk.js";
 import * as utf8 from "./utf8.js";
 import type { Change, Place } from "./world.js";
 
@@ -10,9 +11,10 @@ const ACCESS_VERBS = { grant: 0, revoke: 1, withdraw: 2 };
 const CONTROL_VERBS = { set: 0, claim: 1, use: 2, release: 3 };
 const [EXTRAS, EVENTS, PARTS] = [0x01, 0x20, 0x40];
 const PACKED = 0x80;
+const TALK = 0x10000;
 export const [REPORTS, MERGES] = [0x200, 0x400];
 /** The optional parts of the protocol that this SDK understands. */
-export const FEATURES = EXTRAS | EVENTS | PARTS | PACKED | REPORTS | MERGES;
+export const FEATURES = EXTRAS | EVENTS | PARTS | PACKED | REPORTS | MERGES | TALK;
 
 /** Encoded bytes. Messages are small, so plain arrays are quick enough. */
 export type Encoded = number[];
@@ -151,6 +153,27 @@ export function renew(token: string): Encoded {
 
 export function askAfter(server: number): Encoded {
   return message(15, number(1, server));
+}
+
+export function call(request: number, payload: Uint8Array): Encoded {
+  return say(1, [...number(1, request), ...bytes(2, payload)]);
+}
+
+export function send(request: number, payload: Uint8Array, to: Addressee): Encoded {
+  const whom = "account" in to ? message(3, utf8.encode(to.account)) : optional(4, to.avatar);
+  return say(2, [...number(1, request), ...bytes(2, payload), ...whom]);
+}
+
+export function offer(takesCalls: boolean): Encoded {
+  return say(3, number(1, Number(takesCalls)));
+}
+
+export function reply(call: number, payload: Uint8Array | undefined): Encoded {
+  return say(4, [...number(1, call), ...(payload ? message(2, payload) : [])]);
+}
+
+function say(field: number, content: Encoded): Encoded {
+  return message(70, message(field, content));
 }
 
 function varint(value: number): Encoded {

@@ -20,6 +20,7 @@ import { Roster } from "./roster.js";
 import { Sender } from "./sender.js";
 import { ObjectSet } from "./set.js";
 import { Spare } from "./spare.js";
+import { type Addressee, Talk } from "./talk.js";
 import { Transfer } from "./transfer.js";
 import type { Change, Place, Scan, World, WorldObject } from "./world.js";
 
@@ -55,6 +56,7 @@ export class Session {
   });
   readonly changes = new Outbox<number>();
   readonly queries = new Outbox<WorldObject | Scan>();
+  readonly talk = new Talk<Redirect>();
   readonly avatar: number;
   /** Where the avatar was last sent, which tells a new server where to look for it. */
   near?: Place;
@@ -121,8 +123,7 @@ export class Session {
     if (outbox.size >= MAX_UNANSWERED) {
       throw new FullError("too many requests are waiting for their answers; let some finish first");
     }
-    if (!this.#isFlushDue) queueMicrotask(() => this.#flush());
-    this.#isFlushDue = true;
+    this.#flushSoon();
     return outbox.push(subject, encode);
   }
 
@@ -132,6 +133,13 @@ export class Session {
     const earlier = this.#current?.sender.merges.push(this.changes.lastNumber, change);
     if (earlier) this.changes.replace(earlier);
     return answer;
+  }
+
+  /** Sends a message to somebody, or else makes a call. */
+  say(to: Addressee | undefined, payload: Uint8Array): Promise<Uint8Array> {
+    if (this.#end) throw this.#end;
+    this.#flushSoon();
+    return this.talk.push(to, payload);
   }
 
   setBudget(bytesPerS: number): void {
@@ -152,8 +160,9 @@ export class Session {
   /** Ends the session, and makes sure that somebody hears why. */
   finish(error: MeridianError): void {
     if (this.#end) return;
-    const isAwaited = this.#callers.length + this.changes.size + this.queries.size > 0;
+    const isAwaited = this.#callers.length + this.changes.size + this.queries.size + this.talk.size > 0;
     this.#end = error;
+    this.talk.end(error);
     this.#stopDialling();
     this.#hangUp();
     for (const caller of this.#callers.splice(0)) caller.reject(error);
@@ -227,6 +236,7 @@ export class Session {
     this.#hangUp();
     const [pieces, heardAt] = [new Pieces(), this.#clock.now()];
     this.#current = { connection, pulse, sender, pieces, token, heardAt, isStale: false };
+    this.talk.switchTo(connection);
     if (this.#budgetBytesPerS > 0 || this.#spendsBudget) this.setBudget(this.#budgetBytesPerS);
     this.#takeFlags({ throttled: false, pushedBack: false });
   }
@@ -263,6 +273,8 @@ export class Session {
     if (isServed) this.#tellConnected(connection.url);
     if (notice.stoppedRegions) this.listeners.tell("regionsStopped", notice.stoppedRegions);
     this.#takeFlags(notice);
+    if (notice.talk) this.talk.hear(notice.talk);
+    if (notice.talk?.message) this.listeners.tell("message", notice.talk.message);
     if (notice.part) {
       const whole = pieces.addPart(frame.rest(), notice.part.isLast);
       if (whole && !this.#end) this.#handleMessage(connection, whole);
@@ -274,9 +286,10 @@ export class Session {
 
     // A listener may have closed the client by now.
     if (this.#end) return;
+    const redirect = this.talk.dueRedirect(notice.redirect);
     if (notice.close) this.#takeClose(connection, notice.close);
     else if (notice.moved) this.#completeTransfer(connection);
-    else if (notice.redirect && !isStale) this.#follow(notice.redirect);
+    else if (redirect && !isStale) this.#follow(redirect);
   }
 
   #tellConnected(url: string): void {
@@ -356,12 +369,21 @@ export class Session {
     this.#current?.spare?.stop();
     this.#current?.connection.close();
     this.#current = undefined;
+    this.talk.switchTo(undefined);
+  }
+
+  #flushSoon(): void {
+    if (!this.#isFlushDue) queueMicrotask(() => this.#flush());
+    this.#isFlushDue = true;
   }
 
   #flush(): void {
     this.#isFlushDue = false;
     const current = this.#current;
-    if (current && !this.#checkStale(current)) current.sender.flush();
+    if (!current || this.#checkStale(current)) return;
+    current.sender.flush();
+    // A call waits while the connection moves, since its answer would come on the old one.
+    if (!this.#transfer && !this.#dialer.isSearching) this.talk.flush();
   }
 
   #checkStale(current: Current): boolean {

@@ -10,6 +10,7 @@ import { readText, SDK } from "./files.js";
 
 /** What each prints. */
 const RECIPES = {
+  shop: "Sold\nSold out\nHats are back\n",
   door: "I am an avatar\nThe garden gate is open\n",
   chat: "9000021 says: Hello, Bob\n",
   room: "I see the painting on layer 7\nIt is hidden again\n",

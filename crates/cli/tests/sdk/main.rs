@@ -11,6 +11,7 @@ mod observer;
 #[path = "../../../client/examples/stroll.rs"]
 #[expect(dead_code, reason = "its main is not this one")]
 mod stroll;
+mod talk;
 mod town;
 
 #[tokio::test]

@@ -23,7 +23,7 @@ use crate::{Config, Error, Scan};
 ///
 /// Dropping the client disconnects. Its avatar then stays for the world's grace period.
 pub struct Client {
-    shared: Arc<Shared>,
+    pub(super) shared: Arc<Shared>,
     avatar: Option<ObjectId>,
 }
 

@@ -15,7 +15,7 @@ use tokio::{
 use tokio_tungstenite::Connector;
 
 use super::{News, Observer, clock::Clock, moves::Moves, news::Audience, socket};
-use crate::{Action, Config, ConnectionId, Error, Event, Scan, Session, Status};
+use crate::{Action, Config, ConnectionId, Error, Event, Failure, Scan, Session, Status};
 
 /// What the client, the driver and the sockets' tasks have in common.
 pub(super) struct Shared {
@@ -34,11 +34,12 @@ pub(super) struct State {
     pub moves: Moves,
     pub reads: Waiting<(Result<Object, Refusal>, Option<Layers>)>,
     pub scans: Waiting<Box<Scan>>,
+    pub talks: Waiting<Vec<u8>, Failure>,
     welcome: Option<oneshot::Sender<Result<(), Refusal>>>,
 }
 
 /// Callers by their request's number. One that is dropped learns why from the session.
-pub(super) type Waiting<T> = HashMap<u64, oneshot::Sender<Result<T, Refusal>>>;
+pub(super) type Waiting<T, E = Refusal> = HashMap<u64, oneshot::Sender<Result<T, E>>>;
 
 impl Shared {
     pub fn new(
@@ -54,6 +55,7 @@ impl Shared {
             moves: Moves::default(),
             reads: Waiting::default(),
             scans: Waiting::default(),
+            talks: Waiting::default(),
             welcome: Some(welcome),
         };
         Self {
@@ -124,7 +126,7 @@ impl State {
     }
 
     fn deliver_events(&mut self) {
-        fn resolve<T>(waiting: &mut Waiting<T>, number: u64, answer: Result<T, Refusal>) {
+        fn resolve<T, E>(waiting: &mut Waiting<T, E>, number: u64, answer: Result<T, E>) {
             if let Some(caller) = waiting.remove(&number) {
                 _ = caller.send(answer);
             }
@@ -139,6 +141,9 @@ impl State {
                     resolve(&mut self.reads, request, Ok((result, revoked)))
                 }
                 Event::Scanned { request, result } => resolve(&mut self.scans, request, result),
+                Event::Talked { request, result } => resolve(&mut self.talks, request, result),
+                Event::Called(call) => self.audience.tell(|| News::Called(call.clone())),
+                Event::Message(payload) => self.audience.tell(|| News::Message(payload.clone())),
                 Event::Status(status) => {
                     let is_welcome = matches!(status, Status::Connected { .. });
                     if let Some(caller) = self.welcome.take_if(|_| is_welcome) {
@@ -152,6 +157,7 @@ impl State {
                 Event::Ended(error) => {
                     self.audience.end(&error);
                     self.moves = Moves::default();
+                    self.talks.clear();
                     (self.welcome, self.writes, self.reads, self.scans) = Default::default();
                 }
             }

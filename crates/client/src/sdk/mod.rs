@@ -8,6 +8,7 @@ mod driver;
 mod moves;
 mod news;
 mod socket;
+mod talk;
 mod tcp;
 
 pub use client::Client;

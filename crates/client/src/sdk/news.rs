@@ -7,7 +7,7 @@ use meridian_world::{Blob, Moment, Object, ObjectId, Pose, Version, ViewSettings
 use tokio::sync::{Notify, mpsc};
 
 use super::backlog::{Backlog, Taken};
-use crate::{Error, Status};
+use crate::{Call, Error, Status};
 
 /// How far a listener may fall behind: several seconds of the largest crowd.
 const MAX_UNREAD: usize = 1 << 18;
@@ -27,6 +27,10 @@ pub enum News {
     Emitted(ObjectId, Blob),
     /// So many events were left out, the farthest first, to keep to the budget.
     Dropped(u32),
+    /// A player calls this service, and awaits [a reply](crate::Client::reply).
+    Called(Box<Call>),
+    /// A service has sent this player a message.
+    Message(Vec<u8>),
     /// Something changed about the service.
     Status(Status),
 }

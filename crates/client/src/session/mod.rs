@@ -1,6 +1,7 @@
 //! One writer and its set, carried from connection to connection.
 
 mod notices;
+mod talking;
 
 use std::{collections::VecDeque, mem, time::Duration};
 
@@ -14,7 +15,7 @@ use prost::Message;
 
 use crate::{
     Action, Config, ConnectionId, Error, Event, Holder, Status, dialer::Dialer, outbox::Outbox,
-    pieces::Pieces, pulse::Pulse, reports::Reports, roster::Roster, spare::Spare,
+    pieces::Pieces, pulse::Pulse, reports::Reports, roster::Roster, spare::Spare, talk::Talk,
     transfer::Transfer,
 };
 
@@ -41,6 +42,8 @@ pub struct Session<S = Set> {
     transfer: Option<Transfer>,
     actions: VecDeque<Action>,
     outbox: Outbox,
+    /// Made when first needed.
+    talk: Option<Box<Talk>>,
     events: VecDeque<Event>,
     /// How many of the newest frames are in the set, and still on their way to the game.
     untaken_frames: u64,
@@ -80,6 +83,7 @@ impl<S: Holder> Session<S> {
             transfer: None,
             actions: VecDeque::new(),
             outbox: Outbox::default(),
+            talk: None,
             events: VecDeque::new(),
             untaken_frames: 0,
             is_throttled: false,
@@ -111,9 +115,9 @@ impl<S: Holder> Session<S> {
         self.current.as_ref().map(|current| current.url.as_str())
     }
 
-    /// How many changes, reads and scans have no answer yet.
+    /// How many requests have no answer yet.
     pub fn unanswered(&self) -> usize {
-        self.outbox.len()
+        self.outbox.len() + self.talk.as_ref().map_or(0, |talk| talk.len())
     }
 
     /// Why the session is over, if it is.
@@ -286,11 +290,14 @@ impl<S: Holder> Session<S> {
 
     fn poll_request(&mut self) -> Option<Action> {
         let Current { id, reports, .. } = self.current.as_mut().filter(|it| !it.is_stale)?;
-        let mut kind = self.outbox.poll_request(reports.is_due(self.untaken_frames))?;
+        let id = *id;
+        let Some(mut kind) = self.outbox.poll_request(reports.is_due(self.untaken_frames)) else {
+            return Some(request(id, self.poll_talk()?));
+        };
         if let Kind::Submit(submit) = &mut kind {
             submit.frames_taken = reports.take(self.untaken_frames);
         }
-        Some(request(*id, kind))
+        Some(request(id, kind))
     }
 
     /// The next piece of news.
@@ -320,6 +327,7 @@ impl<S: Holder> Session<S> {
     fn lose_connection(&mut self, now: Moment, problem: &str, pause: Duration) {
         let Some(current) = self.current.take() else { return };
         self.actions.push_back(Action::Close(current.id));
+        self.interrupt_talk();
         self.dialer.blame(now, &current.url, problem);
         self.search(now, pause);
     }
@@ -356,7 +364,7 @@ impl<S: Holder> Session<S> {
     fn check_room(&self) -> Result<(), Error> {
         match &self.end {
             Some(error) => Err(error.clone()),
-            None if self.outbox.len() >= self.config.max_unanswered => Err(Error::Full),
+            None if self.unanswered() >= self.config.max_unanswered => Err(Error::Full),
             None => Ok(()),
         }
     }

@@ -89,6 +89,8 @@ impl<S: Holder> Session<S> {
         });
         self.actions.extend(old.map(|old| Action::Close(old.id)));
         self.outbox.rewind();
+        self.interrupt_talk();
+        self.repeat_offer();
         if self.config.budget_bytes_per_s > 0 || self.config.spends_budget {
             self.set_budget(self.config.budget_bytes_per_s);
         }
@@ -145,7 +147,7 @@ impl<S: Holder> Session<S> {
             self.take_close(now, close);
         } else if has_moved {
             self.complete_transfer(now, on_frame)?;
-        } else if let Some(redirect) = redirect.filter(|_| !self.is_stale()) {
+        } else if let Some(redirect) = self.due_redirect(redirect).filter(|_| !self.is_stale()) {
             self.follow(now, redirect);
         }
         Ok(())
@@ -197,6 +199,13 @@ impl<S: Holder> Session<S> {
         {
             self.dialer.handle_served(url);
             self.tell(Status::Connected { url: url.clone() });
+        }
+    }
+
+    fn due_redirect(&mut self, fresh: Option<wire::Redirect>) -> Option<wire::Redirect> {
+        match &mut self.talk {
+            Some(talk) => talk.due_redirect(fresh),
+            None => fresh,
         }
     }
 
@@ -255,6 +264,9 @@ impl<S: Holder> Session<S> {
                 self.outbox.answer_query(scanned.request)?;
                 self.events.push_back(scanned.into());
             }
+        }
+        if let Some(talk) = notice.talk {
+            self.take_talk(*talk)?;
         }
         if let Some(credit) = notice.credit {
             self.outbox.set_credit(credit);

@@ -10,7 +10,8 @@ use meridian_placement::Map;
 use meridian_region::{Answer, Operation, WriterId};
 use meridian_relay::{Body, FromView, Message, Received, Relay, ViewId};
 use meridian_routing::RoutingTable;
-use meridian_session::{Context, Outlet, Sessions, Signer};
+use meridian_session::{Context, Outlet, Sessions, Signer, TalkLines};
+use meridian_talk::Exchange;
 use meridian_world::{Moment, ObjectId, RegionId, ServerId, Stamp, TimeoutClock, World};
 
 use super::mirror_digest::MirrorDigest;
@@ -32,6 +33,7 @@ pub(super) struct Parts<O> {
     pub time: Timekeeper,
     pub sessions: Sessions<O>,
     pub gateway: Gateway,
+    pub exchange: Exchange,
     pub routes: Arc<RoutingTable>,
     pub mirror: MirrorDigest,
     pub balancer: Balancer,
@@ -65,6 +67,7 @@ impl<O: Outlet> Parts<O> {
             time: Timekeeper::new(now),
             sessions: Sessions::new(of_sessions, world),
             gateway,
+            exchange: Exchange::new(me, seed),
             routes: Arc::new(RoutingTable::new(&world.land, now)),
             mirror: MirrorDigest::default(),
             balancer: Balancer::new(me, map.clone()),
@@ -92,6 +95,7 @@ impl<O: Outlet> Parts<O> {
             map: &self.map,
             balancer: &mut self.balancer,
             gateway: &mut self.gateway,
+            exchange: &mut self.exchange,
             locate: &|id| self.mirror.locate(id),
             overload: self.overload.level(),
             is_late: self.overload.load() > Load::FULL || self.timeouts.stretch() > 1.0,
@@ -120,7 +124,7 @@ impl<O: Outlet> Parts<O> {
     }
 
     pub fn handle_packet(&mut self, now: Moment, neighbour: ServerId, packet: Bytes) {
-        let Some(Received { from, has_restarted, messages }) =
+        let Some(Received { from, has_restarted, messages, letters }) =
             self.relay.handle_packet(neighbour, packet)
         else {
             return;
@@ -131,6 +135,13 @@ impl<O: Outlet> Parts<O> {
         messages
             .into_iter()
             .for_each(|Message { view, body }| self.receive(now, (from, view), body));
+        for letter in letters {
+            self.exchange.handle_letter(
+                now,
+                (from, letter),
+                &mut TalkLines(&mut self.sessions, now),
+            );
+        }
         self.deliver();
     }
 
@@ -156,8 +167,13 @@ impl<O: Outlet> Parts<O> {
         self.deliver();
     }
 
-    /// Passes on what the sessions have for their views.
+    /// Passes on what the sessions have for their views, and for each other.
     pub fn deliver(&mut self) {
+        let now = self.timeouts.now();
+        self.exchange.flush(now, &mut TalkLines(&mut self.sessions, now));
+        while let Some((server, letter)) = self.exchange.poll_letter() {
+            self.relay.post(server, letter);
+        }
         while let Some(((server, view), message)) = self.sessions.poll_message() {
             if server == self.me {
                 self.to_views.push_back(Request::Message((server, view), message));
@@ -182,6 +198,7 @@ impl<O: Outlet> Parts<O> {
         // the next step would be kept here until then by this one's sign of life.
         let share = if self.balancer.is_unfit() && missed_steps > 0 { (0, 1) } else { share };
         self.with_sessions(now, |sessions, cx| sessions.make_rounds(cx, share, missed_steps));
+        self.exchange.handle_step(now, &mut TalkLines(&mut self.sessions, now));
         self.deliver();
         self.sessions.end_step(now);
     }

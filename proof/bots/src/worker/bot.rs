@@ -194,7 +194,7 @@ impl<E: Eyes> Bot<E> {
                     }
                 }
                 Event::Ended(error) => self.note_end(now, &error, books),
-                Event::Status(_) | Event::Read { .. } => {}
+                _ => {}
             }
         }
     }

@@ -421,6 +421,9 @@ impl Simulation<'_> {
                     _ => {}
                 }
             }
+            News::Talked { .. } | News::Called(_) | News::Message(_) => {
+                unreachable!("no client talks")
+            }
             News::Ended(why) => self.take_end(index, &why),
         }
     }

@@ -1,0 +1,103 @@
+//! Calls and messages between clients that have tokens.
+
+use meridian_access::{Grant, Role};
+use meridian_client::{CloseReason, Error, Event, Failure, Status};
+use meridian_world::{Data, Edit, ObjectId};
+
+use super::script::{SERVICE, grant_of, move_to};
+use crate::town::{Town, pose};
+
+const ADA: ObjectId = ObjectId(200);
+
+fn log_in(town: &mut Town, grant: Grant) -> usize {
+    let (avatar, guest) = (grant.avatar.unwrap(), town.invite(grant));
+    town.submit(guest, avatar, Edit::Login(pose(10, 10, 1000), Data::default()));
+    town.run(20);
+    guest
+}
+
+fn events(town: &mut Town, guest: usize) -> Vec<Event> {
+    std::iter::from_fn(|| town.guests[guest].session.poll_event()).collect()
+}
+
+#[test]
+fn a_player_whose_connection_keeps_moving_loses_no_call_and_no_message() {
+    let mut town = Town::quiet();
+    let ada = log_in(&mut town, grant_of(ADA));
+    town.guests[SERVICE].session.set_takes_calls(true);
+    let (mut called, mut replies, mut messages, mut moves) = (vec![], vec![], vec![], 0);
+    for step in 0..1600_u64 {
+        if step % 6 == 0 && step < 1500 {
+            let number = [(step / 6) as u8];
+            town.guests[ada].session.call(&number).unwrap();
+            town.guests[SERVICE].session.send_message("200".into(), &number).unwrap();
+        }
+        if step % 71 == 0 {
+            let corner = [190, 10][step as usize / 71 % 2];
+            town.submit(ada, ADA, move_to(pose(corner, corner, 1).place));
+        }
+        town.step();
+        for event in events(&mut town, SERVICE) {
+            if let Event::Called(call) = event {
+                assert_eq!((&*call.account, call.avatar), ("200", Some(ADA)));
+                town.guests[SERVICE].session.reply(call.id, Some(&call.payload)).unwrap();
+                called.extend(call.payload);
+            }
+        }
+        for event in events(&mut town, ada) {
+            match event {
+                Event::Talked { result, .. } => replies.extend(result.unwrap()),
+                Event::Message(payload) => messages.extend(payload),
+                Event::Status(Status::Connected { .. }) => moves += 1,
+                _ => {}
+            }
+        }
+    }
+    assert!(moves > 15, "{moves}");
+    assert_eq!([called, replies, messages], [(); 3].map(|()| Vec::from_iter(0..250_u8)));
+}
+
+#[test]
+fn only_its_player_gets_a_message_and_only_a_service_sends_one_or_answers_calls() {
+    let mut town = Town::quiet();
+    let [ada, bob] = [ADA, ObjectId(300)].map(|avatar| log_in(&mut town, grant_of(avatar)));
+    let spy = town.invite(Grant { avatar: Some(ADA), ..Grant::new("200", Role::Service) });
+    let operator = town.invite(Grant::new("root", Role::Operator));
+    town.run(5);
+    for to in [ADA.into(), "200".into()] {
+        town.guests[SERVICE].session.send_message(to, b"secret").unwrap();
+    }
+    town.guests[bob].session.send_message(ADA.into(), b"spam").unwrap();
+    town.guests[operator].session.call(b"").unwrap();
+    town.run(20);
+    let refused = Event::Talked { request: 1, result: Err(Failure::NotAllowed) };
+    let secret = Event::Message(b"secret".into());
+    for (guest, expected) in [
+        (ada, vec![secret; 2]),
+        (spy, vec![]),
+        (bob, vec![refused.clone()]),
+        (operator, vec![refused]),
+    ] {
+        let mut heard = events(&mut town, guest);
+        heard.retain(|it| matches!(it, Event::Message(_) | Event::Talked { .. }));
+        assert_eq!(heard, expected);
+    }
+
+    town.guests[bob].session.set_takes_calls(true);
+    town.run(2);
+    let close = town.farewells.last().and_then(|it| it.last_notice()?.close).unwrap();
+    assert_eq!(close.reason(), CloseReason::Forbidden);
+    assert_eq!(town.guests[ada].session.call(&[0; 4097]), Err(Error::Talk(Failure::TooLong)));
+}
+
+#[test]
+fn calls_count_against_the_cap_on_messages_by_their_length() {
+    for (bytes, is_flood) in [(16, false), (4096, true)] {
+        let mut town = Town::quiet();
+        let ada = log_in(&mut town, grant_of(ADA));
+        (0..500).for_each(|_| _ = town.guests[ada].session.call(&vec![0; bytes]).unwrap());
+        town.run(2);
+        let mut closes = town.farewells.iter().filter_map(|it| it.last_notice()?.close);
+        assert_eq!(closes.any(|it| it.reason() == CloseReason::OverLimit), is_flood);
+    }
+}

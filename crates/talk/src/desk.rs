@@ -1,0 +1,130 @@
+//! One server's services that answer calls, and the calls that they have been given.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use meridian_gateway::ConnectionId;
+use meridian_protocol::wire::{self, Failure, talk::Kind};
+use meridian_world::{Moment, ServerId};
+
+use crate::{Caller, LineState, Lines, calls::CALL_LIFE, letter::Content, mail::Mail};
+
+/// A service is asked for a sign of life, and all servers are told of it, this often.
+const ROUND: Duration = Duration::from_millis(400);
+/// A service whose machine has died closes no connection. Its callers are told after this long.
+const MAX_SILENCE: Duration = Duration::from_millis(1600);
+/// The most that one service may leave unanswered.
+const MAX_OPEN_CALLS: usize = 1 << 16;
+
+#[derive(Default)]
+pub(crate) struct Desk {
+    services: BTreeMap<ConnectionId, Service>,
+    /// By the rising numbers that the services know them by.
+    open: BTreeMap<u64, OpenCall>,
+    next_round: Moment,
+    has_news: bool,
+}
+
+struct Service {
+    takes_calls: bool,
+    heard_at: Moment,
+    open_calls: usize,
+}
+
+struct OpenCall {
+    service: ConnectionId,
+    given_at: Moment,
+    /// The caller's server, and its number for the call.
+    from: (ServerId, u64),
+}
+
+impl Desk {
+    /// An offer is also the answer to a probe.
+    pub fn handle_offer(&mut self, now: Moment, id: ConnectionId, takes_calls: bool) {
+        let old = self.services.get(&id);
+        self.has_news |= old.is_none_or(|it| it.takes_calls != takes_calls);
+        let open_calls = old.map_or(0, |it| it.open_calls);
+        self.services.insert(id, Service { takes_calls, heard_at: now, open_calls });
+    }
+
+    /// Interrupts a service's calls, and gives it no more until it offers again.
+    pub fn dismiss(&mut self, id: ConnectionId, mail: &mut Mail) {
+        if self.services.remove(&id).is_some() {
+            self.has_news = true;
+            for (_, call) in self.open.extract_if(.., |_, it| it.service == id) {
+                call.answer(Err(Failure::Interrupted), mail);
+            }
+        }
+    }
+
+    /// A service that has just stopped taking calls still gets those that were on their way.
+    pub fn handle_call(
+        &mut self,
+        now: Moment,
+        (from, id): ((ServerId, u64), ConnectionId),
+        (Caller { account, avatar }, payload): (Caller, Vec<u8>),
+        lines: &mut impl Lines,
+        mail: &mut Mail,
+    ) -> Result<(), Failure> {
+        let service = self.services.get_mut(&id).ok_or(Failure::NoListener)?;
+        match lines.state(id) {
+            LineState::Open if service.open_calls < MAX_OPEN_CALLS => service.open_calls += 1,
+            LineState::Open | LineState::BackedUp => return Err(Failure::Congested),
+            LineState::Gone => return Err(Failure::NoListener),
+        }
+        let (call, avatar) = (mail.fresh_number(), avatar.unwrap_or_default().0);
+        self.open.insert(call, OpenCall { service: id, given_at: now, from });
+        lines.tell(id, Kind::Called(wire::Called { call, account, avatar, payload }));
+        Ok(())
+    }
+
+    /// A reply to a call that is over, or is another service's, is ignored.
+    pub fn handle_reply(
+        &mut self,
+        now: Moment,
+        (id, call): (ConnectionId, u64),
+        result: Result<Vec<u8>, Failure>,
+        mail: &mut Mail,
+    ) {
+        self.services.entry(id).and_modify(|service| service.heard_at = now);
+        if self.open.get(&call).is_some_and(|it| it.service == id) {
+            self.close(call, result, mail);
+        }
+    }
+
+    pub fn tick(
+        &mut self,
+        now: Moment,
+        running: &[ServerId],
+        lines: &mut impl Lines,
+        mail: &mut Mail,
+    ) {
+        let silent = self.services.iter().filter(|(_, it)| now - it.heard_at > MAX_SILENCE);
+        Vec::from_iter(silent.map(|(id, _)| *id)).into_iter().for_each(|id| self.dismiss(id, mail));
+        while let Some((&call, oldest)) = self.open.first_key_value()
+            && now - oldest.given_at > CALL_LIFE
+        {
+            self.close(call, Err(Failure::Interrupted), mail);
+        }
+        let is_due = now >= self.next_round && !self.services.is_empty();
+        if is_due {
+            self.next_round = now + ROUND;
+            self.services.keys().for_each(|&id| lines.tell(id, Kind::Probe(true)));
+        }
+        if std::mem::take(&mut self.has_news) || is_due {
+            let list = self.services.iter().map(|(id, it)| (*id, it.takes_calls)).collect();
+            mail.post_to_all(running, &Content::Services(list));
+        }
+    }
+
+    fn close(&mut self, call: u64, result: Result<Vec<u8>, Failure>, mail: &mut Mail) {
+        let call = self.open.remove(&call).expect("it is open");
+        self.services.get_mut(&call.service).expect("its calls go with it").open_calls -= 1;
+        call.answer(result, mail);
+    }
+}
+
+impl OpenCall {
+    fn answer(self, result: Result<Vec<u8>, Failure>, mail: &mut Mail) {
+        mail.post(self.from.0, Content::Reply { number: self.from.1, result });
+    }
+}
