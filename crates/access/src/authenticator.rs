@@ -18,6 +18,12 @@ impl Authenticator {
         Self { keys, world: world.to_owned() }
     }
 
+    /// Trusts these `keys` from now on. A world that asks for tokens goes on doing so.
+    pub fn set_keys(&mut self, keys: Vec<TokenKey>) {
+        assert_eq!(keys.is_empty(), self.keys.is_empty());
+        self.keys = keys;
+    }
+
     /// Who bears `token`, if they may view from `avatar`.
     pub fn authenticate(
         &self,

@@ -1,7 +1,7 @@
 //! What only an operator may ask of the admin port.
 
 use std::{
-    sync::{Arc, OnceLock},
+    sync::{Arc, OnceLock, PoisonError, RwLock},
     time::SystemTime,
 };
 
@@ -16,14 +16,19 @@ use meridian_access::{Claims, Grant, Role, TokenKey};
 
 /// Lets in only those who bear an operator's token.
 pub struct Door {
-    keys: Vec<TokenKey>,
+    keys: RwLock<Vec<TokenKey>>,
     world: OnceLock<String>,
 }
 
 impl Door {
     /// Trusts tokens that are signed by one of `keys`, once it is open.
     pub fn new(keys: Vec<TokenKey>) -> Arc<Self> {
-        Arc::new(Self { keys, world: OnceLock::new() })
+        Arc::new(Self { keys: keys.into(), world: OnceLock::new() })
+    }
+
+    /// Trusts these `keys` from now on, and no others.
+    pub fn set_keys(&self, keys: Vec<TokenKey>) {
+        *self.keys.write().unwrap_or_else(PoisonError::into_inner) = keys;
     }
 
     /// The server has joined the world with this name.
@@ -44,14 +49,15 @@ impl Door {
             let problem = "this server is not in a world yet; ask again";
             return Err((StatusCode::SERVICE_UNAVAILABLE, problem.to_owned()));
         };
-        if self.keys.is_empty() {
+        let keys = self.keys.read().unwrap_or_else(PoisonError::into_inner);
+        if keys.is_empty() {
             let problem = "this server trusts no operator; start it with --operator-key";
             return Err((StatusCode::FORBIDDEN, problem.to_owned()));
         }
         let credentials = request.headers().get(header::AUTHORIZATION);
         let token = credentials.and_then(|it| it.to_str().ok()?.strip_prefix("Bearer "));
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let claims = Claims::verify(token.unwrap_or(""), &self.keys, world, now)
+        let claims = Claims::verify(token.unwrap_or(""), &keys, world, now)
             .map_err(|rejection| (StatusCode::UNAUTHORIZED, rejection.to_string()))?;
         if claims.grant.role != Role::Operator {
             return Err((StatusCode::FORBIDDEN, "the token is not an operator's".to_owned()));

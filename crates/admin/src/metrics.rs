@@ -127,6 +127,10 @@ impl Page<'_> {
     fn regions(&mut self, vitals: &Vitals) -> fmt::Result {
         let Vitals { health, host, replication, .. } = vitals;
         self.gauge("regions_owned", "Regions that it owns", health.owned.len())?;
+        let mut loads = self.0.encode_descriptor("region_load", "Changes a second, or their equivalent, in each of its busiest regions", None, MetricType::Gauge)?;
+        for (load, region) in health.busiest() {
+            loads.encode_family(&[("region", region.0)])?.encode_gauge(&(load as i64))?;
+        }
         self.gauge("regions_held", "Regions of which it has a copy", health.copies)?;
         self.gauge("regions_under_replicated", "Owned regions with a copy silent or out of place", vitals.regions_under_replicated)?;
         self.gauge("regions_stopped", "Stopped regions whose best copy is here", health.stopped.len())?;

@@ -17,6 +17,7 @@ mod keys;
 mod object;
 mod progress;
 mod recover;
+mod reload;
 mod restore_directory;
 mod salvage;
 mod script;

@@ -50,8 +50,8 @@ pub struct Security {
 }
 
 impl Security {
-    /// The keys that let clients in at `listener`. It may have none only if it is private.
-    pub fn token_keys(&self, listener: &TcpListener) -> Result<Vec<TokenKey>> {
+    /// Clients may come in without tokens only at a `listener` that is private.
+    pub fn check_exposure(&self, listener: &TcpListener) -> Result<()> {
         let address = listener.local_addr()?;
         if !address.ip().is_loopback() {
             ensure!(
@@ -63,6 +63,11 @@ impl Security {
                 tracing::warn!(%address, "clients' tokens and data travel unencrypted; see --tls-cert");
             }
         }
+        Ok(())
+    }
+
+    /// The keys that let clients in.
+    pub fn token_keys(&self) -> Result<Vec<TokenKey>> {
         self.token_key.iter().map(|file| read_token_key(file)).collect()
     }
 
@@ -74,11 +79,17 @@ impl Security {
 
     /// How the server proves to clients that it has these `names`, if it does.
     pub fn client_tls(&self, secret: &[u8; 32], names: Vec<String>) -> Result<Option<ServerTls>> {
-        if let (Some(chain), Some(key)) = (&self.tls_cert, &self.tls_key) {
-            let tls = ServerTls::from_pem(&read(chain)?, &read(key)?);
-            return Ok(Some(tls.context("can't use --tls-cert and --tls-key")?));
+        match self.tls {
+            true => Ok(Some(client_authority(secret)?.server_named(names)?)),
+            false => self.tls_from_files(),
         }
-        self.tls.then(|| Ok(client_authority(secret)?.server_named(names)?)).transpose()
+    }
+
+    /// The operator's own certificate, if there is one.
+    pub fn tls_from_files(&self) -> Result<Option<ServerTls>> {
+        let (Some(chain), Some(key)) = (&self.tls_cert, &self.tls_key) else { return Ok(None) };
+        let tls = ServerTls::from_pem(&read(chain)?, &read(key)?);
+        tls.map(Some).context("can't use --tls-cert and --tls-key")
     }
 
     pub fn caps(&self) -> Caps {

@@ -26,6 +26,7 @@ use ureq::http::Uri;
 use crate::{
     create,
     directory::Location,
+    reload::Reloader,
     security::Security,
     signals::{self, StopRequest},
 };
@@ -100,6 +101,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     signals::survive_file_size_limit()?;
+    let request = signals::ReloadRequest::listen()?;
     exit_on_failed_fsync(args.data.clone());
     if args.exit_with_stdin {
         exit_with_stdin()?;
@@ -112,7 +114,8 @@ pub fn run(args: Args) -> Result<()> {
     let peers = args.listen("--peers", &args.peers)?;
     let clients = args.listen("--clients", &args.clients)?;
     let admin = args.listen("--admin", &args.admin)?;
-    let token_keys = args.security.token_keys(&clients)?;
+    args.security.check_exposure(&clients)?;
+    let token_keys = args.security.token_keys()?;
     let client_tls = args.security.client_tls(&secret, args.names()?)?;
     let scheme = if client_tls.is_some() { "wss" } else { "ws" };
     let profile = args.profile(&peers, (scheme, &clients), &admin)?;
@@ -139,7 +142,7 @@ pub fn run(args: Args) -> Result<()> {
     config.threads = args.threads;
     config.settings.feed.fan_out = args.feed_fan_out.into();
     config.settings.view.spends_budgets = args.spend_budgets;
-    config.client_tls = client_tls;
+    config.client_tls.clone_from(&client_tls);
     config.allowed_origins.clone_from(&args.security.allow_origin);
     config.settings.token_keys = token_keys;
     config.settings.caps = args.security.caps();
@@ -148,7 +151,9 @@ pub fn run(args: Args) -> Result<()> {
     let server = Server::start(config, map.clone())?;
     inspector.attach(id, map.world.clone(), server.probe().clone());
     door.open(&map.world.name);
-    Running { id, map, server, membership, admin, inspector, monitor: Monitor::new(id) }.serve()
+    let reloader = Reloader { request, security: args.security, client_tls, door };
+    let monitor = Monitor::new(id);
+    Running { id, map, server, membership, admin, inspector, monitor, reloader }.serve()
 }
 
 /// A log that has been through a forced recovery overrules other copies, and only the folder's own
@@ -220,6 +225,7 @@ struct Running {
     admin: Admin,
     inspector: Inspector,
     monitor: Monitor,
+    reloader: Reloader,
 }
 
 impl Running {
@@ -254,6 +260,7 @@ impl Running {
             self.server.set_map(map.clone());
             self.map = map;
         }
+        self.reloader.poll(self.server.probe());
         let Some(vitals) = self.monitor.examine(&self.server, &self.map) else { return Ok(None) };
         let health = vitals.health.clone();
         self.membership.set_health(Health { affected: vitals.affected.clone(), ..health.clone() });

@@ -28,6 +28,22 @@ impl StopRequest {
     }
 }
 
+/// Notes SIGHUP, which would otherwise end the process.
+pub struct ReloadRequest(Arc<AtomicBool>);
+
+impl ReloadRequest {
+    pub fn listen() -> io::Result<Self> {
+        let is_made = Arc::new(AtomicBool::new(false));
+        flag::register(consts::SIGHUP, is_made.clone())?;
+        Ok(Self(is_made))
+    }
+
+    /// Whether one has come since the last call.
+    pub fn take(&self) -> bool {
+        self.0.swap(false, Ordering::SeqCst)
+    }
+}
+
 /// Makes a write beyond the limit on a file's size fail with an error that can be reported.
 /// Otherwise it ends the process without a word.
 pub fn survive_file_size_limit() -> io::Result<()> {

@@ -1,6 +1,6 @@
 //! `meridian status`: the servers, their work, and whatever is wrong.
 
-use meridian_directory::{ServerStatus, Status};
+use meridian_directory::{Health, ServerStatus, Status};
 
 use crate::console;
 
@@ -40,6 +40,7 @@ fn print(status: &Status) {
     }
 
     println!();
+    print_busiest(status);
     match status.kept_copies().count() {
         0 => {}
         kept => println!(
@@ -54,6 +55,23 @@ fn print(status: &Status) {
             moving => println!("All is well. Regions on the move: {moving}."),
         }
     }
+}
+
+fn print_busiest(Status { servers, world, .. }: &Status) {
+    let loads = servers.iter().flat_map(|server| {
+        server.health.iter().flat_map(Health::busiest).map(|load| (load, &server.profile.name))
+    });
+    let mut loads = Vec::from_iter(loads);
+    loads.sort_unstable_by(|a, b| b.cmp(a));
+    if loads.is_empty() {
+        return;
+    }
+    println!("The busiest regions:");
+    for ((load, region), owner) in loads.into_iter().take(Health::BUSIEST) {
+        let (column, row) = (region.0 % world.land.columns, region.0 / world.land.columns);
+        println!("  region {} (column {column}, row {row}) on {owner}: load {load}", region.0);
+    }
+    println!();
 }
 
 fn row(ServerStatus { id, profile, phase, health, halted, .. }: &ServerStatus) -> [String; 9] {

@@ -11,6 +11,7 @@ use meridian_access::{Claims, Grant, Role, TokenKey};
 use meridian_client::{Client, CloseReason, Config, Error, ObjectId, Place, Pose, World};
 use meridian_directory::{EmbeddedService, Order, Phase};
 use meridian_launcher::{ClusterPlan, LocalCluster, Port, ServerPlan};
+use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 use tokio_tungstenite::tungstenite::{self, ClientRequestBuilder};
 
@@ -228,4 +229,53 @@ fn a_command_that_lacks_the_secret_is_not_told_that_the_directory_is_down() {
 fn caps_without_tokens_are_refused_since_nobody_would_be_a_player() {
     let serve = "serve --data data --secret-file secret --max-rate 10";
     check_refused(&TempDir::new().unwrap(), serve, "--token-key");
+}
+
+#[tokio::test]
+async fn a_hangup_reloads_the_certificate_and_the_keys_together_or_not_at_all() {
+    let folder = TempDir::new().unwrap();
+    let path = |name| folder.path().join(name);
+    // Writes a certificate and a token key, and returns what a client needs for them.
+    let issue = |secret: &str| {
+        let made = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+        fs::write(path("chain.pem"), made.cert.pem()).unwrap();
+        fs::write(path("key.pem"), made.signing_key.serialize_pem()).unwrap();
+        fs::write(path("login.key"), secret.repeat(32)).unwrap();
+        let token = meridian(&folder, "token --token-key login.key --world town service game");
+        (Some(made.cert.pem()), token.unwrap())
+    };
+    let old = issue("a");
+    let config = "name = 'town'\nregions = [2, 2]\nregion_side_m = 256\nthreshold = 0.02";
+    let mut plan = ClusterPlan::new(MERIDIAN, path("world"), World::from_toml(config).unwrap(), 1);
+    for (flag, name) in
+        [("tls-cert", "chain.pem"), ("tls-key", "key.pem"), ("token-key", "login.key")]
+    {
+        plan.servers[0].args.push(format!("--{flag}={}", path(name).display()));
+    }
+    let cluster = LocalCluster::start(plan).unwrap();
+    let connect = |(trusted_pem, token)| {
+        let url = cluster.urls()[0].replace("ws:", "wss:");
+        Client::connect(Config { trusted_pem, token, ..Config::new([url]) })
+    };
+    let hang_up = async |awaited: &str| {
+        let pid = Pid::from_raw(cluster.pids()[0].unwrap() as i32).unwrap();
+        kill_process(pid, Signal::HUP).unwrap();
+        let logged = async {
+            while !fs::read_to_string(cluster.log_file(0)).unwrap().contains(awaited) {
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(60), logged).await.expect(awaited);
+    };
+
+    issue("b");
+    fs::write(path("login.key"), "").unwrap();
+    hang_up("keeping the old certificate and keys: can't use").await;
+    connect(old.clone()).await.unwrap();
+
+    let new = issue("c");
+    hang_up("reloaded the certificate").await;
+    connect(new.clone()).await.unwrap();
+    let refusal = connect((new.0, old.1)).await.err();
+    assert!(matches!(refusal, Some(Error::Closed { reason: CloseReason::Unauthenticated, .. })));
 }

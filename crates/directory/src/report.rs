@@ -124,6 +124,20 @@ pub struct Health {
     pub affected: Vec<Affected>,
 }
 
+impl Health {
+    /// So many regions are named as the busiest.
+    pub const BUSIEST: usize = 5;
+
+    /// The load of each of its busiest regions, highest first. Idle ones are left out.
+    pub fn busiest(&self) -> Vec<(u64, RegionId)> {
+        let loads = self.owned.iter().filter_map(|it| Some((it.load?, it.region)));
+        let mut loads = Vec::from_iter(loads.filter(|(load, _)| *load > 0));
+        loads.sort_unstable_by(|a, b| b.cmp(a));
+        loads.truncate(Self::BUSIEST);
+        loads
+    }
+}
+
 /// A region, as its owner sees it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Owned {

@@ -116,7 +116,7 @@ impl Context<'_> {
 pub(crate) struct Shared {
     pub me: ServerId,
     pub signer: Signer,
-    authenticator: Authenticator,
+    pub authenticator: Authenticator,
     pub accounts: Accounts,
     pub attendance: Attendance,
     pub caps: Caps,

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, mem, time::Duration};
 
-use meridian_access::Accounts;
+use meridian_access::{Accounts, TokenKey};
 use meridian_balancer::OverloadLevel;
 use meridian_gateway::{ConnectionId, Gateway, Pending};
 use meridian_region::{Answer, WriterId};
@@ -309,6 +309,11 @@ impl<O: Outlet> Sessions<O> {
     /// Forgets the sessions that left so long ago that no roll call can be about that time.
     pub fn tidy(&mut self, now: Moment, world: &World) {
         self.shared.attendance.tidy(now, 2 * Duration::from_millis(world.avatar_grace_ms.into()));
+    }
+
+    /// Later Hellos and Renews are judged by these keys.
+    pub fn set_token_keys(&mut self, keys: Vec<TokenKey>) {
+        self.shared.authenticator.set_keys(keys);
     }
 
     /// The players' accounts, which servers compare with each other.

@@ -1,6 +1,9 @@
 //! Who each end of a connection is, and whom it trusts.
 
-use std::{io, sync::Arc};
+use std::{
+    io,
+    sync::{Arc, PoisonError, RwLock},
+};
 
 use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair,
@@ -34,7 +37,7 @@ pub enum TlsError {
 
 /// What the end that listens needs for TLS. Cheap to clone.
 #[derive(Clone, Debug)]
-pub struct ServerTls(pub Arc<ServerConfig>);
+pub struct ServerTls(Arc<RwLock<Arc<ServerConfig>>>);
 
 impl ServerTls {
     /// Shows a chain of certificates, with the first one's key, and asks clients for none.
@@ -47,12 +50,22 @@ impl ServerTls {
     fn new(mut config: ServerConfig) -> Self {
         // A client's next connection is to another server, which could not resume this one.
         config.send_tls13_tickets = 0;
-        Self(Arc::new(config))
+        Self(Arc::new(RwLock::new(Arc::new(config))))
+    }
+
+    /// Has this and all its clones show the `other`'s certificate to new connections.
+    pub fn replace_with(&self, other: &Self) {
+        let config = other.config();
+        *self.0.write().unwrap_or_else(PoisonError::into_inner) = config;
+    }
+
+    fn config(&self) -> Arc<ServerConfig> {
+        self.0.read().unwrap_or_else(PoisonError::into_inner).clone()
     }
 
     /// Begins this end of one connection.
     pub fn accept(&self) -> io::Result<ServerConnection> {
-        ServerConnection::new(self.0.clone()).map_err(io::Error::other)
+        ServerConnection::new(self.config()).map_err(io::Error::other)
     }
 }
 

@@ -243,6 +243,7 @@ fn what_is_over_a_limit_is_refused_with_the_reason() {
     let to = Some(Addressee::Account("ada".into()));
     cluster.servers[0].0.handle_send(cluster.now, (id, 1), None, Vec::new());
     cluster.servers[0].0.handle_send(cluster.now, (id, 2), to, vec![0; MAX_TALK_BYTES + 1]);
+    cluster.run(1);
     (0..=TALK_WINDOW).for_each(|_| _ = cluster.call(ada, "ada"));
     cluster.run(1);
     assert_eq!(cluster.failures(ada), [Failure::NotAllowed, Failure::TooLong, Failure::Congested]);

@@ -160,7 +160,8 @@ export class Session {
   /** Ends the session, and makes sure that somebody hears why. */
   finish(error: MeridianError): void {
     if (this.#end) return;
-    const isAwaited = this.#callers.length + this.changes.size + this.queries.size + this.talk.size > 0;
+    const isAwaited =
+      this.#callers.length + this.changes.size + this.queries.size + this.talk.size > 0;
     this.#end = error;
     this.talk.end(error);
     this.#stopDialling();

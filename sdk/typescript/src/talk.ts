@@ -70,7 +70,9 @@ export class Talk<Redirect extends Move> {
       ? requests.send(request, checked(payload), to)
       : requests.call(request, checked(payload));
     this.#lastRequest = request;
-    return new Promise((resolve, reject) => this.#unsent.set(request, { encoded, resolve, reject }));
+    return new Promise((resolve, reject) =>
+      this.#unsent.set(request, { encoded, resolve, reject }),
+    );
   }
 
   /** Has `handler` answer calls, and returns the function that stops new ones from coming. */

@@ -62,6 +62,14 @@ fn the_metrics_follow_work_refusals_and_the_loss_of_servers() {
     for series in ["changes_total", "handoffs_total", "handoffs_in_flight"] {
         eventually(series, || sum(&stage, series) > 0.0);
     }
+    eventually("a busy region in the metrics", || {
+        (0..3)
+            .flat_map(|server| scrape(&stage, server))
+            .any(|(series, load)| series.starts_with(r#"region_load{region=""#) && load > 0.0)
+    });
+    eventually("a busy region in the status", || {
+        stage.run("status").unwrap().contains("The busiest regions:\n  region ")
+    });
     for time in ["commit", "save", "host_turn", "feed_lag", "step"] {
         eventually(time, || sum(&stage, &format!("{time}_seconds_sum")) > 0.0);
     }
