@@ -93,6 +93,16 @@ enum MeridianStatus
   MERIDIAN_STATUS_PANICKED = 207,
   // The system refused a thread or a file.
   MERIDIAN_STATUS_CANNOT_START = 208,
+  // No service answers calls, or the player that a message was for is not connected.
+  MERIDIAN_STATUS_NO_LISTENER = 301,
+  // A call or a message will get no answer, and may or may not have been delivered.
+  MERIDIAN_STATUS_INTERRUPTED = 302,
+  // A call or a message was not delivered, since its receiver is too far behind.
+  MERIDIAN_STATUS_CONGESTED = 303,
+  // Only a service sends messages, and an operator makes no calls.
+  MERIDIAN_STATUS_NOT_ALLOWED = 304,
+  // A call, a reply or a message carries at most 4,096 bytes.
+  MERIDIAN_STATUS_TOO_LONG = 305,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -127,7 +137,8 @@ enum MeridianEventKind
   // follows brings the set up to date, and ends with a frame whose `value` is 0.
   MERIDIAN_EVENT_KIND_SKIPPED = 7,
   // `request` has its final answer, which is `status`, explained by `text`. If that is OK, a
-  // change made the version `value`, a read found `object`, or a scan found `scan`.
+  // change made the version `value`, a read found `object`, a scan found `scan`, or a call was
+  // answered with `payload`.
   MERIDIAN_EVENT_KIND_ANSWER = 8,
   // The server at the address `text` has taken the session.
   MERIDIAN_EVENT_KIND_CONNECTED = 9,
@@ -145,6 +156,11 @@ enum MeridianEventKind
   // The session is over, for the reason `status`, explained by `text`. This is the last event.
   // A change that has had no answer may or may not have taken effect.
   MERIDIAN_EVENT_KIND_ENDED = 15,
+  // The account `text`, whose avatar is `value` or 0, calls this service with `payload`. Pass
+  // `request` to `meridian_reply`.
+  MERIDIAN_EVENT_KIND_CALLED = 16,
+  // A service has sent this player `payload`.
+  MERIDIAN_EVENT_KIND_MESSAGE = 17,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -570,6 +586,31 @@ MeridianStatus meridian_object_area(const struct MeridianObject *object, struct 
 
 // Makes the library hit a bug, in this call or on its own thread, to test that a game survives it.
 MeridianStatus meridian_test_panic(struct MeridianClient *client, bool on_its_thread);
+
+// Calls the game's backend with up to 4,096 bytes. The answer has one service's reply as its `payload`.
+MeridianStatus meridian_call(struct MeridianClient *client,
+                             const uint8_t *payload,
+                             size_t length,
+                             uint64_t *request);
+
+// For a service: sends up to 4,096 bytes to the player with this `account`, or if that is null,
+// with this `avatar`. It is answered once they are on that player's connection.
+MeridianStatus meridian_send(struct MeridianClient *client,
+                             const char *account,
+                             uint64_t avatar,
+                             const uint8_t *payload,
+                             size_t length,
+                             uint64_t *request);
+
+// For a service: begins or stops taking its share of the players' calls. Each comes as a `CALLED` event.
+MeridianStatus meridian_set_takes_calls(struct MeridianClient *client,
+                                        bool takes_calls);
+
+// Answers the `CALLED` event whose `request` was `call`, with up to 4,096 bytes.
+MeridianStatus meridian_reply(struct MeridianClient *client,
+                              uint64_t call,
+                              const uint8_t *payload,
+                              size_t length);
 
 #ifdef __cplusplus
 }  // extern "C"

@@ -169,6 +169,31 @@ namespace Meridian
         [DllImport(__DllName, EntryPoint = "meridian_test_panic", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
         internal static extern Status meridian_test_panic(void* client, [MarshalAs(UnmanagedType.U1)] bool on_its_thread);
 
+        /// <summary>
+        ///  Calls the game's backend with up to 4,096 bytes. The answer has one service's reply as its `payload`.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "meridian_call", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Status meridian_call(void* client, byte* payload, System.UIntPtr length, ulong* request);
+
+        /// <summary>
+        ///  For a service: sends up to 4,096 bytes to the player with this `account`, or if that is null,
+        ///  with this `avatar`. It is answered once they are on that player's connection.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "meridian_send", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Status meridian_send(void* client, byte* account, ulong avatar, byte* payload, System.UIntPtr length, ulong* request);
+
+        /// <summary>
+        ///  For a service: begins or stops taking its share of the players' calls. Each comes as a `CALLED` event.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "meridian_set_takes_calls", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Status meridian_set_takes_calls(void* client, [MarshalAs(UnmanagedType.U1)] bool takes_calls);
+
+        /// <summary>
+        ///  Answers the `CALLED` event whose `request` was `call`, with up to 4,096 bytes.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "meridian_reply", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Status meridian_reply(void* client, ulong call, byte* payload, System.UIntPtr length);
+
 
     }
 
@@ -628,7 +653,8 @@ namespace Meridian
         Skipped = 7,
         /// <summary>
         ///  `request` has its final answer, which is `status`, explained by `text`. If that is OK, a
-        ///  change made the version `value`, a read found `object`, or a scan found `scan`.
+        ///  change made the version `value`, a read found `object`, a scan found `scan`, or a call was
+        ///  answered with `payload`.
         /// </summary>
         Answer = 8,
         /// <summary>
@@ -661,6 +687,15 @@ namespace Meridian
         ///  A change that has had no answer may or may not have taken effect.
         /// </summary>
         Ended = 15,
+        /// <summary>
+        ///  The account `text`, whose avatar is `value` or 0, calls this service with `payload`. Pass
+        ///  `request` to `meridian_reply`.
+        /// </summary>
+        Called = 16,
+        /// <summary>
+        ///  A service has sent this player `payload`.
+        /// </summary>
+        Message = 17,
     }
 
     /// <summary>
@@ -753,6 +788,26 @@ namespace Meridian
         ///  The system refused a thread or a file.
         /// </summary>
         CannotStart = 208,
+        /// <summary>
+        ///  No service answers calls, or the player that a message was for is not connected.
+        /// </summary>
+        NoListener = 301,
+        /// <summary>
+        ///  A call or a message will get no answer, and may or may not have been delivered.
+        /// </summary>
+        Interrupted = 302,
+        /// <summary>
+        ///  A call or a message was not delivered, since its receiver is too far behind.
+        /// </summary>
+        Congested = 303,
+        /// <summary>
+        ///  Only a service sends messages, and an operator makes no calls.
+        /// </summary>
+        NotAllowed = 304,
+        /// <summary>
+        ///  A call, a reply or a message carries at most 4,096 bytes.
+        /// </summary>
+        TooLong = 305,
     }
 
     /// <summary>

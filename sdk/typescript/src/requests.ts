@@ -156,12 +156,12 @@ export function askAfter(server: number): Encoded {
 }
 
 export function call(request: number, payload: Uint8Array): Encoded {
-  return say(1, [...number(1, request), ...bytes(2, payload)]);
+  return say(1, number(1, request).concat(bytes(2, payload)));
 }
 
 export function send(request: number, payload: Uint8Array, to: Addressee): Encoded {
   const whom = "account" in to ? message(3, utf8.encode(to.account)) : optional(4, to.avatar);
-  return say(2, [...number(1, request), ...bytes(2, payload), ...whom]);
+  return say(2, number(1, request).concat(bytes(2, payload), whom));
 }
 
 export function offer(takesCalls: boolean): Encoded {
@@ -169,7 +169,7 @@ export function offer(takesCalls: boolean): Encoded {
 }
 
 export function reply(call: number, payload: Uint8Array | undefined): Encoded {
-  return say(4, [...number(1, call), ...(payload ? message(2, payload) : [])]);
+  return say(4, number(1, call).concat(payload ? message(2, payload) : []));
 }
 
 function say(field: number, content: Encoded): Encoded {
@@ -200,7 +200,10 @@ function number(field: number, value: number): Encoded {
 
 /** A field with a length, which is sent even when it is empty. */
 function message(field: number, content: Encoded | Uint8Array): Encoded {
-  return [...varint((field << 3) | 2), ...varint(content.length), ...content];
+  const head = [...varint((field << 3) | 2), ...varint(content.length)];
+  if (Array.isArray(content)) return head.concat(content);
+  for (let at = 0; at < content.length; at++) head.push(content[at]!);
+  return head;
 }
 
 function bytes(field: number, content: Encoded | Uint8Array): Encoded {

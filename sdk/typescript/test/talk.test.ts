@@ -1,0 +1,55 @@
+// Calls and messages on a real cluster.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { type Call, Client } from "../src/node.js";
+import { startCluster } from "./cluster.js";
+
+const CORNERS = [10_000, 1_000_000].flatMap((x) =>
+  [10_000, 1_000_000].map((y) => ({ x, y, z: 0 })),
+);
+
+test("calls and messages", { timeout: 180_000 }, async (t) => {
+  const { servers } = await startCluster(t, 3);
+  const shop = new Client({ servers });
+  const ada = new Client({ servers, avatar: { id: 1, place: CORNERS[0]!, sizeMm: 1800 } });
+  t.after(() => [shop, ada].forEach((client) => client.close()));
+  let answer = ({ payload }: Call): Uint8Array | Promise<Uint8Array> => payload;
+  const stop = shop.answerCalls((call) => answer(call));
+  await Promise.all([shop.connect(), ada.connect()]);
+
+  await t.test("more than a window of them arrive in order", async () => {
+    const all = Array.from({ length: 1500 }, (_, n) => Uint8Array.of(n >> 8, n & 255));
+    const [called, heard]: [Uint8Array[], Uint8Array[]] = [[], []];
+    answer = ({ payload }) => called[called.push(payload) - 1]!;
+    ada.on("message", (payload) => heard.push(payload));
+    await Promise.all(all.map((payload) => shop.send({ avatar: 1 }, payload)));
+    const replies = await Promise.all(all.map((payload) => ada.call(payload)));
+    for (const got of [called, heard, replies]) assert.equal(got.join(" "), all.join(" "));
+  });
+
+  await t.test("a handler that fails interrupts that call alone", async (t) => {
+    const logged = t.mock.method(console, "error", () => {});
+    for (answer of [() => Promise.reject(new Error("no database")), () => new Uint8Array(4097)]) {
+      await assert.rejects(ada.call(Uint8Array.of()), { failure: "INTERRUPTED" });
+    }
+    assert.equal(logged.mock.callCount(), 2);
+  });
+
+  await t.test("bad arguments are named", async () => {
+    await assert.rejects(ada.call(new Uint8Array(4097)), { failure: "TOO_LONG" });
+    await assert.rejects(ada.call("hat" as never), /the payload must be a Uint8Array/);
+    await assert.rejects(shop.send({ avatar: 1.5 }, Uint8Array.of()), /avatar is no id/);
+    await assert.rejects(shop.send({ name: "ada" } as never, Uint8Array.of()), /no field name/);
+  });
+
+  await t.test("a service that stops still answers the call that it has", async () => {
+    answer = async ({ payload }) => {
+      stop();
+      await shop.send({ avatar: 1 }, payload);
+      return payload;
+    };
+    assert.deepEqual([...(await ada.call(Uint8Array.of(7)))], [7]);
+  });
+});
