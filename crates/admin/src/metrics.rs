@@ -67,6 +67,7 @@ impl Page<'_> {
         self.counter("unsound_messages", "Messages from peers dropped as nonsense", vitals.host.unsound_messages)?;
         self.counter("feed_deliveries_forwarded", "Deliveries of other servers' feeds that it passed on", vitals.host.forwarded_deliveries)?;
         self.counter("feed_rewinds", "Times that a mirror asked it for deliveries again", vitals.host.feed_rewinds)?;
+        self.counters("peer_packets", "Packets that its host sent to other hosts", "kind", vitals.host.sent_packets.named())?;
         self.counter("relayed_packets", "Packets carried for servers that lost each other", vitals.host.relayed_packets)
     }
 

@@ -17,7 +17,7 @@ use std::{
 
 use bytes::Bytes;
 use meridian_feed::{Bundle, Publisher, ToPublisher, Tree};
-use meridian_mesh::{Health, LinkEvent, Load, Mesh, Pacemaker, Presence};
+use meridian_mesh::{Health, LinkEvent, Load, Mesh, Pacemaker, PacketCounts, Presence};
 use meridian_placement::Map;
 use meridian_region::{Entry, Region};
 use meridian_replication::{Event, ForceError, KeptCopy, Replicas, Saved, Stored, Write};
@@ -151,6 +151,8 @@ pub struct HostCounters {
     pub dropped_commands: u64,
     /// Packets carried between two servers that had lost each other.
     pub relayed_packets: u64,
+    /// Packets sent to other hosts.
+    pub sent_packets: PacketCounts,
     /// Deliveries of other servers' feeds that were passed on.
     pub forwarded_deliveries: u64,
     /// Times that a mirror asked for deliveries again.
@@ -451,6 +453,7 @@ impl Host {
     pub fn counters(&self) -> HostCounters {
         HostCounters {
             relayed_packets: self.mesh.relayed,
+            sent_packets: self.mesh.sent(),
             reachable_servers: self.reachable.len(),
             clock_error_s: self.wall_clocks.error_s(),
             slow_for: self.verdict.cause(),

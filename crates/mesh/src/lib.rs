@@ -3,6 +3,7 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod announcements;
+mod counts;
 mod detector;
 mod duplicates;
 mod load;
@@ -15,6 +16,7 @@ mod presence;
 mod round_trip;
 mod server_set;
 
+pub use counts::{PacketCounts, PacketKind};
 pub use duplicates::{Arrival, DuplicateFilter};
 pub use load::{BusyMeter, Load, LoadMeter, OverrunMeter, Room};
 pub use mesh::{LinkEvent, Mail, Mesh};

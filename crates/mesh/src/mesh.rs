@@ -21,7 +21,7 @@ use bytes::Bytes;
 use meridian_world::{Moment, ServerId, Stamp, TimeoutClock, timing};
 
 use crate::{
-    Envelope, Health, Load, Pacemaker, Packet, Payload, Presence,
+    Envelope, Health, Load, Pacemaker, Packet, PacketCounts, Payload, Presence,
     announcements::{Announcements, News},
     detector::Liveness,
     pacemaker::longest_stall,
@@ -75,6 +75,7 @@ pub struct Mesh<M> {
     express_packets: VecDeque<(ServerId, Bytes)>,
     /// Packets carried between two servers that had lost each other.
     pub relayed: u64,
+    sent: PacketCounts,
 }
 
 impl<M: Payload> Mesh<M> {
@@ -99,6 +100,7 @@ impl<M: Payload> Mesh<M> {
             congested: Vec::new(),
             express_packets: VecDeque::new(),
             relayed: 0,
+            sent: PacketCounts::default(),
         }
     }
 
@@ -284,6 +286,11 @@ impl<M: Payload> Mesh<M> {
         lossy.filter(|(id, it)| !it.is_gone() && self.path(**id, it).is_some()).map(|(id, _)| *id)
     }
 
+    /// The packets that it has sent.
+    pub fn sent(&self) -> PacketCounts {
+        self.sent
+    }
+
     /// Takes a packet off the link from `neighbour`.
     pub fn handle_packet(&mut self, neighbour: ServerId, bytes: &[u8]) -> Option<Mail<M>> {
         let packet: Packet<M> = postcard::from_bytes(bytes)
@@ -343,6 +350,7 @@ impl<M: Payload> Mesh<M> {
             let peer = self.peers.get_mut(&to).expect("it is a peer");
             let envelope =
                 peer.seal(self.now, (self.incarnation, clock), (self.beat_number, &self.beat));
+            self.sent.add(envelope.kind());
             match self.path(to, &self.peers[&to]).filter(|&first_hop| first_hop != to) {
                 None => {
                     self.post_express_copy(to, &envelope);

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use meridian_world::{ServerId, Stamp};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{Presence, round_trip::Echo, server_set::ServerSet};
+use crate::{PacketKind, Presence, round_trip::Echo, server_set::ServerSet};
 
 /// Room for an envelope, or for what a message has besides its bulk.
 const USUAL_BYTES: usize = 256;
@@ -13,6 +13,11 @@ const USUAL_BYTES: usize = 256;
 pub trait Payload: Serialize + DeserializeOwned {
     /// Whether it is better lost than delivered after one that was sent later.
     fn needs_order(&self) -> bool;
+
+    /// What a packet that carries it is counted as, unless it carries something that comes earlier in that order.
+    fn kind(&self) -> PacketKind {
+        PacketKind::Other
+    }
 
     /// Whether it is small, may be delivered twice, and mustn't wait behind large packets.
     fn is_urgent(&self) -> bool {
@@ -78,6 +83,14 @@ pub(crate) struct Beat {
     /// The revision of the sender's map.
     pub revision: u64,
     pub presence: Presence,
+}
+
+impl<M: Payload> Envelope<M> {
+    pub(crate) fn kind(&self) -> PacketKind {
+        let bare =
+            if self.header.wants_answer { PacketKind::Heartbeat } else { PacketKind::Receipt };
+        self.messages.iter().map(M::kind).min().unwrap_or(bare)
+    }
 }
 
 impl<M> Packet<M> {
