@@ -122,7 +122,8 @@ impl Balancer {
         let (me, health, usual) = (self.me, self.health(), self.routes.usual());
         let is_served = |region: RegionId| usual[region.index()].is_some();
         self.assignment.review((&self.map, health), &self.heard, is_served);
-        let shares = self.busy.by_region(counts, self.writers.review() as usize);
+        let changes = self.writers.review(counts.values().map(|it| it.views).sum());
+        let shares = self.busy.by_region(counts, changes as usize);
         let part = |(&region, count): (&RegionId, &Headcount)| {
             let (views, weight, share) =
                 (count.views as u32, count.weight as u64, shares[&region].steady);
@@ -309,6 +310,9 @@ impl Balancer {
 
     /// A less busy server for a client that only writes and brings so many `changes`, if it should go.
     pub fn shed_writer(&mut self, now: Moment, changes: u64, lot: u64) -> Option<ServerId> {
+        if !(self.writers.are_much_of_the_work() || self.teams.is_server_full(now)) {
+            return None;
+        }
         self.writers.shed(now, &self.heard[&self.me], changes, &self.heard, lot)
     }
 

@@ -24,7 +24,7 @@ pub(crate) const NOISE: i16 = 5;
 const WORK_AFTER_ARRIVAL: u16 = 4;
 
 /// A viewer's socket takes as much of a front's time as so many changes in each tick.
-const CHANGES_FOR_A_VIEWER: usize = 12;
+pub(crate) const CHANGES_FOR_A_VIEWER: usize = 12;
 
 /// The shares of their time that a server's threads need for their work. The front and the views
 /// are each taken to have half of the machine's cores for whatever they can share out.

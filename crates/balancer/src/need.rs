@@ -1,8 +1,9 @@
 //! Whether a server that has no room would gain by help.
 //!
-//! Time alone can't say. When all servers are short of cores, each seems full of whatever it does, and
-//! views that move only add to that. So help goes to a crowd, which is known by counting, and otherwise
-//! only to a server whose peers are at ease.
+//! Time alone can't say. A server that loses some of its CPU seems full of whatever it does, and views that
+//! move add to its work, and to its network's. So help goes only to a server that has more than its share,
+//! which is known by counting. A crowd keeps growing, and is helped early. A *hot spot* is only a busy part of
+//! town, and is helped once its server has been full for a while.
 
 use meridian_mesh::{Health, Load, Presence, Room};
 use meridian_world::{Moment, ServerId, timing};
@@ -14,18 +15,28 @@ use crate::{
 
 /// A region's views are a crowd if they weigh so many times as much as all of a typical server's own.
 /// The busiest region of an ordinary city stays below this.
-const CROWD_OVER_TYPICAL: u64 = 8;
+const CROWD_OVER_TYPICAL: u64 = 5;
+/// From this size on, a crowd is helped at once, however the other servers are.
+const GREAT_CROWD_OVER_TYPICAL: u64 = 8;
+/// A server is a hot spot if its own views weigh this much, in percent of a typical server's.
+const HOT_SPOT_PERCENT: u64 = 150;
+/// A front that is this busy is as good as full.
+const FULL_FRONT: Load = Load(85);
 
-/// How one server's peers stand.
+/// How one server stands among its peers.
 #[derive(Default)]
 pub(crate) struct Peers {
     count: usize,
-    /// The weight of the median peer's views, apart from those that it helps with.
+    /// The weight of the median peer's views, apart from those that it helps with, and that of all the peers'.
     typical_weight: u64,
+    total_weight: u64,
+    own_weight: u64,
     /// Until then they don't count as at ease.
     uneasy_until: Moment,
     /// When this server last lacked too little room to be worth a helper.
     had_room_at: Moment,
+    /// Since when its work has taken all of its time.
+    full_since: Option<Moment>,
 }
 
 impl Peers {
@@ -43,17 +54,38 @@ impl Peers {
         if has_lost_one || 2 * peers().filter(is_at_ease).count() < self.count {
             self.uneasy_until = now + timing::SETTLING_AFTER_OVERLOAD;
         }
-        if heard[&me].room >= Room(-HELPERS_ROOM / 2) {
+        let own = &heard[&me];
+        if own.room >= Room(-HELPERS_ROOM / 2) {
             self.had_room_at = now;
         }
+        let is_full = own.load >= Load::FULL || own.front_busy >= FULL_FRONT;
+        self.full_since = is_full.then(|| self.full_since.unwrap_or(now));
         weights.sort_unstable();
         self.typical_weight = weights.get(self.count.saturating_sub(1) / 2).copied().unwrap_or(0);
+        self.total_weight = weights.into_iter().fold(0, u64::saturating_add);
+        self.own_weight = own.own_weight;
+    }
+
+    /// Whether a region whose views have this `weight` is a crowd. In a small cluster it need only outweigh all the rest.
+    pub fn is_crowd(&self, weight: u64) -> bool {
+        weight / CROWD_OVER_TYPICAL > self.typical_weight || weight > self.total_weight
+    }
+
+    /// Whether this server has been full for longer than a busy neighbour's hiccup lasts.
+    pub fn is_full(&self, now: Moment) -> bool {
+        self.full_since.is_some_and(|since| now - since >= timing::FULL_FOR)
     }
 
     /// Whether to ask them for help with a region whose views have this `weight`, and which `has_team` or not.
     pub fn would_help(&self, now: Moment, weight: u64, has_team: bool) -> bool {
-        // When all run short at once, the busiest is the first to notice.
-        let is_alone = has_team || now - self.had_room_at >= timing::LOAD_MEMORY;
-        weight / CROWD_OVER_TYPICAL > self.typical_weight || is_alone && now >= self.uneasy_until
+        let is_in_need = if self.is_crowd(weight) {
+            // When all run short at once, the busiest is the first to notice.
+            has_team || now - self.had_room_at >= timing::LOAD_MEMORY
+        } else {
+            let share = self.typical_weight.saturating_mul(HOT_SPOT_PERCENT) / 100;
+            self.own_weight > share && self.is_full(now)
+        };
+        weight / GREAT_CROWD_OVER_TYPICAL > self.typical_weight
+            || is_in_need && now >= self.uneasy_until
     }
 }

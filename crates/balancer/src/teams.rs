@@ -63,6 +63,11 @@ impl Teams {
         self.iter().filter(move |(_, helpers)| helpers.contains(&server)).map(|(region, _)| region)
     }
 
+    /// Whether this server's work has taken all of its time for a while.
+    pub fn is_server_full(&self, now: Moment) -> bool {
+        self.peers.is_full(now)
+    }
+
     /// Takes over the lists of the other deciders. `usual` has each region's usual server.
     pub fn follow(&mut self, me: ServerId, usual: &[Option<ServerId>], heard: &Heard) {
         // One that has only just started may not know its team yet, and learns it from the helpers.
@@ -107,21 +112,29 @@ impl Teams {
             parts.entry(*region).or_insert(OwnPart { share, ..*part });
         }
         for (region, own) in parts.into_iter().filter(|(region, _)| is_mine(region)) {
-            let mut helpers = self.choose_helpers(now, (me, region), own, heard);
+            let helpers = self.helpers.get(&region).into_iter().flatten().filter(|it| **it != me);
+            let helped = helpers.filter_map(|it| heard.get(it)?.part_of(region));
+            let weight = helped.fold(own.weight, |sum, it| sum.saturating_add(it.weight));
+            let mut helpers = self.choose_helpers(now, (me, region), own.share, weight, heard);
             if !helpers.is_empty() {
                 // A standby lists itself, so that it keeps its views when the primary is back.
                 helpers.push(me);
-                self.cut_patches(now, (me, region), &helpers, heard);
+                // Patches move most of a region's views, and a hot spot need pass on only its excess.
+                if self.peers.is_crowd(weight) || !self.division(region).patches.is_empty() {
+                    self.cut_patches(now, (me, region), &helpers, heard);
+                }
                 self.helpers.insert(region, helpers);
             }
         }
     }
 
+    /// The region's views take `own_share` of this server's time, and have this `weight` on the whole team.
     fn choose_helpers(
         &mut self,
         now: Moment,
         (me, region): (ServerId, RegionId),
-        own: OwnPart,
+        own_share: Load,
+        weight: u64,
         heard: &Heard,
     ) -> Vec<ServerId> {
         let mut helpers = self.helpers.remove(&region).unwrap_or_default();
@@ -134,10 +147,8 @@ impl Teams {
         let team = helpers
             .iter()
             .map(part_of)
-            .fold(Part::new(&heard[&me], own.share, is_settled), Part::and);
+            .fold(Part::new(&heard[&me], own_share, is_settled), Part::and);
         let spare = team.spare(helpers.iter().map(|it| (*it, part_of(it))).collect());
-        let helped = helpers.iter().filter_map(|it| heard[it].part_of(region));
-        let weight = helped.fold(own.weight, |sum, it| sum.saturating_add(it.weight));
         let new = match self.peers.would_help(now, weight, !helpers.is_empty()) {
             true => self.recruit(region, team.room, (me, &helpers), heard),
             false => Vec::new(),

@@ -4,15 +4,20 @@ use meridian_mesh::{Health, Presence};
 use meridian_world::{Moment, ServerId, timing};
 
 use crate::{
-    busy::{NOISE, TARGET},
+    busy::{CHANGES_FOR_A_VIEWER, NOISE, TARGET},
     routes::Heard,
 };
+
+/// Writers are why a front is busy if they bring at least one part in so many of its work.
+const WORK_OVER_WRITERS: u64 = 3;
 
 #[derive(Default)]
 pub(crate) struct Writers {
     /// The changes that all clients bring: as last counted, and being counted.
     changes: u64,
     tally: u64,
+    /// The changes that would be as much work as its viewers are.
+    for_viewers: u64,
     /// The share of the front's time that has been sent away since this moment, and still shows as busy.
     sent_away: (Moment, i16),
 }
@@ -23,10 +28,17 @@ impl Writers {
         self.tally += changes;
     }
 
-    /// Returns the changes that all clients have brought since the last review.
-    pub fn review(&mut self) -> u64 {
+    /// Returns the changes that all clients have brought since the last review. The server has so many `views`.
+    pub fn review(&mut self, views: usize) -> u64 {
         self.changes = std::mem::take(&mut self.tally);
+        self.for_viewers = (CHANGES_FOR_A_VIEWER * views) as u64;
         self.changes
+    }
+
+    /// Whether they bring much of the front's work. If not, one that leaves relieves it little, and all
+    /// of that one's changes cross the network from then on.
+    pub fn are_much_of_the_work(&self) -> bool {
+        WORK_OVER_WRITERS * self.changes >= self.changes + self.for_viewers
     }
 
     /// The server for a writer that brings so many `changes` to this server's `own` front, if it

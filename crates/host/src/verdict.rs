@@ -10,13 +10,16 @@
 
 use std::time::Duration;
 
-use meridian_mesh::{Load, Mesh, Outlier, Presence, Waiting};
+use meridian_mesh::{Health, Load, Mesh, Outlier, Presence, Waiting};
 use meridian_world::{Cause, Moment, timing};
 
 use crate::{Message, disk_watch::DiskWatch, lateness::Lateness};
 
 /// A change makes two or three round trips, and has about this much to spare for each.
 const SLOW_ROUND_TRIP: Duration = Duration::from_millis(40);
+/// A resting server's clients add to the others' packets, and may fill their networks in turn. So each that
+/// rests asks as much again of the next, up to so many times.
+const MOST_SLOW_ROUND_TRIPS: u32 = 3;
 /// A peer is not to blame for a round trip if its usual one takes no more than one part in so many.
 const FAR_QUICKER: u32 = 4;
 /// For so long without a break, most peers must be slow to reach.
@@ -48,7 +51,13 @@ impl Verdict {
         mesh: &Mesh<Message>,
     ) {
         disk.review(mesh.close().map(|said| Duration::from_millis(said.write_ms.into())));
-        self.review_network(now, lateness, &Vec::from_iter(mesh.round_trips()));
+        let is_resting_far = |it: &&Presence| {
+            it.health == Health::Slow
+                && Duration::from_millis(it.round_trip_ms.into()) >= SLOW_ROUND_TRIP
+        };
+        let resting = if self.is_slow() { 0 } else { mesh.heard().filter(is_resting_far).count() };
+        let slow = SLOW_ROUND_TRIP * MOST_SLOW_ROUND_TRIPS.min(1 + resting as u32);
+        self.review_network(now, lateness, slow, &Vec::from_iter(mesh.round_trips()));
         let is_far = self.far_since.is_some_and(|since| now - since >= TIME_TO_CONFIRM);
         let defect = match (disk.is_crawling(), is_far) {
             (true, _) => Some(Waiting::Disk),
@@ -74,7 +83,13 @@ impl Verdict {
         }
     }
 
-    fn review_network(&mut self, now: Moment, host: &Lateness, peers: &[(Duration, &Presence)]) {
+    fn review_network(
+        &mut self,
+        now: Moment,
+        host: &Lateness,
+        slow: Duration,
+        peers: &[(Duration, &Presence)],
+    ) {
         let mut round_trips = Vec::from_iter(peers.iter().map(|(round_trip, _)| *round_trip));
         round_trips.sort_unstable();
         // The lower of two, so that one slow peer doesn't make this server seem far.
@@ -82,7 +97,7 @@ impl Verdict {
         self.round_trip = median.copied().unwrap_or_default();
         let blames = |(round_trip, said): &&(Duration, &Presence)| {
             let usual = Duration::from_millis(said.round_trip_ms.into());
-            *round_trip >= SLOW_ROUND_TRIP && usual * FAR_QUICKER <= *round_trip
+            *round_trip >= slow && usual * FAR_QUICKER <= *round_trip
         };
         let is_attentive = host.host_load() < Load::BEHIND && host.busy() <= TOO_BUSY_TO_TELL;
         let stands_out = is_attentive && 2 * peers.iter().filter(blames).count() > peers.len();

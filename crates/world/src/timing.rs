@@ -118,6 +118,8 @@ pub const FIRST_REST_WHEN_SLOW: Duration = ms(30_000);
 pub const LONGEST_REST_WHEN_SLOW: Duration = times(32, FIRST_REST_WHEN_SLOW);
 /// After the whole cluster was overloaded, its measures of work take this long to come down.
 pub const SETTLING_AFTER_OVERLOAD: Duration = ms(3000);
+/// A server with no crowd passes work on only once that has taken all of its time for this long.
+pub const FULL_FOR: Duration = times(4, LOAD_MEMORY);
 /// A helper retires only after this long without being needed.
 pub const HELPER_CALM: Duration = ms(3000);
 /// A crowd's patches are cut again once they have been uneven for this long.

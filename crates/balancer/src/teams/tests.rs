@@ -119,9 +119,22 @@ fn where_most_servers_overrun_only_a_crowd_is_helped_and_a_hot_spot_once_they_ha
     };
     assert_eq!(uneasy(100).review(20).len(), 2);
     let mut hot_spot = uneasy(3);
+    hot_spot.heard.entry(DECIDER).and_modify(|it| (it.own_weight, it.load) = (3, Load::FULL));
     assert_eq!(hot_spot.review(100), []);
     hot_spot.heard.values_mut().for_each(|it| it.overruns = Load(0));
     assert_eq!([29, 1].map(|reviews| hot_spot.review(reviews).len()), [0, 2]);
+}
+
+#[test]
+fn with_no_crowd_only_a_server_that_has_more_than_its_share_and_stays_full_is_helped() {
+    let helpers = |own_weight, load, reviews| {
+        let mut stage = Stage { own_weight, ..Stage::new(-50) };
+        stage.heard.entry(DECIDER).and_modify(|it| (it.own_weight, it.load) = (own_weight, load));
+        stage.review(reviews).len()
+    };
+    assert_eq!(helpers(1, Load::BEHIND, 100), 0, "its machine has lost CPU");
+    assert_eq!(helpers(3, Load(60), 100), 0, "it only overruns some steps");
+    assert_eq!([20, 21].map(|reviews| helpers(3, Load::FULL, reviews)), [0, 2]);
 }
 
 #[test]
