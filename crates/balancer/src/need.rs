@@ -31,6 +31,8 @@ pub(crate) struct Peers {
     typical_weight: u64,
     total_weight: u64,
     own_weight: u64,
+    /// Whether views that are only just opening take much of its room.
+    is_rushed: bool,
     /// Until then they don't count as at ease.
     uneasy_until: Moment,
     /// When this server last lacked too little room to be worth a helper.
@@ -64,11 +66,19 @@ impl Peers {
         self.typical_weight = weights.get(self.count.saturating_sub(1) / 2).copied().unwrap_or(0);
         self.total_weight = weights.into_iter().fold(0, u64::saturating_add);
         self.own_weight = own.own_weight;
+        self.is_rushed = own.steady_room.0 - own.room.0 >= HELPERS_ROOM / 2;
     }
 
-    /// Whether a region whose views have this `weight` is a crowd. In a small cluster it need only outweigh all the rest.
+    /// Whether a region whose views have this `weight` is a crowd. In a small cluster it need only outweigh
+    /// all the rest. A rush to a region that has more than a whole server's share is about to make it one.
     pub fn is_crowd(&self, weight: u64) -> bool {
-        weight / CROWD_OVER_TYPICAL > self.typical_weight || weight > self.total_weight
+        weight / CROWD_OVER_TYPICAL > self.typical_weight
+            || weight > self.total_weight
+            || self.is_rushed && self.exceeds_share(weight)
+    }
+
+    fn exceeds_share(&self, weight: u64) -> bool {
+        weight > self.typical_weight.saturating_mul(HOT_SPOT_PERCENT) / 100
     }
 
     /// Whether this server has been full for longer than a busy neighbour's hiccup lasts.
@@ -82,8 +92,7 @@ impl Peers {
             // When all run short at once, the busiest is the first to notice.
             has_team || now - self.had_room_at >= timing::LOAD_MEMORY
         } else {
-            let share = self.typical_weight.saturating_mul(HOT_SPOT_PERCENT) / 100;
-            self.own_weight > share && self.is_full(now)
+            self.exceeds_share(self.own_weight) && self.is_full(now)
         };
         weight / GREAT_CROWD_OVER_TYPICAL > self.typical_weight
             || is_in_need && now >= self.uneasy_until

@@ -27,7 +27,7 @@ impl Stage {
             ..Presence::default()
         };
         let mut heard = Heard::from_iter((0..10).map(|id| (ServerId(id), idle.clone())));
-        heard.entry(DECIDER).and_modify(|it| it.room = Room(room));
+        heard.entry(DECIDER).and_modify(|it| (it.room, it.steady_room) = (Room(room), Room(room)));
         Self {
             teams: Teams::default(),
             heard,

@@ -98,7 +98,10 @@ pub fn citizen(site: &mut Site, busy: f64) -> (Body, Gait) {
     };
     let spot = site.haunt();
     let body = Body { height_m, ..standing(site, spot) };
-    (body, Gait { busy, teleports: if is_skeleton() { 0.1 } else { 0.01 }, ..Gait::steady(speed_m_s) })
+    (
+        body,
+        Gait { busy, teleports: if is_skeleton() { 0.1 } else { 0.01 }, ..Gait::steady(speed_m_s) },
+    )
 }
 
 fn is_skeleton() -> bool {
