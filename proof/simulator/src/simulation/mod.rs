@@ -14,6 +14,8 @@ mod mischief;
 mod network;
 mod operator;
 mod outages;
+#[cfg(test)]
+mod packet_meter;
 mod pipes;
 pub(crate) mod secrecy;
 mod servers;

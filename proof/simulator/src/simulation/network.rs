@@ -21,6 +21,8 @@ pub(super) struct Network {
     last_arrivals: Vec<Vec<[Moment; 2]>>,
     /// By sender and receiver, if bytes take time: when the last one will have left. The lanes share that time.
     busy_until: Vec<Vec<Moment>>,
+    #[cfg(test)]
+    pub meter: Option<super::packet_meter::PacketMeter>,
 }
 
 impl Network {
@@ -28,6 +30,8 @@ impl Network {
         Self {
             last_arrivals: vec![vec![[Moment(0); 2]; servers]; servers],
             busy_until: vec![vec![Moment(0); servers]; servers],
+            #[cfg(test)]
+            meter: None,
         }
     }
 }
@@ -65,6 +69,10 @@ impl Simulation<'_> {
         packet: Bytes,
     ) {
         let mut leaves_at = self.agenda.now;
+        #[cfg(test)]
+        if let Some(meter) = &mut self.network.meter {
+            meter.count(leaves_at, sender, receiver, lane);
+        }
         let (mut copies, mut most_delay_ms) = (1, 0);
         for (span, fault) in self.mischief.active(self.scenario) {
             match fault {

@@ -15,6 +15,7 @@ mod handoff;
 mod journey;
 mod lost_words;
 mod overload;
+mod packets;
 mod recoveries;
 mod retry_limit;
 mod revocations;

@@ -1,0 +1,103 @@
+//! How many packets a server of the city exchanges with its peers, on machines that are a few milliseconds apart.
+//!
+//! It plays the city's *skeleton*: all that is seen from afar, all avatars that change server, and a few of the
+//! rest. That makes nearly as many packets as the whole city, for a small part of the work.
+
+use std::collections::BTreeMap;
+
+use meridian_workloads::{Kind, Recipe, Track, Workload};
+
+use super::*;
+use crate::simulation::packet_meter::PacketMeter;
+
+/// By then all have logged in, and their connections have followed their views.
+const COUNTED_FROM_MS: u32 = 3000;
+/// An object keeps the connection that created it, and has wandered from there for so long.
+const WANDERED_S: u32 = 30;
+
+fn skeleton(side: u32, until_ms: u32) -> Scenario {
+    let recipe =
+        Recipe { side: Some(side), seconds: Some(WANDERED_S), ..Recipe::new(Workload::City) };
+    let (script, servers) = (recipe.generate().unwrap(), (side * side / 4) as usize);
+    let mut city = Scenario {
+        weather: Weather::Calm,
+        links: Links::Fixed(40),
+        world: script.world.clone(),
+        min_log_bytes: 1 << 20,
+        most_latency_us: 4000,
+        most_fsync_us: 2000,
+        quiet: after_opening(until_ms.into()),
+        ..Scenario::strip(1, servers, 0)
+    };
+    let placement = city.placement();
+    let server_at = |place| placement[script.world.land.region_at(place).index()][0];
+    city.roles.extend((0..servers).map(|it| Role { entrance: Some(it), ..Role::default() }));
+    let is_kept = |it: &&Track| match (it.kind, it.keys.len() > 1, it.keys[0].size_mm) {
+        (Kind::Avatar, ..) | (_, true, 2000..) | (_, false, 5000..) => true,
+        (_, moves, _) => moves && it.id.0.is_multiple_of(32),
+    };
+    for track in script.tracks.iter().filter(is_kept) {
+        let changes = || track.changes().take_while(|it| it.t_ms + 1000 < until_ms);
+        let at = |t_ms| after_opening(if t_ms == 0 { 0 } else { u64::from(t_ms) + 1000 });
+        let (cues, first) =
+            (changes().map(|it| (at(it.t_ms), Cue::Submit(it.change))), track.keys[0].place);
+        let leaves = |edit| matches!(edit, Edit::Update(Patch { place: Some(to), .. }) if server_at(to) != server_at(first));
+        if track.kind != Kind::Avatar {
+            city.roles[server_at(track.keys[track.keys.len() - 1].place)].cues.extend(cues);
+        } else if track.id.0.is_multiple_of(64) || changes().any(|it| leaves(it.change.edit)) {
+            let avatar = Some((track.id, first));
+            city.roles.push(Role { avatar, cues: cues.collect(), ..Role::default() });
+        }
+    }
+    city.roles.iter_mut().for_each(|role| role.cues.sort_by_key(|(at, _)| *at));
+    city
+}
+
+/// Prints what a server sends in a second, and returns its packets in and out.
+fn packets_a_second(side: u32, seconds: u32) -> u64 {
+    let city = skeleton(side, COUNTED_FROM_MS + 1000 * seconds);
+    let mut simulation = Simulation::new(&city);
+    simulation.open();
+    let [before, after] = [after_opening(COUNTED_FROM_MS.into()), city.quiet].map(|until| {
+        simulation.play_until(until);
+        simulation.network.meter.get_or_insert_default();
+        let mut sums = BTreeMap::<_, u64>::new();
+        for process in simulation.servers.iter().flat_map(|it| &it.process) {
+            let (host, views) = (process.host.counters(), process.views.counters().views);
+            let work = [("(entries)", host.entries), ("(views opened)", views.opened)];
+            for (kind, count) in host.sent_packets.named().chain(work) {
+                *sums.entry(kind).or_default() += count;
+            }
+        }
+        sums
+    });
+    let rate = |count: u64| count / u64::from(seconds) / city.machines.len() as u64;
+    let kinds = Vec::from_iter(after.iter().map(|(kind, sum)| (kind, rate(sum - before[kind]))));
+    let PacketMeter { packets, bare_acks, .. } =
+        simulation.network.meter.take().unwrap().finish(city.quiet);
+    let in_and_out = 2 * rate(packets.iter().chain(&bare_acks).sum());
+    let [packets, bare_acks] = [packets, bare_acks].map(|by_lane| by_lane.map(rate));
+    println!(
+        "side {side}: {in_and_out}; hosts and fronts send {packets:?}, and {bare_acks:?} bare acknowledgements; {kinds:?}"
+    );
+    let verdict = simulation.finish();
+    assert_kept(&verdict.history.unwrap(), &verdict.complaints, "the skeleton");
+    in_and_out
+}
+
+#[test]
+fn a_server_of_a_small_city_exchanges_few_packets() {
+    assert!(packets_a_second(6, 1) <= 9000);
+}
+
+#[test]
+#[ignore = "it takes minutes"]
+fn and_one_of_64() {
+    assert!(packets_a_second(16, 3) <= 9001);
+}
+
+#[test]
+#[ignore = "it takes many minutes, and gigabytes"]
+fn and_one_of_256() {
+    assert!(packets_a_second(32, 3) <= 19000);
+}
