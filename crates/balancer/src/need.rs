@@ -86,15 +86,16 @@ impl Peers {
         self.full_since.is_some_and(|since| now - since >= timing::FULL_FOR)
     }
 
-    /// Whether to ask them for help with a region whose views have this `weight`, and which `has_team` or not.
-    pub fn would_help(&self, now: Moment, weight: u64, has_team: bool) -> bool {
-        let is_in_need = if self.is_crowd(weight) {
-            // When all run short at once, the busiest is the first to notice.
-            has_team || now - self.had_room_at >= timing::LOAD_MEMORY
-        } else {
-            self.exceeds_share(self.own_weight) && self.is_full(now)
-        };
+    /// Whether to ask them for help with a crowd that has this `weight`, and which `has_team` or not.
+    pub fn would_help_crowd(&self, now: Moment, weight: u64, has_team: bool) -> bool {
+        // When all run short at once, the busiest is the first to notice.
+        let is_alone = has_team || now - self.had_room_at >= timing::LOAD_MEMORY;
         weight / GREAT_CROWD_OVER_TYPICAL > self.typical_weight
-            || is_in_need && now >= self.uneasy_until
+            || is_alone && now >= self.uneasy_until
+    }
+
+    /// Whether to ask them for help though there is no crowd.
+    pub fn would_help_hot_spot(&self, now: Moment) -> bool {
+        self.exceeds_share(self.own_weight) && self.is_full(now) && now >= self.uneasy_until
     }
 }

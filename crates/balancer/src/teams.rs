@@ -8,7 +8,11 @@
 #[cfg(test)]
 mod tests;
 
-use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use meridian_mesh::{Division, Health, Load, Presence, Room};
 use meridian_world::{Moment, RegionId, ServerId, timing};
@@ -42,6 +46,8 @@ pub(crate) struct Teams {
     helpers: BTreeMap<RegionId, Vec<ServerId>>,
     patches: BTreeMap<RegionId, Patches>,
     peers: Peers,
+    /// The regions whose teams this server has found to be for crowds. The others are hot spots.
+    crowds: BTreeSet<RegionId>,
     /// For each team that this server decides on and that has a helper to spare, since when.
     spare_since: BTreeMap<RegionId, Moment>,
     pub counters: TeamCounters,
@@ -101,6 +107,7 @@ impl Teams {
     ) {
         let is_mine = |region: &RegionId| usual[region.index()] == Some(me);
         self.spare_since.retain(|region, _| is_mine(region));
+        self.crowds.retain(|region| self.helpers.contains_key(region));
         self.peers.review(now, me, heard);
         let mut parts = BTreeMap::from_iter(
             self.helpers.keys().map(|it| (*it, own.get(it).copied().unwrap_or_default())),
@@ -115,12 +122,13 @@ impl Teams {
             let helpers = self.helpers.get(&region).into_iter().flatten().filter(|it| **it != me);
             let helped = helpers.filter_map(|it| heard.get(it)?.part_of(region));
             let weight = helped.fold(own.weight, |sum, it| sum.saturating_add(it.weight));
+            self.crowds.extend(self.peers.is_crowd(weight).then_some(region));
             let mut helpers = self.choose_helpers(now, (me, region), own.share, weight, heard);
             if !helpers.is_empty() {
                 // A standby lists itself, so that it keeps its views when the primary is back.
                 helpers.push(me);
                 // Patches move most of a region's views, and a hot spot need pass on only its excess.
-                if self.peers.is_crowd(weight) || !self.division(region).patches.is_empty() {
+                if self.crowds.contains(&region) || !self.division(region).patches.is_empty() {
                     self.cut_patches(now, (me, region), &helpers, heard);
                 }
                 self.helpers.insert(region, helpers);
@@ -149,7 +157,11 @@ impl Teams {
             .map(part_of)
             .fold(Part::new(&heard[&me], own_share, is_settled), Part::and);
         let spare = team.spare(helpers.iter().map(|it| (*it, part_of(it))).collect());
-        let new = match self.peers.would_help(now, weight, !helpers.is_empty()) {
+        let would_help = match self.crowds.contains(&region) {
+            true => self.peers.would_help_crowd(now, weight, !helpers.is_empty()),
+            false => self.peers.would_help_hot_spot(now),
+        };
+        let new = match would_help {
             true => self.recruit(region, team.room, (me, &helpers), heard),
             false => Vec::new(),
         };
