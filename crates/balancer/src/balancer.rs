@@ -135,7 +135,8 @@ impl Balancer {
         own.parts = counts.iter().filter_map(part).collect();
         if health == Health::Healthy {
             let own_part = |(region, count): (&RegionId, &Headcount)| {
-                (*region, OwnPart { share: shares[region].coming, weight: count.weight as u64 })
+                let (weight, new_weight) = (count.weight as u64, count.new_weight as u64);
+                (*region, OwnPart { share: shares[region].coming, weight, new_weight })
             };
             self.teams.decide(now, me, usual, &counts.iter().map(own_part).collect(), &self.heard);
         }
@@ -310,7 +311,8 @@ impl Balancer {
 
     /// A less busy server for a client that only writes and brings so many `changes`, if it should go.
     pub fn shed_writer(&mut self, now: Moment, changes: u64, lot: u64) -> Option<ServerId> {
-        if !(self.writers.are_much_of_the_work() || self.teams.is_server_full(now)) {
+        let has_crowd = !self.presence().parts.is_empty();
+        if !(has_crowd || self.writers.are_much_of_the_work() || self.teams.is_server_full(now)) {
             return None;
         }
         self.writers.shed(now, &self.heard[&self.me], changes, &self.heard, lot)

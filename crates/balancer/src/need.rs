@@ -9,6 +9,7 @@ use meridian_mesh::{Health, Load, Presence, Room};
 use meridian_world::{Moment, ServerId, timing};
 
 use crate::{
+    OWN_WEIGHT,
     busy::{HELPERS_ROOM, NOISE},
     routes::Heard,
 };
@@ -20,6 +21,10 @@ const CROWD_OVER_TYPICAL: u64 = 5;
 const GREAT_CROWD_OVER_TYPICAL: u64 = 8;
 /// A server is a hot spot if its own views weigh this much, in percent of a typical server's.
 const HOT_SPOT_PERCENT: u64 = 150;
+/// A region has a rush if its views of the last second weigh one part in so many of a typical server's, and
+/// more than a few friends who arrive together.
+const TYPICAL_OVER_RUSH: u64 = 8;
+const LEAST_RUSH: u64 = 4 * OWN_WEIGHT as u64;
 /// A front that is this busy is as good as full.
 const FULL_FRONT: Load = Load(85);
 
@@ -31,8 +36,9 @@ pub(crate) struct Peers {
     typical_weight: u64,
     total_weight: u64,
     own_weight: u64,
-    /// Whether views that are only just opening take much of its room.
-    is_rushed: bool,
+    /// Until then views may be coming from a server that has failed, or back to this one.
+    recovers_until: Moment,
+    reviewed_at: Option<Moment>,
     /// Until then they don't count as at ease.
     uneasy_until: Moment,
     /// When this server last lacked too little room to be worth a helper.
@@ -66,19 +72,20 @@ impl Peers {
         self.typical_weight = weights.get(self.count.saturating_sub(1) / 2).copied().unwrap_or(0);
         self.total_weight = weights.into_iter().fold(0, u64::saturating_add);
         self.own_weight = own.own_weight;
-        self.is_rushed = own.steady_room.0 - own.room.0 >= HELPERS_ROOM / 2;
+        // It is reviewed only while it is healthy.
+        let is_back =
+            self.reviewed_at.replace(now).is_none_or(|then| now - then >= timing::PROBATION);
+        if has_lost_one || is_back && self.total_weight > 0 {
+            self.recovers_until = now + timing::RECOVERY;
+        }
     }
 
     /// Whether a region whose views have this `weight` is a crowd. In a small cluster it need only outweigh
-    /// all the rest. A rush to a region that has more than a whole server's share is about to make it one.
-    pub fn is_crowd(&self, weight: u64) -> bool {
-        weight / CROWD_OVER_TYPICAL > self.typical_weight
-            || weight > self.total_weight
-            || self.is_rushed && self.exceeds_share(weight)
-    }
-
-    fn exceeds_share(&self, weight: u64) -> bool {
-        weight > self.typical_weight.saturating_mul(HOT_SPOT_PERCENT) / 100
+    /// all the rest. A rush is about to make one, and its views have `new_weight`.
+    pub fn is_crowd(&self, now: Moment, weight: u64, new_weight: u64) -> bool {
+        let is_rush = new_weight >= LEAST_RUSH.max(self.typical_weight / TYPICAL_OVER_RUSH)
+            && now >= self.recovers_until;
+        weight / CROWD_OVER_TYPICAL > self.typical_weight || weight > self.total_weight || is_rush
     }
 
     /// Whether this server has been full for longer than a busy neighbour's hiccup lasts.
@@ -96,6 +103,7 @@ impl Peers {
 
     /// Whether to ask them for help though there is no crowd.
     pub fn would_help_hot_spot(&self, now: Moment) -> bool {
-        self.exceeds_share(self.own_weight) && self.is_full(now) && now >= self.uneasy_until
+        let share = self.typical_weight.saturating_mul(HOT_SPOT_PERCENT) / 100;
+        self.own_weight > share && self.is_full(now) && now >= self.uneasy_until
     }
 }

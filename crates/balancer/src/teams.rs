@@ -39,6 +39,8 @@ pub(crate) struct OwnPart {
     /// The share of its time that they take, or are about to.
     pub share: Load,
     pub weight: u64,
+    /// That of those that have only just opened.
+    pub new_weight: u64,
 }
 
 #[derive(Default)]
@@ -122,7 +124,7 @@ impl Teams {
             let helpers = self.helpers.get(&region).into_iter().flatten().filter(|it| **it != me);
             let helped = helpers.filter_map(|it| heard.get(it)?.part_of(region));
             let weight = helped.fold(own.weight, |sum, it| sum.saturating_add(it.weight));
-            self.crowds.extend(self.peers.is_crowd(weight).then_some(region));
+            self.crowds.extend(self.peers.is_crowd(now, weight, own.new_weight).then_some(region));
             let mut helpers = self.choose_helpers(now, (me, region), own.share, weight, heard);
             if !helpers.is_empty() {
                 // A standby lists itself, so that it keeps its views when the primary is back.

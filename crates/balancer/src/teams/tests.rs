@@ -27,7 +27,7 @@ impl Stage {
             ..Presence::default()
         };
         let mut heard = Heard::from_iter((0..10).map(|id| (ServerId(id), idle.clone())));
-        heard.entry(DECIDER).and_modify(|it| (it.room, it.steady_room) = (Room(room), Room(room)));
+        heard.entry(DECIDER).and_modify(|it| it.room = Room(room));
         Self {
             teams: Teams::default(),
             heard,
@@ -43,7 +43,7 @@ impl Stage {
             self.now = self.now + Duration::from_millis(100);
             let own = BTreeMap::from([(
                 REGION,
-                OwnPart { share: self.own_share, weight: self.own_weight },
+                OwnPart { share: self.own_share, weight: self.own_weight, new_weight: 0 },
             )]);
             self.teams.decide(self.now, DECIDER, &[Some(DECIDER)], &own, &self.heard);
         }

@@ -121,7 +121,7 @@ fn a_city_that_is_short_of_cores_enlists_no_helpers() {
 
 #[test]
 fn nor_does_one_with_a_few_slow_machines_and_long_round_trips() {
-    let cities = [50, 70].map(|percent| cities_of_size(9, &[0, 3, 6], percent).take(2));
+    let cities = [110, 130].map(|percent| cities_of_size(9, &[0, 3, 6], percent).take(2));
     let cities = Vec::from_iter(cities.into_iter().flatten().zip([2_500, 12_000].repeat(2)));
     cities.into_par_iter().for_each(|(mut city, most_latency_us)| {
         city.most_latency_us = most_latency_us;

@@ -24,7 +24,7 @@ fn skeleton(side: u32, until_ms: u32) -> Scenario {
         links: Links::Fixed(40),
         world: script.world.clone(),
         min_log_bytes: 1 << 20,
-        most_latency_us: 4000,
+        most_latency_us: 7000,
         most_fsync_us: 2000,
         quiet: after_opening(until_ms.into()),
         ..Scenario::strip(1, servers, 0)
@@ -33,8 +33,8 @@ fn skeleton(side: u32, until_ms: u32) -> Scenario {
     let server_at = |place| placement[script.world.land.region_at(place).index()][0];
     city.roles.extend((0..servers).map(|it| Role { entrance: Some(it), ..Role::default() }));
     let is_kept = |it: &&Track| match (it.kind, it.keys.len() > 1, it.keys[0].size_mm) {
-        (Kind::Avatar, ..) | (_, true, 2000..) | (_, false, 5000..) => true,
-        (_, moves, _) => moves && it.id.0.is_multiple_of(32),
+        (Kind::Avatar, ..) | (_, true, 2000..) | (_, false, 8001..) => true,
+        (_, moves, _) => moves && it.id.0.is_multiple_of(128),
     };
     for track in script.tracks.iter().filter(is_kept) {
         let changes = || track.changes().take_while(|it| it.t_ms + 1000 < until_ms);
