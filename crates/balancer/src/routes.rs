@@ -99,6 +99,11 @@ impl Routes {
         }
     }
 
+    /// Whether a view at `place` could stay on this server, so that it leaves only for the sake of load.
+    pub fn keeps(&self, place: Place) -> bool {
+        matches!(self.judge(place, 0), Verdict::Belongs(_))
+    }
+
     /// The crowd in `region`, if it has one.
     pub fn crowd(&self, region: RegionId) -> Option<&Crowd> {
         self.crowds.get(&region)

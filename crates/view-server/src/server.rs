@@ -254,7 +254,7 @@ impl ViewServer {
             } else if let Some(to) =
                 review.judge(now, view, &mut self.state.coverage, &mut self.counting)
             {
-                self.counters.shed += u64::from(review.routes.covers(self.me, view.place()));
+                self.counters.shed += u64::from(review.routes.keeps(view.place()));
                 view.leave_for(to);
             }
         }
