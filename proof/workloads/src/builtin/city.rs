@@ -59,8 +59,6 @@ pub fn populate(site: &mut Site, pace: &Pace) {
     let loose = (f64::from(objects) * pace.loose_props).round() as u32;
     let fixed = objects.saturating_sub(towers + buildings + ships + vehicles + loose);
 
-    // Trial: nearly all the packets of a full city, for a tenth of its work.
-    let (loose, fixed) = if is_skeleton() { (loose / 12, fixed / 30) } else { (loose, fixed) };
     add_still(site, towers, |site| structure(site, 0.3, 15.0..40.0, 30.0..80.0));
     add_still(site, buildings, |site| structure(site, 0.3, 2.0..10.0, 5.0..20.0));
     add_still(site, fixed, prop);
@@ -79,7 +77,7 @@ pub fn populate(site: &mut Site, pace: &Pace) {
         let gait = Gait { hz, busy: pace.props_busy, ..Gait::steady(site.between(0.3..3.0)) };
         pace.add_mover(site, Kind::Object, body, gait);
     }
-    for _ in 0..site.per_region(AVATARS_A_REGION) / if is_skeleton() { 10 } else { 1 } {
+    for _ in 0..site.per_region(AVATARS_A_REGION) {
         let (body, gait) = citizen(site, pace.avatars_busy);
         pace.add_mover(site, Kind::Avatar, body, gait);
         if let Some(surge_ms) = &pace.surge_ms {
@@ -91,21 +89,13 @@ pub fn populate(site: &mut Site, pace: &Pace) {
 /// An ordinary avatar, who walks, runs or flies, and now and then teleports.
 pub fn citizen(site: &mut Site, busy: f64) -> (Body, Gait) {
     let (speed_m_s, height_m) = match site.between(0..100) {
-        _ if is_skeleton() => (24.0, 1.0),
         0..75 => (1.5, 1.0),
         75..95 => (5.0, 1.0),
         _ => (16.0, site.between(10.0..120.0)),
     };
     let spot = site.haunt();
     let body = Body { height_m, ..standing(site, spot) };
-    (
-        body,
-        Gait { busy, teleports: if is_skeleton() { 0.1 } else { 0.01 }, ..Gait::steady(speed_m_s) },
-    )
-}
-
-fn is_skeleton() -> bool {
-    std::env::var_os("TRIAL_SKELETON").is_some()
+    (body, Gait { busy, teleports: 0.01, ..Gait::steady(speed_m_s) })
 }
 
 /// An avatar on the ground.
