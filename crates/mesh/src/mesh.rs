@@ -21,7 +21,7 @@ use bytes::Bytes;
 use meridian_world::{Moment, ServerId, Stamp, TimeoutClock, timing};
 
 use crate::{
-    Envelope, Health, Load, Pacemaker, Packet, Payload, Presence,
+    Envelope, Health, Load, Pacemaker, Packet, PacketCounts, Payload, Presence,
     announcements::{Announcements, News},
     detector::Liveness,
     pacemaker::longest_stall,
@@ -75,6 +75,7 @@ pub struct Mesh<M> {
     express_packets: VecDeque<(ServerId, Bytes)>,
     /// Packets carried between two servers that had lost each other.
     pub relayed: u64,
+    sent: PacketCounts,
 }
 
 impl<M: Payload> Mesh<M> {
@@ -99,6 +100,7 @@ impl<M: Payload> Mesh<M> {
             congested: Vec::new(),
             express_packets: VecDeque::new(),
             relayed: 0,
+            sent: PacketCounts::default(),
         }
     }
 
@@ -284,6 +286,11 @@ impl<M: Payload> Mesh<M> {
         lossy.filter(|(id, it)| !it.is_gone() && self.path(**id, it).is_some()).map(|(id, _)| *id)
     }
 
+    /// The packets that it has sent.
+    pub fn sent(&self) -> PacketCounts {
+        self.sent
+    }
+
     /// Takes a packet off the link from `neighbour`.
     pub fn handle_packet(&mut self, neighbour: ServerId, bytes: &[u8]) -> Option<Mail<M>> {
         let packet: Packet<M> = postcard::from_bytes(bytes)
@@ -302,7 +309,11 @@ impl<M: Payload> Mesh<M> {
             return None;
         }
         link.round_trip.note_bytes(bytes.len());
-        self.update(neighbour, |link| link.detector.note_word_on_link(now.attentive));
+        if !matches!(packet, Packet::Express(_)) {
+            self.update(neighbour, |link| link.detector.note_word_on_link(now.attentive));
+        } else if !link.detector.is_link_stuck(now.attentive) || self.relay(neighbour).is_none() {
+            self.update(neighbour, |link| link.detector.excuse_link(now.attentive));
+        }
         let (from, mut envelope) = match packet {
             Packet::Pulse { .. } => {
                 self.update(neighbour, |peer| peer.hear_pulse(now.attentive));
@@ -343,6 +354,7 @@ impl<M: Payload> Mesh<M> {
             let peer = self.peers.get_mut(&to).expect("it is a peer");
             let envelope =
                 peer.seal(self.now, (self.incarnation, clock), (self.beat_number, &self.beat));
+            self.sent.add(envelope.kind());
             match self.path(to, &self.peers[&to]).filter(|&first_hop| first_hop != to) {
                 None => {
                     self.post_express_copy(to, &envelope);
@@ -477,14 +489,16 @@ impl<M: Payload> Mesh<M> {
         self.packets.push_back((to, bytes));
     }
 
-    /// The first hop toward the `peer` called `to`. Each peer's search starts elsewhere, which spreads relaying around.
+    /// The first hop toward the `peer` called `to`.
     fn path(&self, to: ServerId, peer: &Peer<M>) -> Option<ServerId> {
-        if peer.is_linked() {
-            return Some(to);
-        }
-        let first = peer.first_relay;
+        if peer.is_linked() { Some(to) } else { self.relay(to) }
+    }
+
+    /// A third server that reaches the peer `to`. Each peer's search starts elsewhere, which spreads relaying around.
+    fn relay(&self, to: ServerId) -> Option<ServerId> {
+        let first = self.peers[&to].first_relay;
         let mut hops = self.peers.range(first..).chain(self.peers.range(..first));
         let leads_there = |hop: &Peer<M>| hop.is_linked() && !hop.beat.cut_from.contains(to);
-        hops.find(|(_, hop)| leads_there(hop)).map(|(hop, _)| *hop)
+        hops.find(|(id, hop)| **id != to && leads_there(hop)).map(|(hop, _)| *hop)
     }
 }

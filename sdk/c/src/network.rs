@@ -13,7 +13,8 @@ use futures_util::{
     stream::{self, FuturesUnordered},
 };
 use meridian_client::{
-    Change, Client, Config, Edit, Error, ObjectId, Place, RegionId, Rotation, Ruling, Version,
+    Addressee, Change, Client, Config, Edit, Error, ObjectId, Place, RegionId, Rotation, Ruling,
+    Version,
 };
 use tokio::{
     runtime,
@@ -31,6 +32,8 @@ static ENDING: Mutex<Vec<JoinHandle<()>>> = Mutex::new(Vec::new());
 pub enum Command {
     Ask(u64, Request),
     SetBudget(u32),
+    SetTakesCalls(bool),
+    Reply(u64, Vec<u8>),
     CatchUp,
     NoteProgress,
     ConfirmMove,
@@ -43,6 +46,8 @@ pub enum Request {
     Read(ObjectId),
     Scan(RegionId),
     Rule(Ruling),
+    Call(Vec<u8>),
+    Send(Addressee, Vec<u8>),
 }
 
 /// Dropping it tells the thread to end, and doesn't wait for that.
@@ -125,25 +130,29 @@ async fn serve(
     let mut answers = FuturesUnordered::new();
     let pass_on = |(number, answer): (u64, Result<Answer, Error>)| {
         // Any other error is the session's, and leaves it open whether the change was made.
-        if matches!(answer, Ok(_) | Err(Error::Refused(_) | Error::Full)) {
+        if matches!(answer, Ok(_) | Err(Error::Refused(_) | Error::Talk(_) | Error::Full)) {
             outlet.send(Message::Answer(number, answer));
         }
     };
     let error = loop {
         tokio::select! {
-                    error = &mut ended => break error.unwrap_or(Error::Panicked),
-                    Some(answer) = answers.next() => pass_on(answer),
-                    Some(command) = commands.next() => match command {
-                        Command::Ask(number, request) => {
-                            answers.push(ask(client, request).map(move |answer| (number, answer)));
-                        }
-                        Command::SetBudget(bytes_per_s) => client.set_budget(bytes_per_s),
-                        Command::CatchUp => client.with_set(|set| outlet.catch_up(set)),
-                        Command::NoteProgress => client.note_progress(),
-        Command::ConfirmMove => client.confirm_move(),
-                        Command::Panic => panic!("meridian_test_panic was called"),
-                    },
+            error = &mut ended => break error.unwrap_or(Error::Panicked),
+            Some(answer) = answers.next() => pass_on(answer),
+            Some(command) = commands.next() => match command {
+                Command::Ask(number, request) => {
+                    answers.push(ask(client, request).map(move |answer| (number, answer)));
                 }
+                Command::SetBudget(bytes_per_s) => client.set_budget(bytes_per_s),
+                Command::SetTakesCalls(takes_calls) => client.set_takes_calls(takes_calls),
+                Command::Reply(call, payload) => {
+                    client.reply(call, &payload).expect("its length has been checked");
+                }
+                Command::CatchUp => client.with_set(|set| outlet.catch_up(set)),
+                Command::NoteProgress => client.note_progress(),
+                Command::ConfirmMove => client.confirm_move(),
+                Command::Panic => panic!("meridian_test_panic was called"),
+            },
+        }
     };
     // A logout's answer comes together with the end, and must not be lost behind it.
     answers.for_each(async |answer| pass_on(answer)).await;
@@ -177,10 +186,14 @@ fn ask(client: &Client, request: Request) -> LocalBoxFuture<'static, Result<Answ
         Request::MoveLatest(id, place, rotation) => {
             client.move_latest(id, place, rotation).map_ok(Answer::Written).boxed_local()
         }
-        Request::Read(id) => client.read(id).map_ok(Answer::Read).boxed_local(),
         Request::Rule(ruling) => {
             client.rule(ruling).map_ok(|()| Answer::Written(Some(Version(0)))).boxed_local()
         }
+        Request::Call(payload) => client.call(&payload).map_ok(Answer::Talked).boxed_local(),
+        Request::Send(to, payload) => {
+            client.send(to, &payload).map_ok(|()| Answer::Talked(Vec::new())).boxed_local()
+        }
+        Request::Read(id) => client.read(id).map_ok(Answer::Read).boxed_local(),
         Request::Scan(region) => client.scan(region).map_ok(Answer::Scanned).boxed_local(),
     }
 }

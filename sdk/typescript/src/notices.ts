@@ -12,6 +12,7 @@ import { type Garment, readGarmentMessage, readOffset, readRotation } from "./ou
 import { type Reader } from "./reader.js";
 import { type Control, readControlMessage, type ViewSettings } from "./rights.js";
 import { readRuleInto, readRules } from "./rules.js";
+import { type Heard, readTalk } from "./talk.js";
 import type { Scan, World, WorldObject } from "./world.js";
 
 /** Close codes from this one up are about one server. Those below it are final. */
@@ -37,6 +38,7 @@ export interface Notice {
   ping?: number;
   report?: boolean;
   credit?: number;
+  talk?: Heard;
   greeting?: Greeting;
   moved?: boolean;
   /** What follows the notice is no frame, but the next bytes of a long message. */
@@ -72,6 +74,7 @@ export interface Welcome {
 export interface Redirect {
   urls: string[];
   transfer?: Uint8Array;
+  isLeaving?: boolean;
 }
 
 export interface Close {
@@ -110,6 +113,7 @@ export function readNotice(message: Reader): Notice {
     33: (field) => explanations.set(...readExplanation(field)),
     46: (field) => (notice.credit = field.varint()),
     45: (field) => (notice.report = field.varint() !== 0),
+    70: (field) => (notice.talk = readTalk(field)),
   });
   notice.answers = sequences.map((number, index) => {
     const zigzag = outcomes[index];
@@ -163,6 +167,7 @@ function readRedirect(message: Reader): Redirect {
   message.fields({
     1: (field) => redirect.urls.push(field.string()),
     2: (field) => (redirect.transfer = field.bytes()),
+    3: (field) => (redirect.isLeaving = field.varint() !== 0),
   });
   return redirect;
 }

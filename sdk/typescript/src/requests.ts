@@ -3,6 +3,7 @@
 import type { Area } from "./areas.js";
 import type { NewGarment } from "./outfits.js";
 import type { Ban, Reserved } from "./rules.js";
+import type { Addressee } from "./talk.js";
 import * as utf8 from "./utf8.js";
 import type { Change, Place } from "./world.js";
 
@@ -12,10 +13,10 @@ const VERBS = { update: 0, create: 1, login: 2, delete: 3, deleteWithChildren: 4
 const ACCESS_VERBS = { grant: 0, revoke: 1, withdraw: 2 };
 const CONTROL_VERBS = { set: 0, claim: 1, use: 2, release: 3 };
 const [EXTRAS, EVENTS, PARTS] = [0x01, 0x20, 0x40];
-const [PACKED, RULES] = [0x80, 0x1000];
+const [PACKED, RULES, TALK] = [0x80, 0x1000, 0x10000];
 export const [REPORTS, MERGES] = [0x200, 0x400];
 /** The optional parts of the protocol that this SDK understands. */
-export const FEATURES = EXTRAS | EVENTS | PARTS | PACKED | REPORTS | MERGES | RULES;
+export const FEATURES = EXTRAS | EVENTS | PARTS | PACKED | REPORTS | MERGES | RULES | TALK;
 
 /** Encoded bytes. Messages are small, so plain arrays are quick enough. */
 export type Encoded = number[];
@@ -207,6 +208,27 @@ export function askAfter(server: number): Encoded {
   return message(15, number(1, server));
 }
 
+export function call(request: number, payload: Uint8Array): Encoded {
+  return say(1, number(1, request).concat(bytes(2, payload)));
+}
+
+export function send(request: number, payload: Uint8Array, to: Addressee): Encoded {
+  const whom = "account" in to ? message(3, utf8.encode(to.account)) : optional(4, to.avatar);
+  return say(2, number(1, request).concat(bytes(2, payload), whom));
+}
+
+export function offer(takesCalls: boolean): Encoded {
+  return say(3, number(1, Number(takesCalls)));
+}
+
+export function reply(call: number, payload: Uint8Array | undefined): Encoded {
+  return say(4, number(1, call).concat(payload ? message(2, payload) : []));
+}
+
+function say(field: number, content: Encoded): Encoded {
+  return message(70, message(field, content));
+}
+
 function varint(value: number): Encoded {
   if (!(Number.isSafeInteger(value) && value >= 0)) throw new RangeError(`${value} can't be sent`);
   const encoded = [];
@@ -231,7 +253,10 @@ function number(field: number, value: number): Encoded {
 
 /** A field with a length, which is sent even when it is empty. */
 function message(field: number, content: Encoded | Uint8Array): Encoded {
-  return [...varint((field << 3) | 2), ...varint(content.length), ...content];
+  const head = [...varint((field << 3) | 2), ...varint(content.length)];
+  if (Array.isArray(content)) return head.concat(content);
+  for (let at = 0; at < content.length; at++) head.push(content[at]!);
+  return head;
 }
 
 function bytes(field: number, content: Encoded | Uint8Array): Encoded {

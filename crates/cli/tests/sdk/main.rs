@@ -12,6 +12,7 @@ mod rules;
 #[path = "../../../client/examples/stroll.rs"]
 #[expect(dead_code, reason = "its main is not this one")]
 mod stroll;
+mod talk;
 mod town;
 
 #[tokio::test]

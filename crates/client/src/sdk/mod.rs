@@ -10,6 +10,7 @@ mod moves;
 mod news;
 mod rules;
 mod socket;
+mod talk;
 mod tcp;
 
 pub use client::Client;
