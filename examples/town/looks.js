@@ -1,6 +1,6 @@
 // How each kind of thing looks: a few boxes.
 
-import { IS_OPEN, NAME, toText } from "./town.js";
+import { beside, inMetres, IS_OPEN, NAME, toText } from "./town.js";
 
 /** Stands for a colour that differs from one object to the next. */
 const OWN = undefined;
@@ -65,6 +65,15 @@ const BOXES = {
     [0, 0, 0.25, 0.14, 0.14, 0.4, GOLD],
     [0, 0, 0.65, 0.35, 0.35, 0.35, GOLD],
   ],
+  shop: [
+    [0, 0, 0, 1, 0.5, 0.33, WOOD],
+    [0, 0, 0.9, 1.1, 0.7, 0.06, 0xef6f6c],
+    ...[-0.47, 0.47].map((x) => [x, 0, 0.33, 0.04, 0.04, 0.57, DARK]),
+  ],
+  hat: [
+    [0, 0, 0, 1, 1, 0.08, DARK],
+    [0, 0, 0.08, 0.55, 0.55, 0.7, DARK],
+  ],
   // Anything that the town didn't make, such as the bots' props.
   crate: [[0, 0, 0, 0.58, 0.58, 0.58, OWN]],
 };
@@ -77,6 +86,16 @@ export function kindOf(object) {
   if (object.isAvatar) return object.properties.has(NAME) ? "player" : "bot";
   if (!kinds.has(object)) kinds.set(object, toText(object.data));
   return Object.hasOwn(BOXES, kinds.get(object)) ? kinds.get(object) : "crate";
+}
+
+/** A thing, and then each garment that it wears, as a thing to draw. */
+export function withOutfit(thing) {
+  const garments = [...(thing.object.outfit?.values() ?? [])].map((garment) => {
+    const pose = inMetres({ ...garment, place: garment.offset });
+    const [kind, yaw] = [kindOf(garment), thing.yaw + pose.yaw];
+    return { ...thing, ...beside(thing, pose), size: pose.size, yaw, kind };
+  });
+  return [thing, ...garments];
 }
 
 export function boxesOf({ kind, object }) {

@@ -4,7 +4,7 @@ import { Captions } from "./captions.js";
 import { drawMap, spotOf } from "./map.js";
 import { Player } from "./player.js";
 import { Scene } from "./scene.js";
-import { DOORWAY, START, TRACK } from "./town.js";
+import { DOORWAY, PLOT, SHOP, START, TRACK } from "./town.js";
 
 const [WALK_M_S, RUN_M_S, TURN_RADIANS_S] = [5, 25, 2];
 const NORTH = Math.PI / 2;
@@ -13,6 +13,8 @@ const SIGHTS = {
   cups: { x: START.x + 1, y: START.y + 3, yaw: NORTH },
   tram: { x: START.x, y: TRACK.y - TRACK.radius - 3, yaw: NORTH },
   garden: { x: DOORWAY.x, y: DOORWAY.y - 8, yaw: NORTH },
+  shop: { x: SHOP.x, y: SHOP.y - 5, yaw: NORTH },
+  plot: { x: PLOT.x, y: PLOT.y - PLOT.reach - 1, yaw: NORTH },
   towers: { x: 600, y: 470, yaw: NORTH },
 };
 
@@ -44,7 +46,8 @@ let [pitch, choice] = [0, undefined];
 addEventListener("keydown", (event) => {
   if (event.target === element("chat")) return;
   pressed.add(event.code);
-  if (event.code === "KeyE" && !event.repeat) choice?.act();
+  if (event.code === "KeyE" && !event.repeat)
+    choice?.act().then((words) => words && captions.tell(words));
   if (event.code === "Enter" && event.target === document.body) element("chat").focus();
 });
 addEventListener("keyup", ({ code }) => pressed.delete(code));

@@ -2,8 +2,8 @@
 
 import { Client, Interpolator } from "../../sdk/typescript/bundle/meridian.js";
 import { kindOf } from "./looks.js";
-import { IS_OPEN, NAME, START } from "./town.js";
-import { beside, distance, inMetres, toBytes, toPlace, toRotation } from "./town.js";
+import { HAT, HEAD, IS_OPEN, LEASE, NAME, START } from "./town.js";
+import { beside, distance, inMetres, toBytes, toPlace, toRotation, toText } from "./town.js";
 
 const NAMES = ["Ada", "Bo", "Cy", "Dee", "Eli", "Fay", "Gus", "Ida", "Jo", "Kit", "Lou", "Max"];
 /** An avatar's place is its middle, which is this far above its feet. */
@@ -11,8 +11,8 @@ const MIDDLE = 1;
 /** Where others see a cup that it carries, and where it sees that itself. */
 const HAND = { x: 0.45, y: -0.35, z: 0 };
 const IN_VIEW = { x: 1.7, y: -0.6, z: 0.4 };
-/** How near something must be to be picked up or boarded. */
-const REACH = { cup: 4, tram: 10 };
+/** How near something must be to be used. */
+const REACH = { cup: 4, tram: 10, shop: 6 };
 
 export class Player {
   // A real world's login service would choose the id, and put it in a token.
@@ -35,7 +35,9 @@ export class Player {
   constructor(servers) {
     const properties = { [NAME]: toBytes(this.name) };
     const avatar = { id: this.id, place: toPlace(this.pose), sizeMm: 1800, properties };
-    this.client = new Client({ servers, avatar });
+    // A world without keys believes these claims. A real one would want them signed.
+    const token = JSON.stringify({ sub: `${this.id}`, role: "player", avatar: this.id });
+    this.client = new Client({ servers, avatar, token });
     this.#interpolator = new Interpolator(this.client);
   }
 
@@ -79,7 +81,7 @@ export class Player {
     return this.client.emit(this.id, toBytes(text));
   }
 
-  /** What the E key would do now, if anything. */
+  /** What the E key would do now, if anything. That may end in words to show. */
   choice(things) {
     const nearest = (kind) =>
       things
@@ -90,6 +92,11 @@ export class Player {
     if (tram) return { text: "board the tram", act: () => this.#board(tram) };
     if (this.#cup) return { text: "put the cup down", act: () => this.#putDown() };
     if (cup) return { text: "pick up the cup", act: () => this.#pickUp(cup.object.id) };
+    if (!nearest("shop")) return;
+    const order = (word) => async () => toText(await this.client.call(toBytes(word)));
+    return this.client.objects.get(this.id)?.outfit?.has(HEAD)
+      ? { text: "rent the plot", act: order(LEASE) }
+      : { text: "get a hat", act: order(HAT) };
   }
 
   #walk(ahead, left, things) {
@@ -138,9 +145,10 @@ export class Player {
 
   async #putDown() {
     const { id, term } = this.#cup;
-    this.#cup = undefined;
     const place = toPlace({ ...this.#onLand(beside(this.pose, { x: 3, y: 0 })), z: 0 });
+    // On another player's plot this is refused, and the cup stays in hand.
     await this.client.update(id, { parent: null, place }, { term });
+    this.#cup = undefined;
     await this.client.release(id, term);
   }
 

@@ -1,8 +1,8 @@
 // Draws things in 3D. It draws all that it is given: there is no draw distance.
 
-import { boxesOf, ownColour } from "./looks.js";
+import { boxesOf, ownColour, withOutfit } from "./looks.js";
 import { Painter } from "./painter.js";
-import { beside, GARDEN, START, TRACK } from "./town.js";
+import { beside, GARDEN, PLOT, START, TRACK } from "./town.js";
 
 /** A little over the heads of a crowd. */
 const EYES_ABOVE_MIDDLE = 1.2;
@@ -16,7 +16,7 @@ export class Scene {
 
   draw(things, pose, pitch) {
     const boxes = [];
-    for (const thing of things) {
+    for (const thing of things.flatMap(withOutfit)) {
       const { size, yaw } = thing;
       for (const [ahead, left, bottom, length, width, height, fixed] of boxesOf(thing)) {
         const offset = { x: ahead * size, y: left * size, z: (bottom + height / 2) * size };
@@ -55,6 +55,7 @@ function ground({ columns, rows, regionSideMm }) {
     [sheet(width, depth), 0x93c97c, width / 2, depth / 2],
     [sheet(9, 150), 0xe6d9c0, START.x, START.y + 60],
     [sheet(2 * GARDEN.reach, 2 * GARDEN.reach), 0xcbbaf2, GARDEN.x, GARDEN.y],
+    [sheet(2 * PLOT.reach, 2 * PLOT.reach), 0xc9a27a, PLOT.x, PLOT.y],
     [ring(0, TRACK.radius + 5), 0xe6d9c0, TRACK.x, TRACK.y],
     [ring(TRACK.radius - 1.6, TRACK.radius + 1.6), 0x9aa3b2, TRACK.x, TRACK.y],
     ...borders(columns).map((x) => [sheet(0.5, depth), 0x2f80ed, x, depth / 2]),

@@ -1,11 +1,12 @@
-// The town's service: it builds the town, drives the trams, opens the door, and decides who sees
+// The town's service: it builds the town, drives the trams, keeps the shop, opens the door, and decides who sees
 // the garden. It is an ordinary client, which watches the door through a camera.
 //
 // A real world would run this on a machine of its own. Here worker.js runs it in the browser.
 
 import { Client } from "../../sdk/typescript/bundle/meridian.js";
 import { DOORWAY, GARDEN, GARDEN_LAYER, IS_OPEN, NAME, START, TRACK } from "./town.js";
-import { distance, inMetres, toBytes, toPlace, toRotation } from "./town.js";
+import { HAT, HEAD, LEASE, PLOT, SHOP } from "./town.js";
+import { distance, inMetres, toBytes, toPlace, toRotation, toText } from "./town.js";
 
 const [CAMERA, DOOR] = [8_000_000, 8_000_001];
 const TRAMS = [8_000_002, 8_000_003, 8_000_004];
@@ -19,6 +20,7 @@ export async function serve(servers) {
   const ended = new Promise((resolve) => client.on("error", resolve));
   await client.connect();
   await build(client);
+  client.answerCalls(async (call) => toBytes(await keepShop(client, call)));
 
   const guests = new Set();
   const timer = setInterval(() => {
@@ -39,6 +41,21 @@ function drive(client, id, lead) {
   const [x, y] = [Math.cos(angle), Math.sin(angle)].map((part) => part * TRACK.radius);
   const place = toPlace({ x: TRACK.x + x, y: TRACK.y + y });
   client.moveLatest(id, place, toRotation(angle + Math.PI / 2)).catch(console.warn);
+}
+
+/** A real shop would look at the account's money first, in the game's own database. */
+async function keepShop(client, { account, avatar, payload }) {
+  if (toText(payload) === HAT) {
+    const hat = { data: toBytes("hat"), sizeMm: 700, offset: toPlace({ x: 0, y: 0, z: 0.8 }) };
+    // From now on only the shop dresses this avatar, and each of its logins finds the hat on.
+    await client.update(avatar, { outfit: { [HEAD]: hat }, reserved: { outfit: true } });
+    return "You wear a hat. It is a part of your avatar, so it comes and goes with you.";
+  }
+  if (toText(payload) !== LEASE) return "The shop has no such thing.";
+  const { x, y, reach } = PLOT;
+  const [min, max] = [-reach, reach].map((by) => toPlace({ x: x + by, y: y + by }));
+  await client.setParcel({ minX: min.x, minY: min.y, maxX: max.x, maxY: max.y }, [account]);
+  return "The brown plot is yours. The servers let nobody else put a cup down there.";
 }
 
 function tendDoor(client, players) {
@@ -113,6 +130,7 @@ function build(client) {
     add("statue", 2, { x: x + along * 0.7, y: y + 4, yaw: 0.8 }, { layer: GARDEN_LAYER });
   }
   add("door", 4, DOORWAY, { id: DOOR });
+  add("shop", 3, SHOP);
 
   const unlessThere = (error) => error.refusal === "DUPLICATE_ID" || Promise.reject(error);
   return Promise.all(made.map((creation) => creation.catch(unlessThere)));

@@ -11,6 +11,12 @@ export const TRACK = { x: 256, y: 256, radius: 26 };
 /** The private garden is a square with a door in its south wall. */
 export const GARDEN = { x: 238, y: 220, reach: 6 };
 export const DOORWAY = { x: GARDEN.x, y: GARDEN.y - GARDEN.reach };
+/** The shop hands out hats, and lets the plot. A player calls the service with one of these words. */
+export const SHOP = { x: 261, y: 204 };
+export const [HAT, LEASE] = ["hat", "lease"];
+export const PLOT = { x: 264, y: 218, reach: 6 };
+/** The slot of an outfit that has the hat. */
+export const HEAD = 0;
 
 const TURN = 65_536;
 export const toPlace = ({ x, y, z = 0 }) => ({ x: x * 1000, y: y * 1000, z: z * 1000 });

@@ -98,6 +98,11 @@ impl Accounts {
         self.stretch = stretch;
     }
 
+    /// Whether no player is here, or has been lately.
+    pub fn is_empty(&self) -> bool {
+        self.accounts.is_empty()
+    }
+
     /// Judges a Hello. Call it for each one whose token is good, before any other work.
     pub fn charge_hello(&mut self, now: Moment, who: &Identity) -> Result<(), Denial> {
         let was_ahead = self.is_ahead_of_rate(now, who);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use meridian_world::{Moment, ObjectId, Stamp};
 
-use crate::{Claims, Denial, Identity, TokenKey};
+use crate::{Claims, Denial, Grant, Identity, Rejection, Role, TokenKey};
 
 /// Checks login tokens for one world.
 pub struct Authenticator {
@@ -13,12 +13,12 @@ pub struct Authenticator {
 }
 
 impl Authenticator {
-    /// Trusts tokens that one of `keys` signed for `world`. With no keys, everyone is a service.
+    /// Trusts tokens that one of `keys` signed for `world`. With no keys, everyone is a service that doesn't say that it is a player.
     pub fn new(keys: Vec<TokenKey>, world: &str) -> Self {
         Self { keys, world: world.to_owned() }
     }
 
-    /// Whether any token is checked, so that there can be players.
+    /// Whether any token is checked.
     pub fn has_keys(&self) -> bool {
         !self.keys.is_empty()
     }
@@ -37,7 +37,7 @@ impl Authenticator {
         avatar: Option<ObjectId>,
     ) -> Result<Identity, Denial> {
         if self.keys.is_empty() {
-            return Ok(Identity::anonymous_service());
+            return on_trust(now, token, avatar);
         }
         let since_1970 = Duration::from_micros(wall_clock.0);
         let Claims { grant, expires_s, .. } =
@@ -49,10 +49,37 @@ impl Authenticator {
     }
 }
 
+/// A world without keys takes a player's bare claims. They can only lower its rights, and let a game try its rules.
+fn on_trust(now: Moment, token: &str, avatar: Option<ObjectId>) -> Result<Identity, Denial> {
+    if !token.starts_with('{') {
+        return Ok(Identity::anonymous_service());
+    }
+    let grant: Grant =
+        serde_json::from_str(token).map_err(|error| Rejection::Malformed(error.to_string()))?;
+    if grant.role != Role::Player {
+        return Err(Rejection::Malformed("only a player's claims may be bare".to_owned()).into());
+    } else if avatar.is_some_and(|avatar| !grant.may_view_from(avatar)) {
+        return Err(Denial::OtherAvatar);
+    }
+    Ok(Identity::new(grant, now, Duration::MAX))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Grant, Rejection, Role};
+
+    #[test]
+    fn bare_claims_make_a_player_only_in_a_world_without_keys() {
+        let log_in = |keys, token| {
+            Authenticator::new(keys, "town").authenticate((Moment(0), Stamp(0)), token, None).ok()
+        };
+        let (ada, key) =
+            (r#"{"sub":"ada","role":"player"}"#, TokenKey::parse(&[b'k'; 32]).unwrap());
+        assert!(log_in(vec![], ada).unwrap().is_player());
+        assert!(log_in(vec![key], ada).is_none());
+        assert!(log_in(vec![], r#"{"sub":"olga","role":"operator"}"#).is_none());
+        assert!(log_in(vec![], "any.signed.token").unwrap().is_anonymous());
+    }
 
     #[test]
     fn a_login_ends_with_its_token() {

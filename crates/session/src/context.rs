@@ -191,7 +191,7 @@ impl Shared {
         who: &Identity,
         knows_rules: bool,
     ) -> Result<(), Farewell> {
-        if !self.bans.is_ready() && who.is_player() {
+        if !self.bans.is_ready() && who.is_player() && self.authenticator.has_keys() {
             let problem = "the server has just started, and doesn't know yet who is banned";
             return Err(Farewell::new(Reason::Unavailable, problem));
         }
@@ -203,9 +203,9 @@ impl Shared {
         Err(Farewell(if knows_rules { Reason::Banned } else { Reason::Forbidden }, problem))
     }
 
-    /// Asks for news of bans when that is due. A cluster with no keys has no players to ban.
+    /// Asks for news of bans when that is due. A cluster with no keys seldom has players to ban.
     pub fn poll_bans(&mut self, cx: &mut Context) {
-        if self.authenticator.has_keys()
+        if (self.authenticator.has_keys() || !self.accounts.is_empty())
             && let Some(read) = self.bans.poll(cx.real_now)
         {
             cx.ask((ConnectionId::SERVER, Subject::Region(Ban::KEEPER)), (0, read), None);

@@ -1,4 +1,4 @@
-// Runs the examples of docs/building/recipes.md, against what would be published.
+// Runs the examples of docs/building/recipes.md and rules.md, against what would be published.
 
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
@@ -19,16 +19,28 @@ const RECIPES = {
   host: "9000062 has come\n9000062 rings: Ding dong\n9000062 has gone\n",
 };
 
+const RULES = {
+  "rules/hat": "Ada wears a hat\nShe has taken it off\n",
+  "rules/sword": "NOT_OWNER\nIt is bob's\n",
+  "rules/health": "RESERVED\nAda has 20 points\n",
+  "rules/jail": "I have been moved to 900 m\nTOO_FAST\n",
+  "rules/plot": "ON_PARCEL\nIt is for bob\n",
+  "rules/ban": "BANNED\n",
+};
+
+function assertShown(name: string) {
+  const guide = `docs/building/${name.startsWith("rules/") ? "rules" : "recipes"}.md`;
+  const isShown = readText(guide).includes(readText(`sdk/typescript/examples/${name}.mjs`));
+  assert.ok(isShown, `copy examples/${name}.mjs into ${guide}`);
+}
+
 test("each recipe is in the guide, and runs", { timeout: 120_000 }, async (t) => {
   const { servers } = await startCluster(t, 3);
-  for (const [name, expected] of Object.entries(RECIPES)) {
-    const file = `examples/${name}.mjs`;
-    const isShown = readText("docs/building/recipes.md").includes(
-      readText(`sdk/typescript/${file}`),
-    );
-    assert.ok(isShown, `copy ${file} into docs/building/recipes.md`);
-    const options = { cwd: SDK, signal: t.signal };
-    const { stdout } = await promisify(execFile)("node", [file, servers[0]!], options);
+  assertShown("rules/cast");
+  for (const [name, expected] of Object.entries({ ...RECIPES, ...RULES })) {
+    assertShown(name);
+    const args = [`examples/${name}.mjs`, servers[0]!];
+    const { stdout } = await promisify(execFile)("node", args, { cwd: SDK, signal: t.signal });
     assert.equal(stdout, expected);
   }
 });
