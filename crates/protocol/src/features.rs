@@ -21,6 +21,8 @@ impl Features {
     pub const MERGES: Self = Self(1024);
     /// The client knows the refusals and the reason for closing that name a game's own rules.
     pub const RULES: Self = Self(4096);
+    /// The client knows calls and messages.
+    pub const TALK: Self = Self(1 << 16);
     /// All that this release knows.
     pub const ALL: Self = Self(
         Self::EXTRAS.0
@@ -28,8 +30,9 @@ impl Features {
             | Self::PARTS.0
             | Self::PACKED.0
             | Self::REPORTS.0
-            | Self::MERGES.0
-            | Self::RULES.0,
+            | Self::RULES.0
+            | Self::TALK.0
+            | Self::MERGES.0,
     );
 
     /// Those among `bits` that this release knows.

@@ -9,6 +9,7 @@ use meridian_placement::Map;
 use meridian_protocol::wire::close::Reason;
 use meridian_region::Operation;
 use meridian_relay::{ToView, ViewId};
+use meridian_talk::Exchange;
 use meridian_world::{Ban, Moment, ObjectId, Place, ServerId, Stamp, Version};
 
 use crate::{
@@ -55,6 +56,8 @@ pub struct Context<'a> {
     pub balancer: &'a mut Balancer,
     /// The way to the regions.
     pub gateway: &'a mut Gateway,
+    /// The way for calls and messages.
+    pub exchange: &'a mut Exchange,
     /// Where this server's mirror last saw an object.
     pub locate: &'a dyn Fn(ObjectId) -> Option<Sighting>,
     /// What is giving way now.
@@ -115,7 +118,7 @@ impl Context<'_> {
 pub(crate) struct Shared {
     pub me: ServerId,
     pub signer: Signer,
-    authenticator: Authenticator,
+    pub authenticator: Authenticator,
     pub accounts: Accounts,
     pub attendance: Attendance,
     pub bans: BanList,
@@ -188,7 +191,7 @@ impl Shared {
         who: &Identity,
         knows_rules: bool,
     ) -> Result<(), Farewell> {
-        if !self.bans.is_ready() && who.is_player() {
+        if !self.bans.is_ready() && who.is_player() && self.authenticator.has_keys() {
             let problem = "the server has just started, and doesn't know yet who is banned";
             return Err(Farewell::new(Reason::Unavailable, problem));
         }
@@ -200,9 +203,9 @@ impl Shared {
         Err(Farewell(if knows_rules { Reason::Banned } else { Reason::Forbidden }, problem))
     }
 
-    /// Asks for news of bans when that is due. A cluster with no keys has no players to ban.
+    /// Asks for news of bans when that is due. A cluster with no keys seldom has players to ban.
     pub fn poll_bans(&mut self, cx: &mut Context) {
-        if self.authenticator.has_keys()
+        if (self.authenticator.has_keys() || !self.accounts.is_empty())
             && let Some(read) = self.bans.poll(cx.real_now)
         {
             cx.ask((ConnectionId::SERVER, Subject::Region(Ban::KEEPER)), (0, read), None);

@@ -24,4 +24,5 @@ mod pointers;
 mod rules;
 mod scene;
 mod status;
+mod talk;
 mod values;

@@ -15,6 +15,7 @@ mod handoff;
 mod journey;
 mod lost_words;
 mod overload;
+mod packets;
 mod recoveries;
 mod retry_limit;
 mod revocations;
@@ -67,6 +68,7 @@ impl Scenario {
             avatar_grace_ms: 30_000,
         };
         Self {
+            has_outfits: false,
             weather: Weather::Showers,
             bug: None,
             links: Links::Local,
