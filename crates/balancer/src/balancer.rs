@@ -122,7 +122,8 @@ impl Balancer {
         let (me, health, usual) = (self.me, self.health(), self.routes.usual());
         let is_served = |region: RegionId| usual[region.index()].is_some();
         self.assignment.review((&self.map, health), &self.heard, is_served);
-        let shares = self.busy.by_region(counts, self.writers.review() as usize);
+        let changes = self.writers.review(counts.values().map(|it| it.views).sum());
+        let shares = self.busy.by_region(counts, changes as usize);
         let part = |(&region, count): (&RegionId, &Headcount)| {
             let (views, weight, share) =
                 (count.views as u32, count.weight as u64, shares[&region].steady);
@@ -134,7 +135,8 @@ impl Balancer {
         own.parts = counts.iter().filter_map(part).collect();
         if health == Health::Healthy {
             let own_part = |(region, count): (&RegionId, &Headcount)| {
-                (*region, OwnPart { share: shares[region].coming, weight: count.weight as u64 })
+                let (weight, new_weight) = (count.weight as u64, count.new_weight as u64);
+                (*region, OwnPart { share: shares[region].coming, weight, new_weight })
             };
             self.teams.decide(now, me, usual, &counts.iter().map(own_part).collect(), &self.heard);
         }
@@ -309,6 +311,10 @@ impl Balancer {
 
     /// A less busy server for a client that only writes and brings so many `changes`, if it should go.
     pub fn shed_writer(&mut self, now: Moment, changes: u64, lot: u64) -> Option<ServerId> {
+        let has_crowd = !self.presence().parts.is_empty();
+        if !(has_crowd || self.writers.are_much_of_the_work() || self.teams.is_server_full(now)) {
+            return None;
+        }
         self.writers.shed(now, &self.heard[&self.me], changes, &self.heard, lot)
     }
 

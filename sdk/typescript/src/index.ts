@@ -5,12 +5,14 @@ export {
   ArgumentError,
   type CloseReason,
   ClosedError,
+  type Failure,
   FullError,
   MalformedError,
   MeridianError,
   type Refusal,
   RefusedError,
   StoppedError,
+  TalkError,
   UnreachableError,
 } from "./errors.js";
 export type { ClientEvents } from "./events.js";
@@ -19,6 +21,7 @@ export type { Options } from "./options.js";
 export type { Garment, NewGarment, OutfitPatch } from "./outfits.js";
 export { CAMERA_LAYER, type Control, SOMEONE_ELSE, type ViewSettings } from "./rights.js";
 export type { Ban, Movement, Parcel, Reserved, Rules } from "./rules.js";
+export type { Addressee, Call, CallHandler } from "./talk.js";
 export type {
   Camera,
   Condition,
