@@ -32,6 +32,8 @@ Outfits were the second problem. Each viewer walked over every child in its set 
 - A cell's list serves a margin of 1.6 m, so a walker changes neighbourhood between two turns, and one who sways on an edge doesn't change at all.
 - A child is *sheltered* if it can be seen only from where its parent is. Only the others are walked. Any object is registered again only when it leaves a tile of 1 m.
 
+[Districts](districts.md) later took over the predictors, and rows became the jobs.
+
 ## Roofline
 
 For a concert's frame on one core, with everything in the cache: 950 symbols to join at 1.3 ns, 150 tests of 64 seats at 8 ns, 30 changes to encode at 30 ns,

@@ -939,3 +939,4 @@ a founding folder that was replaced must now exit, and only the new paced walker
 | `backup`: the format that must be refused as unknown is 3, and was 2 | Format 2 now exists. |
 | `session`: the test of padding names an id with each sequence number | Stricter: an answer for another id must not be held. |
 | The checker's rule that a player changes only its own objects now asks who owned the object at the commit | It is as it was for every object on which no change sets a rule. |
+| `view/src/records.rs`: one frame's demand no longer makes a table of records be kept | A table is now kept only while it is wanted more than it changes. The test still holds that a table which is taken up again has no old record. |

@@ -9,4 +9,5 @@ For a while both left together. That was `flicker`, which must never be broken: 
 The promise allows such a leave only with a parent that is deleted or hidden, so the views and both checkers now ask for that.
 
 A fix must send the parent's states though it is out of sight. [Views once did](../parents-and-children.md#where-the-plan-changed), at the cost of several mechanisms.
+It would also break `wrong_state`, since those states are not visible, and would tell a client that replays a `Watch` where the parent has gone. So it stays.
 The test is `nor_does_one_keep_a_van_where_it_was_before_it_drove_out_of_sight`. Two stories in `former_children.rs` and one in `stopped_regions.rs`, which used to pass, are expected to fail by these two deadlines and nothing else.

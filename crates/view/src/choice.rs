@@ -37,7 +37,7 @@ pub(crate) struct Plans {
     sweeping: Seats,
     lots: [Seats; LOTS as usize],
     any_lots: Lots,
-    /// Their turns are the ones that the neighbourhood has offered.
+    /// Their turns are the ones that the district has offered.
     in_step: Seats,
     /// Their clients read symbols, and some have been punctual enough to start on a list.
     pub packing: Seats,

@@ -82,7 +82,7 @@ pub(crate) struct Share {
     pub largest: bool,
     /// Whether it gets all the rest too.
     pub sweeps: bool,
-    /// Whether it takes the turns that its neighbourhood has offered, and how long a lap it would have offered next.
+    /// Whether it takes the turns that its district has offered, and how long a lap it would have offered next.
     pub is_in_step: bool,
     pub wished_lap_ms: Option<f32>,
 }

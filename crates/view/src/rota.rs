@@ -1,9 +1,9 @@
 //! When a rationed viewer's distant objects have their turns.
 //!
 //! Objects are dealt into lots by their keys, and a hand goes round the lots. Each rationed viewer has a hand of its
-//! own. But neighbours can share a list's predictors only if they take its turns together, so a neighbourhood
+//! own. But neighbours can share a list's predictors only if they take its turns together, so a district
 //! has a hand too, and offers its turns to all whose promises that keeps. All hands start by one clock, so a
-//! viewer that walks into another neighbourhood finds its hand in the same place.
+//! viewer that walks into another district finds its hand in the same place.
 
 use meridian_index::LOTS;
 
@@ -95,7 +95,7 @@ pub(crate) fn each_lot(lots: Lots) -> impl Iterator<Item = u8> {
     meridian_index::each_seat(lots.into()).map(|lot| lot as u8)
 }
 
-/// The turns that a neighbourhood's lists take in one step.
+/// The turns that a district's lists take in one step.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Offer {
     pub lots: Lots,
@@ -106,7 +106,7 @@ pub(crate) struct Offer {
     hand: Hand,
 }
 
-/// A neighbourhood's hand. It goes as fast as any of its viewers wished at the turn before.
+/// A district's hand. It goes as fast as any of its viewers wished at the turn before.
 #[derive(Debug, Default)]
 pub(crate) struct Beat {
     rota: Option<Box<Rota>>,

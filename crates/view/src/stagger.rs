@@ -2,8 +2,7 @@
 //!
 //! A cell is brought up to date for every step in which one of its viewers is due, so neighbours
 //! go together. The more of them do, the more work their neighbourhood shares. But steps should
-//! be even, so a crowd is spread over as many as that takes. While that allows, nearby cells go together too,
-//! as a [district](crate::districts).
+//! be even, so a crowd is spread over as many as that takes.
 
 use std::cmp::Reverse;
 
@@ -16,15 +15,8 @@ use crate::Step;
 const BATCH: u32 = 128;
 /// More of them join a step until it exceeds the mean by this part of it.
 const UNEVENNESS: u32 = 16;
-
-/// A cell's first viewer joins its district's step unless that exceeds the mean by this part of it.
-const DISTRICT_UNEVENNESS: u32 = 4;
-/// A district is this power of two of cells across.
+/// A [district](crate::districts) is this power of two of cells across.
 const DISTRICT_BITS: u32 = 2;
-
-fn block_of(square: Square) -> Square {
-    square.map(|it| it >> DISTRICT_BITS)
-}
 
 /// A viewer's cell, the length of its tick, and its step of that tick.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -34,51 +26,40 @@ pub(crate) struct Turn {
     phase: usize,
 }
 
-/// Of the viewers with one length of tick, how many have each phase: in all, in each cell, and in each block of cells.
+/// Of the viewers with one length of tick, how many have each phase: in all, and in each cell.
 #[derive(Debug)]
 pub(crate) struct Stagger {
     all: Vec<u32>,
     cells: HashMap<Square, Vec<u32>>,
-    blocks: HashMap<Square, Vec<u32>>,
 }
 
 impl Stagger {
     pub fn new(tick: Step) -> Self {
-        Self { all: vec![0; tick as usize], cells: HashMap::default(), blocks: HashMap::default() }
+        Self { all: vec![0; tick as usize], cells: HashMap::default() }
     }
 
     pub fn take_turn(&mut self, square: Square) -> Turn {
         let here = self.cells.entry(square).or_insert_with(|| vec![0; self.all.len()]);
-        let around = self.blocks.entry(block_of(square)).or_insert_with(|| vec![0; self.all.len()]);
-        let is_first = here.iter().all(|&count| count == 0);
         let mean = self.all.iter().sum::<u32>() / self.all.len() as u32;
         // A cell that is in every step anyway can be used to make them even.
         let is_everywhere = here.iter().all(|&count| count >= BATCH);
         let cost = |&phase: &usize| {
             let has_room = here[phase] < BATCH || self.all[phase] <= mean + mean / UNEVENNESS;
             let neighbours = if is_everywhere { 0 } else { here[phase] };
-            let may_join = is_first && self.all[phase] <= mean + mean / DISTRICT_UNEVENNESS;
-            (
-                !has_room,
-                Reverse(neighbours),
-                Reverse(around[phase] * u32::from(may_join)),
-                self.all[phase],
-            )
+            (!has_room, Reverse(neighbours), self.all[phase])
         };
         let phase = (0..self.all.len()).min_by_key(cost).expect("a tick has at least one step");
         here[phase] += 1;
-        around[phase] += 1;
         self.all[phase] += 1;
         Turn { square, tick: self.all.len() as Step, phase }
     }
 
     pub fn leave(&mut self, Turn { square, phase, .. }: Turn) {
         self.all[phase] -= 1;
-        for (counts, square) in [(&mut self.cells, square), (&mut self.blocks, block_of(square))] {
-            let Some(here) = counts.get_mut(&square) else { continue };
+        if let Some(here) = self.cells.get_mut(&square) {
             here[phase] -= 1;
             if here.iter().all(|&count| count == 0) {
-                counts.remove(&square);
+                self.cells.remove(&square);
             }
         }
     }
@@ -87,7 +68,7 @@ impl Stagger {
 impl Turn {
     /// The same for all of its district.
     pub fn of_district(self) -> Self {
-        Self { square: block_of(self.square), ..self }
+        Self { square: self.square.map(|it| it >> DISTRICT_BITS), ..self }
     }
 
     /// Its first step after `now`.

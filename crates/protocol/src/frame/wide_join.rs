@@ -15,7 +15,7 @@ pub(super) fn join(
     pieces: &[[Piece; 8]],
 ) -> Option<(u64, u32)> {
     let is_able = is_x86_feature_detected!("avx512vbmi2") && is_x86_feature_detected!("avx512bw");
-    #[expect(unsafe_code, reason = "a third of the time of a plain loop: see journal/districts.md")]
+    #[expect(unsafe_code, reason = "a plain loop is slower: see journal/districts.md")]
     // SAFETY: the processor has the features that it needs, and each of those implies the others.
     is_able.then(|| unsafe { join_eights(frame, (bits, count), pieces) })
 }
