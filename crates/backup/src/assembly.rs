@@ -109,7 +109,12 @@ impl Groups {
                 self.items.push(object.id.0, &item)?;
             }
         }
-        Ok(Some(Export { items: self.items.finish(), revoked: self.revoked, rules: self.rules }))
+        Ok(Some(Export {
+            items: self.items.finish(),
+            revoked: self.revoked,
+            rules: self.rules,
+            area: None,
+        }))
     }
 }
 

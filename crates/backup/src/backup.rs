@@ -28,7 +28,7 @@ impl Backup {
 
     /// As [`Export::write`].
     pub fn write(&self, world: &World, mut out: impl Write) -> io::Result<()> {
-        file::write_head(world, self.items.len(), &self.revoked, &self.rules, &mut out)?;
+        file::write_head((world, None), self.items.len(), &self.revoked, &self.rules, &mut out)?;
         self.items.values().try_for_each(|item| file::write_item(item, &mut out))?;
         out.flush()
     }

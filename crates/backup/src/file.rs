@@ -4,7 +4,7 @@
 use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
 
 use encoding_rs_io::DecodeReaderBytes;
-use meridian_world::{Land, ObjectId, World};
+use meridian_world::{Area, Land, ObjectId, World};
 use serde::Serialize;
 
 use crate::{
@@ -41,7 +41,7 @@ impl Export {
     /// Writes the file.
     pub fn write(&self, world: &World, out: impl Write) -> io::Result<()> {
         let mut out = BufWriter::with_capacity(BUFFER_BYTES, out);
-        write_head(world, self.objects(), &self.revoked, &self.rules, &mut out)?;
+        write_head((world, self.area), self.objects(), &self.revoked, &self.rules, &mut out)?;
         let mut items = self.items.reader().map_err(io::Error::other)?;
         while let Some(item) = items.next().map_err(io::Error::other)? {
             write_item(&item, &mut out)?;
@@ -80,13 +80,13 @@ impl Export {
 
 /// Writes the lines that come before the objects'.
 pub(crate) fn write_head(
-    world: &World,
+    (world, area): (&World, Option<Area>),
     objects: usize,
     revoked: &Revoked,
     rules: &Rules,
     out: &mut impl Write,
 ) -> io::Result<()> {
-    write_line(&HeaderLine::new(world, objects, revoked.len(), rules.iter().len()), out)?;
+    write_line(&HeaderLine::new(world, area, objects, revoked.len(), rules.iter().len()), out)?;
     revoked
         .iter()
         .try_for_each(|(&id, layers)| write_line(&RevocationsLine::new(id, layers), out))?;
@@ -135,13 +135,14 @@ struct Header {
     objects: Option<usize>,
     revocations: Option<usize>,
     rules: Option<usize>,
+    area: Option<Area>,
 }
 
 impl Contents {
     fn add(&mut self, number: usize, line: Line) -> Result<(), FileError> {
         match line {
-            Line::Header { objects, revocations, rules } => {
-                let header = Header { line: number, objects, revocations, rules };
+            Line::Header { objects, revocations, rules, area } => {
+                let header = Header { line: number, objects, revocations, rules, area };
                 if let Some(Header { line, .. }) = self.header.replace(header) {
                     let problem = format!("line {line} is a header too; import one file at a time");
                     return mistake(number, problem);
@@ -172,8 +173,9 @@ impl Contents {
 
     /// Checks what no one line can show. `end` is the number after the last line's.
     fn finish(self, end: usize) -> Result<Export, FileError> {
+        let area = self.header.as_ref().and_then(|header| header.area);
         let export =
-            Export { items: self.items.finish(), revoked: self.revoked, rules: self.rules };
+            Export { items: self.items.finish(), revoked: self.revoked, rules: self.rules, area };
         let Some(header) = self.header else {
             if export.objects() == 0
                 && export.revoked.is_empty()

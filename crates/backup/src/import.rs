@@ -2,7 +2,9 @@
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use meridian_client::{Client, Error};
-use meridian_world::{Access, Change, Edit, ExtrasPatch, Land, Object, ObjectId, Patch, SavedRule};
+use meridian_world::{
+    Access, Area, Change, Edit, ExtrasPatch, Land, Object, ObjectId, Patch, SavedRule,
+};
 
 use crate::{
     Export, ExportError, Item, Revoked, Rules, TempFileError,
@@ -39,6 +41,8 @@ pub enum ImportError {
     Interrupted(ObjectId, Error),
     #[error("stopped at a parcel or a ban ({0}); the same command goes on from here")]
     Ruling(Error),
+    #[error("the file has only the area from {:?} to {:?}; nothing was changed", .0.min, .0.max)]
+    BeyondFile(Area),
     #[error(transparent)]
     TempFile(#[from] TempFileError),
 }
@@ -53,6 +57,16 @@ pub async fn import(
     on_progress: impl Fn(u64),
 ) -> Result<Imported, ImportError> {
     let world = Export::take(client, |_| ()).await.map_err(ImportError::Unreadable)?;
+    load(client, export, world, on_progress).await
+}
+
+/// The same, given the `world`, or as much of it as has the export's ids and rules.
+pub(crate) async fn load(
+    client: &Client,
+    export: &Export,
+    world: Export,
+    on_progress: impl Fn(u64),
+) -> Result<Imported, ImportError> {
     let Plan { creations, per_depth, mut imported } =
         Plan::new(export, &world, &client.world().land).await?;
     // These come first, so that no old token shows anything of a hidden object.
@@ -127,7 +141,7 @@ fn turn(item: &Item, land: &Land) -> u64 {
     target << 28 | home
 }
 
-fn is_same(one: &Object, other: &Object) -> bool {
+pub(crate) fn is_same(one: &Object, other: &Object) -> bool {
     (one.pose, &one.data) == (other.pose, &other.data)
 }
 

@@ -1,5 +1,6 @@
 //! Backs up and restores a live world, as an ordinary client. `docs/operating/backups.md` has the format.
 
+mod area;
 mod assembly;
 mod backup;
 mod cut;
@@ -17,13 +18,14 @@ mod sorter;
 
 use std::collections::BTreeMap;
 
+pub use area::{Replaced, replace};
 pub use backup::Backup;
 pub use export::{ExportError, export};
 pub use file::FileError;
 pub use import::{ImportError, Imported, import};
 pub use item::Item;
 pub use line::FORMAT;
-use meridian_world::{Layers, ObjectId};
+use meridian_world::{Area, Layers, ObjectId};
 pub use rules::Rules;
 pub use sorter::TempFileError;
 
@@ -35,6 +37,8 @@ pub struct Export {
     items: sorter::Sorted<Item>,
     revoked: Revoked,
     rules: Rules,
+    /// Unless it has the whole world.
+    area: Option<Area>,
 }
 
 impl Export {

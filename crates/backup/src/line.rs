@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, fmt, marker::PhantomData};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use meridian_world::{
-    Account, Blob, Change, Control, Data, Edit, Land, Layer, Layers, MAX_REVOCATIONS, Object,
+    Account, Area, Blob, Change, Control, Data, Edit, Land, Layer, Layers, MAX_REVOCATIONS, Object,
     ObjectId, ObjectRules, Offset, Place, Pose, Properties, Rotation, SavedRule, Version, World,
 };
 use serde::{
@@ -28,6 +28,7 @@ pub(crate) enum Line {
         objects: Option<usize>,
         revocations: Option<usize>,
         rules: Option<usize>,
+        area: Option<Area>,
     },
     Revocations(ObjectId, Layers),
     Rule(SavedRule),
@@ -42,10 +43,11 @@ impl Line {
         };
         match parse::<Kind>(text) {
             Ok(Kind { format: Some(Whole(1..=FORMAT)), .. }) => {
-                let HeaderLine { objects, revocations, rules, .. } = parse(text)?;
+                let HeaderLine { objects, revocations, rules, area, .. } = parse(text)?;
+                let area = area.map(|[a, b, c, d]| Area { min: [a.0, b.0], max: [c.0, d.0] });
                 let [objects, revocations, rules] =
                     [objects, revocations, rules].map(|it| Some(it?.0));
-                Ok(Self::Header { objects, revocations, rules })
+                Ok(Self::Header { objects, revocations, rules, area })
             }
             Ok(Kind { format: Some(Whole(other)), .. }) => {
                 Err(format!("format {other} is unknown; this release reads 1 to {FORMAT}"))
@@ -79,17 +81,27 @@ pub(crate) struct HeaderLine {
     revocations: Option<Whole<usize>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     rules: Option<Whole<usize>>,
+    /// The lowest x and y, and the highest, unless it has the whole world.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    area: Option<[Whole<u32>; 4]>,
     /// The config of the world that it came from, for whoever must create that again.
     config: Option<String>,
 }
 
 impl HeaderLine {
-    pub fn new(world: &World, objects: usize, revocations: usize, rules: usize) -> Self {
+    pub fn new(
+        world: &World,
+        area: Option<Area>,
+        objects: usize,
+        revocations: usize,
+        rules: usize,
+    ) -> Self {
         Self {
             format: Whole(FORMAT),
             objects: Some(Whole(objects)),
             revocations: (revocations > 0).then_some(Whole(revocations)),
             rules: (rules > 0).then_some(Whole(rules)),
+            area: area.map(|Area { min, max }| [min[0], min[1], max[0], max[1]].map(Whole)),
             config: Some(world.to_toml()),
         }
     }

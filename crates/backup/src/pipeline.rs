@@ -80,6 +80,7 @@ impl<'a> Pipeline<'a> {
         let is_patient = || refusals.as_ref().is_none_or(|it| it.first.elapsed() < PATIENCE);
         match (answer.await, fallback) {
             (Ok(_), _) => {}
+            (Err(Error::Refused(Refusal::UnknownId)), _) if change.edit.is_deletion() => {}
             (
                 Err(Error::Refused(Refusal::GroupTooLarge | Refusal::WrongParent)),
                 Some(fallback),

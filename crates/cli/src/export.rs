@@ -8,6 +8,7 @@ use std::{
 
 use anyhow::Context;
 use meridian_backup::Export;
+use meridian_world::Area;
 
 use crate::connection::{Connection, progress};
 
@@ -15,6 +16,9 @@ use crate::connection::{Connection, progress};
 pub struct Args {
     /// The file to write, or - for the standard output. An older file is replaced only once the new one is complete.
     file: PathBuf,
+    /// Write only what stands in this area, in millimetres.
+    #[arg(long, value_name = AREA, value_parser = parse_area)]
+    area: Option<Area>,
     #[command(flatten)]
     connection: Connection,
 }
@@ -25,11 +29,26 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let bar = progress(client.world().land.region_count(), "regions");
         let export = Export::take(&client, |done| bar.set_position(done)).await;
         bar.finish_and_clear();
-        Ok((client.world(), export.context("can't read the whole world, so nothing was written")?))
+        let export = export.context("can't read the whole world, so nothing was written")?;
+        match args.area {
+            Some(area) => Ok((client.world(), export.within(area).await?)),
+            None => Ok((client.world(), export)),
+        }
     })?;
     save(&args.file, |file| export.write(&world, file))?;
     announce(&args.file, &format!("Exported {} objects", export.objects()));
     Ok(())
+}
+
+pub const AREA: &str = "MIN_X,MIN_Y,MAX_X,MAX_Y";
+
+pub fn parse_area(text: &str) -> anyhow::Result<Area> {
+    let numbers: Option<Vec<u32>> = text.split(',').map(|it| it.trim().parse().ok()).collect();
+    let Some(&[min_x, min_y, max_x, max_y]) = numbers.as_deref() else {
+        anyhow::bail!("write four whole numbers of millimetres, as {AREA}");
+    };
+    anyhow::ensure!(min_x <= max_x && min_y <= max_y, "write the lowest corner first");
+    Ok(Area { min: [min_x, min_y], max: [max_x, max_y] })
 }
 
 /// The name that stands for the standard input or output.

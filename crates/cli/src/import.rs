@@ -7,17 +7,24 @@ use std::{
 };
 
 use anyhow::Context;
-use meridian_backup::{Export, Imported};
+use meridian_backup::{Export, Imported, Replaced};
+use meridian_world::Area;
 
 use crate::{
     connection::{Connection, progress},
-    export::STANDARD_STREAM,
+    export::{AREA, STANDARD_STREAM, parse_area},
 };
 
 #[derive(clap::Args)]
 pub struct Args {
     /// What `meridian export` wrote, or a file in that format, or - for the standard input.
     file: PathBuf,
+    /// Take only what stands in this area, in millimetres.
+    #[arg(long, value_name = AREA, value_parser = parse_area)]
+    area: Option<Area>,
+    /// Delete whatever in that area is not as the file has it.
+    #[arg(long, requires = "area")]
+    replace: bool,
     #[command(flatten)]
     connection: Connection,
 }
@@ -35,12 +42,30 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let export =
         Export::read(file, &land).with_context(|| format!("nothing was loaded from {name}"))?;
 
-    let bar = progress(export.objects(), "objects");
-    let imported = args.connection.run(async |client| {
-        Ok(meridian_backup::import(&client, &export, |done| bar.set_position(done)).await?)
-    });
-    bar.finish_and_clear();
-    let Imported { created, detached, present, avatars } = imported?;
+    let Replaced { imported, deleted, taken } = args.connection.run(async |client| {
+        let export = match args.area {
+            Some(area) => export.within(area).await?,
+            None => export,
+        };
+        let bar = progress(export.objects(), "objects");
+        let show = |done| bar.set_position(done);
+        let outcome = match args.area.filter(|_| args.replace) {
+            Some(area) => meridian_backup::replace(&client, (&export, area), show).await,
+            None => meridian_backup::import(&client, &export, show)
+                .await
+                .map(|imported| Replaced { imported, ..Replaced::default() }),
+        };
+        bar.finish_and_clear();
+        Ok(outcome?)
+    })?;
+    if args.replace {
+        println!("Deleted {deleted} objects.");
+    }
+    if !taken.is_empty() {
+        let ids = Vec::from_iter(taken.iter().map(ToString::to_string)).join(", ");
+        println!("Other objects outside the area have these ids now, and are left alone: {ids}");
+    }
+    let Imported { created, detached, present, avatars } = imported;
     println!(
         "Created {created} objects. {present} were there already; {avatars} avatars are left out."
     );

@@ -8,6 +8,7 @@ mod failing_disk;
 mod histories;
 mod lifetime;
 mod monitoring;
+mod one_area;
 mod one_instant;
 mod recovery;
 mod stage;

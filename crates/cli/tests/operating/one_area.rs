@@ -1,0 +1,67 @@
+//! Putting one area back from a backup, while the world runs.
+
+use meridian_client::Client;
+use meridian_world::{Data, ObjectId, Offset, Patch, Place, Pose, Version};
+
+use crate::stage::{Stage, assert_says};
+
+const PLOT: &str = "--area 10000,10000,30000,30000";
+
+fn at(x_m: u32) -> Pose {
+    Pose { place: Place::new(1000 * x_m, 20_000, 0), size_mm: 1000, ..Pose::default() }
+}
+
+async fn states(client: &Client) -> Vec<(u64, Pose, Data)> {
+    let items = meridian_backup::export(client, |_| ()).await.unwrap().items.into_values();
+    items.map(|it| (it.object.id.0, it.object.pose, it.object.data)).collect()
+}
+
+#[test]
+fn a_griefed_plot_is_put_back_and_nothing_else_changes() {
+    let [house, porch, bell, chair, tree, lamp, vase, shed, junk, nail, thief] =
+        [1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11].map(ObjectId);
+    let far_out = Pose { place: Offset::new(15_000, 0, 0).into(), ..at(0) };
+    let mut stage = Stage::new(1);
+    let client = stage.connect();
+    let _thief =
+        stage.runtime.block_on(Client::log_in(stage.config(), thief, at(25), b"")).unwrap();
+    let mut expected = stage.runtime.block_on(async {
+        for (id, x_m) in [(house, 20), (chair, 21), (tree, 22), (lamp, 23), (vase, 24), (shed, 50)]
+        {
+            client.create(id, at(x_m), b"").await.unwrap();
+        }
+        client.create_child(porch, house, far_out, b"").await.unwrap();
+        client.create_child(bell, porch, far_out, b"").await.unwrap();
+        states(&client).await
+    });
+    stage.run("export world.jsonl").unwrap();
+    assert_says(&stage.run(&format!("export plot.jsonl {PLOT}")).unwrap(), "7 objects");
+
+    stage.runtime.block_on(async {
+        client.move_to(house, at(11).place).await.unwrap();
+        client.delete(chair).await.unwrap();
+        client.update(lamp, Patch::attach(thief)).await.unwrap();
+        client.create(junk, at(29), b"").await.unwrap();
+        client.create_child(nail, junk, far_out, b"").await.unwrap();
+        client.move_to(shed, at(60).place).await.unwrap();
+        client.delete(vase).await.unwrap();
+        client.create(vase, at(70), b"a boat").await.unwrap();
+    });
+    (expected[6].1, expected[6].2, expected[7].1) = (at(70), b"a boat"[..].into(), at(60));
+
+    for (flags, complaint) in [
+        ("--replace", "--area"),
+        ("--replace --area 0,0,90000,90000", "only the area"),
+        ("--replace --area 5,5,1,1", "lowest corner first"),
+        ("--replace --area 1,2,3", "four whole numbers"),
+    ] {
+        assert_says(&stage.run(&format!("import plot.jsonl {flags}")).unwrap_err(), complaint);
+    }
+    for (file, deleted) in [("plot", 6), ("world", 0)] {
+        let report = stage.run(&format!("import {file}.jsonl {PLOT} --replace")).unwrap();
+        assert_says(&report, &format!("Deleted {deleted} objects"));
+        assert_says(&report, "left alone: 7");
+        assert_eq!(stage.runtime.block_on(states(&client)), expected);
+    }
+    assert_eq!(stage.runtime.block_on(client.read(tree)).unwrap().version, Version(1));
+}
