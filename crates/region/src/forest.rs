@@ -430,7 +430,10 @@ impl Forest {
     /// An object that is detached while it is off the land is put at the land's edge, and takes along
     /// whatever hangs from it. For a rider with a cap on its speed, that would be an uncounted teleport.
     fn let_off_capped_riders(&mut self, id: ObjectId, land: &Land) {
-        let is_capped = |it: &Member| it.record.is_avatar() && it.record.gait.is_some();
+        let is_capped = |it: &Member| {
+            it.record.is_avatar()
+                && (it.record.gait.is_some() || !it.record.rules().movement.may_teleport())
+        };
         let riders = Vec::from_iter(self.downward(id).skip(1).filter(is_capped).map(|it| it.id));
         // The lowest first, since a rider may be off the land too, and carry another.
         for rider in riders.into_iter().rev() {

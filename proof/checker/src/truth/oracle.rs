@@ -157,6 +157,12 @@ impl Case<'_> {
     fn parent_after(&self, at: &mut Instant) -> Option<ObjectId> {
         match (self.change.more().hanging.parent, self.change.verb) {
             (None, Verb::Update) => at.parent(self.id),
+            // An avatar that may not teleport logs in where it is.
+            (_, Verb::Login)
+                if self.player.is_some() && !at.ties(self.id).rules.movement.may_teleport() =>
+            {
+                None
+            }
             _ => self.named(),
         }
     }

@@ -47,7 +47,7 @@ pub fn check_recovered(
     for (id, changes) in &changed {
         findings.changes += changes.len() as u64;
         check_answers(*id, changes, &truth, forced.end, &history.run, &mut findings);
-        check_changes(*id, changes, forced.end, objects.get(id), &mut findings);
+        check_changes(*id, changes, &truth, forced.end, objects.get(id), &mut findings);
         let track = tracks::track(*id, reports.of(*id), changes, stored.get(*id), &forced);
         if track.end == End::Unknown {
             findings.broke(Promise::WrongState, NEVER, || {
@@ -102,6 +102,7 @@ fn check_answers(
 fn check_changes(
     id: ObjectId,
     changes: &[Submission],
+    truth: &Truth,
     forced_at: Time,
     stored: Option<&Object>,
     findings: &mut Findings,
@@ -142,7 +143,9 @@ fn check_changes(
         Some(object)
             if object.version.0 >= version && object.version.0 as u32 == version as u32 =>
         {
-            last.verb != Verb::Delete && last.place.is_none_or(|place| place == object.pose.place)
+            let may_be_pinned = last.verb == Verb::Login && truth.has_rules(id);
+            last.verb != Verb::Delete
+                && (may_be_pinned || last.place.is_none_or(|place| place == object.pose.place))
         }
         Some(object) => {
             // The end of a holder's control takes one version too, and moves nothing.
@@ -151,7 +154,8 @@ fn check_changes(
                 && last.verb != Verb::Delete
                 && last.place.is_none_or(|place| place == object.pose.place);
             let is_free = changes.iter().any(Submission::is_open);
-            object.version.0 > version && (is_release || is_free || is_attached)
+            let may_be_put_back = last.player.is_some() && truth.rulings.has_parcels();
+            object.version.0 > version && (is_release || may_be_put_back || is_free || is_attached)
         }
     };
     if !is_kept {

@@ -213,6 +213,7 @@ impl Version<'_> {
                     Cause::ParentDeleted => {
                         losses_above(before, id).iter().any(|loss| !takes_along(before, loss, id))
                             || is_left_behind(before, id)
+                            || is_let_off(before, id)
                     }
                 };
                 has_cause && was.is_none_or(|was| self.is_kept(before, after, kept, was))
@@ -338,6 +339,28 @@ fn is_left_behind(before: &mut Instant, id: ObjectId) -> bool {
             })
         })
     })
+}
+
+/// Whether `id` is a rider that a rule may have held to a speed, and an ancestor is detached while it is off the land.
+/// That is put at the land's edge, and doesn't take such a rider along.
+fn is_let_off(before: &mut Instant, id: ObjectId) -> bool {
+    before.truth.has_rules(id)
+        && before.is_avatar(id)
+        && before.upward(id).split_off(1).into_iter().any(|above| {
+            let next = before.ask(above, |version, _| version + 1);
+            let after = before.truth.track(above).map_or(&[][..], |it| it.possible(next));
+            let [most_x, most_y] = before.land().area().max;
+            let is_at_an_edge = |Place { x, y, z }| {
+                [x, y, z].contains(&0)
+                    || x == most_x
+                    || y == most_y
+                    || z == meridian_world::MAX_HEIGHT_MM
+            };
+            before.parent(above).is_some()
+                && after.iter().any(|it| {
+                    it.parent == 0 && (is_at_an_edge(it.place) || may_be_astray(before, above))
+                })
+        })
 }
 
 /// A rider's way, if it were taken along as the player `driver` gives its ancestor `moved` the state `after`.
