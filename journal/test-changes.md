@@ -939,3 +939,4 @@ a founding folder that was replaced must now exit, and only the new paced walker
 | `backup`: the format that must be refused as unknown is 3, and was 2 | Format 2 now exists. |
 | `session`: the test of padding names an id with each sequence number | Stricter: an answer for another id must not be held. |
 | The checker's rule that a player changes only its own objects now asks who owned the object at the commit | It is as it was for every object on which no change sets a rule. |
+| `vectors.test.ts` expects empty `parcels` and `bans` in each scan | A scan now lists them. The bytes are the same. |

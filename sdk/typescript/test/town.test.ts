@@ -122,31 +122,6 @@ test("a visitor does all that the town offers", PATIENCE, async (t) => {
     await says(other, "lines", `${name}: hello`);
   });
 
-  await t.test(
-    "the shop hands out a hat, and lets a plot on which only its tenant builds",
-    async () => {
-      await other.getByRole("button", { name: "the shop" }).click();
-      for (const [choice, words] of [
-        ["get a hat", "You wear a hat"],
-        ["rent the plot", "The brown plot is yours"],
-      ] as const) {
-        await says(other, "choice", choice);
-        await other.keyboard.press("e");
-        await says(other, "why", words);
-      }
-      await until(() => all().some((it) => text(it.outfit?.get(0)?.data) === "hat"));
-      await pressE("pick up the cup");
-      await until(cupInHand);
-      await goTo("the plot");
-      await pressE("put the cup down");
-      await says(page, "why", /parcel/);
-      assert.ok(cupInHand());
-      await goTo("a cup");
-      await pressE("put the cup down");
-      await until(() => !cupInHand());
-    },
-  );
-
   await t.test("the door opens, and the garden hides its guest", async () => {
     await goTo("the private garden");
     await until(async () => (await me()).place.x === 238_000);
@@ -161,6 +136,33 @@ test("a visitor does all that the town offers", PATIENCE, async (t) => {
     await says(other, "labels", name);
     assert.deepEqual((await me()).settings?.layers ?? [], []);
   });
+
+  await t.test(
+    "the shop hands out a hat, and lets a plot on which only its tenant builds",
+    async () => {
+      await other.getByRole("button", { name: "the shop" }).click();
+      for (const [choice, words] of [
+        ["get a hat", "You wear a hat"],
+        ["rent the plot", "The brown plot is yours"],
+      ] as const) {
+        await says(other, "choice", choice);
+        await other.keyboard.press("e");
+        await says(other, "why", words);
+      }
+      await until(() => all().some((it) => text(it.outfit?.get(0)?.data) === "hat"));
+      const cup = { id: 6_000_001, sizeMm: 300, data: new TextEncoder().encode("cup") };
+      await world.create({ ...cup, place: (await me()).place, isClaimable: true });
+      await pressE("pick up the cup");
+      await until(cupInHand);
+      await goTo("the plot");
+      await pressE("put the cup down");
+      await says(page, "why", /parcel/);
+      assert.ok(cupInHand());
+      await goTo("a cup");
+      await pressE("put the cup down");
+      await until(() => !cupInHand());
+    },
+  );
 
   await t.test("neither a server nor another site can press the demo's buttons", async () => {
     const post = async (url: string, headers = {}) =>

@@ -209,7 +209,10 @@ test("notices are decoded as the vectors say", () => {
   ];
   const revoked = [{ avatar: 9, layers: [1, 300] }];
   assert.deepEqual(readNotice(unhex(vector("scan_with_rights"))).scans, [
-    { number: 1, outcome: { owned, departed: [], away: [], avatars: [], revoked } },
+    {
+      number: 1,
+      outcome: { owned, parcels: [], bans: [], departed: [], away: [], avatars: [], revoked },
+    },
   ]);
   const land = { columns: 4, rows: 2, regionSideMm: 256_000 };
   const world = { name: "town", ...land, threshold: "0.02", avatarGraceMs: 30_000 };
@@ -230,7 +233,15 @@ test("notices are decoded as the vectors say", () => {
     scans: [
       {
         number: 3,
-        outcome: { owned: [object], departed: [object], away: [8, 9], avatars: [7], revoked: [] },
+        outcome: {
+          owned: [object],
+          parcels: [],
+          bans: [],
+          departed: [object],
+          away: [8, 9],
+          avatars: [7],
+          revoked: [],
+        },
       },
     ],
     throttled: false,
@@ -250,7 +261,15 @@ test("parts, pages and revocations in a reading are decoded as the vectors say",
     [read("part").part, read("last_part").part],
     [{ isLast: false }, { isLast: true }],
   );
-  const outcome = { owned: [], departed: [], away: [8], avatars: [], revoked: [] };
+  const outcome = {
+    owned: [],
+    parcels: [],
+    bans: [],
+    departed: [],
+    away: [8],
+    avatars: [],
+    revoked: [],
+  };
   assert.deepEqual(read("page").scans, [{ number: 1, outcome, moreFollow: true }]);
   assert.deepEqual(read("reading_with_revocations").readings, [
     { number: 1, outcome: "UNKNOWN_ID" },

@@ -7,7 +7,7 @@ const bob = await logIn("bob", 9_000_115);
 
 bob.on("enter", async ({ id, outfit }) => {
   if (id !== adaId) return;
-  console.log(`Ada wears a ${new TextDecoder().decode(outfit.get(HEAD).data)}`);
+  console.log(`Ada wears a ${new TextDecoder().decode(outfit?.get(HEAD)?.data)}`);
   await (await ada).update(adaId, { outfit: { [HEAD]: null } });
 });
 bob.on("update", async ({ id, outfit }) => {

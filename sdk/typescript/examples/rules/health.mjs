@@ -2,11 +2,12 @@
 import { logIn, logOut, sayWhy, service } from "./cast.mjs";
 
 const [HEALTH, adaId] = [3, 9_000_130];
+/** @param {number} points */
 const health = (points) => ({ properties: { [HEALTH]: Uint8Array.of(points) } });
 const reserved = { properties: [HEALTH] };
 await service.update(adaId, { isForAvatar: true, reserved, ...health(20) });
 
 const ada = await logIn("ada", adaId, health(100));
 await ada.update(adaId, health(100)).catch(sayWhy); // RESERVED
-console.log(`Ada has ${(await ada.read(adaId)).properties.get(HEALTH)[0]} points`);
+console.log(`Ada has ${(await ada.read(adaId)).properties.get(HEALTH)?.[0]} points`);
 await logOut(ada);
