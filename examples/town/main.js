@@ -47,7 +47,7 @@ addEventListener("keydown", (event) => {
   if (event.target === element("chat")) return;
   pressed.add(event.code);
   if (event.code === "KeyE" && !event.repeat)
-    choice?.act().then((words) => words && captions.tell(words));
+    choice?.act().then((words) => words && captions.tell(words), complain);
   if (event.code === "Enter" && event.target === document.body) element("chat").focus();
 });
 addEventListener("keyup", ({ code }) => pressed.delete(code));
