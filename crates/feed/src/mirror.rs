@@ -329,6 +329,16 @@ impl<K: Copy> Mirror<K> {
         }
     }
 
+    /// The same for those of them that are next to the interest.
+    pub fn await_stamp_nearby(&mut self, stamp: Stamp) {
+        let farthest = u64::from(self.land.region_side_mm).pow(2);
+        let is_near =
+            |it: &RegionId| self.merge.interest.gap_squared(self.land.area_of(*it)) <= farthest;
+        for region in Vec::from_iter(self.merge.regions_behind(stamp).filter(is_near)) {
+            self.await_stamp(region, stamp);
+        }
+    }
+
     /// Whether any viewer has come to wait for a region since the last [`Mirror::poll_requests`].
     pub fn has_awaited_stamps(&self) -> bool {
         !self.awaited.is_empty()

@@ -62,6 +62,10 @@ impl Flights {
         self.sent.values().map(|sent| &sent.flight)
     }
 
+    pub fn get(&self, number: u64) -> Option<&Flight> {
+        self.sent.get(&number).map(|sent| &sent.flight)
+    }
+
     /// Returns the command that carries a new flight's `requests`.
     pub fn launch(
         &mut self,

@@ -328,6 +328,9 @@ impl Host {
         self.clock = self.clock.max(clock);
         match instruction {
             Instruction::Send(to, message) => self.send(to, Message::Host(message)),
+            Instruction::ProposeSoon(to, region, batch) => {
+                self.send(to, Message::Host(ForHost::ProposeSoon(region, batch, self.clock)))
+            }
             Instruction::ShareUsage(to, usage) => {
                 self.send(to, Message::Front(ForFront::Usage(usage)))
             }
@@ -351,7 +354,8 @@ impl Host {
         }
         let is_cutting = self.cut_participant.is_paused() || self.cut_coordinator.has_schedule();
         let next_look = is_cutting.then(|| self.timeouts.real_now() + timing::HOP / 2);
-        self.slots.next_timeout().into_iter().chain(next_look).fold(self.next_tick, Moment::min)
+        let timeouts = [self.slots.next_timeout(), self.mesh.next_timeout(), next_look];
+        timeouts.into_iter().flatten().fold(self.next_tick, Moment::min)
     }
 
     /// Does what is due. The wall clock may be wrong, and may jump.
@@ -708,6 +712,9 @@ impl Host {
             }
             Message::Host(ForHost::Propose(region, command)) => {
                 self.enqueue(region, &command, false)
+            }
+            Message::Host(ForHost::ProposeSoon(region, batch, since)) => {
+                self.enqueue_soon(region, &batch, since)
             }
             Message::Host(ForHost::PassOn(region, commands)) => {
                 self.enqueue(region, &commands, true)

@@ -32,7 +32,9 @@ use crate::{
 
 /// With each heartbeat, a server speaks to about so many peers that it has nothing else for.
 const IDLE_PEERS_A_BEAT: usize = 8;
-/// But it speaks to each within so many heartbeats, since they compare their clocks.
+/// With more peers than this, those that it works with say well enough how the cluster is, unless it shares a crowd.
+const MANY_PEERS: usize = 32;
+/// It speaks to each within so many heartbeats all the same, which tries their link and compares their clocks.
 const MOST_IDLE_BEATS: usize = 40;
 /// It also tries so many peers that are gone, and each within so many heartbeats.
 const GONE_PEERS_A_BEAT: usize = 64;
@@ -67,6 +69,8 @@ pub struct Mesh<M> {
     beat_number: u64,
     announcements: Announcements,
     owed_an_envelope: BTreeSet<ServerId>,
+    /// The peers whose messages wait for a packet to share, each with until when by the steady clock.
+    waiting: BTreeMap<ServerId, Moment>,
     has_news: bool,
     fallen_silent: Vec<ServerId>,
     unlisted: Option<(ServerId, u64)>,
@@ -93,6 +97,7 @@ impl<M: Payload> Mesh<M> {
             beat_number: 0,
             announcements: Announcements::default(),
             owed_an_envelope: BTreeSet::new(),
+            waiting: BTreeMap::new(),
             has_news: false,
             fallen_silent: Vec::new(),
             unlisted: None,
@@ -146,14 +151,25 @@ impl<M: Payload> Mesh<M> {
 
     /// Says what the steady clock reads, which times the round trips.
     pub fn set_time(&mut self, now: Moment) {
-        self.now.steady = now;
+        if mem::replace(&mut self.now.steady, now) != now {
+            let due = self.waiting.extract_if(.., |_, until| now >= *until);
+            self.owed_an_envelope.extend(due.map(|(server, _)| server));
+        }
+    }
+
+    /// When a message will have waited long enough, so that [`Mesh::set_time`] makes a packet due.
+    pub fn next_timeout(&self) -> Option<Moment> {
+        self.waiting.values().min().copied()
     }
 
     /// Queues a message, which may be lost on the way.
     pub fn send(&mut self, to: ServerId, message: M) {
         if let Some(peer) = self.peers.get_mut(&to) {
-            peer.push(message);
-            self.owed_an_envelope.insert(to);
+            if peer.push(self.now, message) {
+                self.waiting.entry(to).or_insert(self.now.steady + timing::WAIT_FOR_PACKET);
+            } else {
+                self.owed_an_envelope.insert(to);
+            }
         }
     }
 
@@ -167,6 +183,10 @@ impl<M: Payload> Mesh<M> {
         let [idle_beats, gone_beats] =
             [(IDLE_PEERS_A_BEAT, MOST_IDLE_BEATS), (GONE_PEERS_A_BEAT, MOST_GONE_BEATS)]
                 .map(|(each, most)| (self.peers.len() / each).clamp(1, most) as u64);
+        let is_aloof = self.peers.len() > MANY_PEERS
+            && self.beat.presence.teams.is_empty()
+            && !meridian_world::trial_off("idle");
+        let idle_beats = if is_aloof { MOST_IDLE_BEATS as u64 } else { idle_beats };
         for peer in self.peers.values_mut() {
             let beats = if peer.is_gone() { gone_beats } else { idle_beats };
             if peer.beats_behind(self.beat_number) >= beats {
@@ -210,7 +230,9 @@ impl<M: Payload> Mesh<M> {
             self.renew_beat();
             self.peers.values_mut().for_each(Peer::ask);
         }
-        let due = self.peers.iter().filter(|(_, peer)| peer.is_due(now));
+        let due = self.peers.iter().filter(|(id, peer)| {
+            peer.is_due(now) || peer.has_messages() && !self.waiting.contains_key(id)
+        });
         self.owed_an_envelope.extend(due.map(|(id, _)| *id));
     }
 
@@ -347,6 +369,7 @@ impl<M: Payload> Mesh<M> {
     pub fn poll_packet(&mut self, clock: Stamp) -> Option<(ServerId, Bytes)> {
         while self.packets.is_empty() {
             let to = self.owed_an_envelope.pop_first()?;
+            self.waiting.remove(&to);
             if self.peers.get(&to).is_none_or(|peer| peer.is_held(self.now.attentive)) {
                 continue;
             }

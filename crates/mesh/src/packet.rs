@@ -14,6 +14,11 @@ pub trait Payload: Serialize + DeserializeOwned {
     /// Whether it is better lost than delivered after one that was sent later.
     fn needs_order(&self) -> bool;
 
+    /// Whether it may wait for up to [a step](meridian_world::timing::WAIT_FOR_PACKET), to share a packet.
+    fn can_wait(&self) -> bool {
+        false
+    }
+
     /// What a packet that carries it is counted as, unless it carries something that comes earlier in that order.
     fn kind(&self) -> PacketKind {
         PacketKind::Other

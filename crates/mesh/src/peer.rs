@@ -4,10 +4,13 @@
 //! TCP would send a bare acknowledgement anyway. The answer rides on other traffic if there is any. A
 //! question is asked again until it is answered, so even the loss of the last envelope shows at both ends.
 //!
+//! An answer that travels alone is acknowledged by TCP in its turn. So a sparse *stream*, such as the ten moves a second
+//! of a distant ship, asks for one only now and then. Each of its envelopes shows a loss of the one before.
+//!
 //! A host that has stopped answering isn't reading either. If it is short of CPU, each packet that piles
 //! up makes its next turn longer still. So all that it is sent is gathered into ever fewer packets.
 
-use std::{mem, time::Duration};
+use std::{mem, ops::Range, time::Duration};
 
 use meridian_world::{Moment, ServerId, Stamp, timing};
 
@@ -23,6 +26,10 @@ const LOSS_MEMORY: Duration = timing::HEARTBEAT.saturating_mul(3);
 /// Messages for a host that isn't answering wait for up to one part in so many of its silence, and no longer than this.
 const SILENCE_PER_HOLD: u32 = 3;
 const LONGEST_HOLD: Duration = Duration::from_millis(400);
+/// Envelopes with messages are a sparse stream once so many in a row have been about a viewer's tick apart.
+const STREAM_LENGTH: u8 = 3;
+const STREAM_GAP: Range<Duration> = timing::PARTNER_HEARTBEAT.saturating_add(timing::SLOT)
+    ..timing::TICK.saturating_add(timing::PARTNER_HEARTBEAT);
 /// Ticks are not exactly a step apart, and what is due just after one must not wait for the next.
 const TICK_SLACK: Duration = Duration::from_millis(5);
 
@@ -47,6 +54,13 @@ pub(crate) struct Peer<M> {
     is_deaf_to_me: bool,
     duplicates: DuplicateFilter,
     outbox: Vec<M>,
+    /// When it was last sent a message that couldn't wait, by the steady clock.
+    pressed_at: Option<Moment>,
+    /// When the last envelope with messages left, by the steady clock, and how many in a row were of a sparse stream.
+    stream: (Moment, u8),
+    /// When an envelope last asked for an answer, and whether any with messages has left since.
+    asked_at: Moment,
+    has_unasked_messages: bool,
     /// The numbers of the last envelope that was sent to it, and of the highest that came from it.
     last_sent: u64,
     received: u64,
@@ -80,6 +94,10 @@ impl<M: Payload> Peer<M> {
             is_deaf_to_me: false,
             duplicates: DuplicateFilter::default(),
             outbox: Vec::new(),
+            pressed_at: None,
+            stream: (Moment(0), 0),
+            asked_at: Moment(0),
+            has_unasked_messages: false,
             last_sent: 0,
             received: 0,
             sent_at: Moment(0),
@@ -113,8 +131,14 @@ impl<M: Payload> Peer<M> {
         number - self.beat_told
     }
 
-    pub fn push(&mut self, message: M) {
+    /// Returns whether the message is to wait for another. It does only if one is likely to come.
+    pub fn push(&mut self, now: Clocks, message: M) -> bool {
+        let can_wait = message.can_wait() && !meridian_world::trial_off("wait");
+        if !can_wait {
+            self.pressed_at = Some(now.steady);
+        }
         self.outbox.push(message);
+        can_wait && self.pressed_at.is_some_and(|then| now.steady - then < 2 * timing::STEP)
     }
 
     /// Has the next envelope carry the heartbeat, and ask for an answer.
@@ -134,10 +158,15 @@ impl<M: Payload> Peer<M> {
     pub fn is_due(&self, now: Moment) -> bool {
         let has_passed = |then: Moment| now - then + TICK_SLACK >= timing::PARTNER_HEARTBEAT;
         self.has_question
-            || !self.outbox.is_empty()
+            || (self.has_unasked_messages
+                && now - self.asked_at >= timing::STREAM_QUESTION + STREAM_GAP.end)
             || self.must_ask_again(now)
             || (self.is_watched() && has_passed(self.sent_at))
             || self.owed_since.is_some_and(has_passed)
+    }
+
+    pub fn has_messages(&self) -> bool {
+        !self.outbox.is_empty()
     }
 
     /// Whether its next envelope is to wait for a later tick.
@@ -156,6 +185,19 @@ impl<M: Payload> Peer<M> {
         !self.is_gone() && self.unanswered.is_some_and(is_late)
     }
 
+    /// An envelope with messages leaves. Returns whether it is of a sparse stream, and needn't ask for an answer.
+    fn extend_stream(&mut self, now: Clocks) -> bool {
+        let (last, length) = self.stream;
+        let length =
+            if STREAM_GAP.contains(&(now.steady - last)) { length.saturating_add(1) } else { 1 };
+        self.stream = (now.steady, length);
+        length >= STREAM_LENGTH
+            && !meridian_world::trial_off("stream")
+            && now.attentive - self.asked_at < timing::STREAM_QUESTION
+            && self.unanswered.is_none()
+            && !self.is_lossy(now.attentive)
+    }
+
     /// Takes all that is waiting for it. The heartbeat goes along if the peer hasn't had that `number`.
     pub fn seal(
         &mut self,
@@ -165,12 +207,15 @@ impl<M: Payload> Peer<M> {
     ) -> Envelope<M> {
         let messages = mem::take(&mut self.outbox);
         let has_question = mem::take(&mut self.has_question);
+        self.has_unasked_messages |= !messages.is_empty();
+        let is_of_stream = !messages.is_empty() && self.extend_stream(now);
         let wants_answer = has_question
-            || !messages.is_empty()
+            || (self.has_unasked_messages && !is_of_stream)
             || self.is_watched()
             || self.must_ask_again(now.attentive);
         (self.last_sent, self.sent_at, self.owed_since) = (self.last_sent + 1, now.attentive, None);
         if wants_answer {
+            (self.asked_at, self.has_unasked_messages) = (now.attentive, false);
             self.unanswered = Some((self.last_sent, now.attentive));
             self.ignored_since.get_or_insert(now.attentive);
             self.detector.note_question(now.attentive);

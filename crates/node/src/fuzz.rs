@@ -214,7 +214,8 @@ fn post(envelope: Envelope) -> Vec<u8> {
 fn mutate_envelope(fuzzer: &mut Fuzzer, mut envelope: Envelope) -> Vec<u8> {
     envelope.messages.drain(..fuzzer.below(envelope.messages.len()));
     envelope.messages.truncate(1);
-    if let [Message::Host(ForHost::Propose(_, command))] = &mut envelope.messages[..]
+    if let [Message::Host(ForHost::Propose(_, command) | ForHost::ProposeSoon(_, command, _))] =
+        &mut envelope.messages[..]
         && fuzzer.below(4) > 0
     {
         *command = fuzzer.mutate(Grammar::Varints, command).into();

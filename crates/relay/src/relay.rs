@@ -19,8 +19,10 @@ use crate::{
     packet::{Packet, read_message},
 };
 
-/// Every peer is sent a packet at least this often, so that no teleport waits for a handshake.
-const KEEP_WARM: Duration = Duration::from_secs(5);
+/// Every peer is sent a packet now and then, so that no teleport waits for a handshake. That is once in this
+/// time for each peer, within these bounds.
+const KEEP_WARM_A_PEER: Duration = Duration::from_millis(400);
+const KEEP_WARM: [Duration; 2] = [Duration::from_secs(5), Duration::from_secs(30)];
 
 /// Comes before a packet's messages.
 #[derive(Serialize, Deserialize)]
@@ -76,10 +78,12 @@ impl Relay {
     /// These are all the peers that can be reached, each with the first hop toward it.
     pub fn set_routes(&mut self, now: Moment, routes: impl Iterator<Item = (ServerId, ServerId)>) {
         let old = mem::take(&mut self.routes);
+        let keep_warm = (KEEP_WARM_A_PEER * old.len() as u32).clamp(KEEP_WARM[0], KEEP_WARM[1]);
+        let keep_warm = if meridian_world::trial_off("idle") { KEEP_WARM[0] } else { keep_warm };
         for (peer, first_hop) in routes {
             let mut owed_at = old.get(&peer).map_or(now, |(_, owed_at)| *owed_at);
             if now >= owed_at {
-                owed_at = now + KEEP_WARM;
+                owed_at = now + keep_warm;
                 self.packet_for(peer);
             }
             self.routes.insert(peer, (first_hop, owed_at));

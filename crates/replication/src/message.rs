@@ -67,6 +67,12 @@ impl Message {
         kinds.iter().any(|&kind| kind as u8 == raft.kind)
     }
 
+    /// Whether it is a leader's heartbeat, or the answer to one.
+    pub fn is_heartbeat(&self) -> bool {
+        let kinds = [MessageType::MsgHeartbeat, MessageType::MsgHeartbeatResponse];
+        matches!(&self.body, Body::Raft(raft) if kinds.iter().any(|&kind| kind as u8 == raft.kind))
+    }
+
     /// Whether it should pass entries that are on their way, lest a leader be lost or not be found.
     pub fn is_urgent(&self) -> bool {
         use MessageType::*;

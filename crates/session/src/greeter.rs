@@ -106,6 +106,7 @@ pub(crate) fn welcome(
     viewing.iter_mut().zip(transfer).for_each(|(viewing, it)| viewing.adopt(it, shared));
     shared.accounts.connect(cx.now, &who);
     cx.gateway.open(id, writer);
+    cx.gateway.set_round_trip(id, cx.now - greeted_at);
     let credit = Features::known(hello.features).has(Features::MERGES).then(Credit::default);
     Ok(Session::new(cx.now, id, who, viewing, credit))
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use meridian_region::WriterId;
 use meridian_relay::{Clearance, Ending, FrameHeader, Opening, Terms, ViewId};
 use meridian_view::{Config, HeldSet, Scratch, View, Viewer};
-use meridian_world::{Moment, Place, ServerId, Stamp, Version, timing};
+use meridian_world::{Area, Moment, Place, ServerId, Stamp, Version, timing};
 
 use crate::mirror_state::MirrorState;
 
@@ -32,6 +32,8 @@ pub(crate) struct HostedView {
     is_in_line: bool,
     /// When it first had its turn and could write no first frame, and when it last did.
     vain_turns: Option<[Moment; 2]>,
+    /// How many more turns it may have out of order, while something is held back.
+    extra_turns: u8,
     is_rationed: bool,
     /// It ends after its next frame.
     leaving: Option<Departure>,
@@ -66,6 +68,18 @@ pub(crate) enum Footing {
     Lost,
 }
 
+/// An object that is held back has its region asked, and its viewer is served at each step until the answer comes.
+const EXTRA_TURNS: u8 = 4;
+/// A viewer that has come no farther since its last frame sees much the same distant objects.
+const LONGEST_WALK_MM: u64 = 32_000;
+
+fn has_walked_here(held: &HeldSet, place: Place) -> bool {
+    let is_near =
+        |from: Place| Area::under(from).gap_squared(Area::under(place)) <= LONGEST_WALK_MM.pow(2);
+    let mut trail = held.trail.iter().flatten().peekable();
+    trail.peek().is_some() && trail.all(|it| is_near(it.place))
+}
+
 impl HostedView {
     pub fn new(
         now: Moment,
@@ -78,7 +92,12 @@ impl HostedView {
         let held = resumed.as_deref().unwrap_or(&opening.held);
         let held = if *held == HeldSet::default() { &fresh } else { held };
         // Asked now, so that the answers are here by the time that the avatar is.
-        state.mirror.await_stamp_everywhere(held.floor);
+        if has_walked_here(held, opening.place) && !meridian_world::trial_off("asks") {
+            // It holds the distant objects already. Asking their regions would cost a round trip to each.
+            state.mirror.await_stamp_nearby(held.floor);
+        } else {
+            state.mirror.await_stamp_everywhere(held.floor);
+        }
         if opening.clearance.as_ref().is_some_and(|it| !it.layers.is_empty()) {
             state.mirror.prepare_lease(now, opening.place);
         }
@@ -97,6 +116,7 @@ impl HostedView {
             is_login: held.objects.is_empty(),
             is_in_line: false,
             vain_turns: None,
+            extra_turns: 0,
             is_rationed: false,
             leaving: None,
             resumed,
@@ -264,6 +284,12 @@ impl HostedView {
         mut send: impl FnMut(FrameHeader, &[u8]),
     ) {
         self.is_in_line = false;
+        if self.viewer.has_arrived() {
+            self.extra_turns = EXTRA_TURNS;
+        } else if self.extra_turns > 0 && !meridian_world::trial_off("asks") {
+            self.extra_turns -= 1;
+            self.viewer.hurry();
+        }
         for (frame, digest) in scratch.frames() {
             self.floor = self.floor.max(self.viewer.floor()).max(horizon);
             let (number, floor, is_throttled) = (self.frames, self.floor, self.is_throttled());

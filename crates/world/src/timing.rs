@@ -35,6 +35,10 @@ pub const FARTHEST_ROUND_TRIP: Duration = ms(130);
 /// What a change takes inside the cluster, apart from waiting for the viewer's turn: up to a step
 /// until it is read, two until it is committed and mirrored, and the writing of the frame.
 pub const TIME_INSIDE: Duration = ms(75);
+/// A writer that is this near has over a step to spare, which its moves may spend on sharing a packet and an entry.
+pub const NEAR_ROUND_TRIP: Duration = FARTHEST_ROUND_TRIP.saturating_sub(times(3, STEP));
+/// A message that isn't pressing waits this long at most, for a packet that is leaving anyway.
+pub const WAIT_FOR_PACKET: Duration = STEP.saturating_sub(HOP);
 
 // Noticing a failure, from the quickest sign to the slowest.
 
@@ -48,6 +52,8 @@ pub const LEADER_SILENCE: Duration = times(5, PARTNER_HEARTBEAT);
 pub const SUSPECT_SILENCE: Duration = times(7, PARTNER_HEARTBEAT);
 /// The link to any other server is bypassed once an answer is this late.
 pub const LINK_SILENCE: Duration = times(3, HEARTBEAT);
+/// A sparse stream of messages asks for an answer only this often.
+pub const STREAM_QUESTION: Duration = times(4, HEARTBEAT);
 /// A partner that is this quiet on every path is gone: its views and its clients are given up.
 pub const PARTNER_SILENCE: Duration = times(2, LEADER_SILENCE);
 /// A process can show that it lives for this long while its host takes no turn.

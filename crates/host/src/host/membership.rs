@@ -131,8 +131,8 @@ impl Host {
     /// Whether this is a command for a slow server that is giving its regions away. It would only be
     /// passed on from there, and its repeats would hold up the votes that those regions wait for.
     pub(super) fn is_spared(&self, server: ServerId, message: &Message) -> bool {
-        use ForHost::{Hurry, Propose, Rush};
-        matches!(message, Message::Host(Propose(..) | Hurry(..) | Rush(..)))
+        use ForHost::{Hurry, Propose, ProposeSoon, Rush};
+        matches!(message, Message::Host(Propose(..) | ProposeSoon(..) | Hurry(..) | Rush(..)))
             && self.replicas.is_relieved(server)
     }
 
