@@ -4,8 +4,9 @@
 //! TCP would send a bare acknowledgement anyway. The answer rides on other traffic if there is any. A
 //! question is asked again until it is answered, so even the loss of the last envelope shows at both ends.
 //!
-//! An answer that travels alone is acknowledged by TCP in its turn. So a sparse *stream*, such as the ten moves a second
-//! of a distant ship, asks for one only now and then. Each of its envelopes shows a loss of the one before.
+//! An answer that travels alone is acknowledged by TCP in its turn, so two kinds of envelope ask for none. One is itself
+//! an answer, whose loss its addressee would notice. The other is part of a sparse *stream*, such as the ten moves a
+//! second of a distant ship. Each of those shows a loss of the one before, and one asks now and then.
 //!
 //! A host that has stopped answering isn't reading either. If it is short of CPU, each packet that piles
 //! up makes its next turn longer still. So all that it is sent is gathered into ever fewer packets.
@@ -58,7 +59,7 @@ pub(crate) struct Peer<M> {
     pressed_at: Option<Moment>,
     /// When the last envelope with messages left, by the steady clock, and how many in a row were of a sparse stream.
     stream: (Moment, u8),
-    /// When an envelope last asked for an answer, and whether any with messages has left since.
+    /// When an envelope last asked for an answer, and whether messages have left since whose loss would not yet show.
     asked_at: Moment,
     has_unasked_messages: bool,
     /// The numbers of the last envelope that was sent to it, and of the highest that came from it.
@@ -75,6 +76,8 @@ pub(crate) struct Peer<M> {
     ignored_since: Option<Moment>,
     /// When the oldest of its questions came that this server has yet to answer.
     owed_since: Option<Moment>,
+    /// Whether it will go on asking until it has an envelope that has yet to leave.
+    awaits_next_envelope: bool,
     /// How often this server has missed something of the peer's, and what the peer last said of the reverse.
     losses: u8,
     its_losses: u8,
@@ -106,6 +109,7 @@ impl<M: Payload> Peer<M> {
             unanswered: None,
             ignored_since: None,
             owed_since: None,
+            awaits_next_envelope: false,
             losses: 0,
             its_losses: 0,
             lossy_until: Moment(0),
@@ -207,7 +211,10 @@ impl<M: Payload> Peer<M> {
     ) -> Envelope<M> {
         let messages = mem::take(&mut self.outbox);
         let has_question = mem::take(&mut self.has_question);
-        self.has_unasked_messages |= !messages.is_empty();
+        let is_awaited =
+            mem::take(&mut self.awaits_next_envelope) && !meridian_world::trial_off("reply");
+        self.has_unasked_messages =
+            !is_awaited && (self.has_unasked_messages || !messages.is_empty());
         let is_of_stream = !messages.is_empty() && self.extend_stream(now);
         let wants_answer = has_question
             || (self.has_unasked_messages && !is_of_stream)
@@ -281,6 +288,7 @@ impl<M: Payload> Peer<M> {
         }
         if number > self.received {
             (self.received, self.is_deaf_to_me) = (number, header.is_deaf);
+            self.awaits_next_envelope |= header.wants_answer;
             if header.addressee == Some(me) {
                 self.unanswered.take_if(|(asked, _)| *asked <= header.received);
                 if mem::replace(&mut self.its_losses, header.losses) != header.losses {

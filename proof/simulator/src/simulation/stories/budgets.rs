@@ -8,7 +8,12 @@ const STAGE: RegionId = RegionId(0);
 #[test]
 #[should_panic(expected = "known issue D19")]
 fn a_viewer_with_a_low_budget_has_a_stalled_writers_changes_within_5_s_of_their_coming() {
-    let mut scenario = Scenario::strip(1, 3, 0);
+    (0..4).for_each(check_stalled_writer);
+}
+
+/// With some lucks the changes come just before their turn.
+fn check_stalled_writer(luck: u64) {
+    let mut scenario = Scenario::strip(1, 3, luck);
     let mut ids = scenario.ids_of(STAGE);
     let (mut stalled, mut busy) = (Role::default(), Role::default());
     for id in ids.by_ref().take(50) {
