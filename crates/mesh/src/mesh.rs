@@ -165,7 +165,9 @@ impl<M: Payload> Mesh<M> {
     /// Queues a message, which may be lost on the way.
     pub fn send(&mut self, to: ServerId, message: M) {
         if let Some(peer) = self.peers.get_mut(&to) {
-            if peer.push(self.now, message) {
+            // A host that is behind may not have its next turn for long.
+            let are_on_time = self.beat.presence.load.max(peer.beat.presence.load) < Load::BEHIND;
+            if peer.push(self.now, message) && are_on_time {
                 self.waiting.entry(to).or_insert(self.now.steady + timing::WAIT_FOR_PACKET);
             } else {
                 self.owed_an_envelope.insert(to);

@@ -241,7 +241,6 @@ fn both_ends_soon_know_that_even_the_last_envelope_was_lost_and_later_forget_it(
     cluster.servers[0].mesh.send(ServerId(50), ());
     cluster.run(STEP_MS);
     cluster.cuts.clear();
-    let worried = |it: &Cluster| it.servers.iter().flat_map(|it| it.mesh.lossy()).count();
     assert!(cluster.ms_until(|it| worried(it) == 2) <= 160);
     assert!(cluster.ms_until(|it| worried(it) == 0) >= 200);
 }
@@ -321,4 +320,88 @@ fn a_congested_link_that_carries_nothing_is_bypassed_though_the_express_lane_wor
     }
     assert!(cluster.servers[0].messages > 0);
     assert_eq!(cluster.silences(), 0);
+}
+
+/// Server 0 sends server 20 a message every 100 ms.
+fn stream(cluster: &mut Cluster, messages: usize) {
+    for _ in 0..messages {
+        cluster.servers[0].mesh.send(ServerId(20), ());
+        cluster.run(100);
+    }
+}
+
+fn receipts(server: &Server) -> u64 {
+    server.mesh.sent().named().find(|(kind, _)| *kind == "receipt").unwrap().1
+}
+
+fn worried(cluster: &Cluster) -> usize {
+    cluster.servers.iter().flat_map(|it| it.mesh.lossy()).count()
+}
+
+#[test]
+fn a_sparse_stream_is_seldom_answered_and_yet_the_loss_of_its_end_shows() {
+    for length in 20..24 {
+        let mut cluster = Cluster::of(40);
+        let before = receipts(&cluster.servers[20]);
+        stream(&mut cluster, length);
+        assert!(receipts(&cluster.servers[20]) - before <= 7);
+        cluster.cuts.push((0, 20));
+        stream(&mut cluster, 1);
+        cluster.cuts.clear();
+        assert!(cluster.ms_until(|it| worried(it) == 2) <= 400);
+    }
+}
+
+#[test]
+fn a_link_that_fails_under_a_sparse_stream_is_bypassed_and_neither_end_is_given_up() {
+    let mut cluster = Cluster::of(40);
+    stream(&mut cluster, 6);
+    cluster.cuts = vec![(0, 20), (20, 0)];
+    stream(&mut cluster, 20);
+    assert!(cluster.servers[20].messages >= 6 + 12, "{}", cluster.servers[20].messages);
+    assert_eq!(cluster.silences(), 0);
+}
+
+#[test]
+fn a_reply_is_not_answered_and_yet_its_loss_shows() {
+    for is_lost in [false, true] {
+        let mut cluster = Cluster::of(40);
+        let before = receipts(&cluster.servers[0]);
+        cluster.servers[0].mesh.send(ServerId(20), ());
+        cluster.run(STEP_MS);
+        cluster.cuts.extend(is_lost.then_some((20, 0)));
+        cluster.servers[20].mesh.send(ServerId(0), ());
+        cluster.run(STEP_MS);
+        cluster.cuts.clear();
+        cluster.run(160);
+        assert_eq!(worried(&cluster), if is_lost { 2 } else { 0 });
+        assert!(is_lost || receipts(&cluster.servers[0]) == before);
+    }
+}
+
+/// Whether the message can wait.
+impl Payload for bool {
+    fn needs_order(&self) -> bool {
+        false
+    }
+
+    fn can_wait(&self) -> bool {
+        *self
+    }
+}
+
+#[test]
+fn a_message_waits_for_less_than_a_step_and_only_if_a_packet_is_likely_to_leave() {
+    let mut mesh = Mesh::new(ServerId(0), 7);
+    mesh.set_members(&[0, 1].map(ServerId).into());
+    let sends = [(2, true), (10, false), (22, true), (30, false), (42, true), (82, true)];
+    let packets = (0..100).filter(|&ms| {
+        mesh.set_time(Moment(1000 * ms));
+        sends.iter().filter(|it| it.0 == ms).for_each(|it| mesh.send(ServerId(1), it.1));
+        if ms % STEP_MS == 14 {
+            mesh.speak();
+        }
+        mesh.poll_packet(Stamp(0)).is_some()
+    });
+    assert_eq!(Vec::from_iter(packets), [2, 10, 30, 60, 82]);
 }
