@@ -85,10 +85,7 @@ impl Peers {
     pub fn is_crowd(&self, now: Moment, weight: u64, new_weight: u64) -> bool {
         let is_rush = new_weight >= LEAST_RUSH.max(self.typical_weight / TYPICAL_OVER_RUSH)
             && now >= self.recovers_until;
-        weight / CROWD_OVER_TYPICAL > self.typical_weight
-            || weight > self.total_weight
-            || is_rush
-            || meridian_world::trial_off("need")
+        weight / CROWD_OVER_TYPICAL > self.typical_weight || weight > self.total_weight || is_rush
     }
 
     /// Whether this server has been full for longer than a busy neighbour's hiccup lasts.

@@ -185,9 +185,7 @@ impl<M: Payload> Mesh<M> {
         let [idle_beats, gone_beats] =
             [(IDLE_PEERS_A_BEAT, MOST_IDLE_BEATS), (GONE_PEERS_A_BEAT, MOST_GONE_BEATS)]
                 .map(|(each, most)| (self.peers.len() / each).clamp(1, most) as u64);
-        let is_aloof = self.peers.len() > MANY_PEERS
-            && self.beat.presence.teams.is_empty()
-            && !meridian_world::trial_off("idle");
+        let is_aloof = self.peers.len() > MANY_PEERS && self.beat.presence.teams.is_empty();
         let idle_beats = if is_aloof { MOST_IDLE_BEATS as u64 } else { idle_beats };
         for peer in self.peers.values_mut() {
             let beats = if peer.is_gone() { gone_beats } else { idle_beats };

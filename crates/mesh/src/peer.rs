@@ -137,7 +137,7 @@ impl<M: Payload> Peer<M> {
 
     /// Returns whether the message is to wait for another. It does only if one is likely to come.
     pub fn push(&mut self, now: Clocks, message: M) -> bool {
-        let can_wait = message.can_wait() && !meridian_world::trial_off("wait");
+        let can_wait = message.can_wait();
         if !can_wait {
             self.pressed_at = Some(now.steady);
         }
@@ -196,7 +196,6 @@ impl<M: Payload> Peer<M> {
             if STREAM_GAP.contains(&(now.steady - last)) { length.saturating_add(1) } else { 1 };
         self.stream = (now.steady, length);
         length >= STREAM_LENGTH
-            && !meridian_world::trial_off("stream")
             && now.attentive - self.asked_at < timing::STREAM_QUESTION
             && self.unanswered.is_none()
             && !self.is_lossy(now.attentive)
@@ -211,8 +210,7 @@ impl<M: Payload> Peer<M> {
     ) -> Envelope<M> {
         let messages = mem::take(&mut self.outbox);
         let has_question = mem::take(&mut self.has_question);
-        let is_awaited =
-            mem::take(&mut self.awaits_next_envelope) && !meridian_world::trial_off("reply");
+        let is_awaited = mem::take(&mut self.awaits_next_envelope);
         self.has_unasked_messages =
             !is_awaited && (self.has_unasked_messages || !messages.is_empty());
         let is_of_stream = !messages.is_empty() && self.extend_stream(now);

@@ -82,7 +82,6 @@ impl Relay {
     pub fn set_routes(&mut self, now: Moment, routes: impl Iterator<Item = (ServerId, ServerId)>) {
         let old = mem::take(&mut self.routes);
         let keep_warm = (KEEP_WARM_A_PEER * old.len() as u32).clamp(KEEP_WARM[0], KEEP_WARM[1]);
-        let keep_warm = if meridian_world::trial_off("idle") { KEEP_WARM[0] } else { keep_warm };
         for (peer, first_hop) in routes {
             let mut owed_at = old.get(&peer).map_or(now, |(_, owed_at)| *owed_at);
             if now >= owed_at {

@@ -92,7 +92,7 @@ impl HostedView {
         let held = resumed.as_deref().unwrap_or(&opening.held);
         let held = if *held == HeldSet::default() { &fresh } else { held };
         // Asked now, so that the answers are here by the time that the avatar is.
-        if has_walked_here(held, opening.place) && !meridian_world::trial_off("asks") {
+        if has_walked_here(held, opening.place) {
             // It holds the distant objects already. Asking their regions would cost a round trip to each.
             state.mirror.await_stamp_nearby(held.floor);
         } else {
@@ -286,7 +286,7 @@ impl HostedView {
         self.is_in_line = false;
         if self.viewer.has_arrived() {
             self.extra_turns = EXTRA_TURNS;
-        } else if self.extra_turns > 0 && !meridian_world::trial_off("asks") {
+        } else if self.extra_turns > 0 {
             self.extra_turns -= 1;
             self.viewer.hurry();
         }

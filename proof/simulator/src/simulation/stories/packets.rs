@@ -80,9 +80,6 @@ fn packets_a_second(side: u32, seconds: u32) -> u64 {
     println!(
         "side {side}: {in_and_out}; hosts and fronts send {packets:?}, and {bare_acks:?} bare acknowledgements; {kinds:?}"
     );
-    if std::env::var("TRIAL_SIDE").is_ok() {
-        std::process::exit(0)
-    }
     let verdict = simulation.finish();
     assert_kept(&verdict.history.unwrap(), &verdict.complaints, "the skeleton");
     in_and_out
@@ -90,20 +87,17 @@ fn packets_a_second(side: u32, seconds: u32) -> u64 {
 
 #[test]
 fn a_server_of_a_small_city_exchanges_few_packets() {
-    assert!(packets_a_second(6, 1) <= 9000);
+    assert!(packets_a_second(6, 1) <= 1500);
 }
 
 #[test]
 #[ignore = "it takes minutes"]
 fn and_one_of_64() {
-    assert!(
-        packets_a_second(std::env::var("TRIAL_SIDE").map_or(16, |it| it.parse().unwrap()), 3)
-            <= 9001
-    );
+    assert!(packets_a_second(16, 3) <= 3000);
 }
 
 #[test]
 #[ignore = "it takes many minutes, and gigabytes"]
 fn and_one_of_256() {
-    assert!(packets_a_second(32, 3) <= 19000);
+    assert!(packets_a_second(32, 3) <= 4000);
 }
