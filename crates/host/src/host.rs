@@ -371,7 +371,8 @@ impl Host {
             self.next_tick = now.next_beat(timing::STEP, timing::SLOT_PHASE + timing::SLOT);
             self.tick();
         }
-        if self.slots.handle_timeout(now) {
+        // Each entry of a slow host has all that gathered during the last, and puts its verdict off for longer.
+        if self.slots.handle_timeout(now) && !self.verdict.is_suspect() {
             self.close_slot();
         }
     }

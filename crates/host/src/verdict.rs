@@ -126,6 +126,11 @@ impl Verdict {
         self.cause.is_some()
     }
 
+    /// Whether it is about to be found slow, unless it recovers at once.
+    pub fn is_suspect(&self) -> bool {
+        self.outlier.is_suspect()
+    }
+
     pub fn cause(&self) -> Option<Cause> {
         self.cause
     }

@@ -135,6 +135,11 @@ impl Outlier {
         matches!(self.state, State::Resting { .. })
     }
 
+    /// Whether it stood out at the last heartbeat, so that the next two will settle whether it is slow.
+    pub fn is_suspect(&self) -> bool {
+        matches!(self.state, State::Working { strikes: 1.. })
+    }
+
     /// For how much longer it rests, unless it falls behind again.
     pub fn rest_left(&self, now: Moment) -> Duration {
         if let State::Resting { until } = self.state { until - now } else { Duration::ZERO }
