@@ -26,6 +26,8 @@ mod troubles;
 mod truth;
 mod witness;
 
+use std::num::NonZeroUsize;
+
 use rayon::prelude::*;
 
 use crate::{
@@ -47,27 +49,49 @@ pub use crate::{
     truth::{Contact, Player, check_recovered},
 };
 
+/// One pass takes so much of the writers' logs for each core. That needs about three times the memory.
+const LOG_BYTES_A_CORE: u64 = 128 << 20;
+/// So many witnesses for each core are checked, before the tracks that they unpacked are packed again.
+const WITNESSES_A_CORE: usize = 8;
+
 /// Checks every change, every witness and the stored world, on all cores.
 pub fn check(history: &History) -> Result<Report, HistoryError> {
-    check_by(history, &Terms::new(&history.run))
+    let bytes: u64 = history.logs_of("changes").iter().map(|log| log.len_bytes()).sum();
+    let more = (bytes / LOG_BYTES_A_CORE) as usize / rayon::current_num_threads();
+    check_in_passes(history, NonZeroUsize::MIN.saturating_add(more))
+}
+
+/// The same with a given number of passes. More of them take less memory, and find the same.
+pub fn check_in_passes(history: &History, passes: NonZeroUsize) -> Result<Report, HistoryError> {
+    check_by(history, &Terms { passes: passes.get(), ..Terms::new(&history.run) })
 }
 
 fn check_by(history: &History, terms: &Terms) -> Result<Report, HistoryError> {
     let (truth, of_writers) = Truth::establish(history, terms)?;
-    check_witnesses(history, &truth, terms, of_writers)
+    check_witnesses(history, truth, terms, of_writers)
 }
 
 fn check_witnesses(
     history: &History,
-    truth: &Truth,
+    mut truth: Truth,
     terms: &Terms,
-    of_writers: Findings,
+    mut findings: Findings,
 ) -> Result<Report, HistoryError> {
-    let of_witnesses = (history.logs_of("sights").into_par_iter())
-        .with_max_len(1)
-        .map(|log| witness::check(log, truth, terms))
-        .try_reduce(Findings::default, |left, right| Ok(left.merged(right)))?;
-    Ok(of_writers.merged(of_witnesses).into_report(terms.run))
+    let bounds = Vec::from_iter(truth.tracks.iter().map(|it| (it.id, it.in_world().bounds())));
+    let at_once = match terms.passes {
+        1 => usize::MAX,
+        _ => WITNESSES_A_CORE * rayon::current_num_threads(),
+    };
+    for (batch, logs) in history.logs_of("sights").chunks(at_once).enumerate() {
+        if batch > 0 {
+            truth.tracks.par_iter_mut().for_each(Track::pack);
+        }
+        let of_batch = (logs.par_iter().with_max_len(1))
+            .map(|log| witness::check(log, &truth, &bounds, terms))
+            .try_reduce(Findings::default, |left, right| Ok(left.merged(right)))?;
+        findings = findings.merged(of_batch);
+    }
+    Ok(findings.into_report(terms.run))
 }
 
 /// What every check is judged by.
@@ -78,6 +102,8 @@ struct Terms<'a> {
     overloads: Overloads,
     /// From the first forced recovery to the last, if there was any.
     forced: Option<Span>,
+    /// With more than one, tracks are packed while they are not in use.
+    passes: usize,
 }
 
 impl<'a> Terms<'a> {
@@ -88,6 +114,7 @@ impl<'a> Terms<'a> {
             normal: Normal::new(run),
             overloads: Overloads::new(run),
             forced: None,
+            passes: 1,
         }
     }
 

@@ -51,13 +51,26 @@ impl<'a> Line<'a> {
         word
     }
 
+    #[inline]
     pub fn number<N: TryFrom<u64>>(&mut self) -> Result<N, Problem> {
-        let word = self.word();
-        let number = word.iter().try_fold(0u64, |sum, byte| {
-            sum.checked_mul(10)?.checked_add(char::from(*byte).to_digit(10)?.into())
-        });
-        (number.filter(|_| !word.is_empty()).and_then(|number| number.try_into().ok()))
-            .ok_or("a number is missing, malformed or too large")
+        const BAD: Problem = "a number is missing, malformed or too large";
+        let (mut number, mut length) = (0u64, 0);
+        while let Some(digit @ b'0'..=b'9') = self.rest.get(length) {
+            let tens = number.checked_mul(10);
+            number = tens.and_then(|it| it.checked_add((digit - b'0').into())).ok_or(BAD)?;
+            length += 1;
+        }
+        self.rest = match &self.rest[length..] {
+            [b' ', rest @ ..] | rest @ [] if length > 0 => rest,
+            _ => return Err(BAD),
+        };
+        number.try_into().map_err(|_| BAD)
+    }
+
+    /// Goes on to the first word that is neither a number nor a dash.
+    pub fn skip_numbers(&mut self) {
+        let word = self.rest.iter().position(u8::is_ascii_alphabetic);
+        self.rest = &self.rest[word.unwrap_or(self.rest.len())..];
     }
 
     /// The bits of a number that may be negative.

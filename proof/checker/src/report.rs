@@ -95,7 +95,7 @@ impl Percentiles {
 }
 
 /// What the checker found. The spreads of time are those of normal operation after the warm-up.
-#[derive(Clone, Debug, PartialEq, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
 pub struct Report {
     /// How often each promise was broken.
     pub violations: BTreeMap<Promise, u64>,

@@ -108,7 +108,7 @@ pub(super) fn trace(
         track.committed =
             [-NEVER].into_iter().chain((1..track.states.len() as u64).map(commit)).collect();
     }
-    track.replaced = replacement_times(&track, changes);
+    track.replaced = replacement_times(&track, changes).into();
     backdate_stuck_versions(&mut track, &reports);
     track.round_trip = changes.iter().map(|it| it.round_trip).max().unwrap_or_default();
     track.parents = parents(&track, changes);
@@ -595,9 +595,8 @@ impl Chain<'_> {
             return;
         }
         let expiry = self.guesses.iter().filter_map(|guess| self.expiry_after_reading(guess)).min();
-        self.track
-            .states
-            .extend(expiry.map(|at| State::bare(at.max(self.last().from), Presence::Doubtful)));
+        let expired = expiry.map(|at| State::bare(at.max(self.last().from), Presence::Doubtful));
+        self.track.states.extend(expired);
         // Control may yet end before the witnesses stop reading.
         let release = |it: &Guess| Some(it.released(version + 1, self.earliest_release(it)?));
         let released: Vec<_> = self.guesses.iter().filter_map(release).flatten().collect();

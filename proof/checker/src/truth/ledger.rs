@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, LazyLock},
 };
 
-use meridian_world::{HashMap, ObjectId, Place, Refusal, Rotation};
+use meridian_world::{HashMap, HashSet, ObjectId, Place, Refusal, Rotation};
 use rayon::prelude::*;
 use serde::{
     Deserialize,
@@ -143,6 +143,13 @@ impl Submission {
         self.player.is_some() && (names_more || self.asked().is_claim())
     }
 
+    /// Whether what it may do to `id` can depend on any other object. `is_parent` is said of `id`.
+    pub fn depends_on_others(&self, id: ObjectId, is_parent: bool) -> bool {
+        self.player.as_ref().is_some_and(|player| player.avatar != id || is_parent)
+            || self.has_control()
+            || self.more().hanging != Hanging::default()
+    }
+
     pub fn has_control(&self) -> bool {
         self.rights.as_ref().is_some_and(|it| it.has_control())
     }
@@ -194,38 +201,57 @@ pub(super) struct Ledger {
     /// Each object's submissions, by writer and then in the order written.
     pub objects: Vec<(ObjectId, Vec<Submission>)>,
     pub sessions: Sessions,
-    slots: HashMap<ObjectId, usize>,
+    /// The objects that any change names as a parent, whether it is wanted or not.
+    pub parents: HashSet<ObjectId>,
+}
+
+/// What one log has.
+#[derive(Default)]
+pub(super) struct Contents {
+    /// Every id that it names, and how many changes it has for that id.
+    pub ids: Vec<(ObjectId, usize)>,
+    pub sessions: Sessions,
+    pub parents: HashSet<ObjectId>,
+    /// Those that are wanted, each with its id's position. They are in the order written, so that an
+    /// answer finds its change in the cache.
+    changes: Vec<(u32, Submission)>,
+}
+
+impl Sessions {
+    pub fn add(&mut self, other: Self) {
+        let Self { quits, contacts, turned_away, superseded, readings, players } = other;
+        self.quits.extend(quits);
+        self.contacts.extend(contacts);
+        self.turned_away.extend(turned_away);
+        for (avatar, closed) in superseded {
+            self.superseded.entry(avatar).or_default().extend(closed);
+        }
+        self.readings.extend(readings);
+        self.players.extend(players);
+    }
 }
 
 impl Ledger {
-    /// Reads all that concerns sessions, and the submissions for the ids that are `wanted`.
+    /// Reads all that concerns sessions, and the submissions for the ids that are `wanted`. Each log
+    /// comes with its number in the history.
     pub fn read(
-        logs: &[&Log],
+        logs: &[(usize, &Log)],
         wanted: impl Fn(ObjectId) -> bool + Sync,
     ) -> Result<Self, HistoryError> {
-        let read_one = |(index, log): (usize, &&Log)| {
-            let mut reader = Reader { log: index as u32, ..Reader::default() };
-            log.read(|word, line| reader.take(word, line, &wanted))?;
-            Ok(reader.finish())
+        let read = |&log| {
+            let mut contents = Contents::read(log, &wanted)?;
+            Ok((contents.take_objects(), contents))
         };
-        let parts: Result<Vec<Self>, _> = logs.par_iter().enumerate().map(read_one).collect();
-        let mut whole = Self::default();
-        for part in parts? {
-            let Sessions { quits, contacts, turned_away, superseded, readings, players } =
-                part.sessions;
-            whole.sessions.quits.extend(quits);
-            whole.sessions.contacts.extend(contacts);
-            whole.sessions.turned_away.extend(turned_away);
-            for (avatar, closed) in superseded {
-                whole.sessions.superseded.entry(avatar).or_default().extend(closed);
-            }
-            whole.sessions.readings.extend(readings);
-            whole.sessions.players.extend(players);
-            for (id, changes) in part.objects {
-                let slot = whole.slot(id);
-                match &mut whole.objects[slot].1 {
-                    none if none.is_empty() => *none = changes,
-                    some => some.extend(changes),
+        let parts: Result<Vec<_>, _> = logs.par_iter().with_max_len(1).map(read).collect();
+        let (mut whole, mut slots) = (Self::default(), HashMap::default());
+        for (objects, Contents { sessions, parents, .. }) in parts? {
+            whole.sessions.add(sessions);
+            whole.parents.extend(parents);
+            for (id, changes) in objects {
+                let slot = *slots.entry(id).or_insert(whole.objects.len());
+                match whole.objects.get_mut(slot) {
+                    Some((_, earlier)) => earlier.extend(changes),
+                    None => whole.objects.push((id, changes)),
                 }
             }
         }
@@ -234,12 +260,30 @@ impl Ledger {
         });
         Ok(whole)
     }
+}
 
-    fn slot(&mut self, id: ObjectId) -> usize {
-        *self.slots.entry(id).or_insert_with(|| {
-            self.objects.push((id, Vec::new()));
-            self.objects.len() - 1
-        })
+impl Contents {
+    pub fn read(
+        (number, log): (usize, &Log),
+        wanted: impl Fn(ObjectId) -> bool,
+    ) -> Result<Self, HistoryError> {
+        let mut reader = Reader { log: number as u32, ..Reader::default() };
+        log.read(|word, line| reader.take(word, line, &wanted))?;
+        Ok(reader.finish())
+    }
+
+    /// The submissions for each id that is wanted.
+    fn take_objects(&mut self) -> Vec<(ObjectId, Vec<Submission>)> {
+        let mut objects = Vec::from_iter(self.ids.iter().map(|&(id, _)| (id, Vec::new())));
+        for (slot, change) in std::mem::take(&mut self.changes) {
+            let changes = &mut objects[slot as usize].1;
+            if changes.is_empty() {
+                changes.reserve_exact(self.ids[slot as usize].1);
+            }
+            changes.push(change);
+        }
+        objects.retain(|(_, changes)| !changes.is_empty());
+        objects
     }
 }
 
@@ -247,7 +291,9 @@ impl Ledger {
 #[derive(Default)]
 struct Reader {
     log: u32,
-    ledger: Ledger,
+    contents: Contents,
+    /// Each id's position in the contents, and whether it is wanted.
+    slots: HashMap<ObjectId, (u32, bool)>,
     sessions: HashMap<u64, Session>,
     turned_away: Vec<(u64, Time, String)>,
 }
@@ -258,8 +304,8 @@ struct Session {
     player: Option<Arc<Player>>,
     login_at: Option<Time>,
     round_trip: RoundTrip,
-    /// For each sequence number, where in the ledger its submission is, if it is wanted.
-    submissions: Vec<Option<(u32, u32)>>,
+    /// For each sequence number, where in the contents its submission is, if it is wanted.
+    submissions: Vec<Option<u32>>,
 }
 
 impl Reader {
@@ -297,14 +343,19 @@ impl Reader {
             session.avatar = Some(id);
             session.login_at.get_or_insert(at);
         }
-        if !wanted(id) {
-            session.submissions.push(None);
+        let Contents { ids, parents, changes, .. } = &mut self.contents;
+        let (slot, is_wanted) = *self.slots.entry(id).or_insert_with(|| {
+            ids.push((id, 0));
+            (ids.len() as u32 - 1, wanted(id))
+        });
+        ids[slot as usize].1 += 1;
+        session.submissions.push(is_wanted.then_some(changes.len() as u32));
+        if !is_wanted {
+            line.skip_numbers();
+            parents.extend(read_ending(line)?.1.and_then(|it| it.hanging.named()));
             return Ok(());
         }
-        let slot = self.ledger.slot(id);
-        let changes = &mut self.ledger.objects[slot].1;
-        session.submissions.push(Some((slot as u32, changes.len() as u32)));
-        let change = changes.push_mut(Submission {
+        let mut change = Submission {
             writer,
             player: session.player.clone(),
             sequence,
@@ -322,11 +373,15 @@ impl Reader {
             answer: Answer::None,
             answered: NEVER,
             was_unseen: false,
-        });
+        };
         (change.rights, change.more) = read_ending(line)?;
         if let (Verb::Login, Some(player)) = (verb, &session.player) {
             change.rights.get_or_insert_default().start_with(&player.layers);
         }
+        if let Some(more) = &change.more {
+            parents.extend(more.hanging.named());
+        }
+        changes.push((slot, change));
         Ok(())
     }
 
@@ -339,7 +394,7 @@ impl Reader {
         line: &mut Line,
     ) -> Result<(), Problem> {
         let (all, session) =
-            (&mut self.ledger.sessions, self.sessions.entry(writer.session).or_default());
+            (&mut self.contents.sessions, self.sessions.entry(writer.session).or_default());
         let mut note = |contact| all.contacts.entry(writer).or_default().push((at, contact));
         match word {
             b"in-touch" => note(Contact::InTouch),
@@ -397,15 +452,15 @@ impl Reader {
         let position = (self.sessions.get(&writer.session))
             .and_then(|session| session.submissions.get(sequence.wrapping_sub(1)))
             .ok_or("this answers a change that was not submitted")?;
-        Ok(position.map(|(slot, index)| &mut self.ledger.objects[slot as usize].1[index as usize]))
+        Ok(position.map(|position| &mut self.contents.changes[position as usize].1))
     }
 
-    fn finish(mut self) -> Ledger {
+    fn finish(mut self) -> Contents {
         for (session, at, why) in self.turned_away {
             let avatar = self.sessions.get(&session).and_then(|session| session.avatar);
-            self.ledger.sessions.turned_away.push(TurnedAway { at, avatar, why });
+            self.contents.sessions.turned_away.push(TurnedAway { at, avatar, why });
         }
-        self.ledger
+        self.contents
     }
 }
 

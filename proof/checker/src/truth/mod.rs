@@ -2,6 +2,7 @@
 
 mod answers;
 mod chain;
+mod column;
 mod contact;
 mod events;
 mod eyesight;
@@ -11,6 +12,7 @@ mod instant;
 mod ledger;
 mod numbering;
 mod oracle;
+mod passes;
 mod players;
 mod properties;
 mod recovered;
@@ -31,7 +33,8 @@ use rayon::prelude::*;
 use self::{
     chain::Evidence,
     eyesight::Eyesight,
-    ledger::{Ledger, Reading, Sessions, Submission, TurnedAway, Verb},
+    ledger::{Reading, Sessions, Submission, TurnedAway, Verb},
+    passes::{Overview, Passes},
     reports::Reports,
     stored::Stored,
 };
@@ -41,7 +44,7 @@ pub(crate) use self::{
     groups::{MAX_DEPTH, Pairing, Placement, Placements, Stance, compose},
     instant::Instant,
     rights::{Settings, Ties},
-    track::{End, Parts, Presence, Start, State, Track},
+    track::{Bounds, End, Parts, Presence, Start, State, Track},
 };
 use crate::{
     History, HistoryError, Promise, Terms,
@@ -49,9 +52,8 @@ use crate::{
     spans::{NEVER, SECOND, Time, time},
 };
 
-/// Submissions take more memory than the tracks made of them. So long logs are read several
-/// times, each time for a share of the ids.
-const LOG_BYTES_PER_PASS: u64 = 3 << 30;
+/// A crowd's ids are in a row, so larger jobs would leave all of it to a few cores.
+const OBJECTS_A_JOB: usize = 512;
 
 /// A session whose avatar a forced recovery has lost is closed after 10 s, in which it may log in again.
 const LOGIN_PATIENCE: Time = 11 * SECOND;
@@ -98,24 +100,27 @@ impl Truth {
         if terms.forced.is_none() {
             findings = findings.merged(of_reports);
         }
-        let logs = history.logs_of("changes");
-        let passes = logs.iter().map(|log| log.len_bytes()).sum::<u64>() / LOG_BYTES_PER_PASS + 1;
-        let (mut truth, mut dependants, mut sessions) =
-            (Self::new(terms), Vec::new(), Sessions::default());
-        for pass in 0..passes {
-            let mut objects;
-            Ledger { objects, sessions, .. } = Ledger::read(&logs, |id| id.0 % passes == pass)?;
-            // What these changes may do depends on other objects, so they are judged once all are traced.
-            let depends = |it: &Submission| {
-                it.player.is_some() || it.has_control() || it.more().hanging != Default::default()
-            };
-            dependants.extend(objects.extract_if(.., |(_, all)| all.iter().any(depends)));
-            let evidence = Evidence { sessions: &sessions, stored, reports, terms };
-            findings = findings.merged(truth.trace(&mut objects, &evidence));
-            findings = findings.merged(truth.judge(objects, &evidence));
-        }
+        let (passes, Overview { mut sessions, parents, id_count }) =
+            Passes::plan(history.logs_of("changes"), terms.passes)?;
+        let (mut truth, mut dependants) = (Self::new(terms), Vec::new());
+        truth.tracks.reserve_exact(id_count);
         truth.players = std::mem::take(&mut sessions.players);
         let evidence = Evidence { sessions: &sessions, stored, reports, terms };
+        for objects in passes {
+            // Objects that depend on others are judged once all are traced.
+            let (later, mut now): (Vec<_>, Vec<_>) =
+                objects?.into_par_iter().partition(|(id, changes)| {
+                    let is_parent = parents.contains(id);
+                    changes.iter().any(|it| it.depends_on_others(*id, is_parent))
+                });
+            dependants.extend(later);
+            let first = truth.tracks.len();
+            findings = findings.merged(truth.trace(&mut now, &evidence));
+            findings = findings.merged(truth.judge(now, &evidence));
+            if terms.passes > 1 {
+                truth.tracks[first..].par_iter_mut().for_each(Track::pack);
+            }
+        }
         findings = findings.merged(truth.trace_dependants(&mut dependants, &evidence));
         findings = findings.merged(truth.judge(dependants, &evidence));
 
@@ -179,7 +184,11 @@ impl Truth {
             answers::check(track, &changes, self, evidence, &mut findings);
             findings
         };
-        let parts = objects.into_par_iter().with_min_len(16).fold(Findings::default, judge_one);
+        let parts = objects
+            .into_par_iter()
+            .with_min_len(16)
+            .with_max_len(OBJECTS_A_JOB)
+            .fold(Findings::default, judge_one);
         parts.reduce(Findings::default, Findings::merged)
     }
 

@@ -41,7 +41,8 @@ pub fn check_recovered(
     // leaps. The first content counts, and any answer or frame that shows the second is a violation.
     let reports = Reports::read(history, &mut Findings::default())?;
     let (forced, mut truth) = (time(*forced.start())..time(*forced.end()), Truth::new(&terms));
-    for (id, changes) in &Ledger::read(&history.logs_of("changes"), |_| true)?.objects {
+    let logs = Vec::from_iter(history.logs_of("changes").into_iter().enumerate());
+    for (id, changes) in &Ledger::read(&logs, |_| true)?.objects {
         findings.changes += changes.len() as u64;
         check_answers(*id, changes, forced.end, &history.run, &mut findings);
         check_changes(*id, changes, forced.end, objects.get(id), &mut findings);
@@ -56,7 +57,7 @@ pub fn check_recovered(
     }
     truth.is_recovered = true;
     findings = findings.merged(place_groups(&mut truth, &stored, &terms));
-    let of_losses = crate::check_witnesses(history, &truth, &terms, findings)?;
+    let of_losses = crate::check_witnesses(history, truth, &terms, findings)?;
     if !of_losses.is_clean() {
         return Ok(of_losses);
     }

@@ -9,6 +9,7 @@ use std::{
 use meridian_world::{Land, ObjectId, Offset, Place, RegionId, Rotation};
 
 use super::{
+    column::Column,
     events::Events,
     groups::{Loss, Step},
     ledger::Writer,
@@ -138,7 +139,7 @@ pub(crate) enum End {
 }
 
 /// When the clocks start for one version, or for a later one if that is sooner.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(crate) struct Start {
     /// When it counts as scheduled. Lags are measured from then.
     pub counted: Time,
@@ -157,7 +158,7 @@ pub(crate) struct Track {
     /// All other versions here are counted with these gaps closed.
     pub skips: Skips,
     /// By version. Version 0 is the time before it was made.
-    pub states: Vec<State>,
+    pub states: Column<State>,
     /// For versions that are not known for sure, all that they may be if they are present.
     pub alternatives: BTreeMap<u64, Vec<State>>,
     /// Those of the same versions that are sure to be present.
@@ -180,7 +181,7 @@ pub(crate) struct Track {
     pub end: End,
     pub events: Events,
     /// For each version, a time by which a later one was committed.
-    pub replaced: Vec<Time>,
+    pub replaced: Column<Time>,
     /// When each version was committed, if the history says.
     pub committed: Vec<Time>,
     /// For each version that may have deleted it, how.
@@ -214,9 +215,10 @@ pub(crate) struct Track {
     /// Present if it has any such parents.
     pub(super) in_world: Option<Box<Track>>,
     /// By version, if any writer was far away. Otherwise each state's own time serves for both.
-    starts: Vec<Start>,
+    starts: Column<Start>,
     whole: Bounds,
-    legs: Vec<Bounds>,
+    /// Each with the time at which the next begins.
+    legs: Vec<(Bounds, Time)>,
 }
 
 impl Track {
@@ -224,7 +226,7 @@ impl Track {
         Self {
             id,
             skips,
-            states: vec![State::bare(-NEVER, Presence::Absent)],
+            states: vec![State::bare(-NEVER, Presence::Absent)].into(),
             alternatives: BTreeMap::new(),
             surely_present: BTreeSet::new(),
             deletions: BTreeSet::new(),
@@ -237,7 +239,7 @@ impl Track {
             untraced_from: u64::MAX,
             end: End::Unknown,
             events: Events::default(),
-            replaced: Vec::new(),
+            replaced: Vec::new().into(),
             committed: Vec::new(),
             losses: BTreeMap::new(),
             steps: BTreeMap::new(),
@@ -254,7 +256,7 @@ impl Track {
             parents: Vec::new(),
             inherited_excuses: Spans::default(),
             in_world: None,
-            starts: Vec::new(),
+            starts: Vec::new().into(),
             whole: Bounds::EMPTY,
             legs: Vec::new(),
         }
@@ -267,7 +269,7 @@ impl Track {
         if states.iter().zip(&starts).all(is_plain) {
             starts = Vec::new();
         }
-        let settings = own.settings.clone();
+        let (states, starts, settings) = (states.into(), starts.into(), own.settings.clone());
         let mut track = Self { states, starts, settings, ..Self::new(own.id, Skips::default()) };
         track.seal(&[]);
         track
@@ -283,7 +285,7 @@ impl Track {
     /// Called once all versions are in.
     pub fn seal(&mut self, allowances: &[(usize, Allowance)]) {
         if !allowances.is_empty() {
-            self.starts = starts(&self.states, allowances);
+            self.starts = starts(&self.states, allowances).into();
         }
         // The truth is the last accepted change among those scheduled so far, so a version that
         // was scheduled after its successor is never the truth for any length of time.
@@ -293,8 +295,27 @@ impl Track {
             state.from = next;
         }
         self.states.shrink_to_fit();
-        self.legs = self.states.chunks(LEG).map(Bounds::around).collect();
-        self.whole = self.legs.iter().copied().fold(Bounds::EMPTY, Bounds::union);
+        let ends = self.states.iter().step_by(LEG).skip(1).map(|state| state.from).chain([NEVER]);
+        self.legs = self.states.chunks(LEG).map(Bounds::around).zip(ends).collect();
+        self.whole = self.legs.iter().map(|(leg, _)| *leg).fold(Bounds::EMPTY, Bounds::union);
+    }
+
+    /// Makes it take about a fifth of the memory, until its versions are next read.
+    pub fn pack(&mut self) {
+        self.states.pack();
+        self.replaced.pack();
+        self.starts.pack();
+        if let Some(in_world) = &mut self.in_world {
+            in_world.pack();
+        }
+    }
+
+    /// Around all its states, and the one that was read back.
+    pub fn bounds(&self) -> Bounds {
+        match self.end {
+            End::Stored { state, .. } => self.whole.union(Bounds::around(&[state])),
+            End::Absent | End::Unknown => self.whole,
+        }
     }
 
     /// The version that is the truth at `time`.
@@ -381,7 +402,7 @@ impl Track {
         if self.starts.is_empty() && cause.owed <= from {
             return;
         } else if self.starts.is_empty() {
-            self.starts = self.states.iter().map(|it| Start::at(it.from)).collect();
+            self.starts.extend(self.states.iter().map(|it| Start::at(it.from)));
         }
         let (last, next) = (self.starts[version - 1], self.starts.get(version + 1).copied());
         let next = next.unwrap_or(Start::at(NEVER));
@@ -488,14 +509,13 @@ impl Track {
         } else if !self.whole.may_be_seen_from(&viewer.whole, rule) {
             return false;
         }
-        let end_of = |track: &Self, leg: usize| {
-            track.states.get((leg + 1) * LEG).map_or(NEVER, |state| state.from)
-        };
         let (mut own, mut theirs) = (0, 0);
-        while let (Some(leg), Some(from)) = (self.legs.get(own), viewer.legs.get(theirs)) {
+        while let (Some((leg, until)), Some((from, its_until))) =
+            (self.legs.get(own), viewer.legs.get(theirs))
+        {
             if leg.may_be_seen_from(from, rule) {
                 return true;
-            } else if end_of(self, own) < end_of(viewer, theirs) {
+            } else if until < its_until {
                 own += 1;
             } else {
                 theirs += 1;
@@ -529,7 +549,7 @@ fn starts(states: &[State], allowances: &[(usize, Allowance)]) -> Vec<Start> {
 
 /// A box around some states, with the greatest of their sizes.
 #[derive(Clone, Copy)]
-struct Bounds {
+pub(crate) struct Bounds {
     min: [u32; 3],
     max: [u32; 3],
     size_mm: u32,
@@ -555,7 +575,9 @@ impl Bounds {
         }
     }
 
-    fn may_be_seen_from(&self, viewer: &Self, rule: &Rule) -> bool {
+    /// False only if nothing in this box is visible from anywhere in the `viewer`'s.
+    #[inline]
+    pub fn may_be_seen_from(&self, viewer: &Self, rule: &Rule) -> bool {
         let [x, y, z] = [0, 1, 2].map(|axis| {
             let before = viewer.min[axis].saturating_sub(self.max[axis]);
             before.max(self.min[axis].saturating_sub(viewer.max[axis]))

@@ -84,7 +84,7 @@ impl Witness<'_> {
         if supported.is_empty() {
             return supported;
         }
-        let states = pair.viewer.states.iter().chain(&pair.object.states);
+        let states = pair.viewer.states.iter().chain(pair.object.states.iter());
         let mut times = Vec::from_iter(states.map(|it| it.from).chain([NEVER]));
         times.sort_unstable();
         let is_gone = |at: Time| {

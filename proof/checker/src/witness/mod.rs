@@ -11,6 +11,8 @@ mod skew;
 
 use std::collections::BTreeMap;
 
+use meridian_world::ObjectId;
+
 use self::{
     crowd::Census,
     pair::{Pair, Verdict},
@@ -22,13 +24,19 @@ use crate::{
     history::Log,
     misses::moment,
     spans::{NEVER, SECOND, Span, Spans, Time, time},
-    truth::{End, Track, Truth},
+    truth::{Bounds, End, Track, Truth},
 };
 
 /// Whether a viewer is crowded depends on no more of the past than this.
 const MEMORY: Time = 10 * SECOND;
 
-pub(crate) fn check(log: &Log, truth: &Truth, terms: &Terms) -> Result<Findings, HistoryError> {
+/// `bounds` has each track's id and bounds in the world, in the order of the tracks.
+pub(crate) fn check(
+    log: &Log,
+    truth: &Truth,
+    bounds: &[(ObjectId, Bounds)],
+    terms: &Terms,
+) -> Result<Findings, HistoryError> {
     let mut findings = Findings::default();
     findings.witnesses = 1;
     let sights = Sights::read(log, truth, terms, &mut findings)?;
@@ -39,11 +47,12 @@ pub(crate) fn check(log: &Log, truth: &Truth, terms: &Terms) -> Result<Findings,
     let ends = [sights.stopped_at, viewer.takeover_of(sights.login_at)].into_iter().flatten();
     let span = start..ends.fold(end, Time::min).max(start);
     let witness = Witness { viewer, sights: &sights, span, truth, terms };
+    let objects = witness.objects_concerned(bounds);
     if sights.stopped_at.is_none() {
-        witness.check_convergence(&mut findings);
+        witness.check_convergence(&objects, &mut findings);
     }
     if !truth.is_recovered {
-        witness.check_timing(&mut findings);
+        witness.check_timing(&objects, &mut findings);
     }
     Ok(findings)
 }
@@ -73,13 +82,26 @@ impl Witness<'_> {
         }
     }
 
-    fn check_convergence(&self, findings: &mut Findings) {
+    /// All but those that were never sent, and are surely never visible.
+    fn objects_concerned(&self, bounds: &[(ObjectId, Bounds)]) -> Vec<&Track> {
+        let (own, is_subscriber) = (self.viewer.in_world().bounds(), self.is_subscriber());
+        let is_concerned = |&(id, ref bounds): &(ObjectId, Bounds)| {
+            is_subscriber
+                || bounds.may_be_seen_from(&own, &self.terms.rule)
+                || self.sights.of(id).is_some()
+                || self.sights.groups.has_children(id)
+        };
+        let all = self.truth.tracks.iter().zip(bounds);
+        all.filter(|(_, bounds)| is_concerned(bounds)).map(|(track, _)| track).collect()
+    }
+
+    fn check_convergence(&self, objects: &[&Track], findings: &mut Findings) {
         let eye = match self.viewer.in_world().end {
             End::Stored { state, .. } => Some(state),
             End::Absent => None,
             End::Unknown => return,
         };
-        for object in &self.truth.tracks {
+        for &object in objects {
             let held = self.sights.of(object.id).and_then(Seen::held);
             let (due, may_expire) = match object.in_world().end {
                 End::Stored { version, state, may_expire, may_be_released } => {
@@ -106,9 +128,9 @@ impl Witness<'_> {
         }
     }
 
-    fn check_timing(&self, findings: &mut Findings) {
+    fn check_timing(&self, objects: &[&Track], findings: &mut Findings) {
         let rule = self.terms.rule;
-        let pairs: Vec<Pair> = (self.truth.tracks.iter())
+        let pairs: Vec<Pair> = (objects.iter())
             .filter(|object| {
                 object.in_world().may_be_seen_by(self.viewer.in_world(), &rule)
                     || self.sights.of(object.id).is_some()

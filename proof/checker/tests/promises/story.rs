@@ -336,8 +336,13 @@ impl Story {
     /// The checker must name exactly these promises.
     #[track_caller]
     pub fn check(&self, broken: &[Promise]) -> Report {
-        let report = meridian_checker::check(&self.history()).unwrap();
+        let history = self.history();
+        let report = meridian_checker::check(&history).unwrap();
         assert_eq!(report.broken().collect::<Vec<_>>(), broken, "{report}");
+        let in_passes = meridian_checker::check_in_passes(&history, 3.try_into().unwrap()).unwrap();
+        // Violations of one moment are described in the order in which they are found.
+        let Report { examples, worst_misses, .. } = report.clone();
+        assert_eq!(Report { examples, worst_misses, ..in_passes }, report);
         report
     }
 }

@@ -64,7 +64,7 @@ pub(super) fn track(
     // A server that returns may learn that a lost entry was committed, long after its successors were.
     track.seal(&[]);
     track.committed = track.states.iter().map(|it| it.from).collect();
-    track.replaced = track.committed[1..].iter().copied().chain([NEVER]).collect();
+    track.replaced.extend(track.committed[1..].iter().copied().chain([NEVER]));
     let states = (0..track.states.len() as u64).flat_map(|it| track.possible(it));
     let parents = states.filter(|it| it.parent != 0);
     track.parents = parents.map(|it| (ObjectId(it.parent), -NEVER..NEVER)).collect();
