@@ -198,7 +198,11 @@ pub fn run(args: Args) -> Result<()> {
     // Short enough to type, and to survive any JSON reader.
     let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
     let (script, overload_ms) = args.script(seed)?;
-    let history = Folder::new(args.record.as_deref(), meridian_bots::history_folder)?;
+    // Logs from elsewhere come when the run is over, and the check needs the memory.
+    let history = match args.elsewhere.listen {
+        Some(_) => Folder::new(args.record.as_deref(), folder_on_a_real_disk)?,
+        None => Folder::new(args.record.as_deref(), meridian_bots::history_folder)?,
+    };
     let data = Folder::new(args.local.data.as_deref(), folder_on_a_real_disk)?;
     let Elsewhere { listen, workers, meters, beside_servers, real_round_trip, .. } = args.elsewhere;
     let real_round_trip = Duration::from_millis(real_round_trip.into());

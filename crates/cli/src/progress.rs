@@ -10,14 +10,16 @@ use crate::signals::StopRequest;
 
 const STEPS: f64 = 1000.0;
 const RATES_EVERY: Duration = Duration::from_secs(2);
+const LINE_EVERY: Duration = Duration::from_secs(5);
 
-/// A bar on a terminal, and one line for each stage and fault anywhere else.
+/// A bar on a terminal. Anywhere else, a line for each stage and fault, and for the load now and then.
 pub struct ProgressLine {
     bar: ProgressBar,
     stop: StopRequest,
     rates: Rates,
     stage: Option<Stage>,
     fault: Option<String>,
+    last_line: Instant,
 }
 
 impl ProgressLine {
@@ -31,6 +33,7 @@ impl ProgressLine {
             rates: Rates::new(),
             stage: None,
             fault: None,
+            last_line: Instant::now(),
         })
     }
 
@@ -48,8 +51,20 @@ impl ProgressLine {
             self.bar.suspend(|| eprintln!("{elapsed_s:5.1} s  fault: {fault}"));
             self.fault = Some(fault.clone());
         }
+        if let Some(measured) = &progress.measured {
+            self.bar.suspend(|| eprintln!("{measured}"));
+        }
         self.bar.set_position((progress.done * STEPS) as u64);
         if let Some(rates) = self.rates.describe(progress) {
+            if self.bar.is_hidden()
+                && progress.stage != Stage::Checking
+                && self.last_line.elapsed() >= LINE_EVERY
+            {
+                let (elapsed_s, percent) =
+                    (self.bar.elapsed().as_secs_f64(), 100.0 * progress.done);
+                eprintln!("{elapsed_s:5.1} s    {percent:.0}%: {rates}");
+                self.last_line = Instant::now();
+            }
             self.bar.set_message(rates);
         }
         Ok(())

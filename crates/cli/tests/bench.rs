@@ -5,6 +5,7 @@
 
 use std::{
     fs,
+    io::Read,
     os::unix::fs::PermissionsExt,
     path::Path,
     process::{Command, Output, Stdio},
@@ -400,6 +401,29 @@ fn a_run_is_invalid_if_its_workers_are_slow_to_read_though_no_change_left_late()
     let output = bench.wait_with_output().unwrap();
     let said = all_said(&output);
     assert!(!output.status.success() && said.contains("messages unread"), "{said}");
+}
+
+#[test]
+fn a_run_that_loses_a_worker_from_elsewhere_has_figures_and_is_invalid() {
+    let (folder, port) = (tempdir().unwrap(), Port::reserve().unwrap());
+    write_script(folder.path(), MOVES);
+    let address = port.address();
+    let words =
+        format!("bench --script . --servers 1 --listen {address} --workers 2 --meters 1 --json f");
+    let mut bench = meridian(folder.path(), &words).stdout(Stdio::null()).spawn().unwrap();
+    let [mut workers, mut meter] = ["--workers 2", "--meter"].map(|flag| {
+        let mut command = meridian(folder.path(), &format!("bots {address} {flag}"));
+        command.stdout(Stdio::piped()).spawn().unwrap()
+    });
+
+    // It prints a line as the timed part begins.
+    meter.stdout.take().unwrap().read_exact(&mut [0]).unwrap();
+    meter.kill().and_then(|()| meter.wait()).unwrap();
+    assert!(workers.wait().unwrap().success() && !bench.wait().unwrap().success());
+    let figures: Value =
+        serde_json::from_slice(&fs::read(folder.path().join("f")).unwrap()).unwrap();
+    assert_eq!(figures["lost_workers"].as_array().unwrap().len(), 1);
+    assert!(figures["valid"] == false && figures["sightings_checked"] != 0);
 }
 
 #[test]

@@ -81,9 +81,10 @@ impl Bench {
         let (mut run, observed) = self.record(script, watcher)?;
         // The run's clock starts before a local cluster does.
         run.founded_at = matches!(self.target, TargetCluster::Local(_)).then_some(Moment(0));
-        watcher(Progress::at(Stage::Checking))?;
-        let report = meridian_checker::check(&History::complete(&self.history, &run)?)?;
-        Ok(Figures::new(self, &run, observed, report))
+        let history = History::complete(&self.history, &run)?;
+        let measured = self.hiring.listen.map(|_| Figures::before_the_check(self, &run, &observed));
+        watcher(Progress { measured, ..Progress::at(Stage::Checking) })?;
+        Ok(Figures::new(self, &run, &observed, meridian_checker::check(&history)?))
     }
 
     fn record(&self, script: Script, watcher: Watcher) -> Result<(Run, Observed)> {
@@ -93,10 +94,10 @@ impl Bench {
         conductor.injector = injector;
         let witnesses = self.witnesses.unwrap_or(Witnesses::usual(urls.len()));
         let witnesses = witnesses.choose(&script, self.seed);
+        let (viewers, timed_ms) = (mean_viewers(&script), script.warmup_ms..script.duration_ms);
         let set_up = conductor.set_up(&self.binary, &self.hiring, &script, &witnesses, &urls)?;
         check_set_up(&set_up)?;
 
-        let (viewers, timed_ms) = (mean_viewers(&script), script.warmup_ms..script.duration_ms);
         let has_subscribers = has_subscribers(&script);
         // This process's memory counts as the directory's, so the tracks must go.
         let Script { world, tracks, .. } = script;

@@ -15,7 +15,7 @@ use crate::{
     cores::Cores,
     crew::Crew,
     faults::FaultInjector,
-    link::{Order, Phase, Pulse},
+    link::{Phase, Pulse},
     machines::ServerAddress,
     meter::{Meter, Sample},
     scraper::Scraper,
@@ -65,11 +65,13 @@ pub struct Progress {
     pub pulse: Pulse,
     /// The last fault that was injected.
     pub fault: Option<String>,
+    /// As the check of a run on several machines begins, the figures that don't wait for it.
+    pub measured: Option<String>,
 }
 
 impl Progress {
     pub(crate) fn at(stage: Stage) -> Self {
-        Self { stage, done: 0.0, pulse: Pulse::default(), fault: None }
+        Self { stage, done: 0.0, pulse: Pulse::default(), fault: None, measured: None }
     }
 }
 
@@ -186,7 +188,7 @@ impl<'a> Conductor<'a> {
     /// Says when the script's time 0 is, and returns that moment.
     pub fn start(&mut self) -> Result<Moment> {
         let start = self.clock.now() + LEAD;
-        self.crew.tell_all(&Order::Start(start))?;
+        self.crew.start(start)?;
         Ok(start)
     }
 
@@ -290,7 +292,7 @@ impl<'a> Conductor<'a> {
             }
         }
         let fault = self.injector.as_ref().and_then(|it| Some(it.faults().last()?.what.clone()));
-        (self.watcher)(Progress { stage, done, pulse: pulse.clone(), fault })?;
+        (self.watcher)(Progress { stage, done, pulse: pulse.clone(), fault, measured: None })?;
         thread::sleep(next - self.clock.now());
         Ok(pulse)
     }

@@ -21,11 +21,18 @@ use meridian_world::Moment;
 use crate::{
     clock::Clock,
     cores::Cores,
-    link::{GREETING, Link, Order, Pulse, Role, Share, Totals, Word},
+    link::{GREETING, Link, Order, Phase, Pulse, Role, Share, Totals, Word},
     machines::{Machine, Monitor, MonitorPlan, ServerAddress},
 };
 
-const PINGS: usize = 32;
+const PINGS: usize = 16;
+/// More would queue up behind each other, and so set the clocks badly. A distant worker takes seconds.
+const CLOCKS_SET_AT_ONCE: usize = 16;
+/// A large crew's pulses come less often, since they would fill the conductor's network.
+const PULSE_EVERY: Range<Duration> = Duration::from_millis(100)..Duration::from_millis(500);
+const PULSES_APART: Duration = Duration::from_micros(500);
+/// A meter's pulse only shows that it is still there.
+const METERS_PULSE_EVERY: Duration = Duration::from_secs(5);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(10);
 /// A worker whose machine has stopped never closes its connection.
 const SILENCE: Duration = Duration::from_secs(120);
@@ -74,6 +81,8 @@ pub struct Crew {
     /// The conductor's own is the first.
     machines: Vec<Machine>,
     monitor: Option<Monitor>,
+    /// Whether the run goes on when a worker is lost.
+    bears_losses: bool,
 }
 
 /// What a crew hands in.
@@ -99,6 +108,7 @@ impl Crew {
             history,
             machines: Vec::new(),
             monitor: None,
+            bears_losses: false,
         }
     }
 
@@ -220,11 +230,12 @@ impl Crew {
         }
         let offsets = self.measure_offsets()?;
         self.members.iter_mut().zip(offsets).for_each(|(member, offset)| member.offset = offset);
+        let usual = (PULSES_APART * shares.len() as u32).clamp(PULSE_EVERY.start, PULSE_EVERY.end);
         for (number, (member, mut share)) in self.members.iter_mut().zip(shares).enumerate() {
             share.part = self.history.as_ref().filter(|_| !member.is_meter).map(|_| part(number));
-            member
-                .link
-                .send(&Order::Take { offset_us: member.offset.us, share: Box::new(share) })?;
+            let pulse_every = if member.is_meter { METERS_PULSE_EVERY } else { usual };
+            let (offset_us, share) = (member.offset.us, Box::new(share));
+            member.link.send(&Order::Take { offset_us, pulse_every, share })?;
             let (link, sender) = (member.link.try_clone()?, self.sender.clone());
             thread::spawn(move || listen(number, link, &sender));
         }
@@ -243,13 +254,26 @@ impl Crew {
         self.children.iter().for_each(|child| cores.confine(child.id()));
     }
 
+    /// Tells all when the script starts. From then on, a run on several machines outlasts the loss of
+    /// one, since what the others find is still worth having.
+    pub fn start(&mut self, start: Moment) -> Result<()> {
+        self.bears_losses = self.children.is_empty();
+        self.tell_all(&Order::Start(start))
+    }
+
     pub fn tell_all(&mut self, order: &Order) -> Result<()> {
-        self.members.iter_mut().try_for_each(|member| member.link.send(order))
+        (0..self.members.len()).try_for_each(|number| self.tell(number, order))
+    }
+
+    fn tell(&mut self, number: usize, order: &Order) -> Result<()> {
+        let sent = self.members[number].link.send(order);
+        // Its listener reports the loss.
+        if self.bears_losses { Ok(()) } else { sent }
     }
 
     /// Has one writer read the stored world back.
     pub fn scan(&mut self) -> Result<()> {
-        self.members[0].link.send(&Order::Scan)
+        self.tell(0, &Order::Scan)
     }
 
     /// The pulse of the worker that scans.
@@ -275,6 +299,8 @@ impl Crew {
             let (number, word) = self.words.recv()?;
             self.hear(number, word)?;
         }
+        let is_lost = |it: &mut Member| it.totals.as_ref().is_some_and(|it| it.loss.is_some());
+        let lost = Vec::from_iter(self.members.extract_if(.., is_lost).filter_map(|it| it.totals));
         let mut worst_error_us = 0;
         // The clocks were set at the start, so any offset that one has now is drift.
         for (drift, member) in self.measure_offsets()?.into_iter().zip(&self.members) {
@@ -282,7 +308,7 @@ impl Crew {
             worst_error_us = worst_error_us.max(error_us);
         }
         self.tell_all(&Order::Finish)?;
-        let (mut totals, mut machines) = (Vec::new(), mem::take(&mut self.machines));
+        let (mut totals, mut machines) = (lost, mem::take(&mut self.machines));
         for member in &mut self.members {
             let mut own = member.totals.take().expect("all have finished");
             own.whereabouts.machine = member.machine;
@@ -294,14 +320,24 @@ impl Crew {
         Ok(Returns { totals, machines, clock_error_us: 2 * worst_error_us })
     }
 
-    /// All at once, since each takes over a second if its worker is far away.
     fn measure_offsets(&mut self) -> Result<Vec<Offset>> {
-        let (links, clock) = (self.members.iter_mut().map(|member| &mut member.link), self.clock);
-        thread::scope(|scope| {
-            let begin = |link| scope.spawn(move || measure_offset(link, clock));
-            let threads = Vec::from_iter(links.map(begin));
-            threads.into_iter().map(|it| it.join().expect("measuring doesn't panic")).collect()
-        })
+        let (each, clock) = (self.members.len().div_ceil(CLOCKS_SET_AT_ONCE), self.clock);
+        let measure = |member: &mut Member| measure_offset(&mut member.link, clock);
+        crate::map_on_threads(&mut self.members, each, measure).into_iter().collect()
+    }
+
+    fn lose(&mut self, number: usize, why: &str) -> Result<()> {
+        let member = &mut self.members[number];
+        let loss =
+            format!("worker {number} on {} failed: {why}", self.machines[member.machine].address);
+        ensure!(self.bears_losses, loss);
+        tracing::warn!("{loss}");
+        member.pulse =
+            Pulse { phase: Phase::Scanned, tally: member.pulse.tally, ..Pulse::default() };
+        member.totals = Some(Totals { loss: Some(loss), ..Totals::default() });
+        // Its logs may end in the middle of a line.
+        self.history.iter().for_each(|it| _ = fs::remove_dir_all(it.join(part(number))));
+        Ok(())
     }
 
     fn hear(&mut self, number: usize, word: Word) -> Result<()> {
@@ -309,7 +345,7 @@ impl Crew {
             Word::Pulse(pulse) => self.members[number].pulse = pulse,
             Word::Finished(totals) => self.members[number].totals = Some(*totals),
             Word::Log { name, bytes } => self.append_log(number, &name, &bytes)?,
-            Word::Failed(why) => bail!("worker {number} failed: {why}"),
+            Word::Failed(why) => self.lose(number, &why)?,
             Word::Hello { .. } | Word::ServersHere(_) | Word::Pong(_) => {
                 bail!("worker {number} spoke out of turn")
             }

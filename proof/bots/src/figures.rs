@@ -106,13 +106,14 @@ pub struct Figures {
 }
 
 impl Figures {
-    pub(crate) fn new(bench: &Bench, run: &Run, observed: Observed, report: Report) -> Self {
-        let (bots, timed_s) = (BotFigures::new(&observed), observed.timed_s());
-        let network = NetworkFigures::new(&observed, report.timed_changes);
-        let Observed { totals, usage, metrics, mut threads, .. } = observed;
+    pub(crate) fn new(bench: &Bench, run: &Run, observed: &Observed, report: Report) -> Self {
+        let (bots, timed_s) = (BotFigures::new(observed), observed.timed_s());
+        let network = NetworkFigures::new(observed, report.timed_changes);
+        let Observed { ref totals, usage, metrics, .. } = *observed;
         let (distances, local) = (bench.distances, bench.target.local());
-        let (tally, broken_sessions) = add_up(&totals);
+        let (tally, broken_sessions) = add_up(totals);
         let per_s = |count: u64| count as f64 / timed_s;
+        let mut threads = observed.threads.clone();
         threads.extend(totals.iter().flat_map(|meter| meter.threads.clone()));
         let busiest_thread = threads.iter().max_by(|one, other| one.cores.total_cmp(&other.cores));
         let slowness = |server: &str| Some(local?.slowness(server.parse().ok()?));
@@ -167,14 +168,22 @@ impl Figures {
             clock_error_ms: run.clock_error_us as f64 / 1000.0,
             broken_sessions,
             avatars_lost: totals.iter().map(|worker| worker.avatars_lost).sum(),
-            fault_costs: observed.fault_costs,
+            fault_costs: observed.fault_costs.clone(),
             unsettled_changes: observed.unsettled_changes,
-            attacks: observed.attacks,
+            attacks: observed.attacks.clone(),
             misses: report.worst_misses.iter().map(|it| observed.evidence.explain(it)).collect(),
-            server_loads: observed.loads,
+            server_loads: observed.loads.clone(),
             report,
             run: run.clone(),
         }
+    }
+
+    /// What can be told at once, in case the check never ends.
+    pub(crate) fn before_the_check(bench: &Bench, run: &Run, observed: &Observed) -> String {
+        let timed_changes = add_up(&observed.totals).0.accepted;
+        let figures =
+            Self::new(bench, run, observed, Report { timed_changes, ..Report::default() });
+        fmt::from_fn(|f| figures.write_costs(f)).to_string()
     }
 
     /// Why the run has failed, if it has.
@@ -211,6 +220,29 @@ impl Figures {
             writeln!(f, "\nThe worst misses. --json and --report have those of every second.")?;
         }
         worst.iter().take(PRINTED_MISSES).try_for_each(|cause| write!(f, "  {cause}"))
+    }
+
+    fn write_costs(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(
+            f,
+            "  sent     {} updates a second, of {:.1} bytes; {:.1} kB/s a viewer, and {:.1} to the busiest",
+            short(self.updates_per_s),
+            self.bytes_per_update,
+            self.viewer_bytes_per_s / 1000.0,
+            self.viewer_bytes_per_s_max / 1000.0,
+        )?;
+        self.write_servers(f)?;
+        write!(f, "{}", self.network)?;
+        writeln!(
+            f,
+            "  bots     {} workers on {:.2} cores, {:.1} ms behind schedule at p99, and at most {:.0} ms behind in \
+             reading; clocks agree within {:.2} ms",
+            self.workers,
+            self.bots.bot_cores,
+            self.bots.bot_lateness_ms.p99,
+            self.bots.bot_unread_ms_max,
+            self.clock_error_ms,
+        )
     }
 
     fn write_servers(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -272,7 +304,7 @@ fn add_up(totals: &[Totals]) -> (Tally, BTreeMap<String, u64>) {
 
 impl fmt::Display for Figures {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { workload, servers, seed, timed_s, viewers, workers, links, .. } = self;
+        let Self { workload, servers, seed, timed_s, viewers, links, .. } = self;
         writeln!(
             f,
             "{workload} on {servers} servers, seed {seed}, links {links}, timed for {timed_s:.0} s\n"
@@ -300,25 +332,7 @@ impl fmt::Display for Figures {
             short(self.handoffs_per_s),
             short(self.moves_per_s),
         )?;
-        writeln!(
-            f,
-            "  sent     {} updates a second, of {:.1} bytes; {:.1} kB/s a viewer, and {:.1} to the busiest",
-            short(self.updates_per_s),
-            self.bytes_per_update,
-            self.viewer_bytes_per_s / 1000.0,
-            self.viewer_bytes_per_s_max / 1000.0,
-        )?;
-        self.write_servers(f)?;
-        self.network.fmt(f)?;
-        writeln!(
-            f,
-            "  bots     {workers} workers on {:.2} cores, {:.1} ms behind schedule at p99, and at most {:.0} ms behind in \
-             reading; clocks agree within {:.2} ms",
-            self.bots.bot_cores,
-            self.bots.bot_lateness_ms.p99,
-            self.bots.bot_unread_ms_max,
-            self.clock_error_ms,
-        )?;
+        self.write_costs(f)?;
         self.faults.iter().try_for_each(|fault| writeln!(f, "  fault    at {fault}"))?;
         if self.hiccups > 0 {
             writeln!(f, "  hiccups  {} times a server was stopped for 20 ms", self.hiccups)?;

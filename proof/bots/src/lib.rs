@@ -59,6 +59,21 @@ fn background_runtime() -> std::io::Result<tokio::runtime::Runtime> {
     tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()
 }
 
+/// Maps items whose work is mostly waiting, with a thread for `each` so many of them.
+fn map_on_threads<T: Send, R: Send>(
+    items: &mut [T],
+    each: usize,
+    work: impl Fn(&mut T) -> R + Sync,
+) -> Vec<R> {
+    std::thread::scope(|scope| {
+        let chunks = items.chunks_mut(each.max(1));
+        let threads = Vec::from_iter(
+            chunks.map(|chunk| scope.spawn(|| Vec::from_iter(chunk.iter_mut().map(&work)))),
+        );
+        threads.into_iter().flat_map(|it| it.join().expect("the work doesn't panic")).collect()
+    })
+}
+
 /// A temporary folder for a history. It is in memory where there is room, so that writing it
 /// doesn't compete with the servers' fsyncs.
 pub fn history_folder() -> std::io::Result<tempfile::TempDir> {

@@ -38,7 +38,7 @@ pub enum Order {
     /// Read your clock.
     Ping,
     /// Put your clock forward by this much, and set up this share.
-    Take { offset_us: i64, share: Box<Share> },
+    Take { offset_us: i64, pulse_every: Duration, share: Box<Share> },
     /// The script's time 0 is at this moment.
     Start(Moment),
     /// From now on, exactly these servers are cut off from their clients.
@@ -148,7 +148,7 @@ pub enum Phase {
     Scanned,
 }
 
-/// How things stand. Workers send one several times a second.
+/// How things stand. A worker that plays sends one at least twice a second.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Pulse {
     /// The phase of the slowest worker.
@@ -197,6 +197,8 @@ pub(crate) struct Totals {
     pub usage: Option<Usage>,
     pub threads: Vec<ThreadUsage>,
     pub whereabouts: Whereabouts,
+    /// Why the conductor lost it, if it did. It then has counted nothing.
+    pub loss: Option<String>,
 }
 
 /// A connection that carries whole messages. It blocks.

@@ -20,6 +20,8 @@ use crate::{
 const SAMPLE_EVERY: Duration = Duration::from_secs(1);
 /// A server that takes longer to answer, such as a paused one, is left out of that sample.
 const PATIENCE: Duration = Duration::from_millis(500);
+/// One thread gets through about so many on other machines in the time between two samples.
+const SERVERS_A_THREAD: usize = 48;
 
 /// Asks the servers on threads of its own, so that a slow answer can't hold up a fault plan.
 pub struct Scraper {
@@ -52,10 +54,10 @@ impl Scraper {
             let config = ureq::Agent::config_builder().proxy(None).timeout_global(Some(PATIENCE));
             let agent: ureq::Agent = config.build().into();
             let get = |url: String| agent.get(url).call().ok()?.body_mut().read_to_string().ok();
-            (0..)
-                .zip(&admin_urls)
-                .map(|(server, url)| shared.scrape(server, |path| get(format!("{url}{path}"))))
-                .collect()
+            let mut servers = Vec::from_iter(admin_urls.into_iter().enumerate());
+            crate::map_on_threads(&mut servers, SERVERS_A_THREAD, |(server, url)| {
+                shared.scrape(*server, |path| get(format!("{url}{path}")))
+            })
         };
         self.samples.push((now, thread::spawn(sample)));
     }

@@ -62,6 +62,19 @@ impl Track {
     pub fn moves(&self) -> Changes {
         Self { actions: Default::default(), ..self.clone() }.changes()
     }
+
+    /// Where this track's keys have the object at `t_ms`, if they have it anywhere.
+    pub fn place_at(&self, t_ms: u32) -> Option<Place> {
+        let (mut moves, mut place) = (self.moves(), None);
+        while let Some(timed) = moves.pop_due(t_ms) {
+            place = match timed.change.edit {
+                Edit::Delete => None,
+                edit => edit.place().or(place),
+            };
+            moves.skip_within_leg(t_ms);
+        }
+        place
+    }
 }
 
 impl Changes {
@@ -118,6 +131,14 @@ impl Changes {
             (self.from, self.to, self.done) = (from, to, 0);
             self.keys_begun += 1;
         }
+    }
+
+    /// Passes over moves of the leg under way that a later one has replaced by `t_ms`.
+    fn skip_within_leg(&mut self, t_ms: u32) {
+        let [gone_ms, leg_ms] =
+            [t_ms, self.to.t_ms].map(|it| u64::from(it.saturating_sub(self.from.t_ms)));
+        let due = (gone_ms.min(leg_ms) * u64::from(self.count)).checked_div(leg_ms).unwrap_or(0);
+        self.done = self.done.max((due as u32).saturating_sub(1));
     }
 
     /// Passes over the moves that a parent makes for the object.
@@ -296,6 +317,20 @@ mod tests {
     fn a_glide_rounds_down_even_when_going_backward() {
         check(&[(Step::Spawn, 0, 0), (GLIDE, 350, 10)], &[(0, 0), (116, 3), (233, 6), (350, 10)]);
         check(&[(Step::Spawn, 0, 10), (GLIDE, 350, 0)], &[(0, 10), (116, 6), (233, 3), (350, 0)]);
+    }
+
+    #[test]
+    fn the_place_at_any_time_is_that_of_the_last_move_by_then() {
+        let keys = [(Step::Spawn, 5, 0), (GLIDE, 990, 70), (GLIDE, 1200, 70), (GLIDE, 1750, 9)];
+        let moves = play(&keys);
+        let keys =
+            keys.map(|(step, t_ms, x)| Key { step, t_ms, place: Place::new(x, 0, 0), size_mm: 5 });
+        let track =
+            Track { id: ObjectId(1), kind: Kind::Object, keys: keys.into(), actions: [].into() };
+        for t_ms in 0..1800 {
+            let last = moves.iter().rfind(|(at_ms, _)| *at_ms <= t_ms);
+            assert_eq!(track.place_at(t_ms), last.and_then(|(_, edit)| edit.place()), "{t_ms}");
+        }
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use meridian_world::{Edit, HashMap, ObjectId, Place, World};
+use meridian_world::{HashMap, ObjectId, Place, World};
 use serde::{Deserialize, Serialize};
 
 use crate::Action;
@@ -100,15 +100,6 @@ impl Script {
 }
 
 impl Track {
-    /// Where this track's keys have the object at `t_ms`, if they have it anywhere.
-    pub fn place_at(&self, t_ms: u32) -> Option<Place> {
-        let changes = self.moves().take_while(|timed| timed.t_ms <= t_ms);
-        changes.fold(None, |place, timed| match timed.change.edit {
-            Edit::Delete => None,
-            edit => edit.place().or(place),
-        })
-    }
-
     /// Which of `count` processes plays this track. All tracks of one id get the same answer.
     pub fn share(&self, count: usize) -> usize {
         (self.id.0 % count as u64) as usize

@@ -20,6 +20,7 @@ pub struct BotFigures {
     pub bot_lateness_ms: Percentiles,
     pub bot_unread_ms_max: f64,
     pub bot_share_behind: f64,
+    pub lost_workers: Vec<String>,
 }
 
 impl BotFigures {
@@ -34,6 +35,7 @@ impl BotFigures {
             bot_lateness_ms: lateness(totals),
             bot_unread_ms_max: longest_wait.as_secs_f64() * 1000.0,
             bot_share_behind: time_behind.as_secs_f64() / observed.timed_s(),
+            lost_workers: totals.iter().filter_map(|worker| worker.loss.clone()).collect(),
         }
     }
 
@@ -55,7 +57,15 @@ impl BotFigures {
                 self.bot_unread_ms_max,
             )
         });
-        late.into_iter().chain(behind).map(|flaw| flaw + "; lighten the load, or add --workers")
+        let lost = self.lost_workers.first().map(|first| {
+            format!(
+                "{} workers were lost ({first}), and without their logs their objects look like \
+                 replayed and wrong_state",
+                self.lost_workers.len()
+            )
+        });
+        let slow = late.into_iter().chain(behind);
+        lost.into_iter().chain(slow.map(|flaw| flaw + "; lighten the load, or add --workers"))
     }
 }
 

@@ -16,6 +16,8 @@ use crate::clock::Clock;
 
 /// With the answers, and the others' pings, that is 160 packets a second on a machine.
 const PING_EVERY: Duration = Duration::from_millis(25);
+/// With more machines than this, each pings less often, so as not to fill the conductor's network.
+const MACHINES_AT_FULL_RATE: usize = 130;
 
 /// One round trip.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -55,10 +57,11 @@ impl Pinger {
     /// Sends a ping if one is due, and then waits a moment for a datagram.
     pub fn turn(&mut self) -> io::Result<()> {
         let now = self.clock.now();
-        let mut wait = self.pings.last().map_or(Duration::ZERO, |it| it.sent + PING_EVERY - now);
+        let every = PING_EVERY * self.machines.len().div_ceil(MACHINES_AT_FULL_RATE) as u32;
+        let mut wait = self.pings.last().map_or(Duration::ZERO, |it| it.sent + every - now);
         if wait.is_zero() {
             self.ping(now);
-            wait = PING_EVERY;
+            wait = every;
         }
         self.socket.set_read_timeout(Some(wait))?;
         let mut room = [0; 16];

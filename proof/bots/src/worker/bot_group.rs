@@ -38,7 +38,8 @@ const OPEN_LOGINS: u64 = 64;
 const MORE_LOGINS_A_MS: u64 = 2;
 /// Beside the servers, so many times fewer are, since each server then has workers to itself. In a
 /// rush it would enlist helpers, and their viewers would go on crossing the network afterwards.
-const GENTLER_BESIDE: u64 = 12;
+const FEWER_CREATES_BESIDE: u64 = 12;
+const FEWER_LOGINS_BESIDE: u64 = 6;
 /// A bot is told this many servers, as a game would be. They name the others.
 const KNOWN_SERVERS: usize = 4;
 /// One connection would take over a minute to read four million objects back.
@@ -181,16 +182,12 @@ impl<E: Eyes> BotGroup<E> {
         let round_trip_ms = self.share.distances.links.longest_round_trip().as_millis() as u64;
         let logins = OPEN_LOGINS + MORE_LOGINS_A_MS * round_trip_ms;
         // A login counts as one with all that its player puts on.
-        let busy_bots = self
-            .bots
-            .iter()
-            .map(|bot| &bot.session)
-            .filter(|it| it.end().is_none() && it.unanswered() > 0);
-        let (mut open, limit) = match self.share.role {
-            Role::Writers => (self.unanswered(), OPEN_CREATES),
-            _ => (busy_bots.count() as u64, logins),
+        let busy_bots = self.glances.iter().filter(|glance| glance.unanswered > 0);
+        let (mut open, limit, gentler) = match self.share.role {
+            Role::Writers => (self.unanswered(), OPEN_CREATES, FEWER_CREATES_BESIDE),
+            _ => (busy_bots.count() as u64, logins, FEWER_LOGINS_BESIDE),
         };
-        let limit = if self.share.is_beside_servers { limit / GENTLER_BESIDE } else { limit };
+        let limit = if self.share.is_beside_servers { limit / gentler } else { limit };
         while open < limit {
             let Some((track, timed)) = self.schedule.pop_due(0) else { return };
             open += u64::from(self.share.script.tracks[track].player().is_none());

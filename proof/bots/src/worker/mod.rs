@@ -32,7 +32,6 @@ use crate::{
     meter::{Meter, Sample},
 };
 
-const PULSE_EVERY: Duration = Duration::from_millis(100);
 const SAMPLE_EVERY: Duration = Duration::from_millis(250);
 /// How long a worker that was started before its conductor waits for it.
 const CONNECT_ATTEMPTS: u32 = 600;
@@ -67,11 +66,11 @@ pub fn work(address: &str, history: Option<&Path>, is_meter: bool) -> Result<()>
                 monitor_plan = Some(plan);
             }
             Order::Ping => link.send(&Word::Pong(clock.now()))?,
-            Order::Take { offset_us, share } => {
+            Order::Take { offset_us, pulse_every, share } => {
                 clock = clock.shifted(offset_us);
                 let start = |plan| Monitor::start(plan, ping_socket.try_clone()?, clock);
                 let monitor = monitor_plan.take().map(start).transpose()?;
-                let totals = play(*share, clock, history, &mut link, monitor);
+                let totals = play(*share, clock, history, &mut link, pulse_every, monitor);
                 let failed = |error| Word::Failed(format!("{error:#}"));
                 link.send(&totals.map_or_else(failed, |it| Word::Finished(Box::new(it))))?;
             }
@@ -97,6 +96,7 @@ fn play(
     clock: Clock,
     history: Option<&Path>,
     link: &mut Link,
+    pulse_every: Duration,
     monitor: Option<Monitor>,
 ) -> Result<Totals> {
     const OWN_PART: &str = "part";
@@ -114,11 +114,21 @@ fn play(
         }
     };
     let mut totals = match share.role {
-        Role::Meter => run(Metering::new(&share), clock, link, on_start),
-        Role::Witnesses => {
-            run(BotGroup::<Set>::new(share, clock, recorder.clone())?, clock, link, on_start)
-        }
-        _ => run(BotGroup::<Skimmer>::new(share, clock, recorder.clone())?, clock, link, on_start),
+        Role::Meter => run(Metering::new(&share), clock, link, pulse_every, on_start),
+        Role::Witnesses => run(
+            BotGroup::<Set>::new(share, clock, recorder.clone())?,
+            clock,
+            link,
+            pulse_every,
+            on_start,
+        ),
+        _ => run(
+            BotGroup::<Skimmer>::new(share, clock, recorder.clone())?,
+            clock,
+            link,
+            pulse_every,
+            on_start,
+        ),
     }?;
     totals.machine_log = monitor.map(Monitor::finish).transpose()?;
     if let Some(recorder) = recorder {
@@ -136,6 +146,7 @@ fn run(
     mut work: impl Work,
     clock: Clock,
     link: &mut Link,
+    pulse_every: Duration,
     on_start: impl Fn(Moment),
 ) -> Result<Totals> {
     let (mut next_pulse, mut hold_ups) = (Moment(0), Vec::new());
@@ -156,7 +167,7 @@ fn run(
         }
         let now = clock.now();
         if now >= next_pulse {
-            next_pulse = now + PULSE_EVERY;
+            next_pulse = now + pulse_every;
             link.send(&Word::Pulse(work.pulse()?))?;
         }
         let (due, ended) = (work.turn(now)?, clock.now());
