@@ -5,7 +5,7 @@
 
 use std::{
     fs,
-    io::Read,
+    io::{BufRead, BufReader},
     os::unix::fs::PermissionsExt,
     path::Path,
     process::{Command, Output, Stdio},
@@ -408,22 +408,23 @@ fn a_run_that_loses_a_worker_from_elsewhere_has_figures_and_is_invalid() {
     let (folder, port) = (tempdir().unwrap(), Port::reserve().unwrap());
     write_script(folder.path(), MOVES);
     let address = port.address();
-    let words =
-        format!("bench --script . --servers 1 --listen {address} --workers 2 --meters 1 --json f");
-    let mut bench = meridian(folder.path(), &words).stdout(Stdio::null()).spawn().unwrap();
-    let [mut workers, mut meter] = ["--workers 2", "--meter"].map(|flag| {
-        let mut command = meridian(folder.path(), &format!("bots {address} {flag}"));
-        command.stdout(Stdio::piped()).spawn().unwrap()
-    });
+    let words = format!("bench --script . --servers 1 --listen {address} --workers 2 --json f");
+    let mut bench = meridian(folder.path(), &words);
+    let mut bench = bench.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    let [mut lost, mut other] =
+        [(); 2].map(|()| meridian(folder.path(), &format!("bots {address}")).spawn().unwrap());
 
-    // It prints a line as the timed part begins.
-    meter.stdout.take().unwrap().read_exact(&mut [0]).unwrap();
-    meter.kill().and_then(|()| meter.wait()).unwrap();
-    assert!(workers.wait().unwrap().success() && !bench.wait().unwrap().success());
+    for line in BufReader::new(bench.stderr.take().unwrap()).lines() {
+        if line.unwrap().ends_with("measuring") {
+            lost.kill().unwrap();
+        }
+    }
+    let ends = [&mut lost, &mut other, &mut bench].map(|it| it.wait().unwrap().code());
+    assert_eq!(ends, [None, Some(0), Some(1)]);
     let figures: Value =
         serde_json::from_slice(&fs::read(folder.path().join("f")).unwrap()).unwrap();
     assert_eq!(figures["lost_workers"].as_array().unwrap().len(), 1);
-    assert!(figures["valid"] == false && figures["sightings_checked"] != 0);
+    assert!(figures["valid"] == false && figures["changes_checked"] != 0);
 }
 
 #[test]
