@@ -168,7 +168,7 @@ impl Figures {
             clock_error_ms: run.clock_error_us as f64 / 1000.0,
             broken_sessions,
             avatars_lost: totals.iter().map(|worker| worker.avatars_lost).sum(),
-            fault_costs: observed.fault_costs.clone(),
+            fault_costs: observed.fault_costs,
             unsettled_changes: observed.unsettled_changes,
             attacks: observed.attacks.clone(),
             misses: report.worst_misses.iter().map(|it| observed.evidence.explain(it)).collect(),
