@@ -36,8 +36,6 @@ const SAMPLE_EVERY: Duration = Duration::from_millis(250);
 /// How long a worker that was started before its conductor waits for it.
 const CONNECT_ATTEMPTS: u32 = 600;
 const CONNECT_PAUSE: Duration = Duration::from_millis(500);
-/// Real players don't wait for the servers' cores, so workers that share them go first.
-const NICENESS: i32 = -10;
 const LOG_PIECE_BYTES: u64 = 1 << 20;
 /// The fastest level of compression.
 const LOG_LEVEL: i32 = 1;
@@ -56,10 +54,6 @@ trait Work {
 /// Logs go straight to `history` if that is the conductor's own folder. Otherwise they are kept
 /// here while the run lasts, and sent afterwards.
 pub fn work(address: &str, history: Option<&Path>, is_meter: bool) -> Result<()> {
-    if !is_meter {
-        // Only root may, and without it a run is merely more often invalid.
-        _ = rustix::process::setpriority_process(None, NICENESS);
-    }
     let mut link = connect(address)?;
     let ping_socket = UdpSocket::bind((link.addresses()?[0], 0))?;
     let ping_port = ping_socket.local_addr()?.port();
