@@ -62,7 +62,7 @@ impl ProgressLine {
             {
                 let (elapsed_s, percent) =
                     (self.bar.elapsed().as_secs_f64(), 100.0 * progress.done);
-                eprintln!("{elapsed_s:5.1} s    {percent:.0}%: {rates}");
+                eprintln!("{elapsed_s:5.1} s  {percent:.0}%: {rates}");
                 self.last_line = Instant::now();
             }
             self.bar.set_message(rates);

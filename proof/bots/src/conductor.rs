@@ -25,7 +25,7 @@ use crate::{
 const TURN: Duration = Duration::from_millis(100);
 /// Time for the last logins' sets to fill, and for every worker to hear when the script starts.
 const LEAD: Duration = Duration::from_secs(1);
-/// Set-up has failed once nothing has been answered for this long.
+/// Set-up has failed once a hundredth of it takes this long. Servers that are full still let a few in.
 const STALL: Duration = Duration::from_secs(60);
 /// The world has settled once no change is waiting, and no viewer was sent anything for this long.
 const QUIET: Duration = Duration::from_secs(1);
@@ -173,14 +173,16 @@ impl<'a> Conductor<'a> {
             if pulse.phase >= Phase::InPlace {
                 return Ok(pulse);
             }
-            if pulse.tally.accepted + pulse.tally.refused > answered {
+            if pulse.tally.accepted + pulse.tally.refused > answered + spawns as u64 / 100 {
                 (answered, answered_at) =
                     (pulse.tally.accepted + pulse.tally.refused, self.clock.now());
             }
             ensure!(
                 self.clock.now() - answered_at < STALL,
-                "set-up has stalled, with {answered} of {spawns} spawns answered by {}",
-                urls.join(", ")
+                "set-up has stalled, with {answered} of {spawns} spawns answered and {} viewers let \
+                 in; the servers, such as {}, are full or can't be reached",
+                pulse.viewers.values().sum::<u64>(),
+                urls[0]
             );
         }
     }

@@ -52,7 +52,7 @@ pub use crate::{
 /// One pass takes so much of the writers' logs for each core. That needs about three times the memory.
 const LOG_BYTES_A_CORE: u64 = 128 << 20;
 /// So many witnesses for each core are checked, before the tracks that they unpacked are packed again.
-const WITNESSES_A_CORE: usize = 8;
+const WITNESSES_A_CORE: usize = 6;
 
 /// Checks every change, every witness and the stored world, on all cores.
 pub fn check(history: &History) -> Result<Report, HistoryError> {
@@ -91,6 +91,8 @@ fn check_witnesses(
             .try_reduce(Findings::default, |left, right| Ok(left.merged(right)))?;
         findings = findings.merged(of_batch);
     }
+    // One core would take as long to free millions of tracks as all took to make them.
+    truth.tracks.into_par_iter().with_min_len(1024).for_each(drop);
     Ok(findings.into_report(terms.run))
 }
 

@@ -10,6 +10,7 @@ use crate::machines::{MUCH_STOLEN, MachineFigures, QUEUED, Traffic};
 /// A run says nothing about the servers if the network of any machine with bots was full for more
 /// than this share of the timed part.
 const MAX_SHARE_FULL: f64 = 0.05;
+const PRINTED_MACHINES: usize = 8;
 
 /// A run's figures that are about its network.
 #[derive(Clone, Debug, Serialize)]
@@ -80,7 +81,12 @@ impl fmt::Display for NetworkFigures {
             most(|it| it.round_trip_ms.p50),
             most(|it| it.round_trip_ms.p99),
         )?;
-        for machine in self.machines.iter().filter(|it| it.full_share > 0.0) {
+        let mut full = Vec::from_iter(self.machines.iter().filter(|it| it.full_share > 0.0));
+        full.sort_by(|one, other| other.full_share.total_cmp(&one.full_share));
+        if full.len() > PRINTED_MACHINES {
+            writeln!(f, "  FULL     the networks of {} machines, and these the most:", full.len())?;
+        }
+        for machine in full.into_iter().take(PRINTED_MACHINES) {
             let MachineFigures { address, servers, workers, full_share, .. } = machine;
             writeln!(
                 f,

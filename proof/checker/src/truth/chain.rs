@@ -641,7 +641,7 @@ impl Chain<'_> {
         let land = &self.terms.run.world.land;
         let is_unread = match last.parent {
             0 => !stored.has(land.region_at(last.place)),
-            _ => !land.regions().all(|region| stored.has(region)),
+            _ => !stored.is_whole(),
         };
         if last.is_present() && is_unread {
             self.track.untraced_from = self.track.untraced_from.min(version + 1);

@@ -44,7 +44,7 @@ pub(crate) use self::{
     groups::{MAX_DEPTH, Pairing, Placement, Placements, Stance, compose},
     instant::Instant,
     rights::{Settings, Ties},
-    track::{Bounds, End, Parts, Presence, Start, State, Track},
+    track::{Bounds, End, Parts, Presence, Start, State, TELEPORT_MM, Track},
 };
 use crate::{
     History, HistoryError, Promise, Terms,
@@ -104,6 +104,7 @@ impl Truth {
             Passes::plan(history.logs_of("changes"), terms.passes)?;
         let (mut truth, mut dependants) = (Self::new(terms), Vec::new());
         truth.tracks.reserve_exact(id_count);
+        truth.by_id.reserve(id_count);
         truth.players = std::mem::take(&mut sessions.players);
         let evidence = Evidence { sessions: &sessions, stored, reports, terms };
         for objects in passes {
@@ -168,12 +169,11 @@ impl Truth {
         };
         let traced: Vec<_> =
             objects.par_iter_mut().with_min_len(16).fold(Default::default, trace_one).collect();
-        let mut findings = Findings::default();
-        for (tracks, found) in traced {
-            tracks.into_iter().for_each(|track| self.add(track));
-            findings = findings.merged(found);
-        }
-        findings
+        let (tracks, found): (Vec<_>, Vec<_>) = traced.into_iter().unzip();
+        let ids = tracks.iter().flatten().map(|track| track.id);
+        self.by_id.extend(ids.zip(self.tracks.len()..));
+        self.tracks.extend(tracks.into_iter().flatten());
+        found.into_par_iter().reduce(Findings::default, Findings::merged)
     }
 
     /// Checks the answers that `objects` got, and those of their versions that depend on others.

@@ -18,11 +18,13 @@ pub(super) struct Record {
 pub(super) struct Stored {
     records: BTreeMap<ObjectId, Record>,
     regions: HashSet<RegionId>,
+    is_whole: bool,
 }
 
 impl Stored {
     pub fn read(history: &History, findings: &mut Findings) -> Result<Self, HistoryError> {
-        let mut stored = Self { records: BTreeMap::new(), regions: HashSet::default() };
+        let mut stored =
+            Self { records: BTreeMap::new(), regions: HashSet::default(), is_whole: true };
         for log in history.logs_of("stored") {
             let mut region = None;
             log.read(|word, line| {
@@ -43,7 +45,8 @@ impl Stored {
                 Ok(())
             })?;
         }
-        for region in history.run.world.land.regions().filter(|region| !stored.has(*region)) {
+        for region in history.run.world.land.regions().filter(|it| !stored.regions.contains(it)) {
+            stored.is_whole = false;
             findings
                 .broke(Promise::Diverged, NEVER, || format!("region {region} was not read back"));
         }
@@ -63,6 +66,11 @@ impl Stored {
         if (new.is_owned, new.version) > (old.is_owned, old.version) {
             *old = new;
         }
+    }
+
+    /// Whether every region was read back.
+    pub fn is_whole(&self) -> bool {
+        self.is_whole
     }
 
     pub fn has(&self, region: RegionId) -> bool {

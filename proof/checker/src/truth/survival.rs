@@ -10,8 +10,8 @@ use super::{
 
 /// Says how the stored world has lost what `id` is known to have been. Versions are as clients saw them.
 pub(super) fn loss(id: ObjectId, changes: &[Submission], evidence: &Evidence) -> Option<String> {
-    let Evidence { stored, reports, terms, .. } = evidence;
-    if !terms.run.world.land.regions().all(|region| stored.has(region)) {
+    let Evidence { stored, reports, .. } = evidence;
+    if !stored.is_whole() {
         return None;
     }
     let (record, last) = (stored.get(id), reports.of(id).last_key_value());

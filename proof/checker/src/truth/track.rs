@@ -24,6 +24,8 @@ use crate::{
 
 /// Versions are boxed in runs of this many, to rule out pairs that never come near.
 const LEG: usize = 32;
+/// A longer move in one change counts as a teleport.
+pub(crate) const TELEPORT_MM: i64 = 100_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Presence {
@@ -316,6 +318,18 @@ impl Track {
             End::Stored { state, .. } => self.whole.union(Bounds::around(&[state])),
             End::Absent | End::Unknown => self.whole,
         }
+    }
+
+    /// The same in several boxes, which after a teleport leave out the land in between.
+    pub fn close_bounds(&self) -> Vec<Bounds> {
+        let stored = match self.end {
+            End::Stored { state, .. } => Some(Bounds::around(&[state])),
+            End::Absent | End::Unknown => None,
+        };
+        let legs = self
+            .states
+            .chunk_by(|one, next| distance_squared(one.place, next.place) <= TELEPORT_MM.pow(2));
+        legs.map(Bounds::around).chain(stored).collect()
     }
 
     /// The version that is the truth at `time`.

@@ -11,13 +11,11 @@ use crate::{
     findings::{Findings, Lags},
     rule::distance_squared,
     spans::{DEADLINE, MS, NEVER, Span, Spans, Time, seconds},
-    truth::Presence,
+    truth::{Presence, TELEPORT_MM},
 };
 
 /// A grazing miss that lasts longer is a violation after all.
 const GRAZING_LIMIT: Time = 500 * MS;
-/// A longer move in one change counts as a teleport.
-const TELEPORT_MM: i64 = 100_000;
 
 impl Witness<'_> {
     pub(super) fn check_membership(

@@ -84,10 +84,12 @@ impl Witness<'_> {
 
     /// All but those that were never sent, and are surely never visible.
     fn objects_concerned(&self, bounds: &[(ObjectId, Bounds)]) -> Vec<&Track> {
-        let (own, is_subscriber) = (self.viewer.in_world().bounds(), self.is_subscriber());
+        let (viewer, is_subscriber) = (self.viewer.in_world(), self.is_subscriber());
+        let (whole, parts) = (viewer.bounds(), viewer.close_bounds());
         let is_concerned = |&(id, ref bounds): &(ObjectId, Bounds)| {
+            let is_near = |own| bounds.may_be_seen_from(own, &self.terms.rule);
             is_subscriber
-                || bounds.may_be_seen_from(&own, &self.terms.rule)
+                || is_near(&whole) && parts.iter().any(is_near)
                 || self.sights.of(id).is_some()
                 || self.sights.groups.has_children(id)
         };
