@@ -15,7 +15,7 @@ use crate::{
     cores::Cores,
     crew::Crew,
     faults::FaultInjector,
-    link::{Order, Phase, Pulse},
+    link::{Phase, Pulse},
     machines::ServerAddress,
     meter::{Meter, Sample},
     scraper::Scraper,
@@ -25,7 +25,7 @@ use crate::{
 const TURN: Duration = Duration::from_millis(100);
 /// Time for the last logins' sets to fill, and for every worker to hear when the script starts.
 const LEAD: Duration = Duration::from_secs(1);
-/// Set-up has failed once nothing has been answered for this long.
+/// Set-up has failed once a hundredth of it takes this long. Servers that are full still let a few in.
 const STALL: Duration = Duration::from_secs(60);
 /// The world has settled once no change is waiting, and no viewer was sent anything for this long.
 const QUIET: Duration = Duration::from_secs(1);
@@ -65,11 +65,13 @@ pub struct Progress {
     pub pulse: Pulse,
     /// The last fault that was injected.
     pub fault: Option<String>,
+    /// As the check of a run on several machines begins, the figures that don't wait for it.
+    pub measured: Option<String>,
 }
 
 impl Progress {
     pub(crate) fn at(stage: Stage) -> Self {
-        Self { stage, done: 0.0, pulse: Pulse::default(), fault: None }
+        Self { stage, done: 0.0, pulse: Pulse::default(), fault: None, measured: None }
     }
 }
 
@@ -171,14 +173,16 @@ impl<'a> Conductor<'a> {
             if pulse.phase >= Phase::InPlace {
                 return Ok(pulse);
             }
-            if pulse.tally.accepted + pulse.tally.refused > answered {
+            if pulse.tally.accepted + pulse.tally.refused > answered + spawns as u64 / 100 {
                 (answered, answered_at) =
                     (pulse.tally.accepted + pulse.tally.refused, self.clock.now());
             }
             ensure!(
                 self.clock.now() - answered_at < STALL,
-                "set-up has stalled, with {answered} of {spawns} spawns answered by {}",
-                urls.join(", ")
+                "set-up has stalled, with {answered} of {spawns} spawns answered and {} viewers let \
+                 in; the servers, such as {}, are full or can't be reached",
+                pulse.viewers.values().sum::<u64>(),
+                urls[0]
             );
         }
     }
@@ -186,7 +190,7 @@ impl<'a> Conductor<'a> {
     /// Says when the script's time 0 is, and returns that moment.
     pub fn start(&mut self) -> Result<Moment> {
         let start = self.clock.now() + LEAD;
-        self.crew.tell_all(&Order::Start(start))?;
+        self.crew.start(start)?;
         Ok(start)
     }
 
@@ -290,7 +294,7 @@ impl<'a> Conductor<'a> {
             }
         }
         let fault = self.injector.as_ref().and_then(|it| Some(it.faults().last()?.what.clone()));
-        (self.watcher)(Progress { stage, done, pulse: pulse.clone(), fault })?;
+        (self.watcher)(Progress { stage, done, pulse: pulse.clone(), fault, measured: None })?;
         thread::sleep(next - self.clock.now());
         Ok(pulse)
     }
