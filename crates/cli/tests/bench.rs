@@ -5,6 +5,7 @@
 
 use std::{
     fs,
+    io::{BufRead, BufReader},
     os::unix::fs::PermissionsExt,
     path::Path,
     process::{Command, Output, Stdio},
@@ -400,6 +401,30 @@ fn a_run_is_invalid_if_its_workers_are_slow_to_read_though_no_change_left_late()
     let output = bench.wait_with_output().unwrap();
     let said = all_said(&output);
     assert!(!output.status.success() && said.contains("messages unread"), "{said}");
+}
+
+#[test]
+fn a_run_that_loses_a_worker_from_elsewhere_has_figures_and_is_invalid() {
+    let (folder, port) = (tempdir().unwrap(), Port::reserve().unwrap());
+    write_script(folder.path(), MOVES);
+    let address = port.address();
+    let words = format!("bench --script . --servers 1 --listen {address} --workers 2 --json f");
+    let mut bench = meridian(folder.path(), &words);
+    let mut bench = bench.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    let [mut lost, mut other] =
+        [(); 2].map(|()| meridian(folder.path(), &format!("bots {address}")).spawn().unwrap());
+
+    for line in BufReader::new(bench.stderr.take().unwrap()).lines() {
+        if line.unwrap().ends_with("measuring") {
+            lost.kill().unwrap();
+        }
+    }
+    let ends = [&mut lost, &mut other, &mut bench].map(|it| it.wait().unwrap().code());
+    assert_eq!(ends, [None, Some(0), Some(1)]);
+    let figures: Value =
+        serde_json::from_slice(&fs::read(folder.path().join("f")).unwrap()).unwrap();
+    assert_eq!(figures["lost_workers"].as_array().unwrap().len(), 1);
+    assert!(figures["valid"] == false && figures["changes_checked"] != 0);
 }
 
 #[test]
