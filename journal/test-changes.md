@@ -929,3 +929,9 @@ a founding folder that was replaced must now exit, and only the new paced walker
 | change | why |
 | --- | --- |
 | The test that a predictor tells nothing of a hidden walk is now the first of `view/tests/view/hidden_motion.rs` | Stricter: its two pasts differ in their fields and timing as well as their pace, and it failed on code that passed the old one. |
+
+## Three tests, as the balancer began to count and packets were cut
+
+- `where_most_servers_overrun_only_a_crowd_is_helped…`, in the balancer's `teams`, had a hot spot that only lacked room. [That no longer gets help](needless-helpers.md), so it is now also full. The assertions are the same.
+- D19's story, which is expected to fail, passed once Raft's heartbeats drew other dice. The bug is still there. It now plays four lucks, the old one among them, and fails if any does.
+- D3's story of two very slow servers, which is expected to fail, passed at 3% of their CPU once [a slow host stopped proposing](bugs/d3-overload-freezes-near-objects.md#a-slow-host-put-off-its-own-verdict). It now plays those cities at 2% as well.

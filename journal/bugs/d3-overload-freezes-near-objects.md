@@ -180,3 +180,18 @@ The throttle begins at 7.05 s. One slow server hands over at 8.2. The other's ho
 It seems that the verdict is reached after a turn's input, and leaves only after that turn's work. Announcing it ahead of a long turn has not been tried.
 
 The simulator also prices a follower's work by the byte of log. [Moves now take fewer bytes](../short-moves.md), so that price is too low, and should be measured again.
+
+## A slow host put off its own verdict
+
+With [fewer packets](../packets-by-kind.md), the first city at a twentieth paused for 6.4 s. Over twelve cities the mean was the same as before, and one was over 5 s either way. So we traced each turn of the slow owner.
+
+A verdict takes three heartbeats, and so three turns. In each turn the host proposed all that had gathered during the last, so its entries were of 2, 4 and 9 kB, and its turns took 0.35, 0.6 and 1.4 s.
+It was found slow with the largest still to be written and applied. Now a host proposes nothing from the first heartbeat at which it stands out. If it recovers, that has cost its regions up to 200 ms.
+
+| twelve cities with two servers at a twentieth | mean pause | longest |
+| --- | --- | --- |
+| before the packets were cut | 3.6 s | 5.3 s |
+| after | 3.5 s | 6.4 s |
+| and no entries while a verdict is awaited | 2.9 s | 4.2 s |
+
+Two narrower rules changed little or nothing: only if the host's own load is high, and only if it counts as starved. Its long turns alternate with short ones, and the meter of load takes the lesser of any two in a row. That meter still misses such a host.

@@ -1,0 +1,40 @@
+# Helpers for a city with no crowd
+
+## The problem
+
+On [64 separate machines](packets-on-separate-machines.md#side-16-again-after-the-redesign), a city with no crowd enlisted 34 helpers. Its metrics, second by second, show how.
+
+- Most of the servers that asked had 850 to 1,400 viewers, where the median had about 1,130. Their machines had lost some CPU, so a third of their steps overran. Their load was 40 to 60%, and nothing was late for want of room.
+- Overruns count as a want of room, and half a second of that was enough to ask.
+- Moving views is work, so the want grew. Server 25 went from a load of 47% to 169%, enlisted a helper each second, and ended with 358 of its 1,357 viewers.
+- A team cuts its region into even patches, so it moved most of the views, where a tenth would have done.
+
+We had also blamed the balancer for all of 21,000 shed views. But that counter took in walks across a border, at about 2.5 a second on each server, or a third of the total. It no longer does.
+
+## The rule
+
+Times can't tell a busy server from one that has lost its CPU. Counts can.
+
+| by counts | gets help |
+| --- | --- |
+| A region with eight times a typical server's weight | At once, as before. |
+| A region with five times, or more than all the peers together, or with a rush | After 0.5 s without room, while the peers are at ease. |
+| A server with 1.5 times the typical weight | Once it has been full for 2 s. It passes on only its excess, with no patches. |
+| Any other | None. If it is truly slow, [the verdict](one-verdict.md) moves all its work. |
+
+A rush is an eighth of a typical server's weight within a second. Views that come from a failed server, or back to one that has returned, are no rush. Writers are no longer sent away from a front that is busy with viewers, unless it is full or has a crowd.
+
+No server of that run was found slow, though round trips reached 36 ms against a limit of 40. But a server that rests sends its clients to its neighbours, whose networks may fill in turn. So each that rests for its network now raises that limit by 40 ms, up to 120. No run has needed that yet.
+
+## What failed
+
+| try | result |
+| --- | --- |
+| No rule for a rush | A crowd that gathers got its team late, and its helpers ended with 454 to 987 views. |
+| A rush only in a region with 1.5 times a typical server's weight | A slow owner missed 5,000 deadlines before its region had grown so far. |
+| A rush by weight alone | In the simulator one view stands for 200, so one walker was a rush. It now takes four. |
+| Writers stay even beside a crowd | One state of a simulated concert was 2 ms late. |
+
+## The price
+
+A machine that loses half of its CPU keeps its viewers, and they are as late as it makes them, until its load reaches 250%.
