@@ -354,6 +354,11 @@ impl SightLog {
         self.0.word("malformed").number(at.0).remark(why).end_line();
     }
 
+    /// The witness asked for less detail at a distance, or for all of it again.
+    pub fn less_detail(&mut self, at: Moment, is_on: bool) {
+        self.0.word("less-detail").number(at.0).number(is_on.into()).end_line();
+    }
+
     /// The witness asked for a budget. 0 means the default.
     pub fn budget(&mut self, at: Moment, bytes_per_s: u32) {
         self.0.word("budget").number(at.0).number(bytes_per_s.into()).end_line();
@@ -438,6 +443,15 @@ impl Text {
         }
         if let Some(threshold) = edit.threshold() {
             self.word(" threshold").threshold(threshold);
+        }
+        let is_featured = match edit {
+            Edit::Create(_, data) | Edit::Login(_, data) => {
+                data.extras().is_featured.then_some(true)
+            }
+            _ => edit.extras_patch().and_then(|patch| patch.is_featured),
+        };
+        if let Some(is_featured) = is_featured {
+            self.word(" featured").number(is_featured.into());
         }
         if let Some(area) = edit.area() {
             self.word(" area").optional(Some(area.min)).optional(Some(area.max));

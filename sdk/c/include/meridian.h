@@ -660,6 +660,9 @@ MeridianStatus meridian_ban(struct MeridianClient *client,
 // Changes the most that this viewer wants to be sent. 0 means the server's default.
 MeridianStatus meridian_set_budget(struct MeridianClient *client, uint32_t bytes_per_s);
 
+// Changes whether all but the 50 nearest and the featured objects are updated only twice a second.
+MeridianStatus meridian_set_less_detail(struct MeridianClient *client, bool less_detail);
+
 // Replaces the token with a newer one that has the same claims. Call it before the old one expires.
 MeridianStatus meridian_set_token(struct MeridianClient *client, const char *token);
 

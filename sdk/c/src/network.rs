@@ -32,6 +32,7 @@ static ENDING: Mutex<Vec<JoinHandle<()>>> = Mutex::new(Vec::new());
 pub enum Command {
     Ask(u64, Request),
     SetBudget(u32),
+    SetLessDetail(bool),
     SetTakesCalls(bool),
     Reply(u64, Vec<u8>),
     CatchUp,
@@ -143,6 +144,7 @@ async fn serve(
                     answers.push(ask(client, request).map(move |answer| (number, answer)));
                 }
                 Command::SetBudget(bytes_per_s) => client.set_budget(bytes_per_s),
+                Command::SetLessDetail(less_detail) => client.set_less_detail(less_detail),
                 Command::SetTakesCalls(takes_calls) => client.set_takes_calls(takes_calls),
                 Command::Reply(call, payload) => {
                     client.reply(call, &payload).expect("its length has been checked");

@@ -120,6 +120,12 @@ namespace Meridian
         internal static extern Status meridian_set_budget(void* client, uint bytes_per_s);
 
         /// <summary>
+        ///  Changes whether all but the 50 nearest and the featured objects are updated only twice a second.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "meridian_set_less_detail", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Status meridian_set_less_detail(void* client, [MarshalAs(UnmanagedType.U1)] bool less_detail);
+
+        /// <summary>
         ///  Replaces the token with a newer one that has the same claims. Call it before the old one expires.
         /// </summary>
         [DllImport(__DllName, EntryPoint = "meridian_set_token", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]

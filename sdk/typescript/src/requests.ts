@@ -192,8 +192,9 @@ function setRule(request: number, rule: Encoded): Encoded {
   return message(30, [...number(1, request), ...message(2, rule)]);
 }
 
-export function setBudget(bytesPerS: number, spendAll: boolean): Encoded {
-  return message(6, [...number(1, bytesPerS), ...number(2, Number(spendAll))]);
+export function setBudget(bytesPerS: number, spendAll: boolean, lessDetail: boolean): Encoded {
+  const wishes = [...number(2, Number(spendAll)), ...number(3, Number(lessDetail))];
+  return message(6, [...number(1, bytesPerS), ...wishes]);
 }
 
 export function pong(ping: number): Encoded {
