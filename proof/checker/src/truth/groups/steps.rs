@@ -14,12 +14,13 @@ use crate::{
     Promise,
     composition::length_mm,
     findings::Findings,
-    spans::Span,
+    spans::{NEVER, Span},
     truth::{
         Instant, Parts, Presence, State, Track, Truth,
         oracle::{is_worn, may_change_seen_layer},
         players::Player,
         rights::{CAMERA, PUBLIC},
+        rulings::Certainty,
     },
 };
 
@@ -34,6 +35,8 @@ pub(crate) enum Step {
     StayedOn,
     /// A player logged in over its live avatar, and named no layer.
     LoggedInAgain(Arc<Player>),
+    /// Its driver left it on a parcel of others.
+    PutBack,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -170,7 +173,7 @@ pub(in crate::truth) fn check_steps(truth: &Truth, track: &Track, findings: &mut
             Step::Deleted => (Promise::Lost, "is gone, though nothing deleted it"),
             Step::StayedOn => (Promise::Exceeded, "changed hands, and stayed on its parent"),
             Step::LoggedInAgain(_) => (Promise::WrongState, "has the wrong layer after a login"),
-            Step::Rehung { .. } => {
+            Step::Rehung { .. } | Step::PutBack => {
                 (Promise::WrongState, "has a parent, a pose or a layer without cause")
             }
         };
@@ -196,6 +199,7 @@ impl Version<'_> {
             (Step::Deleted, None) => {
                 losses_above(before, id).iter().any(|loss| takes_along(before, loss, id))
             }
+            (Step::PutBack, Some(_)) => may_be_astray(before, id),
             (Step::StayedOn, Some(after)) => !self.must_come_off(before, after),
             (Step::LoggedInAgain(player), Some(after)) => {
                 let below = before.below(id);
@@ -209,6 +213,7 @@ impl Version<'_> {
                     Cause::ParentDeleted => {
                         losses_above(before, id).iter().any(|loss| !takes_along(before, loss, id))
                             || is_left_behind(before, id)
+                            || is_let_off(before, id)
                     }
                 };
                 has_cause && was.is_none_or(|was| self.is_kept(before, after, kept, was))
@@ -245,8 +250,11 @@ impl Version<'_> {
         let new = before.stance(ObjectId(after.parent)).map(|it| it.composed);
         let (place, rotation) = own.composed.kept_under(new.as_ref(), before.land());
         let unknown = after.unreported;
-        (!kept.place || unknown.place || after.place == place)
-            && (!kept.rotation || unknown.rotation || after.rotation == rotation)
+        (!kept.place || unknown.place || after.place == place || may_be_astray(before, id))
+            && (!kept.rotation
+                || unknown.rotation
+                || after.rotation == rotation
+                || may_be_astray(before, id))
             && (!kept.layer
                 || unknown.layer
                 || after.layer == self.layer_alone(before, after, own.layer))
@@ -268,17 +276,32 @@ impl Version<'_> {
             return layer;
         }
         // Going back to its own layer must not do what its player has no right to.
-        let is_own = |id| matches!(self.step, Step::Rehung { cause: Cause::Asked(Some(it)), .. } if it.owns(id));
+        let asker = match self.step {
+            Step::Rehung { cause: Cause::Asked(asker), .. } => asker.as_deref(),
+            _ => None,
+        };
         let is_barred = !self.track.settings.allows(after.settings, own)
             || before.below(id).into_iter().any(|it| {
                 let ties = before.ties(it);
                 ties.tenure.holder.is_some()
                     || ties.hung_by.is_none()
-                        && !is_own(it)
+                        && !asker.is_some_and(|asker| asker.owns(before, it))
                         && !(before.own_layer(it) == Some(own) && is_worn(before, it))
             });
         if is_barred && before.ties(id).is_players_avatar { layer } else { own }
     }
+}
+
+/// Whether `id`, or anything that hangs from it, stands where there ever is a parcel.
+fn may_be_astray(before: &mut Instant, id: ObjectId) -> bool {
+    let rulings = &before.truth.rulings;
+    let is_closed = |place| rulings.is_closed(place, None, &(-NEVER..NEVER), Certainty::Perhaps);
+    rulings.has_parcels()
+        && !before.is_avatar(id)
+        && [id]
+            .into_iter()
+            .chain(before.below(id))
+            .any(|it| before.place(it).is_some_and(is_closed))
 }
 
 /// How the parent of `id` may be deleted by its next version. One that goes with its own parent
@@ -310,10 +333,34 @@ fn is_left_behind(before: &mut Instant, id: ObjectId) -> bool {
         authors.filter(|it| it.1 != id).any(|&(_, driver)| {
             track.possible(next).iter().any(|after| {
                 let passage = Passage { rider: id, driver, moved, after };
-                passage.is_too_large(before) || passage.is_forbidden(before)
+                passage.is_too_large(before)
+                    || passage.is_forbidden(before)
+                    || passage.may_be_too_fast(before)
             })
         })
     })
+}
+
+/// Whether `id` is a rider that a rule may have held to a speed, and an ancestor is detached while it is off the land.
+/// That is put at the land's edge, and doesn't take such a rider along.
+fn is_let_off(before: &mut Instant, id: ObjectId) -> bool {
+    before.truth.has_rules(id)
+        && before.is_avatar(id)
+        && before.upward(id).split_off(1).into_iter().any(|above| {
+            let next = before.ask(above, |version, _| version + 1);
+            let after = before.truth.track(above).map_or(&[][..], |it| it.possible(next));
+            let [most_x, most_y] = before.land().area().max;
+            let is_at_an_edge = |Place { x, y, z }| {
+                [x, y, z].contains(&0)
+                    || x == most_x
+                    || y == most_y
+                    || z == meridian_world::MAX_HEIGHT_MM
+            };
+            before.parent(above).is_some()
+                && after.iter().any(|it| {
+                    it.parent == 0 && (is_at_an_edge(it.place) || may_be_astray(before, above))
+                })
+        })
 }
 
 /// A rider's way, if it were taken along as the player `driver` gives its ancestor `moved` the state `after`.
@@ -343,6 +390,11 @@ impl Passage<'_> {
             })
     }
 
+    fn may_be_too_fast(&self, before: &mut Instant) -> bool {
+        let mut bound = before.below(self.rider).into_iter().chain([self.rider, self.moved]);
+        bound.any(|it| before.ties(it).rules.movement.is_set())
+    }
+
     /// It would join a private group or a third avatar's load, or take to another layer something
     /// that has a holder, or that a service has hung on it.
     fn is_forbidden(&self, before: &mut Instant) -> bool {
@@ -369,5 +421,6 @@ impl Passage<'_> {
 fn takes_along(before: &mut Instant, loss: &Loss, id: ObjectId) -> bool {
     let Loss::WithChildren(player) = loss else { return false };
     !before.is_avatar(id)
-        && (player.as_ref()).is_none_or(|it| it.owns(id) && before.ties(id).tenure.holder.is_none())
+        && (player.as_ref())
+            .is_none_or(|it| it.owns(before, id) && before.ties(id).tenure.holder.is_none())
 }
