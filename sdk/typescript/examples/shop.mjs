@@ -1,8 +1,11 @@
 // A service runs a shop. A player calls it to buy, and is later sent word in private.
+/// <reference types="node" />
 import { Client } from "meridian-client";
 
 const servers = [process.argv[2] ?? "ws://127.0.0.1:7400"];
+/** @param {string} text */
 const bytes = (text) => new TextEncoder().encode(text);
+/** @param {Uint8Array} bytes */
 const text = (bytes) => new TextDecoder().decode(bytes);
 const avatar = { id: 9_000_171, place: { x: 10_000, y: 10_000, z: 0 }, sizeMm: 1800 };
 const [shop, ada] = [new Client({ servers }), new Client({ servers, avatar })];

@@ -41,13 +41,13 @@ pub fn check_recovered(
     // leaps. The first content counts, and any answer or frame that shows the second is a violation.
     let reports = Reports::read(history, &mut Findings::default())?;
     let (forced, mut truth) = (time(*forced.start())..time(*forced.end()), Truth::new(&terms));
-    let Ledger { objects: changed, sessions, .. } =
-        Ledger::read(&history.logs_of("changes"), |_| true)?;
+    let logs = Vec::from_iter(history.logs_of("changes").into_iter().enumerate());
+    let Ledger { objects: changed, sessions, .. } = Ledger::read(&logs, |_| true)?;
     truth.note_rules(&changed, &sessions, &terms);
     for (id, changes) in &changed {
         findings.changes += changes.len() as u64;
         check_answers(*id, changes, &truth, forced.end, &history.run, &mut findings);
-        check_changes(*id, changes, forced.end, objects.get(id), &mut findings);
+        check_changes(*id, changes, &truth, forced.end, objects.get(id), &mut findings);
         let track = tracks::track(*id, reports.of(*id), changes, stored.get(*id), &forced);
         if track.end == End::Unknown {
             findings.broke(Promise::WrongState, NEVER, || {
@@ -59,7 +59,7 @@ pub fn check_recovered(
     }
     truth.is_recovered = true;
     findings = findings.merged(place_groups(&mut truth, &stored, &terms));
-    let of_losses = crate::check_witnesses(history, &truth, &terms, findings)?;
+    let of_losses = crate::check_witnesses(history, truth, &terms, findings)?;
     if !of_losses.is_clean() {
         return Ok(of_losses);
     }
@@ -102,6 +102,7 @@ fn check_answers(
 fn check_changes(
     id: ObjectId,
     changes: &[Submission],
+    truth: &Truth,
     forced_at: Time,
     stored: Option<&Object>,
     findings: &mut Findings,
@@ -142,7 +143,9 @@ fn check_changes(
         Some(object)
             if object.version.0 >= version && object.version.0 as u32 == version as u32 =>
         {
-            last.verb != Verb::Delete && last.place.is_none_or(|place| place == object.pose.place)
+            let may_be_pinned = last.verb == Verb::Login && truth.has_rules(id);
+            last.verb != Verb::Delete
+                && (may_be_pinned || last.place.is_none_or(|place| place == object.pose.place))
         }
         Some(object) => {
             // The end of a holder's control takes one version too, and moves nothing.
@@ -151,7 +154,8 @@ fn check_changes(
                 && last.verb != Verb::Delete
                 && last.place.is_none_or(|place| place == object.pose.place);
             let is_free = changes.iter().any(Submission::is_open);
-            object.version.0 > version && (is_release || is_free || is_attached)
+            let may_be_put_back = last.player.is_some() && truth.rulings.has_parcels();
+            object.version.0 > version && (is_release || may_be_put_back || is_free || is_attached)
         }
     };
     if !is_kept {
