@@ -5,7 +5,7 @@ use meridian_index::{Eye, Index, Mask, prefetch};
 use meridian_region::{Emitted, Line};
 use meridian_world::{
     Data, Extras, Land, Layer, Layers, MAX_GROUP_DEPTH, Moment, Object, ObjectId, Place, Pose,
-    RegionId, Stamp, Threshold, Version, Viewpoint, World,
+    RegionId, Stamp, Threshold, Version, Viewpoint, World, timing,
 };
 
 use crate::{
@@ -34,6 +34,8 @@ const RIDING_MM: u64 = 600;
 const RIDING_MS: u32 = 2_000;
 /// By then the clients of a failed server have found another, and their changes have gone round.
 const LATE_CHANGES_MS: u32 = 2_400;
+/// A crowd's hand goes round in less, and the promises hold again 5 s after an overload.
+const RECOVERY_MS: u32 = 2_000;
 /// An avatar that moves this far in one change may have left the land that is mirrored.
 const JUMP_MM: u64 = 4_000;
 /// Events are kept for longer than it takes a view to move here, or a client to reconnect.
@@ -196,12 +198,18 @@ impl View {
     /// While the server is overloaded, viewers that see many changes get the distant ones less often.
     /// `slowdown` is how many times as long as usual its steps take, or `None` if all is well.
     pub fn set_overload(&mut self, slowdown: Option<f32>) {
-        self.delays.overload = slowdown;
+        if std::mem::replace(&mut self.delays.overload, slowdown).is_some() && slowdown.is_none() {
+            self.delays.recovering_until = self.now + self.config.steps_in(RECOVERY_MS);
+        }
     }
 
     /// Says when the coming step begins, by any clock that doesn't go back. Packed frames tell that to clients.
     pub fn set_time(&mut self, now: Moment) {
         self.time_ms = self.time_ms.max(Some((now - Moment(0)).as_millis() as u64));
+    }
+
+    pub(crate) fn time_ms(&self) -> u64 {
+        self.time_ms.unwrap_or(self.now * u64::from(self.config.step_ms))
     }
 
     /// Some region can't be heard. A low budget lets an update wait for many seconds, which one that
@@ -256,7 +264,7 @@ impl View {
             owed: Mask::default(),
             seating: None,
             is_guest: true,
-            order: 0,
+            square: [0; 2],
             probation_until: 0,
             last_packed_ms: 0,
             turn: None,
@@ -314,11 +322,13 @@ impl View {
     /// A viewer that is due may be left out until it is overdue, and then gets the newest state.
     pub fn step(&mut self, due: &mut [&mut Viewer]) {
         self.now += 1;
+        self.neighbourhoods.close();
         for viewers in due.chunks_mut(LOOKAHEAD) {
             viewers.iter().for_each(|viewer| prefetch::<Viewer>(viewer));
             viewers.iter().for_each(|viewer| self.expect_place_of(viewer));
             viewers.iter_mut().for_each(|viewer| self.aim(viewer));
         }
+        self.neighbourhoods.rearrange(due);
         self.index.advance();
         self.prepare_eyes(due);
         self.objects.free_old_keys(self.now);
@@ -385,12 +395,12 @@ impl View {
         let is_arriving = self.now <= viewer.hurried_until && !viewer.has_arrived()
             || viewer.admission.has_unnamed_children();
         match viewer.turn.filter(|turn| Some(turn.square) == square && !is_arriving) {
-            Some(turn) => viewer.is_guest = !self.neighbourhoods.attend(viewer, turn, self.now),
+            Some(turn) => {
+                viewer.is_guest = !self.neighbourhoods.attend(viewer, turn, self.now, &self.config)
+            }
             None => self.neighbourhoods.leave(viewer),
         }
-        let [column, row] = square.unwrap_or_default().map(u64::from);
-        let seating = viewer.seating.filter(|_| !viewer.is_guest);
-        viewer.order = column << 48 | row << 32 | seating.map_or(0, |it| it.order().into());
+        viewer.square = square.unwrap_or_default();
     }
 
     /// Decides when, and from which cell, the viewer has its next frame.
@@ -407,6 +417,7 @@ impl View {
     }
 
     fn index_extras(&mut self, key: Key) {
+        self.objects.weigh(key);
         let data = &self.objects.entry(key).object.data;
         self.index.set_featured(key, data.extras().is_featured);
         // One that has a parent is on that one's layer.
@@ -435,12 +446,13 @@ impl View {
     fn is_riding(&self, viewer: &mut Viewer, place: Place) -> bool {
         let version =
             viewer.avatar_key.map(|key| self.objects.entry(key).object.version).unwrap_or_default();
-        // A walker's changes may come in a bunch.
-        let is_long = |(old, then): (Place, Version)| {
-            let changes = version.0.saturating_sub(then.0).clamp(1, u32::MAX.into());
+        // A walker's changes may come in a bunch, and on a late server they may have been merged.
+        let is_long = |(old, then, then_ms): (Place, Version, u64)| {
+            let ticks = self.time_ms().saturating_sub(then_ms) / timing::TICK.as_millis() as u64;
+            let changes = version.0.saturating_sub(then.0).max(ticks).clamp(1, u32::MAX.into());
             old.distance_squared(place) >= (RIDING_MM * changes).saturating_pow(2)
         };
-        if viewer.stood.replace((place, version)).is_some_and(is_long) {
+        if viewer.stood.replace((place, version, self.time_ms())).is_some_and(is_long) {
             viewer.riding_until = self.now + self.config.steps_in(RIDING_MS);
         }
         self.now < viewer.riding_until
@@ -496,7 +508,7 @@ impl Scene for View {
             self.update(key, object.version, &object.pose, Some(object.data), source);
             key
         } else {
-            let key = self.objects.add(object, source, self.now + 1);
+            let key = self.objects.add(object, source, self.now + 1, self.threshold);
             self.records.add(key);
             self.property_changes.forget(key);
             key

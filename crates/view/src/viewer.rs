@@ -1,6 +1,6 @@
 //! What is kept for one viewer.
 
-use meridian_index::{Eye, Mask, Slot};
+use meridian_index::{Eye, Mask, SEATS, Slot, Square};
 use meridian_protocol::frame::Values;
 use meridian_world::{ObjectId, Place, Stamp, Version};
 
@@ -30,9 +30,9 @@ pub struct Viewer {
     /// The objects of which the client has an old version, unless its row [has those](crate::debts).
     pub(crate) owed: Mask,
     pub(crate) seating: Option<Seating>,
-    /// Whether it is served apart from any neighbourhood in the step that last aimed it, and its place in that step's order.
+    /// Whether it is served apart from any neighbourhood in the step that last aimed it, and the cell that it then looks from.
     pub(crate) is_guest: bool,
-    pub(crate) order: u64,
+    pub(crate) square: Square,
     /// Until this step it starts on no list.
     pub(crate) probation_until: Step,
     /// The time of its last packed frame, or 0.
@@ -42,8 +42,8 @@ pub struct Viewer {
     pub(crate) due: Step,
     /// Until this step, it is due at every one if its arrival isn't complete.
     pub(crate) hurried_until: Step,
-    /// Where its last frame was seen from and at which version of its avatar, and until which step it counts as riding.
-    pub(crate) stood: Option<(Place, Version)>,
+    /// Where its last frame was seen from, at which version of its avatar and at what time, and until which step it counts as riding.
+    pub(crate) stood: Option<(Place, Version, u64)>,
     pub(crate) riding_until: Step,
     /// Where it was at its last two looks, in this view or an earlier one.
     pub(crate) trail: [Option<Standpoint>; 2],
@@ -71,20 +71,36 @@ impl Viewer {
     }
 
     /// Viewers of one step are served in the order of this.
-    pub fn neighbourhood(&self) -> u64 {
-        self.order
+    pub fn neighbourhood(&self) -> impl Ord + use<> {
+        let seating = self.seating.filter(|_| !self.is_guest);
+        let [district, row] =
+            seating.map_or([u32::MAX; 2], |it| [it.district as u32, it.row as u32]);
+        let [x, y] = self.square.map(u128::from);
+        u128::from(district) << 64 | x << 48 | y << 32 | u128::from(row)
     }
 
-    /// Whether the two share so much work that one thread should write both their frames.
+    /// Whether the two are in one row, so that one thread must write both their frames.
     pub fn is_with(&self, other: &Self) -> bool {
-        let company =
-            |it: &Self| it.seating.filter(|_| !it.is_guest).map(|at| (at.neighbourhood, it.aimed));
+        let company = |it: &Self| {
+            it.seating.filter(|_| !it.is_guest).map(|at| (at.neighbourhood, at.row, it.aimed))
+        };
         company(self).is_some() && company(self) == company(other)
     }
 
-    /// Its row in its neighbourhood.
-    pub(crate) fn row(&self) -> usize {
-        self.seating.map_or(0, |it| it.row)
+    /// How many of these viewers, which are in order, one thread should take next.
+    ///
+    /// Each thread must gather a cell's candidates for itself, so a cell's rows go together unless they are much of what is left.
+    pub fn count_for_one_thread<'a>(mut due: impl ExactSizeIterator<Item = &'a Self>) -> usize {
+        const FEWEST: usize = 16;
+        let enough = (due.len() / 4).max(SEATS + SEATS / 2);
+        let Some(mut last) = due.next() else { return 1 };
+        let goes_on = |&(next, count): &(&'a Self, usize)| {
+            let before = std::mem::replace(&mut last, next);
+            count < FEWEST
+                || before.is_with(next)
+                || before.square == next.square && !next.is_guest && count < enough
+        };
+        1 + due.zip(1..).take_while(goes_on).count()
     }
 
     /// The slot of its avatar, which has this key.
