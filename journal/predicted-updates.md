@@ -114,6 +114,7 @@ The city took 4.74 bytes and the concert 6.4. So we had a decoder count the bits
 | plain records | 2.4% | 1.4% |
 
 We had expected insertions to come from enters. Most came from objects that start again after a rest. Each paid for a plain record, then for an insertion of all that its predictor had learnt from that one change.
+Now an object gets its entry at its first move, which took the city from 4.51 bytes to 4.38, without notices. With that, and a distant entry kept through 12 idle turns and not 2, the concert went from 6.40 to 6.20.
 
 Then we tuned the model again, on traces of real lists. These are the bits of a change that each rule saves, by itself:
 

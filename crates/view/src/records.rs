@@ -47,7 +47,8 @@ pub(crate) struct History {
 enum Pace {
     #[default]
     Still,
-    /// Its last change of pose alone came soon after another change.
+    /// Its last change was of its pose alone, or came soon after such a one. Even a lone move is worth an entry
+    /// in a list, since a new predictor's insertion is shorter than a record.
     Moving,
     /// It has come to another layer, so what it did before is [no longer for its viewers to know](crate::clearance).
     Concealed,
@@ -216,7 +217,7 @@ impl Records {
         let is_soon = history.changed > 0 && now - history.changed <= IDLE_STEPS;
         let pace = match history.pace {
             Pace::Moving if is_soon => Pace::Moving,
-            Pace::Still if is_soon && !has_data => Pace::Moving,
+            _ if !has_data => Pace::Moving,
             _ => Pace::Still,
         };
         *history = History { changed: now, data_changed, epochs: [tick, seconds], ever, pace };

@@ -21,6 +21,8 @@ use crate::{Step, UNPOISONED, View, clearance::Clearance};
 pub(crate) const IDLE_STEPS: Step = 60;
 /// So whether it has an entry tells of changes that are up to so old.
 const PACE_MEMORY_STEPS: Step = 2 * IDLE_STEPS;
+/// In a list whose turns are far apart, it stays for so many of those.
+const IDLE_TURNS: Step = 12;
 /// How many tracks ahead of its use an object is fetched.
 const AHEAD: usize = 12;
 
@@ -187,7 +189,7 @@ impl Tracks {
     }
 
     fn idle_steps(&self) -> u32 {
-        few_steps(IDLE_STEPS.max(2 * (self.turn - self.turn_before).min(8 * IDLE_STEPS)))
+        few_steps((IDLE_TURNS * (self.turn - self.turn_before)).clamp(IDLE_STEPS, 20 * IDLE_STEPS))
     }
 
     /// Gives every track the symbol for no change, and lists those for which that may be wrong.
