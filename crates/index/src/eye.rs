@@ -8,6 +8,7 @@ use crate::{
     Candidates, Key, Mask, Masks, Round, Seat, Slot, Square,
     bodies::Bodies,
     cell::Cell,
+    columns::Columns,
     grid::Grid,
     lanes::prefetch,
     mask::{WORD, slots},
@@ -37,11 +38,14 @@ pub struct Eye {
     count: usize,
     /// For each [`Order`](crate::Order), the score that is likely to part the best from the rest.
     pub(crate) cutoffs: [f32; 2],
+    /// Whether it has wished for its nearest since it last looked, and so is likely to again.
+    pub(crate) wants_nearest: bool,
 }
 
 /// What changed between a party's last two looks, and for the eye that last caught up. One serves any number in turn.
 #[derive(Debug, Default)]
 pub struct Look {
+    pub(crate) columns: Columns,
     pub(crate) sight: Sight,
     pub(crate) flips: Flips,
     pub(crate) ranking: Ranking,
@@ -129,8 +133,8 @@ impl Eye {
     #[cold]
     pub(crate) fn sees(&self, key: Key, bodies: &Bodies) -> bool {
         let threshold = self.threshold.into_iter().fold(bodies.threshold(), Ord::max);
-        let body = bodies.get(key);
-        threshold.sight(body.size_mm).reaches(body.place.distance_squared(self.place))
+        let sight = threshold.sight(bodies.get(key).size_mm);
+        sight.reaches(bodies.place(key).distance_squared(self.place))
     }
 
     #[inline]
@@ -175,7 +179,7 @@ impl Eye {
     pub(crate) fn end_look(&mut self, Candidates { cell, bodies }: Candidates, look: &mut Look) {
         self.count = self.count + look.entered.len() - look.left.len();
         look.since = std::mem::replace(&mut self.looked, bodies.round);
-        self.square = cell.square;
+        (self.square, self.wants_nearest) = (cell.square, false);
         if !Arc::ptr_eq(&self.keys, &cell.keys) {
             self.keys = Arc::clone(&cell.keys);
         }
