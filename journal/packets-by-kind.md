@@ -24,7 +24,7 @@ It found 4,200 of the 7,000. The real run had more second entries, and opened 13
 | **in and out** | **4,206** | **2,732** |
 | entries | 327 | 250 |
 
-Nine servers went from 2,010 to 1,308. "After" is from before two of the fixes under [wrong guesses](#wrong-guesses).
+Nine servers went from 2,010 to 1,308, and 256 now have 3,708. "After" is from before two of the fixes under [wrong guesses](#wrong-guesses).
 
 ## The changes
 
