@@ -63,4 +63,4 @@ The exception is that the first two of four can restart alone, so the last two d
 
 - The directory must be up at the stop and at the start, and an embedded one must not restart in between. Otherwise the server rejoins as a stranger, as before.
 - Putting back both etcd and the server's folder, from copies made during that one stop, gives a seat twice.
-- The simulator has no orderly restarts, so only replication's own faults and real processes cover this.
+- The simulator's orderly restarts (`--restarts`) leave seats, but don't first hand their regions over.

@@ -22,6 +22,9 @@ pub struct Recipe {
     /// Have a handful of objects change parents in quick bursts, while feeds are late.
     #[arg(long, conflicts_with_all = ["hostile", "overload"])]
     pub tumble: bool,
+    /// Have killed servers stop in order, so that they take up their votes again, and restart more of them.
+    #[arg(long, conflicts_with = "overload")]
+    pub restarts: bool,
     /// How far away the players are: `local`, `internet`, or a round trip in milliseconds.
     #[arg(long, value_name = "PROFILE", default_value_t = Links::Local)]
     pub links: Links,
@@ -30,7 +33,14 @@ pub struct Recipe {
 impl Recipe {
     /// A seed with no flags.
     pub fn plain(seed: u64) -> Self {
-        Self { seed, hostile: false, overload: false, tumble: false, links: Links::Local }
+        Self {
+            seed,
+            hostile: false,
+            overload: false,
+            tumble: false,
+            restarts: false,
+            links: Links::Local,
+        }
     }
 
     /// The same flags with each seed from this one on.
@@ -46,7 +56,8 @@ impl Recipe {
             _ if self.tumble => Scenario::tumble,
             _ => Scenario::new,
         };
-        Scenario { links: self.links, ..draw(self.seed) }
+        let scenario = Scenario { links: self.links, ..draw(self.seed) };
+        if self.restarts { scenario.with_orderly_restarts() } else { scenario }
     }
 }
 
@@ -61,9 +72,12 @@ impl FromStr for Recipe {
 impl fmt::Display for Recipe {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}", self.seed)?;
-        for (is_set, flag) in
-            [(self.hostile, "hostile"), (self.overload, "overload"), (self.tumble, "tumble")]
-        {
+        for (is_set, flag) in [
+            (self.hostile, "hostile"),
+            (self.overload, "overload"),
+            (self.tumble, "tumble"),
+            (self.restarts, "restarts"),
+        ] {
             if is_set {
                 write!(f, " --{flag}")?;
             }

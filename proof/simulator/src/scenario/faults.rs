@@ -104,6 +104,8 @@ pub(crate) enum Lie {
     Empty,
     /// As it was this long before the crash: a copy taken while it ran, or a log cut short.
     Old(Duration),
+    /// As it was at the server's last orderly stop, or else empty. The stop just before the lie leaves no seats.
+    EarlierStop,
 }
 
 impl Fault {
@@ -183,6 +185,25 @@ pub(super) fn add_forced_recovery(
     }
     storm.sort_by_key(|(span, _)| span.start);
     storm
+}
+
+/// Single servers are killed and started again, for as long as `storm` lasts. A few come back with old disks.
+pub(super) fn add_restarts(
+    dice: &mut Dice,
+    machines: &[usize],
+    storm: &mut Vec<(Range<Moment>, Fault)>,
+) {
+    let Some(mut start) = storm.first().map(|(span, _)| span.start.max(OPENING)) else { return };
+    let healed = storm.iter().map(|(span, _)| span.end).fold(start, Moment::max);
+    let may_lie = !storm.iter().any(|(_, fault)| matches!(fault, Fault::ForcedRecovery { .. }));
+    while start < healed {
+        let end = healed.min(start + Duration::from_millis(dice.scale(20..=3000).into()));
+        let servers = vec![dice.index(machines.len())];
+        let lie = (may_lie && dice.chance(30)).then_some(Lie::EarlierStop);
+        storm.push((start..end, Fault::Crash { servers, is_power_loss: false, lie }));
+        start = end + dice.millis(0..1500);
+    }
+    storm.sort_by_key(|(span, _)| span.start);
 }
 
 struct Plan<'a> {

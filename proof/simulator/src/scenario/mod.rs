@@ -67,6 +67,8 @@ pub struct Scenario {
     pub(crate) most_fsync_us: u32,
     pub(crate) roles: Vec<Role>,
     pub(crate) faults: Vec<(Range<Moment>, Fault)>,
+    /// Whether a process that is killed first leaves its seats for the next.
+    pub(crate) stops_in_order: bool,
     /// The last fault is over.
     pub(crate) healed: Moment,
     /// The last change has been submitted.
@@ -194,6 +196,7 @@ impl Scenario {
             feed: meridian_feed::Config::default(),
             most_latency_us: dice.scale(100..=2000),
             link_bytes_per_s: None,
+            stops_in_order: false,
             most_fsync_us: dice.scale(200..=8000),
             faults,
             healed,
@@ -236,6 +239,14 @@ impl Scenario {
         }
         let (stop, world) = (self.long_stop.as_ref(), &self.world);
         self.roles.extend(stop.map(|stop| stop.role(world, quiet)));
+    }
+
+    /// Makes every kill an orderly stop, and adds more of those to a storm.
+    pub(crate) fn with_orderly_restarts(mut self) -> Self {
+        if self.weather == Weather::Storm && self.long_stop.is_none() {
+            faults::add_restarts(&mut Dice::new(self.luck ^ 19), &self.machines, &mut self.faults);
+        }
+        Self { stops_in_order: true, ..self }
     }
 
     /// Whether the cluster is split for longer than the retry limit.

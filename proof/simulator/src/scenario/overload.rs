@@ -101,6 +101,7 @@ impl Scenario {
             secrecy: None,
             long_stop: None,
             link_bytes_per_s: None,
+            stops_in_order: false,
         }
     }
 }

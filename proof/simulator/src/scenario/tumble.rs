@@ -69,6 +69,7 @@ impl Scenario {
             feed: meridian_feed::Config::default(),
             most_latency_us: dice.scale(100..=2000),
             link_bytes_per_s: None,
+            stops_in_order: false,
             most_fsync_us: dice.scale(200..=8000),
             faults,
             healed,

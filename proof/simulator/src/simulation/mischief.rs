@@ -68,8 +68,12 @@ impl Simulation<'_> {
         self.count(fault.name(), 1);
         self.mischief.active.push(index);
         match fault {
-            Fault::Crash { servers, .. } => {
+            Fault::Crash { servers, is_power_loss, lie } => {
                 self.forgive_liar();
+                let is_abrupt = *is_power_loss || matches!(lie, Some(Lie::EarlierStop));
+                if self.scenario.stops_in_order && !is_abrupt {
+                    servers.iter().for_each(|&server| self.leave_seats(server));
+                }
                 servers.iter().for_each(|&server| self.stop(server));
             }
             Fault::ClockJump { server, by_us } => self.servers[*server].clock_offset_us += by_us,
@@ -116,7 +120,10 @@ impl Simulation<'_> {
         }
         tracing::debug!(server, ?lie, "its disk lies");
         self.mischief.liar = Some(server);
-        self.servers[server].disk = self.mischief.backups.remove(&index).unwrap_or_default();
+        self.servers[server].disk = match lie {
+            Lie::EarlierStop => self.servers[server].last_stop.backup(),
+            Lie::Empty | Lie::Old(_) => self.mischief.backups.remove(&index).unwrap_or_default(),
+        };
         self.count(
             if matches!(lie, Lie::Empty) { "disks: emptied" } else { "disks: rolled back" },
             1,

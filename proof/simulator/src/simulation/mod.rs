@@ -15,6 +15,7 @@ mod network;
 mod operator;
 mod outages;
 mod pipes;
+mod seats;
 pub(crate) mod secrecy;
 mod servers;
 #[cfg(test)]

@@ -77,6 +77,7 @@ impl Scenario {
             feed: meridian_feed::Config::default(),
             most_latency_us: 2000,
             link_bytes_per_s: None,
+            stops_in_order: false,
             most_fsync_us: 8000,
             roles: Vec::new(),
             faults: Vec::new(),
