@@ -370,9 +370,9 @@ impl Host {
         }
     }
 
-    /// Whether input should be handled the moment it comes, rather than a few packets at a time.
-    pub fn is_hurried(&self) -> bool {
-        self.slots.is_hurried(self.timeouts.real_now())
+    /// Until when packets and timeouts can wait, after a turn that has ended `now`. Being woken costs more than a packet does.
+    pub fn next_look(&self, now: Moment) -> Moment {
+        self.slots.next_look(now)
     }
 
     /// Whether its disk is so much slower than its peers' that its copies are to go to them.

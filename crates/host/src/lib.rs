@@ -6,6 +6,7 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod batch_times;
 mod ceding;
 mod courier;
 mod cuts;

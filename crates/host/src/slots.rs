@@ -2,17 +2,21 @@
 //!
 //! An entry costs packets to and from two followers, three fsyncs, and a delivery to each mirror, however
 //! little is in it. So all regions close their slots together, once a step, just after the fronts have
-//! sent their changes. A step has a second entry only if a client is waiting for something in it.
+//! sent their changes. A step has a second entry only if a client is waiting for something in it, and would have it sooner.
 
 use std::time::Duration;
 
 use meridian_world::{Moment, timing};
+
+use crate::batch_times::{BatchTimes, trial};
 
 /// How soon a command must be proposed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Urgency {
     /// Nobody is waiting for it, so it goes with the next step's changes.
     Chore,
+    /// It is what a gateway has gathered in one step.
+    Batch,
     /// A client is waiting for it.
     Request,
     /// It has lost time already.
@@ -29,36 +33,64 @@ pub(crate) struct Slots {
     /// While it is set, nothing goes to the disk.
     writes_at: Option<Moment>,
     hurried_until: Moment,
+    batches: BatchTimes,
 }
 
 impl Slots {
     pub fn new(now: Moment, length: Duration) -> Self {
-        Self { length, closes_at: None, closed_at: now, writes_at: None, hurried_until: now }
+        Self {
+            length,
+            closes_at: None,
+            closed_at: now,
+            writes_at: None,
+            hurried_until: now,
+            batches: BatchTimes::default(),
+        }
     }
 
     /// A command is waiting to be proposed.
     pub fn note_command(&mut self, now: Moment, urgency: Urgency) {
+        if urgency == Urgency::Batch {
+            self.batches.note_batch(now);
+        }
         let due = match urgency {
             _ if self.is_hurried(now) => {
                 self.closed_at.next_beat(timing::HURRIED_SLOT, Duration::ZERO)
             }
-            Urgency::Hurried => {
-                now.next_beat(timing::HURRIED_SLOT, Duration::ZERO).min(self.slot_for(now))
+            Urgency::Hurried => now
+                .next_beat(timing::HURRIED_SLOT, Duration::ZERO)
+                .min(self.slot_for(now, self.length)),
+            // The views step as soon as a steady feed has brought this step's first entry.
+            Urgency::Batch
+                if self.batches.are_steady(now)
+                    && self.has_closed_in_step(now)
+                    && trial("TRIAL_ONE", 1) == 1 =>
+            {
+                self.slot_for(now, timing::STEP.max(self.length))
             }
-            Urgency::Request => self.slot_for(now),
+            Urgency::Batch | Urgency::Request => self.slot_for(now, self.length),
             // It doesn't close a step's slot ahead of changes that are only a little late.
             Urgency::Chore => now
                 .max(self.closed_at + timing::HOP)
-                .next_beat(timing::STEP, timing::SLOT_PHASE + timing::HOP),
+                .next_beat(timing::STEP, self.phase(now) + timing::HOP),
         };
         self.closes_at = Some(self.closes_at.map_or(due, |earlier| earlier.min(due)));
     }
 
     /// Other servers' commands are on their way too. One that has only just missed its slot still
     /// gets it, unless that has closed.
-    fn slot_for(&self, now: Moment) -> Moment {
+    fn slot_for(&self, now: Moment, length: Duration) -> Moment {
         let just_now = Moment(now.0.saturating_sub(timing::HOP.as_micros() as u64));
-        just_now.max(self.closed_at).next_beat(self.length, timing::SLOT_PHASE)
+        just_now.max(self.closed_at).next_beat(length, self.phase(now))
+    }
+
+    /// How far into a step its first slot closes.
+    fn phase(&self, now: Moment) -> Duration {
+        timing::SLOT_PHASE + self.batches.delay(now)
+    }
+
+    fn has_closed_in_step(&self, now: Moment) -> bool {
+        self.closed_at.next_beat(timing::STEP, self.phase(now)) > now
     }
 
     /// A region is changing owner, and its writers are already waiting. For a while nothing is batched.
@@ -67,8 +99,23 @@ impl Slots {
         self.closes_at = self.closes_at.map(|_| now);
     }
 
-    pub fn is_hurried(&self, now: Moment) -> bool {
+    fn is_hurried(&self, now: Moment) -> bool {
         now < self.hurried_until
+    }
+
+    /// When to look for packets next. Just before a busy host's slot, nearly all that comes is for that.
+    pub fn next_look(&self, now: Moment) -> Moment {
+        let hop = now.next_beat(timing::HOP, Duration::ZERO);
+        match self.closes_at {
+            _ if self.is_hurried(now) => now,
+            Some(slot)
+                if self.batches.are_steady(now)
+                    && slot - hop <= Duration::from_millis(trial("TRIAL_SKIP", 2)) =>
+            {
+                hop.max(slot)
+            }
+            _ => hop,
+        }
     }
 
     pub fn may_write(&self) -> bool {
@@ -115,6 +162,30 @@ mod tests {
         check(&[(2, Request), (5, Chore), (9, Chore), (22, Request)], &[4, 24]);
         check(&[(9, Chore), (25, Request)], &[25]);
         check(&[(9, Chore)], &[26]);
+    }
+
+    /// When in a step the slots close, once batches have come at these milliseconds of each for a while.
+    fn closes_in_a_step(
+        slots: &mut Slots,
+        steps: std::ops::Range<u64>,
+        batches: &[u64],
+    ) -> Vec<u64> {
+        let closes = (20 * steps.start..20 * steps.end).filter(|ms| {
+            if batches.contains(&(ms % 20)) {
+                slots.note_command(Moment(ms * 1000), Batch);
+            }
+            slots.handle_timeout(Moment(ms * 1000))
+        });
+        closes.filter_map(|ms| ms.checked_sub(20 * (steps.end - 1))).collect()
+    }
+
+    #[test]
+    fn a_busy_host_has_one_slot_a_step_and_closes_it_once_its_batches_have_usually_come() {
+        let mut slots = Slots::new(Moment(0), timing::SLOT);
+        assert_eq!(closes_in_a_step(&mut slots, 0..30, &[2, 7]), [8]);
+        assert_eq!(closes_in_a_step(&mut slots, 30..160, &[2, 5]), [6]);
+        assert_eq!(closes_in_a_step(&mut slots, 160..290, &[2, 11]), [4]);
+        assert_eq!(closes_in_a_step(&mut slots, 290..300, &[11]), [14]);
     }
 
     #[test]

@@ -138,6 +138,11 @@ impl Command {
         }
     }
 
+    /// Whether an encoded command is a gateway's batch for this very region.
+    pub fn is_batch(encoded: &[u8]) -> bool {
+        encoded.first() == Some(&SERVE)
+    }
+
     /// Whether `encoded` is whole commands that are safe to apply on `land`. One that is not must
     /// stay out of the log: it would stop every replica, and again at each restart.
     pub fn is_sound(mut encoded: &[u8], land: &Land) -> bool {

@@ -17,6 +17,8 @@ pub const SLOT: Duration = ms(10);
 /// All fronts begin their steps together, and have sent their changes by this long after. A slot
 /// closes then, which leaves time to commit and publish its entry before the next step.
 pub const SLOT_PHASE: Duration = ms(4);
+/// A busy host closes its slots up to so much later, if its gateways need that long.
+pub const LONGEST_SLOT_DELAY: Duration = times(2, HOP);
 /// How long a packet may wait for a host to look at it.
 pub const HOP: Duration = ms(2);
 /// The views look whether a beat's feeds have come this long after the beat, and then after each hop.
@@ -194,6 +196,11 @@ pub const MAX_TOUCH_INTERVAL: Duration = ms(1700);
 const _: () = {
     // A change makes four hops between its slot and a mirror, and they leave time for an fsync.
     rising(&[SLOT_PHASE, SLOT, SLOT_PHASE.saturating_add(times(4, HOP)), STEP]);
+    // So does one whose slot was delayed, before the views' last look.
+    rising(&[
+        SLOT_PHASE.saturating_add(LONGEST_SLOT_DELAY).saturating_add(times(5, HOP)),
+        LAST_LOOK,
+    ]);
     // The views step once in each beat, after its slot.
     rising(&[SLOT_PHASE, FIRST_LOOK, LAST_LOOK, STEP]);
     // The farthest viewer still has a turn that is longer than a step.
