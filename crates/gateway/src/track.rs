@@ -159,7 +159,7 @@ impl Pending {
         patch.place
     }
 
-    fn parent_id(&self) -> Option<ObjectId> {
+    pub(crate) fn parent_id(&self) -> Option<ObjectId> {
         let Operation::Change(it) = &self.operation else { return None };
         it.change.edit.parent()
     }

@@ -505,7 +505,7 @@ impl Host {
             let region = &self.regions[id];
             ownership.do_chores((self.now, real_now), region);
             roll_calls.extend(ownership.call_roll(&self.timeouts, region, &self.reach));
-            if ownership.slot.is_some() {
+            if ownership.drafts.first().is_some() {
                 self.slots.note_command(real_now, Urgency::Chore);
             }
             with_handoffs.extend(region.targets().next().map(|_| *id));

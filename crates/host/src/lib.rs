@@ -11,6 +11,7 @@ mod ceding;
 mod courier;
 mod cuts;
 mod disk_watch;
+mod drafts;
 mod expiry;
 mod follower;
 mod host;

@@ -10,12 +10,13 @@ use meridian_region::{
     Admission, Affected, Answer, Command, Effects, Emitted, Emitter, Region, Transition,
 };
 use meridian_world::{
-    Bounds, Moment, Object, ObjectId, RegionId, ServerId, Stamp, TimeoutClock, World, limits,
+    Bounds, Moment, Object, ObjectId, RegionId, ServerId, Stamp, TimeoutClock, World,
 };
 
 use crate::{
     HostCounters,
     courier::Courier,
+    drafts::Drafts,
     expiry::{Chore, Expiry, Reach, RollCall},
     stopwatch::{BACKED_UP, Stopwatch},
 };
@@ -32,10 +33,7 @@ pub(crate) struct Ownership {
     pub is_open: bool,
     /// The forced recovery that the region had yet to hear of when this owner took over, or 0.
     pub lineage: u64,
-    /// The commands for the next entry. `Some` of nothing asks for an entry that only has a stamp.
-    pub slot: Option<Vec<u8>>,
-    /// The commands for the entries after that, if it is full.
-    pub later_slots: VecDeque<Vec<u8>>,
+    pub drafts: Drafts,
     /// By the steady clock, for each entry that is not yet committed. Replication bounds those.
     pub proposed_at: VecDeque<Moment>,
     pub courier: Courier,
@@ -64,8 +62,7 @@ impl Ownership {
         Self {
             is_open: false,
             lineage: 0,
-            slot: Some(Vec::new()),
-            later_slots: VecDeque::new(),
+            drafts: Drafts::starting_with(&[]),
             proposed_at: VecDeque::new(),
             courier: Courier::default(),
             tallies_due: world.land.regions().collect(),
@@ -87,20 +84,7 @@ impl Ownership {
     /// Makes the first thing that this owner commits the news that the log was recovered by force.
     pub fn begin_with_recovery(&mut self, lineage: u64) {
         self.lineage = lineage;
-        self.slot = Some(Command::Recover { lineage }.encode());
-    }
-
-    /// Adds an encoded command to the first entry that isn't full, unless too many are.
-    pub fn enqueue(&mut self, command: &[u8]) -> bool {
-        let waiting_bytes: usize = self.slot.iter().chain(&self.later_slots).map(Vec::len).sum();
-        if waiting_bytes >= limits::MAX_WAITING_COMMAND_BYTES {
-            return false;
-        }
-        match self.later_slots.back_mut().unwrap_or(self.slot.get_or_insert_default()) {
-            last if last.len() < limits::FULL_ENTRY_BYTES => last.extend_from_slice(command),
-            _ => self.later_slots.push_back(command.to_vec()),
-        }
-        true
+        self.drafts = Drafts::starting_with(&Command::Recover { lineage }.encode());
     }
 
     /// Counts what it took to give `answers`.
@@ -114,10 +98,10 @@ impl Ownership {
         if now >= self.report_at {
             self.report_at = now + REPORT_INTERVAL;
             if region.wants_report() {
-                self.enqueue(&Command::Report.encode());
+                self.drafts.add(&Command::Report.encode());
             }
         }
-        if real_now >= self.collect_at && self.enqueue(&Command::Collect.encode()) {
+        if real_now >= self.collect_at && self.drafts.add(&Command::Collect.encode()) {
             self.collect_at = real_now + self.collection_interval;
             self.tallies_due.extend(region.land().regions());
         }
@@ -138,7 +122,7 @@ impl Ownership {
         }
         match self.expiry.poll(clock.now(), region, reach)? {
             Chore::Ask(servers, call) => return Some((servers, call)),
-            Chore::Propose(command) => self.enqueue(&command.encode()),
+            Chore::Propose(command) => self.drafts.add(&command.encode()),
         };
         None
     }
@@ -221,21 +205,4 @@ pub(crate) fn log_duplicate(id: ObjectId, set_aside: Option<&Object>) {
         ?set_aside,
         "a region has met two records for one id, which is a bug; it serves one and keeps the other, which is shown here"
     );
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_flood_of_commands_is_cut_into_entries_of_a_bounded_size_in_order() {
-        let world = "name = 'town'\nregions = [1, 1]\nregion_side_m = 100\nthreshold = 0.02";
-        let (world, now) = (World::from_toml(world).unwrap(), Moment(0));
-        let mut ownership = Ownership::new((now, now), RegionId(0), &world, REPORT_INTERVAL);
-        let taken = (0..=u8::MAX).take_while(|&it| ownership.enqueue(&vec![it; 1 << 20])).count();
-        assert_eq!(taken << 20, limits::MAX_WAITING_COMMAND_BYTES);
-        let entries = || ownership.slot.iter().chain(&ownership.later_slots);
-        assert!(entries().all(|entry| entry.len() == limits::FULL_ENTRY_BYTES));
-        assert!(entries().flatten().is_sorted());
-    }
 }

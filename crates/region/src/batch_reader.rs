@@ -6,9 +6,9 @@
 use meridian_world::{ServerId, Stamp};
 
 use crate::{
-    Request,
+    Operation, Request,
     command::SERVE,
-    packing::{Garbled, REPLACED, Unpacker},
+    packing::{Garbled, Item, REPLACED, Unpacker},
 };
 
 /// So many requests are read at a time.
@@ -41,6 +41,19 @@ impl<'a> BatchReader<'a> {
     /// No more requests than this are left, once the first few have been read.
     pub fn most_left(&self) -> usize {
         self.items_left.min(self.rest.len()) + self.unpacker.rows_left()
+    }
+
+    /// Counts the unread changes that name a parent. It unpacks no moves.
+    pub fn count_attachments(mut self) -> usize {
+        let items = (0..self.items_left).map_while(|_| {
+            let item: Item;
+            (item, self.rest) = postcard::take_from_bytes(self.rest).ok()?;
+            Some(item)
+        });
+        let is_attachment = |operation: &Operation| matches!(operation, Operation::Change(it) if it.change.edit.parent().is_some());
+        items
+            .filter(|item| matches!(item, Item::Other(operation) if is_attachment(operation)))
+            .count()
     }
 
     /// Puts the next few requests in place of the last, and says whether there were any.

@@ -20,6 +20,9 @@ pub const MAX_BATCH_REQUESTS: usize = 8192;
 pub const CHANGE_WINDOW_BYTES: usize = 1 << 20;
 /// An entry takes no more commands once it has this much. They wait for the next.
 pub const FULL_ENTRY_BYTES: usize = 2 << 20;
+/// The same for so many changes that name a parent, and for a batch too. Each walks its whole group, and in a
+/// group of 50 takes as long as 150 moves.
+pub const FULL_ENTRY_ATTACHMENTS: usize = 32;
 /// With more operations waiting, a loss is likely from a full queue, which repeats would keep full.
 pub const MAX_REPEATED_OPERATIONS: usize = 8192;
 /// Commands beyond this, for one region's next entries, are dropped. Their senders try again later.
