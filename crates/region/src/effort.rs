@@ -4,8 +4,8 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-/// A plain move takes about 20 ns for each of its bytes. A record takes about 80 ns to visit, and 600 to encode.
-const BYTES_A_VISIT: usize = 4;
+/// A plain move takes about 20 ns for each of its bytes. A record takes about 320 ns to visit, with what is then done to it, and 600 to encode.
+const BYTES_A_VISIT: usize = 16;
 const BYTES_AN_ENCODING: usize = 32;
 
 /// Walks only borrow the records, so this can be added to through a shared reference.
