@@ -8,7 +8,11 @@
 #[cfg(test)]
 mod tests;
 
-use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use meridian_mesh::{Division, Health, Load, Presence, Room};
 use meridian_world::{Moment, RegionId, ServerId, timing};
@@ -35,6 +39,8 @@ pub(crate) struct OwnPart {
     /// The share of its time that they take, or are about to.
     pub share: Load,
     pub weight: u64,
+    /// That of those that have only just opened.
+    pub new_weight: u64,
 }
 
 #[derive(Default)]
@@ -42,6 +48,8 @@ pub(crate) struct Teams {
     helpers: BTreeMap<RegionId, Vec<ServerId>>,
     patches: BTreeMap<RegionId, Patches>,
     peers: Peers,
+    /// The regions whose teams this server has found to be for crowds. The others are hot spots.
+    crowds: BTreeSet<RegionId>,
     /// For each team that this server decides on and that has a helper to spare, since when.
     spare_since: BTreeMap<RegionId, Moment>,
     pub counters: TeamCounters,
@@ -61,6 +69,11 @@ impl Teams {
     /// The regions that `server` is to help with.
     pub fn helped_by(&self, server: ServerId) -> impl Iterator<Item = RegionId> {
         self.iter().filter(move |(_, helpers)| helpers.contains(&server)).map(|(region, _)| region)
+    }
+
+    /// Whether this server's work has taken all of its time for a while.
+    pub fn is_server_full(&self, now: Moment) -> bool {
+        self.peers.is_full(now)
     }
 
     /// Takes over the lists of the other deciders. `usual` has each region's usual server.
@@ -96,6 +109,7 @@ impl Teams {
     ) {
         let is_mine = |region: &RegionId| usual[region.index()] == Some(me);
         self.spare_since.retain(|region, _| is_mine(region));
+        self.crowds.retain(|region| self.helpers.contains_key(region));
         self.peers.review(now, me, heard);
         let mut parts = BTreeMap::from_iter(
             self.helpers.keys().map(|it| (*it, own.get(it).copied().unwrap_or_default())),
@@ -107,21 +121,30 @@ impl Teams {
             parts.entry(*region).or_insert(OwnPart { share, ..*part });
         }
         for (region, own) in parts.into_iter().filter(|(region, _)| is_mine(region)) {
-            let mut helpers = self.choose_helpers(now, (me, region), own, heard);
+            let helpers = self.helpers.get(&region).into_iter().flatten().filter(|it| **it != me);
+            let helped = helpers.filter_map(|it| heard.get(it)?.part_of(region));
+            let weight = helped.fold(own.weight, |sum, it| sum.saturating_add(it.weight));
+            self.crowds.extend(self.peers.is_crowd(now, weight, own.new_weight).then_some(region));
+            let mut helpers = self.choose_helpers(now, (me, region), own.share, weight, heard);
             if !helpers.is_empty() {
                 // A standby lists itself, so that it keeps its views when the primary is back.
                 helpers.push(me);
-                self.cut_patches(now, (me, region), &helpers, heard);
+                // Patches move most of a region's views, and a hot spot need pass on only its excess.
+                if self.crowds.contains(&region) || !self.division(region).patches.is_empty() {
+                    self.cut_patches(now, (me, region), &helpers, heard);
+                }
                 self.helpers.insert(region, helpers);
             }
         }
     }
 
+    /// The region's views take `own_share` of this server's time, and have this `weight` on the whole team.
     fn choose_helpers(
         &mut self,
         now: Moment,
         (me, region): (ServerId, RegionId),
-        own: OwnPart,
+        own_share: Load,
+        weight: u64,
         heard: &Heard,
     ) -> Vec<ServerId> {
         let mut helpers = self.helpers.remove(&region).unwrap_or_default();
@@ -134,11 +157,13 @@ impl Teams {
         let team = helpers
             .iter()
             .map(part_of)
-            .fold(Part::new(&heard[&me], own.share, is_settled), Part::and);
+            .fold(Part::new(&heard[&me], own_share, is_settled), Part::and);
         let spare = team.spare(helpers.iter().map(|it| (*it, part_of(it))).collect());
-        let helped = helpers.iter().filter_map(|it| heard[it].part_of(region));
-        let weight = helped.fold(own.weight, |sum, it| sum.saturating_add(it.weight));
-        let new = match self.peers.would_help(now, weight, !helpers.is_empty()) {
+        let would_help = match self.crowds.contains(&region) {
+            true => self.peers.would_help_crowd(now, weight, !helpers.is_empty()),
+            false => self.peers.would_help_hot_spot(now),
+        };
+        let new = match would_help {
             true => self.recruit(region, team.room, (me, &helpers), heard),
             false => Vec::new(),
         };

@@ -14,6 +14,8 @@ mod mischief;
 mod network;
 mod operator;
 mod outages;
+#[cfg(test)]
+mod packet_meter;
 mod pipes;
 mod seats;
 pub(crate) mod secrecy;
