@@ -28,6 +28,8 @@ Three details were needed.
 `crates/replication/src/tests/seats.rs` crashes a second server at 44 moments of a restart, in three roles. Its random faults add orderly stops, backups of the stopped disk, and starts without the directory.
 `SEEDS=100000..120000` passed, with 116,731 seats taken. With a seat given out twice, the same faults lose a committed entry, so they can see that.
 
+The simulator's `--restarts` makes every kill an orderly stop, and adds restarts to storms, some with the disk of an earlier stop. 400 seeds from 7200000 and 200 from 172000000 broke no promise, and took 1,229 seats.
+
 ## What broke the first version
 
 Each has a test that failed before its fix. The first three only wasted the seat, so that a second crash stopped the region as if there had been none.

@@ -2,13 +2,14 @@
 //!
 //! An entry costs packets to and from two followers, three fsyncs, and a delivery to each mirror, however
 //! little is in it. So all regions close their slots together, once a step, just after the fronts have
-//! sent their changes. A step has a second entry only if a client is waiting for something in it, and would have it sooner.
+//! sent their changes. A step has a second entry only if a client is waiting for something in it, and would see it sooner.
 
 use std::time::Duration;
 
 use meridian_world::{Moment, timing};
 
-use crate::batch_times::{BatchTimes, trial};
+/// A host is busy once batches have come in each of so many steps in a row.
+const BUSY_STEPS: u32 = 16;
 
 /// How soon a command must be proposed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,7 +34,9 @@ pub(crate) struct Slots {
     /// While it is set, nothing goes to the disk.
     writes_at: Option<Moment>,
     hurried_until: Moment,
-    batches: BatchTimes,
+    /// When the first batch came, in the last step that had any.
+    first_batch_at: Moment,
+    steps_with_batches: u32,
 }
 
 impl Slots {
@@ -44,53 +47,52 @@ impl Slots {
             closed_at: now,
             writes_at: None,
             hurried_until: now,
-            batches: BatchTimes::default(),
+            first_batch_at: now,
+            steps_with_batches: 0,
         }
     }
 
     /// A command is waiting to be proposed.
     pub fn note_command(&mut self, now: Moment, urgency: Urgency) {
         if urgency == Urgency::Batch {
-            self.batches.note_batch(now);
+            self.note_batch(now);
         }
         let due = match urgency {
             _ if self.is_hurried(now) => {
                 self.closed_at.next_beat(timing::HURRIED_SLOT, Duration::ZERO)
             }
-            Urgency::Hurried => now
-                .next_beat(timing::HURRIED_SLOT, Duration::ZERO)
-                .min(self.slot_for(now, self.length)),
-            // The views step as soon as a steady feed has brought this step's first entry.
-            Urgency::Batch
-                if self.batches.are_steady(now)
-                    && self.has_closed_in_step(now)
-                    && trial("TRIAL_ONE", 1) == 1 =>
-            {
-                self.slot_for(now, timing::STEP.max(self.length))
+            Urgency::Hurried => {
+                now.next_beat(timing::HURRIED_SLOT, Duration::ZERO).min(self.slot_for(now))
             }
-            Urgency::Batch | Urgency::Request => self.slot_for(now, self.length),
+            // Views step as soon as a busy host's first entry has come, so they would see a second no sooner.
+            Urgency::Batch
+                if self.steps_with_batches >= BUSY_STEPS
+                    && self.closed_at >= self.first_batch_at =>
+            {
+                now.next_beat(timing::STEP.max(self.length), timing::SLOT_PHASE)
+            }
+            Urgency::Batch | Urgency::Request => self.slot_for(now),
             // It doesn't close a step's slot ahead of changes that are only a little late.
             Urgency::Chore => now
                 .max(self.closed_at + timing::HOP)
-                .next_beat(timing::STEP, self.phase(now) + timing::HOP),
+                .next_beat(timing::STEP, timing::SLOT_PHASE + timing::HOP),
         };
         self.closes_at = Some(self.closes_at.map_or(due, |earlier| earlier.min(due)));
     }
 
+    fn note_batch(&mut self, now: Moment) {
+        let next_step = self.first_batch_at.next_beat(timing::STEP, Duration::ZERO);
+        if now >= next_step {
+            let earlier = if now < next_step + timing::STEP { self.steps_with_batches } else { 0 };
+            (self.first_batch_at, self.steps_with_batches) = (now, earlier.saturating_add(1));
+        }
+    }
+
     /// Other servers' commands are on their way too. One that has only just missed its slot still
     /// gets it, unless that has closed.
-    fn slot_for(&self, now: Moment, length: Duration) -> Moment {
+    fn slot_for(&self, now: Moment) -> Moment {
         let just_now = Moment(now.0.saturating_sub(timing::HOP.as_micros() as u64));
-        just_now.max(self.closed_at).next_beat(length, self.phase(now))
-    }
-
-    /// How far into a step its first slot closes.
-    fn phase(&self, now: Moment) -> Duration {
-        timing::SLOT_PHASE + self.batches.delay(now)
-    }
-
-    fn has_closed_in_step(&self, now: Moment) -> bool {
-        self.closed_at.next_beat(timing::STEP, self.phase(now)) > now
+        just_now.max(self.closed_at).next_beat(self.length, timing::SLOT_PHASE)
     }
 
     /// A region is changing owner, and its writers are already waiting. For a while nothing is batched.
@@ -99,23 +101,8 @@ impl Slots {
         self.closes_at = self.closes_at.map(|_| now);
     }
 
-    fn is_hurried(&self, now: Moment) -> bool {
+    pub fn is_hurried(&self, now: Moment) -> bool {
         now < self.hurried_until
-    }
-
-    /// When to look for packets next. Just before a busy host's slot, nearly all that comes is for that.
-    pub fn next_look(&self, now: Moment) -> Moment {
-        let hop = now.next_beat(timing::HOP, Duration::ZERO);
-        match self.closes_at {
-            _ if self.is_hurried(now) => now,
-            Some(slot)
-                if self.batches.are_steady(now)
-                    && slot - hop <= Duration::from_millis(trial("TRIAL_SKIP", 2)) =>
-            {
-                hop.max(slot)
-            }
-            _ => hop,
-        }
     }
 
     pub fn may_write(&self) -> bool {
@@ -164,28 +151,21 @@ mod tests {
         check(&[(9, Chore)], &[26]);
     }
 
-    /// When in a step the slots close, once batches have come at these milliseconds of each for a while.
-    fn closes_in_a_step(
-        slots: &mut Slots,
-        steps: std::ops::Range<u64>,
-        batches: &[u64],
-    ) -> Vec<u64> {
-        let closes = (20 * steps.start..20 * steps.end).filter(|ms| {
-            if batches.contains(&(ms % 20)) {
-                slots.note_command(Moment(ms * 1000), Batch);
-            }
-            slots.handle_timeout(Moment(ms * 1000))
-        });
-        closes.filter_map(|ms| ms.checked_sub(20 * (steps.end - 1))).collect()
-    }
-
     #[test]
-    fn a_busy_host_has_one_slot_a_step_and_closes_it_once_its_batches_have_usually_come() {
+    fn a_busy_host_has_no_second_slot_for_a_late_batch() {
         let mut slots = Slots::new(Moment(0), timing::SLOT);
-        assert_eq!(closes_in_a_step(&mut slots, 0..30, &[2, 7]), [8]);
-        assert_eq!(closes_in_a_step(&mut slots, 30..160, &[2, 5]), [6]);
-        assert_eq!(closes_in_a_step(&mut slots, 160..290, &[2, 11]), [4]);
-        assert_eq!(closes_in_a_step(&mut slots, 290..300, &[11]), [14]);
+        let mut closes_in_last = |steps: std::ops::Range<u64>, batches: &[u64]| {
+            let closes = (20 * steps.start..20 * steps.end).filter(|ms| {
+                if batches.contains(&(ms % 20)) {
+                    slots.note_command(Moment(ms * 1000), Batch);
+                }
+                slots.handle_timeout(Moment(ms * 1000))
+            });
+            Vec::from_iter(closes.filter_map(|ms| ms.checked_sub(20 * (steps.end - 1))))
+        };
+        assert_eq!(closes_in_last(0..5, &[2, 7]), [4, 14]);
+        assert_eq!(closes_in_last(5..30, &[2, 7]), [4]);
+        assert_eq!(closes_in_last(30..35, &[7, 9]), [14]);
     }
 
     #[test]

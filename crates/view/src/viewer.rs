@@ -1,6 +1,7 @@
 //! What is kept for one viewer.
 
 use meridian_index::{Eye, Mask, Slot};
+use meridian_protocol::frame::Values;
 use meridian_world::{ObjectId, Place, Stamp, Version};
 
 use crate::{
@@ -99,6 +100,10 @@ impl Viewer {
         self.packs = packs;
     }
 
+    pub(crate) fn values(&self) -> Values {
+        if self.packs { Values::All } else { Values::OnlyProperties }
+    }
+
     /// Lowers the budget. 0, or anything above the default, means the default.
     pub fn set_budget(&mut self, bytes_per_s: u32) {
         self.ration.set_budget(bytes_per_s);
@@ -108,6 +113,16 @@ impl Viewer {
     /// fresh as is promised.
     pub fn set_spends_budget(&mut self, spends: bool) {
         self.ration.set_spends_budget(spends);
+    }
+
+    /// Whether it has asked to get all but its nearest objects less often.
+    pub fn set_less_detail(&mut self, is_wanted: bool) {
+        self.ration.set_less_detail(is_wanted);
+    }
+
+    /// Whether it does get them less often, by its own wish or its server's.
+    pub fn has_less_detail(&self) -> bool {
+        self.ration.has_less_detail()
     }
 
     /// How many steps its distant objects take to have one turn each, or 0 if none is waiting.

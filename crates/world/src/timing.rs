@@ -17,8 +17,6 @@ pub const SLOT: Duration = ms(10);
 /// All fronts begin their steps together, and have sent their changes by this long after. A slot
 /// closes then, which leaves time to commit and publish its entry before the next step.
 pub const SLOT_PHASE: Duration = ms(4);
-/// A busy host closes its slots up to so much later, if its gateways need that long.
-pub const LONGEST_SLOT_DELAY: Duration = times(2, HOP);
 /// How long a packet may wait for a host to look at it.
 pub const HOP: Duration = ms(2);
 /// The views look whether a beat's feeds have come this long after the beat, and then after each hop.
@@ -37,6 +35,10 @@ pub const FARTHEST_ROUND_TRIP: Duration = ms(130);
 /// What a change takes inside the cluster, apart from waiting for the viewer's turn: up to a step
 /// until it is read, two until it is committed and mirrored, and the writing of the frame.
 pub const TIME_INSIDE: Duration = ms(75);
+/// A writer that is this near has over a step to spare, which its moves may spend on sharing a packet and an entry.
+pub const NEAR_ROUND_TRIP: Duration = FARTHEST_ROUND_TRIP.saturating_sub(times(3, STEP));
+/// A message that isn't pressing waits this long at most, for a packet that is leaving anyway.
+pub const WAIT_FOR_PACKET: Duration = STEP.saturating_sub(HOP);
 
 // Noticing a failure, from the quickest sign to the slowest.
 
@@ -50,6 +52,8 @@ pub const LEADER_SILENCE: Duration = times(5, PARTNER_HEARTBEAT);
 pub const SUSPECT_SILENCE: Duration = times(7, PARTNER_HEARTBEAT);
 /// The link to any other server is bypassed once an answer is this late.
 pub const LINK_SILENCE: Duration = times(3, HEARTBEAT);
+/// A sparse stream of messages asks for an answer only this often.
+pub const STREAM_QUESTION: Duration = times(4, HEARTBEAT);
 /// A partner that is this quiet on every path is gone: its views and its clients are given up.
 pub const PARTNER_SILENCE: Duration = times(2, LEADER_SILENCE);
 /// A process can show that it lives for this long while its host takes no turn.
@@ -198,11 +202,6 @@ pub const MAX_TOUCH_INTERVAL: Duration = ms(1700);
 const _: () = {
     // A change makes four hops between its slot and a mirror, and they leave time for an fsync.
     rising(&[SLOT_PHASE, SLOT, SLOT_PHASE.saturating_add(times(4, HOP)), STEP]);
-    // So does one whose slot was delayed, before the views' last look.
-    rising(&[
-        SLOT_PHASE.saturating_add(LONGEST_SLOT_DELAY).saturating_add(times(5, HOP)),
-        LAST_LOOK,
-    ]);
     // The views step once in each beat, after its slot.
     rising(&[SLOT_PHASE, FIRST_LOOK, LAST_LOOK, STEP]);
     // The farthest viewer still has a turn that is longer than a step.

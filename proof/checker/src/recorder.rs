@@ -1,5 +1,7 @@
 //! Writing a history, cheaply enough for bots that must keep a schedule.
 
+mod rules;
+
 use std::{
     collections::BTreeMap,
     fs,
@@ -154,6 +156,9 @@ impl ChangeLog {
         let line = self.0.word("player").number(at.0).number(session).number(player.avatar.0);
         let line = line.optional(objects).number(player.may_be_camera.into());
         player.layers.iter().fold(line, |line, &layer| line.number(layer.into())).end_line();
+        if !player.account.is_empty() {
+            self.0.word("account").numbers([at.0, session]).remark(&player.account).end_line();
+        }
     }
 
     /// How a session stands with its avatar's region from now on. At first it is in touch.
@@ -197,6 +202,7 @@ impl ChangeLog {
             .optional(change.expected.map(|version| [version.0]))
             .rights(&change.edit);
         self.0.hanging(&change.edit);
+        self.0.rules(&change.edit);
         for property in change.edit.properties().iter().flat_map(|it| it.iter()) {
             self.0.word(" property").optional(Some(fingerprint::of_property(property)));
         }
@@ -348,6 +354,11 @@ impl SightLog {
         self.0.word("malformed").number(at.0).remark(why).end_line();
     }
 
+    /// The witness asked for less detail at a distance, or for all of it again.
+    pub fn less_detail(&mut self, at: Moment, is_on: bool) {
+        self.0.word("less-detail").number(at.0).number(is_on.into()).end_line();
+    }
+
     /// The witness asked for a budget. 0 means the default.
     pub fn budget(&mut self, at: Moment, bytes_per_s: u32) {
         self.0.word("budget").number(at.0).number(bytes_per_s.into()).end_line();
@@ -432,6 +443,15 @@ impl Text {
         }
         if let Some(threshold) = edit.threshold() {
             self.word(" threshold").threshold(threshold);
+        }
+        let is_featured = match edit {
+            Edit::Create(_, data) | Edit::Login(_, data) => {
+                data.extras().is_featured.then_some(true)
+            }
+            _ => edit.extras_patch().and_then(|patch| patch.is_featured),
+        };
+        if let Some(is_featured) = is_featured {
+            self.word(" featured").number(is_featured.into());
         }
         if let Some(area) = edit.area() {
             self.word(" area").optional(Some(area.min)).optional(Some(area.max));

@@ -25,6 +25,9 @@ pub struct Recipe {
     /// Have killed servers stop in order, so that they take up their votes again, and restart more of them.
     #[arg(long, conflicts_with = "overload")]
     pub restarts: bool,
+    /// Have a service set outfits, owners, reserved fields, speeds, parcels and bans, which hostile players try to get round.
+    #[arg(long, conflicts_with_all = ["hostile", "overload", "tumble"])]
+    pub rules: bool,
     /// How far away the players are: `local`, `internet`, or a round trip in milliseconds.
     #[arg(long, value_name = "PROFILE", default_value_t = Links::Local)]
     pub links: Links,
@@ -39,6 +42,7 @@ impl Recipe {
             overload: false,
             tumble: false,
             restarts: false,
+            rules: false,
             links: Links::Local,
         }
     }
@@ -53,6 +57,7 @@ impl Recipe {
         let draw = match (self.hostile, self.overload) {
             (true, _) => Scenario::hostile,
             (_, true) => Scenario::with_overload,
+            _ if self.rules => Scenario::with_rules,
             _ if self.tumble => Scenario::tumble,
             _ => Scenario::new,
         };
@@ -77,6 +82,7 @@ impl fmt::Display for Recipe {
             (self.overload, "overload"),
             (self.tumble, "tumble"),
             (self.restarts, "restarts"),
+            (self.rules, "rules"),
         ] {
             if is_set {
                 write!(f, " --{flag}")?;

@@ -79,6 +79,8 @@ namespace Meridian
         public event Action<bool> PushedBack;
         /// <summary>These regions have lost their majority. Changes wait for them.</summary>
         public event Action<uint[]> RegionsStopped;
+        /// <summary>A service has moved the avatar, which is now so. Moves from before this poll are refused with Moved.</summary>
+        public event Action<WorldObject> Moved;
         /// <summary>The session is over, and requests now throw. A logout ends with ClosedAvatarGone.</summary>
         public event Action<MeridianException> Ended;
 
@@ -160,6 +162,33 @@ namespace Meridian
             return Await(request, then);
         }
 
+        /// <summary>For a service: reserves an area for these accounts, in place of any that the same area had.</summary>
+        public ulong SetParcel(Area area, string[] accounts, Action<Answer> then = null)
+        {
+            if (accounts == null) throw new ArgumentNullException(nameof(accounts));
+            ulong request;
+            try { handle.Check(Native.meridian_set_parcel(handle.Pointer, &area, marshaller.Copy(accounts, "an account"), (UIntPtr)accounts.Length, &request)); }
+            finally { marshaller.Free(); }
+            return Await(request, then);
+        }
+
+        /// <summary>For a service: ends the parcel that has just this area.</summary>
+        public ulong FreeParcel(Area area, Action<Answer> then = null)
+        {
+            ulong request;
+            handle.Check(Native.meridian_free_parcel(handle.Pointer, &area, &request));
+            return Await(request, then);
+        }
+
+        /// <summary>For a service or an operator: keeps an account out until then. A time in the past lifts a ban.</summary>
+        public ulong Ban(string account, DateTimeOffset until, string reason, Action<Answer> then = null)
+        {
+            ulong request, untilS = (ulong)Math.Max(0, until.ToUnixTimeSeconds());
+            try { handle.Check(Native.meridian_ban(handle.Pointer, marshaller.Copy(account, "the account"), untilS, marshaller.Copy(reason, "the reason"), &request)); }
+            finally { marshaller.Free(); }
+            return Await(request, then);
+        }
+
         /// <summary>Calls the game's backend with up to 4,096 bytes. The answer's payload is one service's reply.</summary>
         public ulong Call(byte[] payload, Action<Answer> then = null)
         {
@@ -196,6 +225,9 @@ namespace Meridian
 
         /// <summary>Changes the most that this viewer wants to be sent. 0 means the server's default.</summary>
         public void SetBudget(uint bytesPerS) => handle.Check(Native.meridian_set_budget(handle.Pointer, bytesPerS));
+
+        /// <summary>Changes whether all but the 50 nearest and the featured objects are updated only twice a second.</summary>
+        public void SetLessDetail(bool lessDetail) => handle.Check(Native.meridian_set_less_detail(handle.Pointer, lessDetail));
 
         /// <summary>Replaces the token with a newer one that has the same claims, before the old one expires.</summary>
         public void SetToken(string token)
@@ -268,6 +300,7 @@ namespace Meridian
                 case EventKind.Throttled: Throttled?.Invoke(it->value != 0); break;
                 case EventKind.PushedBack: PushedBack?.Invoke(it->value != 0); break;
                 case EventKind.RegionsStopped: RegionsStopped?.Invoke(Numbers(it)); break;
+                case EventKind.Moved: Moved?.Invoke(new WorldObject(&it->@object, handle)); break;
                 case EventKind.Ended: Ended?.Invoke(End); break;
                 case EventKind.Connected:
                     NativeWorld world;

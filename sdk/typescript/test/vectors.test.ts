@@ -167,8 +167,9 @@ test("requests are encoded as the vectors say", () => {
     empty_submit: requests.submit(300, { changes: [], timestamp: undefined, isResent: false }),
     read: requests.read(1, 7),
     scan: requests.scan(2, 0),
-    set_budget: requests.setBudget(0, false),
-    spend_budget: requests.setBudget(99, true),
+    set_budget: requests.setBudget(0, false, false),
+    less_detail: requests.setBudget(0, false, true),
+    spend_budget: requests.setBudget(99, true, false),
     pong: requests.pong(2 ** 32 - 1),
     renew: requests.renew("jéton"),
   };
@@ -209,7 +210,10 @@ test("notices are decoded as the vectors say", () => {
   ];
   const revoked = [{ avatar: 9, layers: [1, 300] }];
   assert.deepEqual(readNotice(unhex(vector("scan_with_rights"))).scans, [
-    { number: 1, outcome: { owned, departed: [], away: [], avatars: [], revoked } },
+    {
+      number: 1,
+      outcome: { owned, parcels: [], bans: [], departed: [], away: [], avatars: [], revoked },
+    },
   ]);
   const land = { columns: 4, rows: 2, regionSideMm: 256_000 };
   const world = { name: "town", ...land, threshold: "0.02", avatarGraceMs: 30_000 };
@@ -230,7 +234,15 @@ test("notices are decoded as the vectors say", () => {
     scans: [
       {
         number: 3,
-        outcome: { owned: [object], departed: [object], away: [8, 9], avatars: [7], revoked: [] },
+        outcome: {
+          owned: [object],
+          parcels: [],
+          bans: [],
+          departed: [object],
+          away: [8, 9],
+          avatars: [7],
+          revoked: [],
+        },
       },
     ],
     throttled: false,
@@ -250,7 +262,15 @@ test("parts, pages and revocations in a reading are decoded as the vectors say",
     [read("part").part, read("last_part").part],
     [{ isLast: false }, { isLast: true }],
   );
-  const outcome = { owned: [], departed: [], away: [8], avatars: [], revoked: [] };
+  const outcome = {
+    owned: [],
+    parcels: [],
+    bans: [],
+    departed: [],
+    away: [8],
+    avatars: [],
+    revoked: [],
+  };
   assert.deepEqual(read("page").scans, [{ number: 1, outcome, moreFollow: true }]);
   assert.deepEqual(read("reading_with_revocations").readings, [
     { number: 1, outcome: "UNKNOWN_ID" },

@@ -5,10 +5,13 @@
 //! change may be accepted only if no rule was against it at its commit. The rules are the checker's
 //! own reading of docs/building/attachments.md and docs/building/layers.md, and call none of the servers' code.
 
+mod of_the_game;
+
 use std::cell::Cell;
 
 use meridian_world::{ObjectId, Refusal};
 
+pub(super) use self::of_the_game::OF_THE_GAME;
 use super::{
     Instant,
     eyesight::Eyesight,
@@ -29,6 +32,9 @@ pub(super) struct Case<'a> {
     /// Where the history leaves open what a view said, the server gets the benefit of the doubt.
     /// So this says which way the doubt falls.
     pub was_refused: bool,
+    /// Whether it may have been merged with the move before it, and with the one after it. Such moves are judged
+    /// together, as the last of them.
+    pub may_be_merged: [bool; 2],
     /// An object that may hang from this one. The rules about descendants are asked of one at a time,
     /// since asking of all together would try every combination of their versions.
     pub descendant: Cell<Option<ObjectId>>,
@@ -57,11 +63,12 @@ pub(super) const OF_PLAYERS: &[Rule] = &[
         it.change.asked().is_claim() && it.misses(it.id)
     }),
     (Refusal::UnknownParent, "it boarded what it didn't see", |it, at| {
-        let others = it.named().filter(|&to| !it.owns(to));
-        others.is_some_and(|to| it.misses(to) || it.lacks_layer_of(at, to))
+        it.named().is_some_and(|to| {
+            !it.has_id(to) && it.misses(to) || !it.owns(at, to) && it.lacks_layer_of(at, to)
+        })
     }),
     (Refusal::Forbidden, "the parent was on a layer that it may not see", |it, at| {
-        it.named().is_some_and(|to| it.owns(to) && it.lacks_layer_of(at, to))
+        it.named().is_some_and(|to| it.owns(at, to) && it.lacks_layer_of(at, to))
     }),
     (Refusal::Forbidden, "it boarded an avatar, or what one carries", |it, at| {
         let parent = it.named().filter(|&to| it.is_avatar() && at.parent(it.id) != Some(to));
@@ -69,9 +76,9 @@ pub(super) const OF_PLAYERS: &[Rule] = &[
     }),
     (Refusal::Forbidden, "it hung a rider on what another avatar carries", |it, at| {
         let parent = it.named().filter(|&to| at.parent(it.id) != Some(to));
-        parent
-            .is_some_and(|to| at.upward(to).into_iter().any(|up| at.is_avatar(up) && !it.owns(up)))
-            && it.descendant(at).is_some_and(|below| at.is_avatar(below))
+        parent.is_some_and(|to| {
+            at.upward(to).into_iter().any(|up| at.is_avatar(up) && !it.has_id(up))
+        }) && it.descendant(at).is_some_and(|below| at.is_avatar(below))
     }),
     (Refusal::Forbidden, "it named a layer that it may not see", |it, at| {
         it.change.asked().layer().is_some_and(|layer| layer != CAMERA && it.lacks_layer(at, layer))
@@ -82,7 +89,7 @@ pub(super) const OF_PLAYERS: &[Rule] = &[
     (Refusal::Forbidden, "it took another player into a private group", |it, at| {
         let parent = it.named().filter(|&to| at.parent(it.id) != Some(to));
         parent.is_some_and(|to| at.seen_layer(to).is_some_and(|it| it != PUBLIC))
-            && it.descendant(at).is_some_and(|below| at.is_avatar(below) && !it.owns(below))
+            && it.descendant(at).is_some_and(|below| at.is_avatar(below) && !it.has_id(below))
     }),
     (Refusal::Forbidden, "it became a camera while it carried something", |it, at| {
         it.change.verb == Verb::Login
@@ -105,8 +112,12 @@ impl Case<'_> {
         self.descendant.get().filter(hangs)
     }
 
-    fn owns(&self, id: ObjectId) -> bool {
-        self.player.as_ref().is_some_and(|(player, _)| player.owns(id))
+    fn has_id(&self, id: ObjectId) -> bool {
+        self.player.as_ref().is_some_and(|(player, _)| player.has_id(id))
+    }
+
+    fn owns(&self, at: &mut Instant, id: ObjectId) -> bool {
+        self.player.as_ref().is_some_and(|(player, _)| player.owns(at, id))
     }
 
     fn is_avatar(&self) -> bool {
@@ -146,6 +157,12 @@ impl Case<'_> {
     fn parent_after(&self, at: &mut Instant) -> Option<ObjectId> {
         match (self.change.more().hanging.parent, self.change.verb) {
             (None, Verb::Update) => at.parent(self.id),
+            // An avatar that may not teleport logs in where it is.
+            (_, Verb::Login)
+                if self.player.is_some() && !at.ties(self.id).rules.movement.may_teleport() =>
+            {
+                None
+            }
             _ => self.named(),
         }
     }
@@ -203,7 +220,7 @@ impl Case<'_> {
         // above it, or else towards the highest of the player's objects.
         let above = at.upward(parent);
         let avatar = above.iter().copied().find(|&it| at.is_avatar(it));
-        let carrier = avatar.or_else(|| above.into_iter().rfind(|&it| self.owns(it)));
+        let carrier = avatar.or_else(|| above.into_iter().rfind(|&it| self.owns(at, it)));
         let carried = self.load(at, self.id) + carrier.map_or(0, |it| self.load(at, it)) - 1;
         carried > most as usize
     }
@@ -233,11 +250,15 @@ impl Case<'_> {
 
     /// Whether a passenger's change may have had to send its whole vehicle to another region.
     pub fn may_send_anothers_group(&self, at: &mut Instant) -> bool {
-        let (Some((player, _)), Some(parent)) = (&self.player, self.named()) else { return false };
+        let Some((player, _)) = &self.player else { return false };
         let root = at.root(self.id);
         let holder = at.ties(root).tenure.holder;
-        let may_move = holder.map_or(player.owns(root), |it| it == player.avatar);
-        root != self.id && !may_move && at.root(parent) != root
+        let may_move = holder.map_or(player.owns(at, root), |it| it == player.avatar);
+        let may_visit_a_parcel =
+            self.change.place.is_some() && !self.is_avatar() && at.truth.rulings.has_parcels();
+        root != self.id
+            && !may_move
+            && self.named().map_or(may_visit_a_parcel, |to| at.root(to) != root)
     }
 
     /// Whether it moves an object that a player hung there, and has since lost the right to move.
@@ -249,7 +270,7 @@ impl Case<'_> {
                 let ties = at.ties(id);
                 ties.hung_by.is_some_and(|by| match ties.tenure.holder {
                     Some(holder) => holder != by,
-                    None => !at.truth.players.get(&by).is_some_and(|it| it.owns(id)),
+                    None => !at.truth.players.get(&by).is_some_and(|it| it.owns(at, id)),
                 })
             })
     }
@@ -264,12 +285,12 @@ pub(super) fn may_change_seen_layer(
     below: &[ObjectId],
     layer: u32,
 ) -> bool {
-    player.owns(id)
+    player.owns(at, id)
         && at.ties(id).tenure.holder.is_none()
         && below.iter().all(|&below| {
             let ties = at.ties(below);
             ties.tenure.holder.is_none()
-                && (player.owns(below)
+                && (player.owns(at, below)
                     || ties.hung_by.is_some()
                     || at.is_avatar(id) && at.own_layer(below) == Some(layer) && is_worn(at, below))
         })
