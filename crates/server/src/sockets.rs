@@ -16,7 +16,9 @@ use meridian_world::{Workers, limits};
 
 /// Room for a Watch that lists 250,000 objects.
 pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
-const SOCKETS_AT_A_TIME: usize = 8;
+const SOCKETS_AT_A_TIME: usize = 24;
+/// The processor fetches the rest of a longer frame by itself.
+const PREFETCHED_FRAME_BYTES: usize = 2048;
 /// Room for an ordinary step's notices is kept from one step to the next.
 const KEPT_NOTICE_BYTES: usize = 256 << 10;
 
@@ -113,8 +115,8 @@ impl Sockets {
             &mut self.readers,
             |_| SOCKETS_AT_A_TIME,
             |reader, sockets| {
-                sockets.iter().for_each(|(socket, _)| prefetch::<Socket>(socket));
-                sockets.iter_mut().for_each(|(socket, key)| reader.read(*key, socket));
+                let fetch = |(socket, _): &(&mut Socket, _)| prefetch::<Socket>(socket);
+                one_ahead(sockets, fetch, |(socket, key)| reader.read(*key, socket));
             },
         );
         let busy = self.readers.iter_mut().filter(|it| !it.reads.all.is_empty());
@@ -140,10 +142,15 @@ impl Sockets {
             &mut self.joined,
             |_| SOCKETS_AT_A_TIME * usize::from(has_time()),
             |joined, sockets| {
-                sockets.iter().for_each(|(socket, _)| prefetch::<Socket>(socket));
-                for (socket, run) in sockets {
+                let fetch = |(socket, run): &(&mut Socket, Option<&[Outgoing]>)| {
+                    prefetch::<Socket>(socket);
+                    for Outgoing { frame, .. } in run.unwrap_or_default() {
+                        prefetch(&frame[..frame.len().min(PREFETCHED_FRAME_BYTES)]);
+                    }
+                };
+                one_ahead(sockets, fetch, |(socket, run)| {
                     send(socket, run.take().unwrap_or_default(), notices, joined);
-                }
+                });
             },
         );
         // Sockets are taken in order, so the rest begins at the first that was left.
@@ -168,6 +175,15 @@ impl Reader {
         let has_news = socket.is_open() && !was_open || !messages.is_empty();
         let has_a_part = self.inbox.has_a_part();
         all.push(Read { key, has_news, overhead, has_a_part, ended, messages });
+    }
+}
+
+/// Has each item fetched into the cache during the system call for the one before.
+fn one_ahead<T>(items: &mut [T], fetch: impl Fn(&T), mut serve: impl FnMut(&mut T)) {
+    items.first().inspect(|first| fetch(first));
+    for at in 0..items.len() {
+        items.get(at + 1).inspect(|next| fetch(next));
+        serve(&mut items[at]);
     }
 }
 
