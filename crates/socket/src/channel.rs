@@ -48,7 +48,7 @@ enum Stage {
 impl TlsChannel {
     /// The end that has been dialled.
     pub fn accept(tls: &ServerTls) -> io::Result<Self> {
-        let end = UnbufferedServerConnection::new(tls.0.clone()).map_err(io::Error::other)?;
+        let end = UnbufferedServerConnection::new(tls.config()).map_err(io::Error::other)?;
         Ok(Self::new(End::Server(end)))
     }
 

@@ -25,7 +25,7 @@ struct Pair {
 impl Pair {
     fn new(suite: SupportedCipherSuite, is_ours_the_server: bool) -> Self {
         let authority = Authority::derive(&[1; 32], "tests").unwrap();
-        let mut server = Arc::unwrap_or_clone(authority.server("host").unwrap().0);
+        let mut server = Arc::unwrap_or_clone(authority.server("host").unwrap().config());
         let mut roots = RootCertStore::empty();
         roots.add(CertificateDer::from_pem_slice(authority.to_pem().as_bytes()).unwrap()).unwrap();
         let provider = CryptoProvider::clone(server.crypto_provider());
@@ -36,7 +36,8 @@ impl Pair {
         client.enable_secret_extraction = true;
         // So that the handshake's messages and the tickets span records.
         (server.send_tls13_tickets, server.max_fragment_size) = (2, Some(64));
-        let (server, client) = (ServerTls(server.into()), ClientTls(client.into()));
+        let (server, client) =
+            (ServerTls(Arc::new(Arc::new(server).into())), ClientTls(client.into()));
         let (ours, mut theirs): (_, Connection) = match is_ours_the_server {
             true => (TlsChannel::accept(&server), client.connect("host").unwrap().into()),
             false => (TlsChannel::connect(&client, "host"), server.accept().unwrap().into()),
@@ -58,7 +59,7 @@ impl Pair {
 
     fn all() -> impl Iterator<Item = Self> {
         let tls = Authority::derive(&[1; 32], "tests").unwrap().server("host").unwrap();
-        let mut suites = tls.0.crypto_provider().cipher_suites.clone();
+        let mut suites = tls.config().crypto_provider().cipher_suites.clone();
         suites.retain(|it| it.usable_for_signature_algorithm(rustls::SignatureAlgorithm::ECDSA));
         assert_eq!(suites.len(), 6);
         suites.into_iter().flat_map(|suite| [true, false].map(|end| Self::new(suite, end)))
