@@ -53,6 +53,9 @@ pub struct Accounts {
     caps: Caps,
     /// An account is kept after the player's last connection, until its messages are paid for.
     accounts: HashMap<AccountId, Account>,
+    /// The latest `paid_until` and `kept_from` that any account has had. They spare most checks a cache miss.
+    latest_paid_until: Moment,
+    latest_kept_from: Moment,
     totals: Totals,
     reported_at: Moment,
     next_report: Moment,
@@ -86,6 +89,8 @@ impl Accounts {
         Self {
             caps,
             accounts: HashMap::default(),
+            latest_paid_until: Moment(0),
+            latest_kept_from: Moment(0),
             totals: Totals::default(),
             reported_at: Moment(0),
             next_report: Moment(0),
@@ -126,10 +131,10 @@ impl Accounts {
 
     /// Fails if a connection that was welcomed `then` must make room for the player's newer ones.
     pub fn check_connection(&self, then: Moment, who: &Identity) -> Result<(), Denial> {
-        match self.account(who) {
-            Some(account) if then < account.kept_from => Err(Denial::TooManyConnections),
-            _ => Ok(()),
+        if then < self.latest_kept_from && self.account(who).is_some_and(|it| then < it.kept_from) {
+            return Err(Denial::TooManyConnections);
         }
+        Ok(())
     }
 
     /// Counts what a client has sent besides messages, which was as much work as so many of them.
@@ -202,6 +207,16 @@ impl Accounts {
         self.charge(now, who, ids * NEW_ID_COST)
     }
 
+    /// A hint that this player is about to be charged.
+    pub fn prefetch(&self, who: &Identity) {
+        std::hint::black_box(self.account(who).map(|it| (it.paid_until, it.unreported_us)));
+    }
+
+    /// Whether any player may be [ahead of its rate](Self::is_ahead_of_rate).
+    pub fn is_anyone_ahead(&self, now: Moment) -> bool {
+        self.latest_paid_until - now > PUSH_BACK_AT
+    }
+
     /// Whether a player should not be read for now.
     pub fn is_ahead_of_rate(&self, now: Moment, who: &Identity) -> bool {
         self.account(who).is_some_and(|account| account.paid_until - now > PUSH_BACK_AT)
@@ -271,10 +286,12 @@ impl Accounts {
         let account = self.accounts.entry(id).or_default();
         let debt = Duration::from_micros(standing.debt_us.into());
         account.paid_until = (now + debt).max(account.paid_until);
+        self.latest_paid_until = self.latest_paid_until.max(account.paid_until);
         account.elsewhere = (standing.elsewhere, now + REPORT_LIFE);
         if let Some(too_old_ms) = standing.too_old_ms {
             let too_old = self.reported_at.0.saturating_sub(1000 * u64::from(too_old_ms));
             account.kept_from = Moment(too_old + 1);
+            self.latest_kept_from = self.latest_kept_from.max(account.kept_from);
         }
     }
 
@@ -286,7 +303,9 @@ impl Accounts {
         let room = CLOSE_AT.saturating_sub(account.paid_until - now);
         let charged = cost.min(room);
         account.paid_until = account.paid_until.max(now) + charged;
+        let paid_until = account.paid_until;
         account.unreported_us = account.unreported_us.saturating_add(charged.as_micros() as u32);
+        self.latest_paid_until = self.latest_paid_until.max(paid_until);
         if cost > room { Err(Denial::Flood(rate)) } else { Ok(()) }
     }
 

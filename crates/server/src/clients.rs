@@ -44,7 +44,7 @@ const DOORWAY_TIME: Duration = Duration::from_secs(5);
 const DOORWAY_ROOM: usize = 4096;
 const CROWDED_DOORWAY_TIME: Duration = Duration::from_secs(1);
 const READS_A_TURN: usize = 8;
-const LOOKAHEAD: usize = 16;
+const LOOKAHEAD: usize = 32;
 
 /// The way to a client that the front serves.
 pub struct Client {

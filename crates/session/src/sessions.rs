@@ -262,8 +262,11 @@ impl<O: Outlet> Sessions<O> {
             || (overload >= OverloadLevel::PushingBack && Self::has_backlog(gateway));
         let has_room = (!is_full && self.shared.spare_intake > 0)
             || gateway.waiting_for(id) < limits::LIGHT_WRITER_REQUESTS;
-        let session = self.table.get(id).and_then(Connection::session);
-        has_room && !session.is_some_and(|it| self.shared.accounts.is_ahead_of_rate(now, it.who()))
+        let accounts = &self.shared.accounts;
+        let session = || self.table.get(id).and_then(Connection::session);
+        let is_ahead = accounts.is_anyone_ahead(now)
+            && session().is_some_and(|it| accounts.is_ahead_of_rate(now, it.who()));
+        has_room && !is_ahead
     }
 
     /// Whether so many requests are waiting for running regions that the server counts as overloaded.
@@ -291,7 +294,13 @@ impl<O: Outlet> Sessions<O> {
         ids.iter().for_each(|&id| self.table.prefetch(id));
     }
 
-    /// A hint that these connections are about to be sent frames.
+    /// A hint that these connections, which have been fetched, have sent messages.
+    pub fn prefetch_accounts(&self, ids: &[ConnectionId]) {
+        let sessions = ids.iter().filter_map(|&id| self.table.get(id)?.session());
+        sessions.for_each(|session| self.shared.accounts.prefetch(session.who()));
+    }
+
+    /// The same for connections that are about to be sent frames or answers.
     pub fn prefetch_notices(&self, ids: &[ConnectionId]) {
         ids.iter().filter_map(|&id| self.table.get(id)).for_each(Connection::prefetch_notice);
     }

@@ -232,6 +232,11 @@ impl<O: Outlet> Clients for Recipients<'_, O> {
         0
     }
 
+    fn prefetch(&self, connections: &[ConnectionId]) {
+        self.sessions.prefetch(connections);
+        self.sessions.prefetch_notices(connections);
+    }
+
     fn warn(&mut self, to: ConnectionId, stopped: RegionId) {
         self.sessions.handle_stopped_region(to, stopped);
     }
