@@ -26,6 +26,7 @@ mod serve;
 mod signals;
 mod status;
 mod token;
+mod trial;
 mod up;
 mod version;
 
@@ -36,7 +37,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tracing_subscriber::EnvFilter;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: trial::Trial = trial::Trial;
 
 /// Tells every user of a shared 3D world what they can see, and streams its changes.
 #[derive(Parser)]
@@ -138,6 +139,7 @@ fn main() -> ExitCode {
     let Cli { command, log_format } = Cli::parse();
     start_logging(log_format);
     allow_many_sockets();
+    if let Command::Serve(_) = command { trial::collapse(); }
     match run(command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) if log_format == LogFormat::Json => {
