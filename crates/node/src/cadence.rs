@@ -44,7 +44,7 @@ pub(crate) struct Stride {
     pub lateness: Duration,
     /// The beats that have gone by with no step.
     pub missed: u32,
-    /// Whether the front has taken a step since the step before.
+    /// Whether the front has taken a step on this beat, or since the step before.
     pub is_cued: bool,
 }
 
@@ -129,7 +129,7 @@ impl Cadence {
         let missed = (micros(now - (self.beat + timing::FIRST_LOOK)) / micros(self.step)) as u32;
         let front_lateness = Some(cued - self.beat).filter(|it| *it < self.step);
         let lateness = (now - self.look) + front_lateness.unwrap_or_default();
-        let is_cued = self.cued.replace(cued) != Some(cued);
+        let is_cued = self.cued.replace(cued) != Some(cued) || cued >= self.beat;
         self.is_hurried &= !is_cued;
         let stride = Stride { length: now - self.began, lateness, missed, is_cued };
         let served = self.beat + self.step * missed;
@@ -174,6 +174,14 @@ mod tests {
     fn a_publisher_that_falls_silent_is_waited_for_once_and_within_the_beat() {
         let deliveries = [&[Some(7); 4][..], &[None, None, Some(7), None]].concat();
         assert_eq!(phases(&deliveries)[3..], [11, 19, 11, 11, 11]);
+    }
+
+    #[test]
+    fn a_step_that_begins_after_the_fronts_next_does_not_use_up_that_ones_cue() {
+        let mut cadence = Cadence::new(Moment(0), timing::STEP);
+        let are_cued = [(45, 40), (51, 40), (251, 40)]
+            .map(|(ms, cued_ms)| cadence.begin(Moment(1000 * ms), Moment(1000 * cued_ms)).is_cued);
+        assert_eq!(are_cued, [true, true, false]);
     }
 
     #[test]

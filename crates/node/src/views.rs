@@ -20,10 +20,6 @@ use crate::{
     letters::{Cue, Report, Request},
 };
 
-/// The frames of a longer step would reach the front just before its next beat, and hold up its clients'
-/// changes. So such steps begin late, and the front reads while they run.
-const HEAVY_STEP: Load = Load(30);
-
 /// One server's mirror and views.
 ///
 /// At each [`Views::next_look`] a shell calls [`Views::take_feeds`]. If a step [`Views::is_due`] then, it calls
@@ -278,9 +274,6 @@ impl Views {
         meters.feeds.record(now, feeds);
         meters.frames.record(now, frames);
         meters.arrivals.record(now, arrivals);
-        if meters.load.load() >= HEAVY_STEP {
-            self.cadence.keep_late(now);
-        }
     }
 
     fn make_report(&self) -> Report {

@@ -16,7 +16,7 @@ use meridian_world::{Workers, limits};
 
 /// Room for a Watch that lists 250,000 objects.
 pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
-const SOCKETS_AT_A_TIME: usize = 24;
+const SOCKETS_AT_A_TIME: usize = 16;
 /// The processor fetches the rest of a longer frame by itself.
 const PREFETCHED_FRAME_BYTES: usize = 2048;
 /// Room for an ordinary step's notices is kept from one step to the next.
