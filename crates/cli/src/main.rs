@@ -139,7 +139,9 @@ fn main() -> ExitCode {
     let Cli { command, log_format } = Cli::parse();
     start_logging(log_format);
     allow_many_sockets();
-    if let Command::Serve(_) = command { trial::collapse(); }
+    if let Command::Serve(_) = command {
+        trial::collapse();
+    }
     match run(command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) if log_format == LogFormat::Json => {

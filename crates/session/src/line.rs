@@ -13,6 +13,8 @@ use meridian_world::{Moment, limits, timing};
 /// A client hears something at least this often, so that it can tell when it has lost its server.
 /// It is counted in steps, so that slow steps make no more messages.
 const KEEP_ALIVE_STEPS: u32 = 9;
+/// Each part takes time at both ends, which a rush of logins to a crowd can't spare.
+const MOST_SHORT_PARTS: usize = 64;
 
 /// One client's socket.
 pub trait Outlet: Send {
@@ -42,6 +44,8 @@ pub(crate) struct Line<O> {
     last_read: Option<(Moment, usize)>,
     /// Whether the client has the feature `PARTS`.
     pub takes_parts: bool,
+    /// Whether its link may be so narrow that only short parts keep it from seeming silent.
+    pub may_be_narrow: bool,
     /// The client has been sent its last message.
     is_muted: bool,
 }
@@ -56,6 +60,7 @@ impl<O> Line<O> {
             patience: timing::CLIENT_SILENCE,
             last_read: None,
             takes_parts: false,
+            may_be_narrow: false,
             is_muted: false,
         }
     }
@@ -93,8 +98,8 @@ impl<O: Outlet> Line<O> {
         if !self.is_muted {
             buffer.clear();
             join_notice(&self.notice, buffer);
-            if self.takes_parts && buffer.len() + frame.len() > limits::MESSAGE_PART_BYTES {
-                self.send_in_parts([&buffer[..], &frame].concat().into());
+            if self.takes_parts && buffer.len() + frame.len() > self.part_bytes() {
+                self.send_in_parts([&buffer[..], &frame].concat().into(), buffer);
             } else {
                 self.outlet.send(buffer, frame);
             }
@@ -103,13 +108,21 @@ impl<O: Outlet> Line<O> {
         (self.spoke_at, self.silent_steps) = (now, 0);
     }
 
-    fn send_in_parts(&mut self, mut message: Bytes) {
+    fn part_bytes(&self) -> usize {
+        if self.may_be_narrow { limits::SHORT_PART_BYTES } else { limits::MESSAGE_PART_BYTES }
+    }
+
+    fn send_in_parts(&mut self, mut message: Bytes, notice: &mut Vec<u8>) {
+        let part_bytes = message
+            .len()
+            .div_ceil(MOST_SHORT_PARTS)
+            .clamp(self.part_bytes(), limits::MESSAGE_PART_BYTES);
         while !message.is_empty() {
-            let bytes = message.split_to(message.len().min(limits::MESSAGE_PART_BYTES));
+            let bytes = message.split_to(message.len().min(part_bytes));
             let part = if message.is_empty() { Part::Last } else { Part::MoreFollow };
-            let mut notice = Vec::new();
-            join_notice(&Notice { part: part.into(), ..Notice::default() }, &mut notice);
-            self.outlet.send(&notice, bytes);
+            notice.clear();
+            join_notice(&Notice { part: part.into(), ..Notice::default() }, notice);
+            self.outlet.send(notice, bytes);
         }
     }
 

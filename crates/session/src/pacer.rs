@@ -119,6 +119,11 @@ impl Pacer {
         matches!(self.state, State::Paced(_))
     }
 
+    /// Whether its link is narrow, or has yet to show that it isn't.
+    pub fn may_be_narrow(&self) -> bool {
+        self.is_paced() || self.sent == 0 || self.taken == 0 && self.reporting != Reporting::Silent
+    }
+
     /// Whether it has stayed paced for longer than a hitch takes, so that its game should be told.
     pub fn is_throttled(&self) -> bool {
         matches!(&self.state, State::Paced(paced) if paced.throughput.is_known())

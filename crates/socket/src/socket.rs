@@ -28,6 +28,8 @@ const MAX_PONG_BACKLOG_BYTES: usize = 64 << 10;
 const MAX_HEADER_BYTES: usize = 14;
 /// Copying a shorter message takes less time than the kernel does to gather its parts.
 const MOST_COPIED_BYTES: usize = 8 << 10;
+/// Under TLS, messages that are sent together can be read only once they have all come.
+const MOST_JOINED_BYTES: usize = 1 << 10;
 /// Receiving this much takes about as long as serving a short message.
 const BYTES_A_MESSAGE: usize = 8 << 10;
 
@@ -197,7 +199,7 @@ impl Socket {
         self.send_fragment(OpCode::Data(Data::Binary), message);
     }
 
-    /// The same for several messages, each of which is two parts joined. They go out together, by way of `buffer`.
+    /// The same for several messages, each of which is two parts joined. Short ones go out together, by way of `buffer`.
     pub fn send_all<'a>(
         &mut self,
         messages: impl Iterator<Item = [&'a [u8]; 2]>,
@@ -212,6 +214,10 @@ impl Socket {
         let mut room = [0; MAX_HEADER_BYTES];
         buffer.clear();
         for [first, second] in messages {
+            if buffer.len() >= MOST_JOINED_BYTES {
+                self.stream.send(&[IoSlice::new(buffer)]);
+                buffer.clear();
+            }
             let length = first.len() + second.len();
             buffer.extend_from_slice(encode_header(&header, length, &mut room));
             if length < MOST_COPIED_BYTES {

@@ -51,8 +51,10 @@ pub const FIRST_CUT_PAGE_BYTES: usize = 16 << 10;
 /// Objects that enter a set together are cut into frames with about this much of their data.
 pub const MAX_ENTERING_BYTES: usize = 256 << 10;
 /// A client sees nothing of a message until it has all of it, and takes 1.5 s of silence for a
-/// failure. So a longer one goes in parts, of which a link of 100 kbit/s carries one in that time.
+/// failure. So a longer one goes in parts.
 pub const MESSAGE_PART_BYTES: usize = 16 << 10;
+/// The same for a link that may be narrow. Each packet then brings a whole part, however many are lost.
+pub const SHORT_PART_BYTES: usize = 1 << 10;
 /// A client this far behind gets no more frames until it has caught up, and then the newest state.
 pub const MAX_CLIENT_BACKLOG_BYTES: usize = 32 << 10;
 /// The kernel's buffer for each client. It is small, so that a slow reader soon shows as a backlog.
