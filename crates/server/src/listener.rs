@@ -71,9 +71,6 @@ impl Listener {
 /// phone (`journal/pacing.md`). Loopback loses nothing, and is spared BBR's timers.
 #[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
 pub fn prefer_bbr(tcp: &TcpStream) {
-    if std::env::var_os("X_RENO").is_some() {
-        _ = SockRef::from(tcp).set_tcp_congestion(b"reno");
-    }
     #[cfg(target_os = "linux")]
     if tcp.peer_addr().is_ok_and(|it| !it.ip().to_canonical().is_loopback())
         && let Err(error) = SockRef::from(tcp).set_tcp_congestion(b"bbr")
