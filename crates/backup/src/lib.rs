@@ -1,5 +1,6 @@
 //! Backs up and restores a live world, as an ordinary client. `docs/operating/backups.md` has the format.
 
+mod area;
 mod assembly;
 mod backup;
 mod cut;
@@ -12,17 +13,20 @@ mod import;
 mod item;
 mod line;
 mod pipeline;
+mod rules;
 mod sorter;
 
 use std::collections::BTreeMap;
 
+pub use area::{Replaced, replace};
 pub use backup::Backup;
 pub use export::{ExportError, export};
 pub use file::FileError;
 pub use import::{ImportError, Imported, import};
 pub use item::Item;
 pub use line::FORMAT;
-use meridian_world::{Layers, ObjectId};
+use meridian_world::{Area, Layers, ObjectId};
+pub use rules::Rules;
 pub use sorter::TempFileError;
 
 /// The layers that are revoked for each avatar, whether or not it is logged in.
@@ -32,6 +36,9 @@ pub type Revoked = BTreeMap<ObjectId, Layers>;
 pub struct Export {
     items: sorter::Sorted<Item>,
     revoked: Revoked,
+    rules: Rules,
+    /// Unless it has the whole world.
+    area: Option<Area>,
 }
 
 impl Export {
@@ -46,6 +53,6 @@ impl Export {
         while let Some(item) = reader.next()? {
             items.insert(item.object.id, item);
         }
-        Ok(Backup { items, revoked: self.revoked })
+        Ok(Backup { items, revoked: self.revoked, rules: self.rules })
     }
 }

@@ -10,7 +10,9 @@ use meridian_protocol::{
     frame::Set,
     wire::{self, request::Kind},
 };
-use meridian_world::{Change, CutRequest, Moment, ObjectId, Refusal, RegionId, World};
+use meridian_world::{
+    Change, CutRequest, Moment, ObjectId, Refusal, RegionId, Ruling, SavedRule, World,
+};
 use prost::Message;
 
 use crate::{
@@ -162,6 +164,14 @@ impl<S: Holder> Session<S> {
         )
     }
 
+    /// Queues a parcel or a ban, and returns its number. It is answered as a scan is.
+    pub fn rule(&mut self, ruling: Ruling) -> Result<u64, Error> {
+        self.check_room()?;
+        ruling.validate_length()?;
+        let rule = Some((&SavedRule::Ruling(ruling)).into());
+        Ok(self.outbox.push_query(|request| Kind::SetRule(wire::SetRule { request, rule })))
+    }
+
     fn ask_region(
         &mut self,
         RegionId(region): RegionId,
@@ -177,13 +187,19 @@ impl<S: Holder> Session<S> {
     /// Changes the most that this viewer wants to be sent. 0 means the server's default.
     pub fn set_budget(&mut self, bytes_per_s: u32) {
         self.config.budget_bytes_per_s = bytes_per_s;
-        let spend_all = self.config.spends_budget;
-        self.send(Kind::SetBudget(wire::SetBudget { bytes_per_s, spend_all }));
+        let Config { spends_budget: spend_all, less_detail, .. } = self.config;
+        self.send(Kind::SetBudget(wire::SetBudget { bytes_per_s, spend_all, less_detail }));
     }
 
     /// Changes whether all of the budget is spent in a crowd, on fresher distant objects.
     pub fn set_spends_budget(&mut self, spends: bool) {
         self.config.spends_budget = spends;
+        self.set_budget(self.config.budget_bytes_per_s);
+    }
+
+    /// Changes whether all but the 50 nearest and the featured objects are updated only twice a second.
+    pub fn set_less_detail(&mut self, less_detail: bool) {
+        self.config.less_detail = less_detail;
         self.set_budget(self.config.budget_bytes_per_s);
     }
 

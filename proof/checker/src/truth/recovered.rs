@@ -42,10 +42,12 @@ pub fn check_recovered(
     let reports = Reports::read(history, &mut Findings::default())?;
     let (forced, mut truth) = (time(*forced.start())..time(*forced.end()), Truth::new(&terms));
     let logs = Vec::from_iter(history.logs_of("changes").into_iter().enumerate());
-    for (id, changes) in &Ledger::read(&logs, |_| true)?.objects {
+    let Ledger { objects: changed, sessions, .. } = Ledger::read(&logs, |_| true)?;
+    truth.note_rules(&changed, &sessions, &terms);
+    for (id, changes) in &changed {
         findings.changes += changes.len() as u64;
-        check_answers(*id, changes, forced.end, &history.run, &mut findings);
-        check_changes(*id, changes, forced.end, objects.get(id), &mut findings);
+        check_answers(*id, changes, &truth, forced.end, &history.run, &mut findings);
+        check_changes(*id, changes, &truth, forced.end, objects.get(id), &mut findings);
         let track = tracks::track(*id, reports.of(*id), changes, stored.get(*id), &forced);
         if track.end == End::Unknown {
             findings.broke(Promise::WrongState, NEVER, || {
@@ -68,6 +70,7 @@ pub fn check_recovered(
 fn check_answers(
     id: ObjectId,
     changes: &[Submission],
+    truth: &Truth,
     forced_at: Time,
     run: &Run,
     findings: &mut Findings,
@@ -78,7 +81,9 @@ fn check_answers(
                 (Promise::Replayed, "overtook a change that was written earlier")
             }
             Answer::Accepted(_)
-                if change.player.as_ref().is_some_and(|it| it.objection(id, change).is_some()) =>
+                if change.player.as_ref().is_some_and(|it| {
+                    it.objection(id, change, |it| truth.has_rules(it)).is_some()
+                }) =>
             {
                 (Promise::Exceeded, "was accepted, though the player's token forbids it")
             }
@@ -97,6 +102,7 @@ fn check_answers(
 fn check_changes(
     id: ObjectId,
     changes: &[Submission],
+    truth: &Truth,
     forced_at: Time,
     stored: Option<&Object>,
     findings: &mut Findings,
@@ -112,7 +118,7 @@ fn check_changes(
     let first_later = accepted.iter().find(|(_, it)| it.scheduled >= forced_at).map(|it| it.0);
     // A layer can be granted to an id that has no object, so a grant leaves what the change before it left.
     let leaves_an_object = |version| {
-        let before = accepted.iter().rfind(|(its, it)| *its <= version && !it.is_lone_access());
+        let before = accepted.iter().rfind(|(its, it)| *its <= version && !it.needs_no_login());
         before.is_some_and(|(its, it)| {
             it.verb != Verb::Delete && first_later.is_some_and(|first| *its >= first)
         })
@@ -137,7 +143,9 @@ fn check_changes(
         Some(object)
             if object.version.0 >= version && object.version.0 as u32 == version as u32 =>
         {
-            last.verb != Verb::Delete && last.place.is_none_or(|place| place == object.pose.place)
+            let may_be_pinned = last.verb == Verb::Login && truth.has_rules(id);
+            last.verb != Verb::Delete
+                && (may_be_pinned || last.place.is_none_or(|place| place == object.pose.place))
         }
         Some(object) => {
             // The end of a holder's control takes one version too, and moves nothing.
@@ -146,7 +154,8 @@ fn check_changes(
                 && last.verb != Verb::Delete
                 && last.place.is_none_or(|place| place == object.pose.place);
             let is_free = changes.iter().any(Submission::is_open);
-            object.version.0 > version && (is_release || is_free || is_attached)
+            let may_be_put_back = last.player.is_some() && truth.rulings.has_parcels();
+            object.version.0 > version && (is_release || may_be_put_back || is_free || is_attached)
         }
     };
     if !is_kept {
