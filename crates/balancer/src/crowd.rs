@@ -90,8 +90,7 @@ impl Crowd {
     /// the less room it has, and a rush through one gate is spread all the same.
     pub(crate) fn server_for(&self, me: ServerId, place: Place, lot: u64) -> ServerId {
         let ticket = (lot >> 24) % BEST_WEIGHT;
-        let chance = |it: &Member| if it.excess < 0 { 2 * it.weight } else { it.weight };
-        let owner = self.owner(place, lot).filter(|it| ticket < chance(it));
+        let owner = self.owner(place, lot).filter(|it| ticket < 2 * it.weight);
         // A view that runs beside its session saves the client a move of its connection.
         let own = || self.member(me).filter(|it| ticket < it.weight);
         owner.or_else(own).unwrap_or_else(|| self.draw(lot)).server

@@ -6,7 +6,7 @@
 //!
 //! A view that moves costs its whole set. So while a crowd grows, its patches only say where new views go,
 //! and each member has one. Once it has settled, views move to their patches, and as few patches change as can.
-//! A team that has no room can't afford the moves, so its patches go on saying only where new views go.
+//! A team that has no room can't afford the moves, and deals its crowd by lot.
 
 use std::collections::BTreeMap;
 
@@ -74,16 +74,18 @@ impl Patches {
     pub fn review(&mut self, now: Moment, holders: &[Holder]) {
         let views: f32 = holders.iter().map(Holder::views).sum();
         let mean = views / holders.len() as f32;
-        if holders.len() < 2 || mean < LEAST_VIEWS_A_MEMBER {
+        let least_room = if self.division.patches.is_empty() { 2 * NOISE } else { NOISE };
+        if holders.len() < 2
+            || mean < LEAST_VIEWS_A_MEMBER
+            || mean_room(holders) < least_room.into()
+        {
             *self = Self::default();
             return;
         }
         let (mut samples, limits) = (self.samples(holders), limits(holders));
         let has_grown = views > GROWTH * self.grown.0;
         self.grown = if has_grown { (views, now) } else { (self.grown.0.min(views), self.grown.1) };
-        let least_room = if self.division.is_settled { NOISE } else { 2 * NOISE };
-        self.division.is_settled = mean_room(holders) >= least_room.into()
-            && now - self.grown.1 >= timing::CROWD_SETTLES_IN;
+        self.division.is_settled = now - self.grown.1 >= timing::CROWD_SETTLES_IN;
         if has_grown {
             deal_in_order(&mut samples, &self.order(holders), &quotas(holders, &limits));
             (self.division.patches, self.uneven_since) = (join(&samples), None);

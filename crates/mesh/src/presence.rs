@@ -57,7 +57,7 @@ impl CrowdPart {
 pub struct Division {
     /// In the order of the curve. There are none while the crowd is dealt by lot.
     pub patches: Vec<Patch>,
-    /// Whether the crowd has stopped growing and its team has room, so that the patches are worth moving views for.
+    /// Whether the crowd has stopped growing, so that the patches are worth moving views for.
     pub is_settled: bool,
 }
 

@@ -224,11 +224,3 @@ fn fans_that_pace_to_and_fro_stay_with_their_servers() {
     let moves = [pace(), pace()];
     assert!(moves[0] < 300 && moves[1] < 10, "{moves:?}");
 }
-
-#[test]
-fn a_team_with_no_room_still_opens_new_views_beside_their_neighbours() {
-    let mut town = Town::of(8);
-    town.gather(&[(3, 16_000)]);
-    let percent = percent_apart(&town);
-    assert!(percent < 70, "{percent}% are apart from their neighbours");
-}
