@@ -22,6 +22,8 @@ A killed process closes its links at once, yet its followers waited out 600 ms, 
 | A thread that sends every heartbeat, on connections of its own | About 100 more packets a second for each partner, with their acknowledgements. Not built. |
 | Short timers in Raft itself | A ping for each region every 40 ms, and a busy host would lose its regions. Not built. |
 
+Fewer envelopes [are answered now](packets-by-kind.md), and idle peers are asked less often.
+
 ## A lease would have held up every election
 
 An owner vouched for a [mirror's lease](feed-leases.md) while a majority had answered it within 500 ms, and followers voted for nobody else in that time. An election after 5 ms would break that: behind a firewall, the old owner could vouch for a layer that its successor had revoked.

@@ -49,3 +49,17 @@ Its 17 views were those of the city's busiest region, and it had room for them. 
 ## Patches against lots, on real servers
 
 In [two pairs of runs](the-shell.md#runs), patches took 4% and 9% less CPU, and moved no more views. All four runs were late, so that settles little. Patches stay since they lost in neither.
+
+## Patches for a team with no room
+
+The simulated concert on eight servers loses its patches as its last fans come, since its team then has no room. We tried keeping them for new views only, which moves nobody.
+
+| rule | pause when the owner is killed, in two lucks | the stories of crowds |
+| --- | --- | --- |
+| **By lot** | 2.2 and 1.2 s | pass |
+| Keep the patches (10add244) | 1.4 and 0.6 s | Two logins were refused on uneven servers. |
+| And favour a patch's server only while it has room (499db196, with later changes to slots) | 0.5 s, and 5.6 s with one late object | 96 states were late in another story. |
+
+In the last, 71% of fans still had another server than their neighbour, since a server that is short of room is passed over. So lots stay. None of this ran on real servers.
+
+Two things that the runs showed are still there. The owner ends with the most views, though its portion is a half, because it keeps those that came before each helper was enlisted. And after one kill, 31 of the owner's 44 views went to the one roomiest server.

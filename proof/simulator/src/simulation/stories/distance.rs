@@ -254,3 +254,31 @@ fn nor_does_it_stand_still_if_it_tries_to_board_what_it_cannot_see_as_its_connec
         assert!(verdict.is_clean(), "with luck {luck}: {verdict}");
     });
 }
+
+/// The walker's new view has asked only nearby regions to pass its floor, so each tower is held back at first.
+#[test]
+fn a_distant_player_who_has_crossed_a_border_sees_far_towers_in_time() {
+    journey::with_luck(vec![40, 80, 120], |luck, round_trip_ms| {
+        let mut scenario = Scenario { links: Links::Fixed(round_trip_ms), ..far_and_calm(luck) };
+        scenario.world.land.columns = 10;
+        let (me, mut builder) = (ObjectId(1), Role::default());
+        let place = |step: u32| spot(RegionId(1), SIDE_MM / 2 + 2000 * step);
+        let mut walker = Role::viewer(OPENING, me, spot(RegionId(1), SIDE_MM / 2 - 2000));
+        (0..60).for_each(|it| {
+            walker.move_to(after_opening(2000 + 103 * u64::from(it)), me, place(it))
+        });
+        for region in 6..10 {
+            let (tower, seen_from) = (spot(RegionId(region), 0), place(7 * region - 10));
+            builder.create(
+                OPENING,
+                ObjectId(region.into()),
+                tower,
+                (tower.x - seen_from.x + 1000) / 50,
+            );
+        }
+        (scenario.roles, scenario.quiet) = (vec![walker, builder], after_opening(8500));
+        let verdict = scenario.run();
+        assert!(verdict.is_clean(), "{round_trip_ms} ms away: {verdict}");
+        assert!(verdict.coverage["viewers: held back by their floor"] >= 4, "{verdict}");
+    });
+}
