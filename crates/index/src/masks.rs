@@ -91,6 +91,17 @@ impl Head {
 }
 
 impl Block<'_> {
+    /// The slots that one seat has.
+    #[inline(always)]
+    fn of_seat(self, lanes: impl Lanes, seat: Seat) -> u64 {
+        let Self { head: Head { all, some }, stored, words } = self;
+        if some == 0 {
+            all
+        } else {
+            all | some & lanes.deposit(lanes.having(1 << seat, words), stored)
+        }
+    }
+
     #[inline(always)]
     pub fn get(self, bit: usize) -> Seats {
         self.head.seats(bit, self.words[rank(self.stored, bit) % WORD])
@@ -213,11 +224,7 @@ impl Masks {
     pub fn extract(&self, seat: Seat, mask: &mut Mask) {
         mask.words.resize(self.heads.len(), 0);
         with_lanes!(lanes => for (at, own) in mask.words.iter_mut().enumerate() {
-            let Block { head, stored, words } = self.block(at);
-            *own = head.all;
-            if head.some != 0 {
-                *own |= head.some & lanes.deposit(lanes.having(1 << seat, words), stored);
-            }
+            *own = self.block(at).of_seat(lanes, seat);
         });
         mask.trim();
     }
@@ -225,16 +232,10 @@ impl Masks {
     /// Replaces one seat's mask.
     pub fn assign(&mut self, seat: Seat, mask: &Mask) {
         self.grow_heads(mask.words.len());
-        with_lanes!(_lanes => for at in 0..self.heads.len() {
-            let (head, own) = (self.heads[at], mask.word(at));
-            let mut some = head.some | head.all ^ own;
-            let Span { stored, start } = self.make_room(at, some);
-            for bit in slots(0, some) {
-                let word = &mut self.words[start + rank(stored, bit)];
-                *word = head.seats(bit, *word) & !(1 << seat) | (own >> bit & 1) << seat;
-                some ^= u64::from(*word == 0) << bit;
+        with_lanes!(lanes => for at in 0..self.heads.len() {
+            for slot in slots(at, self.block(at).of_seat(lanes, seat) ^ mask.word(at)) {
+                self.set(slot, self.get(slot) ^ 1 << seat);
             }
-            self.heads[at] = Head { all: head.all & own, some };
         });
     }
 

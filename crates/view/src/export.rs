@@ -3,7 +3,10 @@
 use meridian_protocol::frame::Carry;
 use meridian_world::Stamp;
 
-use crate::{HeldSet, Key, Known, Step, View, Viewer, objects::Entry};
+use crate::{
+    HeldSet, Key, Known, Step, View, Viewer,
+    objects::{Entry, LINGER},
+};
 
 impl View {
     /// What the viewer's client holds, for its next view. It has been shown nothing above `floor`.
@@ -14,7 +17,8 @@ impl View {
             (viewer, self.neighbourhoods.owed_to(viewer));
         let mut keys = Vec::with_capacity(eye.count());
         eye.seen().iter().for_each(|slot| keys.push(eye.key(slot)));
-        if keys.iter().fold(0, |born, &key| self.objects.born(key).max(born)) > *looked {
+        // A key passes to another object only after it has lingered.
+        if self.now - looked >= LINGER && keys.iter().any(|&key| self.objects.born(key) > *looked) {
             return None;
         }
         let mut floor = floor.max(viewer.floor());
@@ -22,19 +26,18 @@ impl View {
         let mut waits = Vec::from_iter(admission.waits(self.now));
         let (old_parents, oldest) = (self.groups.parents_at(*looked), viewer.ration.oldest());
         let mut are_owed = eye.seen().iter().map(|slot| owed.contains(slot));
-        let named =
-            keys.iter().zip(self.objects.entries(&keys, |&key| key)).map(|(&key, entry)| {
-                // The next view may drop it for this news, and must then not show it as it was before.
-                floor = floor.max(entry.source.stamp);
-                let parent = old_parents.get(&key).copied().unwrap_or(entry.object.data.parent());
-                parents.extend(parent.map(|parent| (entry.object.id, parent)));
-                if let Some(since) = parent.and_then(|_| self.groups.awaited_since(key)) {
-                    waits.push((entry.object.id, self.now.saturating_sub(since)));
-                }
-                let is_owed = are_owed.next() == Some(true);
-                let since = if is_owed { oldest } else { *looked };
-                (entry.object.id, self.known((key, entry), [*looked, since], is_owed))
-            });
+        let named = keys.iter().zip(self.objects.entries_with_lives(&keys)).map(|(&key, entry)| {
+            // The next view may drop it for this news, and must then not show it as it was before.
+            floor = floor.max(entry.source.stamp);
+            let parent = old_parents.get(&key).copied().unwrap_or(entry.object.data.parent());
+            parents.extend(parent.map(|parent| (entry.object.id, parent)));
+            if let Some(since) = parent.and_then(|_| self.groups.awaited_since(key)) {
+                waits.push((entry.object.id, self.now.saturating_sub(since)));
+            }
+            let is_owed = are_owed.next() == Some(true);
+            let since = if is_owed { oldest } else { *looked };
+            (entry.object.id, self.known((key, entry), [*looked, since], is_owed))
+        });
         let objects = admission.unnamed().chain(named).collect();
         let is_replayable = admission.is_replayable();
         let heard = Some(viewer.hearing.export(&self.events));

@@ -166,6 +166,17 @@ impl Objects {
         })
     }
 
+    /// The same, with what is known of their lives fetched too.
+    #[inline]
+    pub fn entries_with_lives(&self, keys: &[Key]) -> impl ExactSizeIterator<Item = &Entry> {
+        keys.iter().enumerate().map(move |(at, &key)| {
+            if let Some(&later) = keys.get(at + AHEAD / 2) {
+                self.prefetch_with_life(later);
+            }
+            self.entry(key)
+        })
+    }
+
     /// The objects of `keys`, fetched likewise, and their data as soon as they have come to say where that is.
     #[inline]
     pub fn with_data(&self, keys: &[Key]) -> impl ExactSizeIterator<Item = &Object> {
