@@ -41,7 +41,6 @@ Three in ten of the city's rows are riders, nearly all alone, since they have a 
 - **A cell keeps no columns.** A thread gathers them from a table of 16 bytes an object. Cells find changes in a table of 2 bytes an object, and a child that is carried costs them nothing.
 - **A party's words are packed**, and the look sets aside the few candidates that can be among the nearest.
 - **Pieces are joined eight at a time** where the processor has VBMI2. The call needs `unsafe`.
-- **Neighbours get keys in a row.**
 
 Lateness made frames dearer in five ways, which are gone.
 
@@ -64,11 +63,12 @@ These are single profiles of the concert's densest patch, on a machine at a load
 | ranking the nearest | 2.9 | 1.8 | setting them aside in the look |
 | joining | 3.2 | 2.6 | VBMI2; in the city 1.0 and 0.6 |
 | sight and flips | 7.0 | 7.0 | packing saves only memory |
-| refreshing and gathering | 1.8 | 1.6 | keys in a row showed no gain in the harness |
+| refreshing and gathering | 1.8 | 1.6 | gathering |
 
 ## What failed
 
 - **Giving a district's cells the same step** (2760f701) made steps less even. Four of the simulator's stories of crowds and overload then failed, so it was taken out. The counts above were made with it.
+- **Keys in a row for nearby objects of like size** (9a5907be) showed no gain in the harness. Keys are handles too, so a gap in a run would have told roughly where a hidden object is, and how large.
 - **Cells of 131 m** took a tenth off the city's frames, and added an eighth to the concert's.
 
 ## Wrong guesses

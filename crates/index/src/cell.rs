@@ -25,7 +25,7 @@ const _: () = assert!(3 * PATIENCE <= dates::MEMORY);
 
 /// Keys are dealt into lots so many at a time. Keys in a row mostly have slots in a row, and entries in
 /// one page of the caller's tables, so a lot's turn touches far less memory than if they were dealt singly.
-pub const KEYS_IN_A_RUN: Key = 16;
+const KEYS_IN_A_RUN: Key = 16;
 
 /// The processor finds the rest of a longer list by itself.
 const FETCHED_WORDS: usize = 16;

@@ -107,8 +107,7 @@ impl Columns {
         self.blocks.resize(self.blocks.len().max(keys.len()), Zeroable::zeroed());
         let origin = cell.origin;
         with_lanes!(lanes => for (word, block) in self.blocks[..keys.len()].iter_mut().enumerate() {
-            // Keys mostly come in runs, so this is nearly every line.
-            for &key in keys.get(word + 2).map_or(&[][..], |later| later).iter().step_by(2) {
+            for &key in keys.get(word + 2).map_or(&[][..], |later| later) {
                 prefetch(&spots[key as usize]);
             }
             for (at, keys) in keys[word].as_chunks::<8>().0.iter().enumerate() {

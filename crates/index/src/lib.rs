@@ -61,7 +61,6 @@ mod sight;
 mod stance;
 mod vicinity;
 
-pub use cell::KEYS_IN_A_RUN;
 pub use edges::Edge;
 pub use eye::{Eye, Look};
 pub use grid::{Square, Tuning};

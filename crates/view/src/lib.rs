@@ -24,7 +24,6 @@ mod export;
 mod extra_frame;
 mod filling;
 mod frame;
-mod fresh_keys;
 mod groups;
 mod hearing;
 mod held;

@@ -6,9 +6,9 @@ use meridian_feed::Observation;
 use meridian_index::{Index, prefetch, prefetch_at};
 use meridian_protocol::frame::Drift;
 use meridian_region::IdTable;
-use meridian_world::{Data, HashMap, Layer, Object, ObjectId, Pose, Stamp, Threshold, Version};
+use meridian_world::{Data, HashMap, Layer, Object, ObjectId, Pose, Stamp, Version};
 
-use crate::{Key, Source, Step, fresh_keys::FreshKeys, records::History};
+use crate::{Key, Source, Step, records::History};
 
 /// How long a removed object keeps its key. It may come back before a viewer has noticed, and until
 /// then the key still says which object a client's handle stands for.
@@ -98,7 +98,6 @@ pub(crate) struct Objects {
     /// For each that lingers, the version at which it was deleted or out of reach.
     last_seen: HashMap<Key, Observation>,
     free: Vec<Key>,
-    fresh: FreshKeys,
 }
 
 impl Objects {
@@ -291,8 +290,8 @@ impl Objects {
         Some(key)
     }
 
-    pub fn add(&mut self, object: Object, source: Source, now: Step, threshold: Threshold) -> Key {
-        let key = self.free.pop().unwrap_or_else(|| self.fresh.take(&object, threshold));
+    pub fn add(&mut self, object: Object, source: Source, now: Step) -> Key {
+        let key = self.free.pop().unwrap_or(self.entries.len() as Key);
         self.keys.insert(object.id, key);
         let (history, data_version) = (History::default(), object.version);
         let entry = Entry { object, source, history, data_version };
@@ -308,13 +307,12 @@ impl Objects {
             layer: Layer::PUBLIC,
             exposure: Exposure::Secret,
         };
-        if self.entries.len() <= key as usize {
-            let object = Object { data: Data::default(), ..entry.object };
-            let vacant = || Entry { object: object.clone(), history: History::default(), ..entry };
-            self.entries.resize_with(key as usize + 1, vacant);
-            self.lives.resize(key as usize + 1, Life { removed: Some(now), ..life });
+        if (key as usize) < self.entries.len() {
+            (self.entries[key as usize], self.lives[key as usize]) = (entry, life);
+        } else {
+            self.entries.push(entry);
+            self.lives.push(life);
         }
-        (self.entries[key as usize], self.lives[key as usize]) = (entry, life);
         key
     }
 

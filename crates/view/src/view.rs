@@ -508,7 +508,7 @@ impl Scene for View {
             self.update(key, object.version, &object.pose, Some(object.data), source);
             key
         } else {
-            let key = self.objects.add(object, source, self.now + 1, self.threshold);
+            let key = self.objects.add(object, source, self.now + 1);
             self.records.add(key);
             self.property_changes.forget(key);
             key

@@ -182,6 +182,44 @@ fn no_list_speaks_of_an_object_that_comes_back_in_a_later_frame_of_a_run() {
     }
 }
 
+/// Every frame of a busy square, with each step's rows written in turn or else each on a thread of its own.
+fn frames_of_a_square(has_threads: bool) -> Vec<Vec<u8>> {
+    let (mut square, mut frames) = (Square::new(400, 450, 40, 300), Vec::new());
+    for step in 0..60 {
+        if step % 5 == 0 {
+            square.walk(|id| id <= 400 || (id + step / 20).is_multiple_of(3));
+        }
+        let (view, viewers) = (&mut square.stage.view, square.clients.iter_mut());
+        let mut due = Vec::from_iter(viewers.map(|it| &mut it.viewer).filter(|it| view.is_due(it)));
+        view.step(&mut due);
+        due.sort_by_key(|it| it.neighbourhood());
+        let write = |row: &mut [&mut Viewer]| {
+            let mut out = Vec::new();
+            view.write_frames(
+                row,
+                (&mut Scratch::default(), &mut out),
+                |_: &mut _, _, _: &mut _, _: &mut _| {},
+            );
+            out
+        };
+        let rows = due.chunk_by_mut(|one, next| one.is_with(next));
+        if has_threads {
+            std::thread::scope(|scope| {
+                let threads = Vec::from_iter(rows.rev().map(|row| scope.spawn(|| write(row))));
+                frames.extend(threads.into_iter().rev().map(|it| it.join().unwrap()));
+            });
+        } else {
+            frames.extend(rows.map(write));
+        }
+    }
+    frames
+}
+
+#[test]
+fn rows_that_share_predictors_get_the_same_frames_on_any_threads_and_in_any_order() {
+    assert!(frames_of_a_square(true) == frames_of_a_square(false));
+}
+
 /// Has a little of everything happen to the objects and the viewers, by the luck of `seed`.
 fn upset(square: &mut Square, seed: u64) {
     let (tick, viewers) = (square.tick, square.clients.len() as u64);

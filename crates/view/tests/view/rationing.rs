@@ -287,3 +287,17 @@ fn an_overloaded_server_spends_nothing_extra() {
     crowd.stage.view.set_overload(Some(3.0));
     assert!(crowd.play(3, crowd.size).bytes_per_s < 50_000);
 }
+
+#[test]
+fn the_end_of_an_overload_brings_no_burst_and_the_promise_holds_again_in_three_seconds() {
+    let mut crowd = Crowd::new(4_000, 0, tower);
+    let usual = (0..16).map(|_| crowd.play_ticks(1, crowd.size).bytes_per_s).max().unwrap();
+    crowd.stage.view.set_overload(Some(1.0));
+    assert!(crowd.play(7, crowd.size).age > 50);
+    crowd.stage.view.set_overload(None);
+    for _ in 0..30 {
+        let figures = crowd.play_ticks(1, crowd.size);
+        assert!(figures.bytes_per_s < 3 * usual, "{figures:?} against {usual}");
+    }
+    assert!(crowd.play(1, crowd.size).age <= 17);
+}
