@@ -4,6 +4,7 @@
 
 use meridian_feed::Scene;
 use meridian_protocol::frame::Set;
+use meridian_view::{Scratch, Viewer};
 use meridian_world::{Place, Version};
 use proptest::prelude::*;
 
