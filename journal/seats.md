@@ -28,6 +28,8 @@ Three details were needed.
 `crates/replication/src/tests/seats.rs` crashes a second server at 44 moments of a restart, in three roles. Its random faults add orderly stops, backups of the stopped disk, and starts without the directory.
 `SEEDS=100000..120000` passed, with 116,731 seats taken. With a seat given out twice, the same faults lose a committed entry, so they can see that.
 
+The simulator's `--restarts` makes every kill an orderly stop, and adds restarts to storms, some with the disk of an earlier stop. 400 seeds from 7200000 and 200 from 172000000 broke no promise, and took 1,229 seats.
+
 ## What broke the first version
 
 Each has a test that failed before its fix. The first three only wasted the seat, so that a second crash stopped the region as if there had been none.
@@ -63,4 +65,4 @@ The exception is that the first two of four can restart alone, so the last two d
 
 - The directory must be up at the stop and at the start, and an embedded one must not restart in between. Otherwise the server rejoins as a stranger, as before.
 - Putting back both etcd and the server's folder, from copies made during that one stop, gives a seat twice.
-- The simulator has no orderly restarts, so only replication's own faults and real processes cover this.
+- The simulator's orderly restarts (`--restarts`) leave seats, but don't first hand their regions over.
