@@ -30,7 +30,7 @@ pub struct Args {
     /// A built-in workload.
     workload: Option<Workload>,
     /// Play this script folder instead.
-    #[arg(long, value_name = "DIR", conflicts_with_all = ["side", "scale", "seconds", "fans", "fan_logins_per_s", "chatters", "subscribers", "own_threshold", "riders", "motion", "outfits"])]
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["side", "scale", "seconds", "fans", "fan_logins_per_s", "chatters", "subscribers", "own_threshold", "riders", "motion", "outfits", "garments", "owners"])]
     script: Option<PathBuf>,
     /// The land's side, in regions [default: 8 for city, otherwise 4]
     #[arg(long, value_name = "N")]
@@ -68,6 +68,15 @@ pub struct Args {
     /// Four avatars in five wear this many things.
     #[arg(long, value_name = "N", default_value_t = 0)]
     outfits: u8,
+    /// Every avatar logs in with this many garments on.
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    garments: u8,
+    /// Gives an owner to every object that a service makes.
+    #[arg(long)]
+    owners: bool,
+    /// Spreads this many parcels over the land, which cover a quarter of it. No bot may build on them.
+    #[arg(long, value_name = "N", default_value_t = 0, conflicts_with = "outfits")]
+    parcels: u32,
     /// Add noise of up to this many millimetres to each coordinate of each move, and 2° to its yaw.
     #[arg(long, value_name = "MM", default_value_t = 0)]
     wobble: u16,
@@ -221,6 +230,7 @@ pub fn run(args: Args) -> Result<()> {
         hiring: Hiring { listen, workers, meters, expects_faults, beside_servers },
         distances: Distances { links, narrow, seed, real_round_trip },
         stays: args.stay,
+        parcels: args.parcels,
         gives_up: args.give_up,
         less_detail: args.less_detail,
         wobble: Wobble { mm: args.wobble, seed },
@@ -269,6 +279,8 @@ impl Args {
             riders,
             motion,
             outfits,
+            garments,
+            owners,
             ..
         } = *self;
         let workload = workload.context("name a workload")?;
@@ -286,6 +298,8 @@ impl Args {
             riders,
             motion,
             outfits,
+            garments,
+            owners,
         };
         Ok((recipe.generate()?, recipe.surge_ms()))
     }

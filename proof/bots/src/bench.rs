@@ -12,7 +12,7 @@ use meridian_checker::{Excuse, History, Run, Scope};
 use meridian_launcher::LocalCluster;
 use meridian_placement::Map;
 use meridian_workloads::{Kind, Script, Wobble};
-use meridian_world::{HashSet, Moment};
+use meridian_world::{HashSet, Moment, ObjectId};
 
 use crate::{
     Distances, FaultCosts, Figures, Hiring, Progress, Pulse, Stage, TargetCluster, Watcher,
@@ -25,6 +25,7 @@ use crate::{
     crew::{Crew, Returns},
     faults::{FaultInjector, Injected},
     figures::Observed,
+    parcels,
     scraper::Scraper,
 };
 
@@ -47,6 +48,8 @@ pub struct Bench {
     pub gives_up: bool,
     /// Whether viewers ask for less detail at a distance.
     pub less_detail: bool,
+    /// How many parcels to spread over the land first.
+    pub parcels: u32,
     /// The noise on every move.
     pub wobble: Wobble,
     /// How many avatars to check in full. Without this, the usual number.
@@ -94,8 +97,8 @@ impl Bench {
         let Opened { mut cluster, injector, urls } = self.open(clock, &script)?;
         let mut conductor = self.conductor(clock, cluster.as_mut(), watcher)?;
         conductor.injector = injector;
-        let witnesses = self.witnesses.unwrap_or(Witnesses::usual(urls.len()));
-        let witnesses = witnesses.choose(&script, self.seed);
+        parcels::lay_out(conductor.credentials.service(&urls, &script.world)?, self.parcels)?;
+        let witnesses = self.choose_witnesses(&script, urls.len());
         let (viewers, timed_ms) = (mean_viewers(&script), script.warmup_ms..script.duration_ms);
         let set_up = conductor.set_up(&self.binary, &self.hiring, &script, &witnesses, &urls)?;
         check_set_up(&set_up)?;
@@ -165,6 +168,10 @@ impl Bench {
             fault_costs: FaultCosts::new(&run, timed.end, &usage_log, &metrics),
         };
         Ok((run, observed))
+    }
+
+    fn choose_witnesses(&self, script: &Script, servers: usize) -> HashSet<ObjectId> {
+        self.witnesses.unwrap_or(Witnesses::usual(servers)).choose(script, self.seed)
     }
 
     fn open(&self, clock: Clock, script: &Script) -> Result<Opened> {

@@ -22,6 +22,7 @@ mod meter;
 mod metrics;
 mod narrow_links;
 mod page;
+mod parcels;
 mod passes;
 mod preload;
 mod scraper;

@@ -5,8 +5,9 @@ use std::{collections::BTreeMap, fs, path::Path, time::SystemTime};
 use anyhow::{Context, Result, ensure};
 use meridian_access::{Claims, Grant, Role, TokenKey};
 use meridian_checker::Player;
+use meridian_client::Config;
 use meridian_workloads::{Act, Kind, Script, Track};
-use meridian_world::{Edit, Extras, Layer, ObjectId};
+use meridian_world::{Edit, Extras, Layer, ObjectId, World};
 use serde::{Deserialize, Serialize};
 
 /// Beyond the script's own length, for setting up and reading back.
@@ -35,6 +36,19 @@ impl Credentials {
         let token_key = token_key.map(read).transpose()?.map(|key| TokenKey::parse(&key));
         let trusted_pem = trust.map(read).transpose()?.map(String::from_utf8);
         Ok(Self { token_key: token_key.transpose()?, trusted_pem: trusted_pem.transpose()? })
+    }
+
+    /// How a service reaches the servers at `urls`.
+    pub(crate) fn service(&self, urls: &[String], world: &World) -> Result<Config> {
+        let expires_s = SystemTime::UNIX_EPOCH.elapsed()?.as_secs() + SPARE_S;
+        let claims = Claims { grant: Grant::new("bench", Role::Service), expires_s, starts_s: 0 };
+        let token =
+            self.token_key.as_ref().map(|key| key.mint(&world.name, &claims)).transpose()?;
+        Ok(Config {
+            token: token.unwrap_or_default(),
+            trusted_pem: self.trusted_pem.clone(),
+            ..Config::new(urls.to_vec())
+        })
     }
 
     /// Makes each avatar of `script` a player, with a token of its own.

@@ -3,8 +3,9 @@
 use std::fmt;
 
 use meridian_world::{
-    Area, Edit, Emission, Extras, ExtrasPatch, Layer, MAX_DATA_BYTES, MAX_GROUP_RADIUS_MM,
-    MAX_PROPERTIES, MAX_PROPERTY_BYTES, MAX_SIZE_MM, ObjectId, Offset, Patch, Rotation,
+    Area, Edit, Emission, Extras, ExtrasPatch, Garment, Layer, MAX_DATA_BYTES, MAX_GARMENTS,
+    MAX_GROUP_RADIUS_MM, MAX_PROPERTIES, MAX_PROPERTY_BYTES, MAX_SIZE_MM, ObjectId, Offset, Patch,
+    Rotation,
 };
 use serde::{Deserialize, Serialize};
 
@@ -68,6 +69,10 @@ pub enum Act {
     Face(Option<Rotation>),
     /// At a spawn: it follows its glides as a person would, by chances that this seed decides.
     Human(u64),
+    /// At an avatar's spawn: it logs in with so many garments on.
+    Wear(u8),
+    /// At an object's spawn: it belongs to the account that has this number for its name.
+    Owner(u64),
 }
 
 impl Track {
@@ -104,6 +109,12 @@ impl Act {
             Self::Right(right) => return right.add_to(extras),
             Self::Subscribe(area) => (extras.layer, extras.area) = (Layer::CAMERA, Some(area)),
             Self::Under { parent, .. } => extras.parent = Some(parent),
+            Self::Wear(count) => {
+                extras.outfit = (0..count).map(|slot| (slot, garment(slot))).collect()
+            }
+            Self::Owner(number) => {
+                extras.rules.edit(|it| it.owner = Some(number.to_string().as_str().into()))
+            }
             Self::Player(_) | Self::Face(_) | Self::Human(_) => {}
             _ => return false,
         }
@@ -137,7 +148,11 @@ impl Act {
                 Edit::Update(Patch { rotation: Some(to), ..Patch::default() })
             }
             Self::WithChildren => Edit::DeleteWithChildren,
-            Self::Player(_) | Self::Face(None) | Self::Human(_) => Edit::Update(Patch::default()),
+            Self::Player(_)
+            | Self::Face(None)
+            | Self::Human(_)
+            | Self::Wear(_)
+            | Self::Owner(_) => Edit::Update(Patch::default()),
         }
     }
 
@@ -169,6 +184,8 @@ impl Act {
             ["face", yaw, pitch, roll] => Self::Face(Some(rotation([yaw, pitch, roll])?)),
             ["face"] => Self::Face(None),
             ["human", seed] => Self::Human(number("a seed", seed, 0..=u64::MAX)?),
+            ["wear", count] => Self::Wear(number("garments", count, 1..=MAX_GARMENTS)?),
+            ["owner", account] => Self::Owner(number("an account", account, 0..=u64::MAX)?),
             ["with-children"] => Self::WithChildren,
             ["player", avatar] => {
                 Self::Player(ObjectId(number("an avatar", avatar, 1..=ObjectId::MAX.0)?))
@@ -186,6 +203,13 @@ impl Act {
             ),
         })
     }
+}
+
+/// Its data is as long as the name of a model.
+fn garment(slot: u8) -> Garment {
+    let (offset, data) =
+        (Offset::new(150, -100, 45 * i32::from(slot) - 900), data(ObjectId(1), slot.into(), 16));
+    Garment { offset, size_mm: 250, data: data.bytes().clone(), ..Garment::default() }
 }
 
 fn rotation(texts: [&str; 3]) -> Result<Rotation, String> {
@@ -224,6 +248,8 @@ impl fmt::Display for Act {
             }
             Self::Face(None) => write!(f, "face"),
             Self::Human(seed) => write!(f, "human,{seed}"),
+            Self::Wear(count) => write!(f, "wear,{count}"),
+            Self::Owner(account) => write!(f, "owner,{account}"),
             Self::WithChildren => write!(f, "with-children"),
             Self::Player(avatar) => write!(f, "player,{avatar}"),
         }

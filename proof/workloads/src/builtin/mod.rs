@@ -134,6 +134,12 @@ pub struct Recipe {
     /// Four avatars in five wear this many things.
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub outfits: u8,
+    /// Every avatar logs in with this many garments on.
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    pub garments: u8,
+    /// Gives an owner to every object that a service makes.
+    #[arg(long)]
+    pub owners: bool,
 }
 
 /// What is wrong with a recipe.
@@ -158,6 +164,8 @@ impl Recipe {
             riders: fleet::SEATS,
             motion: Motion::Straight,
             outfits: 0,
+            garments: 0,
+            owners: false,
         }
     }
 
@@ -200,6 +208,7 @@ impl Recipe {
             self.fan_logins_per_s.is_none() || self.workload.has_fans(),
             "--fan-logins-per-s needs a concert or a crowd",
         )?;
+        require(self.garments <= meridian_world::MAX_GARMENTS, "--garments is at most 40")?;
         require(self.outfits <= MAX_OUTFIT, "--outfits is at most 64")?;
         require(self.fans.is_none_or(|fans| fans <= 1_000_000), "--fans is at most 1,000,000")
     }
@@ -251,6 +260,12 @@ impl Recipe {
         let last_steered = if is_staged { last_of_city } else { site.last_id() };
         if self.outfits > 0 {
             people::dress(site, self.outfits);
+        }
+        if self.garments > 0 {
+            people::put_on_garments(site, self.garments);
+        }
+        if self.owners {
+            people::give_owners(site);
         }
         if self.motion == Motion::Human {
             people::make_human(site, last_steered, self.seed);

@@ -36,6 +36,21 @@ pub fn dress(site: &mut Site, count: u8) {
     }
 }
 
+pub fn put_on_garments(site: &mut Site, count: u8) {
+    for track in site.tracks_where(|track| track.kind == Kind::Avatar && has_a_body(track)) {
+        let t_ms = site.track(track).keys[0].t_ms;
+        site.add_actions(track, vec![Action { t_ms, act: Act::Wear(count) }]);
+    }
+}
+
+/// Each account gets twenty objects.
+pub fn give_owners(site: &mut Site) {
+    for track in site.tracks_where(|track| track.kind == Kind::Object && track.player().is_none()) {
+        let (t_ms, account) = (site.track(track).keys[0].t_ms, site.track(track).id.0 / 20);
+        site.add_actions(track, vec![Action { t_ms, act: Act::Owner(account) }]);
+    }
+}
+
 fn add_outfit(site: &mut Site, wearer: usize, count: u8) {
     let Track { id, keys, .. } = site.track(wearer).clone();
     for number in 0..count {

@@ -79,7 +79,9 @@ fn row(text: &str, land: &Land, tracks: &[Track]) -> Result<(usize, Action), Str
     let times = match (act, leave) {
         (Act::WithChildren, Some(leave)) => leave.t_ms..=leave.t_ms,
         (Act::WithChildren, None) => return Err("this action is for the time of a leave".into()),
-        (Act::Under { .. } | Act::Player(_) | Act::Human(_), _) => keys[0].t_ms..=keys[0].t_ms,
+        (Act::Under { .. } | Act::Player(_) | Act::Human(_) | Act::Wear(_) | Act::Owner(_), _) => {
+            keys[0].t_ms..=keys[0].t_ms
+        }
         _ => keys[0].t_ms..=leave.map_or(u32::MAX, |key| key.t_ms - 1),
     };
     let t_ms = number("t_ms, within the id's life,", t_ms, times)?;
