@@ -234,9 +234,12 @@ impl Outbox {
         if progress.queries_in_flight == QUERY_WINDOW {
             return None;
         }
-        let (&request, query) = self.queries.range(progress.last_query_sent + 1..).next()?;
+        let (&request, query) = self.queries.range_mut(progress.last_query_sent + 1..).next()?;
         if matches!(query, Kind::Scan(_)) && !self.knows_land {
             return None;
+        }
+        if let Kind::SetRule(ruling) = query {
+            ruling.attempt += 1;
         }
         progress.last_query_sent = request;
         progress.queries_in_flight += 1;

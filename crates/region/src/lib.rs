@@ -111,6 +111,6 @@ pub use pages::{Cursor, Page};
 pub use receipts::MAX_PLAYER_RECEIPTS;
 pub use region::Region;
 pub use request::{Asker, Lead, Operation, Player, Request, Submission, WriterId};
-pub use rulebook::BanPage;
+pub use rulebook::{BanPage, RulingCopy};
 pub use survey::{Findings, Survey, Trace};
 pub use tally::Tally;

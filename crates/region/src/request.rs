@@ -1,8 +1,7 @@
 //! What a writer asks of a region.
 
 use meridian_world::{
-    Account, Change, CutRequest, Edit, Land, Layers, ObjectId, Patch, Refusal, RegionId, Ruling,
-    Stamp,
+    Account, Change, CutRequest, Edit, Land, Layers, ObjectId, Patch, Refusal, RegionId, Stamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -52,7 +51,7 @@ impl Request {
             (Operation::Change(it), replaced) => {
                 it.fits(land) && replaced.as_ref().is_none_or(|moves| moves.is_before(it.sequence))
             }
-            (Operation::Rule(ruling, _), None) => ruling.validate(land).is_ok(),
+            (Operation::Rule(copy), None) => copy.ruling.validate(land).is_ok(),
             (_, replaced) => replaced.is_none(),
         }
     }
@@ -87,8 +86,8 @@ pub enum Operation {
     },
     /// Take, read or give up a cut of the whole world.
     Cut(CutRequest),
-    /// Keep a parcel or a ban that was set at this stamp. A region that is far from a parcel only notes that there are some.
-    Rule(Box<Ruling>, Stamp),
+    /// Keep a parcel or a ban. A region that is far from a parcel only notes that there are some.
+    Rule(Box<crate::RulingCopy>),
     /// Read the bans that have been set or lifted since a [page](crate::BanPage) that had this cursor.
     ReadBans(Stamp),
 }

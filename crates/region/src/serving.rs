@@ -1,10 +1,10 @@
 //! Serving one gateway's batch of requests.
 
-use meridian_world::{Edit, Emission, ObjectId, Outcome, Refusal, Ruling, Stamp};
+use meridian_world::{Edit, Emission, ObjectId, Outcome, Refusal, Ruling};
 
 use crate::{
     Answer, Asker, Batch, Command, Effects, Emitted, Emitter, Merged, Operation, Origin, Player,
-    Request, Submission, WriterId, absence, attaching,
+    Request, RulingCopy, Submission, WriterId, absence, attaching,
     batch_reader::{BatchReader, Heading},
     commit::{Commit, Unpublished},
     hold,
@@ -141,20 +141,18 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
                 contents.rules.extend(rulebook.listed(*here, land, *stamp));
                 Answer::Scanned(Box::new(contents))
             }
-            Operation::Rule(ruling, stamp) => self.rule(writer, ruling, *stamp),
+            Operation::Rule(copy) => self.rule(writer, copy),
             Operation::ReadBans(_) if !E::HEARD => Answer::Unavailable,
             Operation::ReadBans(cursor) => Answer::Bans(Box::new(rulebook.bans_after(*cursor))),
         }
     }
 
-    fn rule(&mut self, writer: WriterId, ruling: &Ruling, stamp: Stamp) -> Answer {
+    fn rule(&mut self, writer: WriterId, copy: &RulingCopy) -> Answer {
         let Commit { rulebook, here, land, stamp: now, .. } = &mut *self.commit;
-        if let Ruling::Parcel(_) = ruling {
+        if let Ruling::Parcel(_) = copy.ruling {
             rulebook.expect_parcels();
         }
-        Answer::Ruled(
-            !ruling.is_kept_by(*here, land) || rulebook.take(ruling, (stamp, writer), *now),
-        )
+        Answer::Ruled(!copy.ruling.is_kept_by(*here, land) || rulebook.take(writer, copy, *now))
     }
 
     fn touch(&mut self, writer: WriterId, id: ObjectId) -> Answer {

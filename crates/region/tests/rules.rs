@@ -5,7 +5,7 @@ mod kit;
 use std::num::NonZeroU32;
 
 use kit::{stage::*, *};
-use meridian_region::{Answer, Operation, Pace, Player, Region};
+use meridian_region::{Answer, Operation, Pace, Player, Region, RulingCopy};
 use meridian_world::{
     Area, Ban, ControlChange, Data, Edit, Extras, ExtrasPatch, Garment, Land, Movement, Object,
     ObjectId, Offset, Outfit, Parcel, Patch, Place, Pose, Refusal, Reserved, Rotation, RulesPatch,
@@ -83,7 +83,11 @@ impl Town {
 
     /// Sends a ruling to every region, and returns whether all took it.
     fn rule(&mut self, writer: u64, stamp: u64, ruling: Ruling) -> bool {
-        let operation = Operation::Rule(ruling.into(), Stamp(stamp));
+        self.send(writer, RulingCopy { ruling, stamp: Stamp(stamp), request: stamp, attempt: 1 })
+    }
+
+    fn send(&mut self, writer: u64, copy: RulingCopy) -> bool {
+        let operation = Operation::Rule(copy.into());
         let regions = self.stage.regions.iter_mut();
         let answers = Vec::from_iter(regions.map(|it| serve_now(it, writer, operation.clone())));
         answers.iter().all(|it| *it == Answer::Ruled(true))
@@ -470,4 +474,27 @@ fn of_two_rulings_the_later_stands_in_whatever_order_they_come() {
     town.stage.regions.iter_mut().for_each(|it| wait(it, 30));
     assert!(!town.rule(2, 10, parcel(990, Some(&[]))) && !town.rule(2, 10, ban(1 << 40)));
     assert_eq!(town.rules(), []);
+}
+
+#[test]
+fn a_copy_that_a_server_reads_late_undoes_no_ruling_that_came_after_its_retry() {
+    let town = &mut Town::new();
+    let copy = |stamp, attempt| RulingCopy {
+        ruling: parcel(990, Some(&[])),
+        stamp: Stamp(stamp),
+        request: 1,
+        attempt,
+    };
+    assert!(town.send(2, copy(10, 2)) && town.send(2, copy(9, 3)));
+    assert!(town.rule(4, 20, parcel(990, None)));
+    town.send(2, copy(30, 1));
+    assert_eq!(town.rules(), []);
+}
+
+#[test]
+fn no_ruling_is_acknowledged_that_loses_to_its_own_writers_last() {
+    let town = &mut Town::new();
+    assert!(town.rule(2, 10, parcel(990, Some(&[]))));
+    let slow = RulingCopy { ruling: parcel(990, None), stamp: Stamp(9), request: 11, attempt: 1 };
+    assert!(!town.send(2, slow.clone()) && !town.send(2, slow));
 }

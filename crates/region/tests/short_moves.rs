@@ -6,7 +6,8 @@ use std::num::NonZeroU32;
 
 use kit::{stage::*, *};
 use meridian_region::{
-    Answer, Asker, Batch, Command, Lead, Operation, Pace, Player, Replaced, Request, Roll, WriterId,
+    Answer, Asker, Batch, Command, Lead, Operation, Pace, Player, Replaced, Request, Roll,
+    RulingCopy, WriterId,
 };
 use meridian_world::{
     Area, Data, Edit, Extras, ExtrasPatch, Movement, ObjectId, Offset, Parcel, Patch, Place,
@@ -200,8 +201,9 @@ impl Run {
             Step::CloseParcel => {
                 let area = Area { min: [1500, 0], max: [2500, 999] };
                 let ruling = Ruling::Parcel(Parcel { area, accounts: Some(Vec::new()) });
+                let copy = RulingCopy { ruling, stamp: Stamp(1), request: 1, attempt: 1 };
                 for region in &mut stage.regions {
-                    serve_now(region, 2, Operation::Rule(ruling.clone().into(), Stamp(1)));
+                    serve_now(region, 2, Operation::Rule(copy.clone().into()));
                 }
             }
             Step::Settle => {}

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use meridian_region::{Answer, Operation};
+use meridian_region::{Answer, Operation, RulingCopy};
 use meridian_world::{Land, Refusal, RegionId, Ruling, Stamp};
 
 /// The limit on a connection's reads bounds it.
@@ -31,7 +31,7 @@ impl Rulings {
     /// Returns what to ask, and of which regions. `clock` is raised to the ruling's stamp.
     pub fn begin(
         &mut self,
-        request: u64,
+        (request, attempt): (u64, u64),
         ruling: Ruling,
         clock: &mut Stamp,
         land: &Land,
@@ -48,7 +48,7 @@ impl Rulings {
         let awaited_regions = regions.len();
         self.under_way
             .insert(stamp, UnderWay { request, is_parcel, awaited_regions, refusal: None });
-        (Operation::Rule(Box::new(ruling), stamp), regions)
+        (Operation::Rule(Box::new(RulingCopy { ruling, stamp, request, attempt })), regions)
     }
 
     /// Takes one region's answer to the ruling with this `stamp`. Returns the requests that have ended, each with
@@ -99,7 +99,7 @@ mod tests {
 
     fn begin(rulings: &mut Rulings, request: u64) -> Vec<RegionId> {
         let parcel = Parcel { area: Area { min: [0, 0], max: [9, 9] }, accounts: Some(Vec::new()) };
-        rulings.begin(request, Ruling::Parcel(parcel), &mut Stamp(0), &LAND).1
+        rulings.begin((request, 1), Ruling::Parcel(parcel), &mut Stamp(0), &LAND).1
     }
 
     #[test]

@@ -82,8 +82,12 @@ export class Outbox<T> {
     }
   }
 
+  /** How many connections it has been sent on. */
+  attempts = 0;
+
   /** Starts again from the oldest unanswered request, for a new connection. */
   rewind(): void {
+    this.attempts++;
     for (const waiting of this.#inFlight.values()) waiting.isResent = true;
     this.#unsent = new Map([...this.#inFlight, ...this.#unsent]);
     this.#inFlight.clear();

@@ -192,6 +192,12 @@ function setRule(request: number, rule: Encoded): Encoded {
   return message(30, [...number(1, request), ...message(2, rule)]);
 }
 
+/** Adds its `attempt` to a query that is a SetRule. A Protobuf reader joins the two parts. */
+export function withAttempt(query: Encoded, attempt: number): Encoded {
+  const more = message(30, number(3, attempt));
+  return query[0] === more[0] && query[1] === more[1] ? query.concat(more) : query;
+}
+
 export function setBudget(bytesPerS: number, spendAll: boolean, lessDetail: boolean): Encoded {
   const wishes = [...number(2, Number(spendAll)), ...number(3, Number(lessDetail))];
   return message(6, [...number(1, bytesPerS), ...wishes]);

@@ -169,7 +169,9 @@ impl<S: Holder> Session<S> {
         self.check_room()?;
         ruling.validate_length()?;
         let rule = Some((&SavedRule::Ruling(ruling)).into());
-        Ok(self.outbox.push_query(|request| Kind::SetRule(wire::SetRule { request, rule })))
+        Ok(self
+            .outbox
+            .push_query(|request| Kind::SetRule(wire::SetRule { request, rule, attempt: 0 })))
     }
 
     fn ask_region(

@@ -66,14 +66,20 @@ impl Request<'_> {
         let is_plain = |it: &Submission| {
             it.is_a_move() && it.rights.is_none() && *it.more() == Default::default()
         };
-        let are_merged = |pair: &[Submission]| {
-            pair.iter().all(is_plain)
-                && pair[0].writer == pair[1].writer
-                && pair[1].scheduled <= pair[0].answered
+        let are_merged = |one: &Submission, next: &Submission| {
+            one.writer == next.writer && next.scheduled <= one.answered
         };
+        if !is_plain(self.change) {
+            return [false; 2];
+        }
+        // A change between them may never have left its session.
         let own = self.changes.element_offset(self.change).expect("it is one of them");
-        [own.wrapping_sub(1)..own + 1, own..own + 2]
-            .map(|pair| self.changes.get(pair).is_some_and(are_merged))
+        let before = self.changes[..own].iter().rfind(|it| is_plain(it));
+        let after = self.changes[own + 1..].iter().find(|it| is_plain(it));
+        [
+            before.is_some_and(|it| are_merged(it, self.change)),
+            after.is_some_and(|it| are_merged(self.change, it)),
+        ]
     }
 
     /// Nothing, and then each object that may have hung from this one at some time in `span`.
