@@ -197,7 +197,15 @@ impl Request<'_> {
         }
         let (span, case) = (self.under_way(), self.case(self.under_way(), true));
         // A change in a term that is over has no receipt, so a retry is judged after its successors.
-        let last = if refusal == Refusal::NotInControl { u64::MAX } else { self.bounds[1] };
+        // So is one whose player has since lost the object, unless it was made.
+        let is_for_a_stranger = matches!(refusal, Refusal::NotOwner | Refusal::Forbidden)
+            && self.truth.has_rules(id)
+            && change.player.as_ref().is_some_and(|it| it.avatar != id);
+        let last = if refusal == Refusal::NotInControl || is_for_a_stranger {
+            u64::MAX
+        } else {
+            self.bounds[1]
+        };
         let may_hold = |test: &dyn Fn(&mut Instant) -> bool| {
             self.truth.at_some_instant(&span, |at| {
                 at.limit(id, self.bounds[0]..last);

@@ -1,0 +1,62 @@
+# A game's own rules
+
+## Problem
+
+A player 1.3 km away built inside another's house. A house couldn't be sold, since ownership was a range of ids in a token. A player overwrote what a service had put on its avatar, and undid a service's teleport with its next step.
+A kicked player was back in 57 ms. A service that watches and repairs is too late, since viewers have seen the change by then.
+
+The options that lost were dropped on paper.
+
+## Owners
+
+| option | verdict |
+| --- | --- |
+| A new token for each sale | The seller's old token works until it expires |
+| Delete the object, and create it with one of the buyer's ids | Its children, its id and the game's own references to it are lost |
+| **An account in the record** | Chosen |
+
+A session can then no longer refuse a foreign id by itself, and a region's answer takes a time that tells whether and where the object is. Claims had the same problem, so this takes their path: the same fence, receipts, cost and 250 ms of padding.
+That `FORBIDDEN` used to come at once.
+
+## Reserved fields and movement
+
+Both are behind one pointer in the extras, which is null for nearly every object, so the short path of a move gains a test of that pointer.
+
+The first design forgot that a login sets every field. A player could have shed a wound or left a jail by logging in again. So an avatar's rules and the values that they protect stay in its record after a logout, beside its revoked layers.
+
+| how to keep a service's move from being undone | verdict |
+| --- | --- |
+| Every move names the last version that its client saw | Bytes on every move, and no merging |
+| Refuse moves for a fixed time | Wrong for any slower link |
+| **Refuse them until the client acknowledges that version** | One more change, and only after a service's move. A login asks for it, so older clients go on as before |
+
+The Rust SDK first acknowledged when its game had taken the whole frame. A game that moved on reading `Moved` was refused once more. Taking that news now counts.
+
+## Parcels
+
+| option | verdict |
+| --- | --- |
+| Objects of a special kind | An object has one region, and a parcel may lie across many |
+| Judged by the session | Two servers could give one change two answers, and a session doesn't know where a child is |
+| **A copy in each region within 500 m, in an R-tree** | A group reaches 500 m. A longer move goes to the target's region first, by the visit that attachments already make |
+
+An avatar's move looks at no parcel, and nor does a service's change. A world that never had a parcel pays one test.
+
+Anyone may drive through, and an expiry can't be refused. So a held or driven thing remembers its last clear place, and goes back there. Deleting it would have lost a player's work.
+
+## Bans
+
+| option | verdict |
+| --- | --- |
+| In the directory | A cluster runs without it, and an export wouldn't have them |
+| At the account's home, read at each Hello | A commit for each connection, and open sessions would still have to be found |
+| **In region 0, whose news each server reads once a second** | One small request a second for each server, and none for a Hello. A lost message only delays a ban |
+
+## What the simulator found
+
+`--rules` has two services that set rules at random, and three hostile players.
+
+Parcels and bans are ordered by stamps, which a server gives as it reads a request. In 4 of the first 1,810 seeds, a stalled server read a copy from a connection that its client had left. That copy got the newest stamp, and undid a ruling that had been acknowledged since.
+A client now counts its attempts, and a region keeps each writer's newest for the retry limit.
+
+One seed had a wrong reason for a refusal, and one showed that a halted rider could be carried to the land's edge. The other failures were gaps in the checker: moves that are merged, logins that are pinned, and things that are put back.
