@@ -17,6 +17,22 @@ But a link that is only congested goes on delivering bytes, and the receiver see
 
 **Why there was a burst.** The repair [moved a third of all copies](placement.md#a-repair-that-moved-a-third-of-all-copies), where a twentieth of those would do.
 
+## A full city with mixed faults
+
+One more run of `city --servers 16 --tls --faults mixed --seed 914043`, at 4510c716, was invalid and had 730,000 misses. Its machine waited 108 s for its host. Nearly all began 5 to 11 s after the kill, the freeze or the cut.
+The worst two had waited 7.8 s for their viewer's turn, and under 0.2 s for the commit and the feed, while threads of three servers were stalled for over 100 ms at a time. So that run was short of cores.
+It didn't show the earlier run's wait in a feed, which is still not traced.
+
+## A drain after a blackout, and a crash beside a slow disk
+
+Each is one run of a thin city on a busy machine.
+
+| run | result |
+| --- | --- |
+| Five servers are all killed, and one is retired 9 s later | No miss, though the run was invalid. So the audit's misses were not reproduced. |
+| One of five servers has 20 disk operations a second, and another is killed 6 s later | Clean, with 285 ms of trouble. The slow disk had given up its copies. |
+| The same on three servers | The trouble lasted for all 9 s of the kill, since the copies had nowhere to go. |
+
 ## A recovery that left a region stopped
 
 `recover` made its plan from one status, in which a region might be between two leaders. It now gives such a region up to 5 s.

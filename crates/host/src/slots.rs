@@ -2,22 +2,17 @@
 //!
 //! An entry costs packets to and from two followers, three fsyncs, and a delivery to each mirror, however
 //! little is in it. So all regions close their slots together, once a step, just after the fronts have
-//! sent their changes. A step has a second entry only if a client is waiting for something in it, and would see it sooner.
+//! sent their changes. A step has a second entry only if a client is waiting for something in it.
 
 use std::time::Duration;
 
 use meridian_world::{Moment, timing};
-
-/// A host is busy once batches have come in each of so many steps in a row.
-const BUSY_STEPS: u32 = 16;
 
 /// How soon a command must be proposed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Urgency {
     /// Nobody is waiting for it, so it goes with the next step's changes.
     Chore,
-    /// It is what a gateway has gathered in one step.
-    Batch,
     /// A client is waiting for it.
     Request,
     /// It has lost time already.
@@ -34,29 +29,15 @@ pub(crate) struct Slots {
     /// While it is set, nothing goes to the disk.
     writes_at: Option<Moment>,
     hurried_until: Moment,
-    /// When the first batch came, in the last step that had any.
-    first_batch_at: Moment,
-    steps_with_batches: u32,
 }
 
 impl Slots {
     pub fn new(now: Moment, length: Duration) -> Self {
-        Self {
-            length,
-            closes_at: None,
-            closed_at: now,
-            writes_at: None,
-            hurried_until: now,
-            first_batch_at: now,
-            steps_with_batches: 0,
-        }
+        Self { length, closes_at: None, closed_at: now, writes_at: None, hurried_until: now }
     }
 
     /// A command is waiting to be proposed.
     pub fn note_command(&mut self, now: Moment, urgency: Urgency) {
-        if urgency == Urgency::Batch {
-            self.note_batch(now);
-        }
         let due = match urgency {
             _ if self.is_hurried(now) => {
                 self.closed_at.next_beat(timing::HURRIED_SLOT, Duration::ZERO)
@@ -64,28 +45,13 @@ impl Slots {
             Urgency::Hurried => {
                 now.next_beat(timing::HURRIED_SLOT, Duration::ZERO).min(self.slot_for(now))
             }
-            // Views step as soon as a busy host's first entry has come, so they would see a second no sooner.
-            Urgency::Batch
-                if self.steps_with_batches >= BUSY_STEPS
-                    && self.closed_at >= self.first_batch_at =>
-            {
-                now.next_beat(timing::STEP.max(self.length), timing::SLOT_PHASE)
-            }
-            Urgency::Batch | Urgency::Request => self.slot_for(now),
+            Urgency::Request => self.slot_for(now),
             // It doesn't close a step's slot ahead of changes that are only a little late.
             Urgency::Chore => now
                 .max(self.closed_at + timing::HOP)
                 .next_beat(timing::STEP, timing::SLOT_PHASE + timing::HOP),
         };
         self.closes_at = Some(self.closes_at.map_or(due, |earlier| earlier.min(due)));
-    }
-
-    fn note_batch(&mut self, now: Moment) {
-        let next_step = self.first_batch_at.next_beat(timing::STEP, Duration::ZERO);
-        if now >= next_step {
-            let earlier = if now < next_step + timing::STEP { self.steps_with_batches } else { 0 };
-            (self.first_batch_at, self.steps_with_batches) = (now, earlier.saturating_add(1));
-        }
     }
 
     /// Other servers' commands are on their way too. One that has only just missed its slot still
@@ -149,23 +115,6 @@ mod tests {
         check(&[(2, Request), (5, Chore), (9, Chore), (22, Request)], &[4, 24]);
         check(&[(9, Chore), (25, Request)], &[25]);
         check(&[(9, Chore)], &[26]);
-    }
-
-    #[test]
-    fn a_busy_host_has_no_second_slot_for_a_late_batch() {
-        let mut slots = Slots::new(Moment(0), timing::SLOT);
-        let mut closes_in_last = |steps: std::ops::Range<u64>, batches: &[u64]| {
-            let closes = (20 * steps.start..20 * steps.end).filter(|ms| {
-                if batches.contains(&(ms % 20)) {
-                    slots.note_command(Moment(ms * 1000), Batch);
-                }
-                slots.handle_timeout(Moment(ms * 1000))
-            });
-            Vec::from_iter(closes.filter_map(|ms| ms.checked_sub(20 * (steps.end - 1))))
-        };
-        assert_eq!(closes_in_last(0..5, &[2, 7]), [4, 14]);
-        assert_eq!(closes_in_last(5..30, &[2, 7]), [4]);
-        assert_eq!(closes_in_last(30..35, &[7, 9]), [14]);
     }
 
     #[test]

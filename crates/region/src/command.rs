@@ -138,12 +138,7 @@ impl Command {
         }
     }
 
-    /// Whether an encoded command is a gateway's batch for this very region.
-    pub fn is_batch(encoded: &[u8]) -> bool {
-        encoded.first() == Some(&SERVE)
-    }
-
-    /// How many changes name a parent, if an encoded command is such a batch.
+    /// How many changes name a parent, if an encoded command is a gateway's batch.
     pub fn count_attachments(encoded: &[u8]) -> usize {
         BatchReader::open(encoded).map_or(0, BatchReader::count_attachments)
     }
