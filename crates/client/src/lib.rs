@@ -15,6 +15,7 @@ mod merges;
 mod outbox;
 mod pieces;
 mod pulse;
+mod queue;
 mod reports;
 mod roster;
 #[cfg(feature = "tokio")]

@@ -18,6 +18,8 @@ pub(crate) struct Rules {
 pub(crate) struct Merges {
     /// For each object whose newest change is a move that waits for credit: that move.
     waiting: HashMap<ObjectId, Waiting>,
+    /// The newest of those is here instead. For a player it is usually the only one.
+    newest: Option<(ObjectId, Waiting)>,
     /// What each unanswered move stands for, in rising order, by its sequence number.
     runs: HashMap<u64, Vec<u64>>,
     /// The objects of the replaced moves that have no answers yet.
@@ -54,7 +56,7 @@ impl Merges {
 
     /// Whether holding changes back would let any be merged.
     pub fn has_waiting(&self) -> bool {
-        !self.waiting.is_empty()
+        self.newest.is_some() || !self.waiting.is_empty()
     }
 
     /// The moves that this one stands for.
@@ -74,11 +76,13 @@ impl Merges {
         let Some(new) = Waiting::of(sequence, change).filter(|it| rules.land.contains(it.place))
         else {
             for id in [change.id].into_iter().chain(change.edit.parent()) {
-                self.waiting.remove(&id);
+                self.take_waiting(id);
             }
             return None;
         };
-        let old = self.waiting.insert(change.id, new)?;
+        let old = self.take_waiting(change.id);
+        self.waiting.extend(self.newest.replace((change.id, new)));
+        let old = old?;
         let has_room = self.run_of(old.sequence).len() < Submit::MAX_REPLACED;
         if old.sequence <= highest_sent || !new.may_replace(old, rules.stride_mm) || !has_room {
             return None;
@@ -92,7 +96,13 @@ impl Merges {
 
     /// No change that has been noted may be replaced any more.
     pub fn seal(&mut self) {
+        self.newest = None;
         self.waiting.clear();
+    }
+
+    fn take_waiting(&mut self, id: ObjectId) -> Option<Waiting> {
+        let newest = self.newest.take_if(|(newest, _)| *newest == id);
+        newest.map(|(_, waiting)| waiting).or_else(|| self.waiting.remove(&id))
     }
 
     /// Forgets an answered change. Returns its object if it is a move that was replaced.

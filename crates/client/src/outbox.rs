@@ -29,8 +29,8 @@ const QUERY_WINDOW: usize = 64;
 #[derive(Debug, Default)]
 pub(crate) struct Outbox {
     changes: Unanswered,
-    /// Made when first needed, since most sessions never meet an overload.
-    merges: Option<Box<Merges>>,
+    /// Made when a server first gives credit.
+    merges: Option<Merges>,
     highest_sent: u64,
     timestamps: Timestamps,
     queries: BTreeMap<u64, Kind>,

@@ -12,11 +12,12 @@ use meridian_protocol::{
 };
 use meridian_world::{Change, CutRequest, Moment, ObjectId, Refusal, RegionId, World};
 use prost::Message;
+use smallvec::SmallVec;
 
 use crate::{
     Action, Config, ConnectionId, Error, Event, Holder, Status, dialer::Dialer, outbox::Outbox,
-    pieces::Pieces, pulse::Pulse, reports::Reports, roster::Roster, spare::Spare, talk::Talk,
-    transfer::Transfer,
+    pieces::Pieces, pulse::Pulse, queue::Queue, reports::Reports, roster::Roster, spare::Spare,
+    talk::Talk, transfer::Transfer,
 };
 
 /// A client's logic, with no sockets, clock or threads.
@@ -33,7 +34,7 @@ use crate::{
 pub struct Session<S = Set> {
     config: Config,
     set: S,
-    floor: Vec<u8>,
+    floor: SmallVec<[u8; 64]>,
     ticket: Vec<u8>,
     world: Option<World>,
     copies: u32,
@@ -44,7 +45,7 @@ pub struct Session<S = Set> {
     outbox: Outbox,
     /// Made when first needed.
     talk: Option<Box<Talk>>,
-    events: VecDeque<Event>,
+    events: Queue<Event>,
     /// How many of the newest frames are in the set, and still on their way to the game.
     untaken_frames: u64,
     is_throttled: bool,
@@ -75,7 +76,7 @@ impl<S: Holder> Session<S> {
             dialer: Dialer::new(roster, config.patience),
             config,
             set: S::default(),
-            floor: Vec::new(),
+            floor: SmallVec::new(),
             ticket: Vec::new(),
             world: None,
             copies: 0,
@@ -84,7 +85,7 @@ impl<S: Holder> Session<S> {
             actions: VecDeque::new(),
             outbox: Outbox::default(),
             talk: None,
-            events: VecDeque::new(),
+            events: Queue::new(),
             untaken_frames: 0,
             is_throttled: false,
             is_pushed_back: false,

@@ -66,7 +66,7 @@ impl<S: Holder> Session<S> {
         }
         self.switch_to(now, id, url);
         if self.config.avatar.is_some() {
-            let (floor, (held_ids, held_versions)) = (self.floor.clone(), self.set.renumber());
+            let (floor, (held_ids, held_versions)) = (self.floor.to_vec(), self.set.renumber());
             let held_parents = self.set.parents_of(&held_ids);
             self.send(Kind::Watch(wire::Watch { floor, held_ids, held_versions, held_parents }));
         }
@@ -281,7 +281,7 @@ impl<S: Holder> Session<S> {
             self.dialer.learn(notice.servers);
         }
         if !notice.floor.is_empty() {
-            self.floor = notice.floor;
+            self.floor = notice.floor[..].into();
         }
         if !notice.stopped_regions.is_empty() {
             let regions = notice.stopped_regions.into_iter().map(RegionId).collect();

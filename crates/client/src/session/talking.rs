@@ -50,7 +50,9 @@ impl<S: Holder> Session<S> {
     }
 
     pub(super) fn interrupt_talk(&mut self) {
-        self.events.extend(self.talk.iter_mut().flat_map(|talk| talk.interrupt()));
+        for event in self.talk.iter_mut().flat_map(|talk| talk.interrupt()) {
+            self.events.push_back(event);
+        }
     }
 
     pub(super) fn repeat_offer(&mut self) {

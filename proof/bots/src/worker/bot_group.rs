@@ -29,6 +29,8 @@ const SUBMIT_EVERY: Duration = Duration::from_millis(2);
 /// Ordinary viewers' workers wake half as often, since each waking starts with cold caches. Their
 /// changes leave a millisecond later on average, which counts against the servers.
 const VIEWERS_SUBMIT_EVERY: Duration = Duration::from_millis(4);
+/// A bot is fetched from memory this many reads before its own.
+const LOOK_AHEAD: usize = 2;
 const COUNT_VIEWERS_EVERY: Duration = Duration::from_millis(500);
 const TIMEOUTS_EVERY: Duration = Duration::from_millis(20);
 /// Set-up is the only part that waits for answers: a worker keeps this many spawns under way.
@@ -168,7 +170,12 @@ impl<E: Eyes> BotGroup<E> {
         for &(track, _) in &due {
             match self.share.role {
                 Role::Writers => prefetch(&self.players[track]),
-                _ => self.players[track].into_iter().for_each(|bot| prefetch(&self.bots[bot])),
+                _ => {
+                    if let Some(bot) = self.players[track] {
+                        prefetch(&self.bots[bot]);
+                        self.network.prefetch(bot);
+                    }
+                }
             }
         }
         for (track, mut timed) in due.drain(..) {
@@ -277,20 +284,28 @@ impl<E: Eyes> BotGroup<E> {
     /// Reads the lines that have news, and looks at the schedule between any two.
     fn read(&mut self) -> io::Result<bool> {
         let has_more = self.network.poll()?;
-        self.network.coming_bots().take(2).for_each(|bot| prefetch(&self.bots[bot]));
+        (0..LOOK_AHEAD).for_each(|calls| self.look_ahead(calls));
+        let mut was_told = false;
         while let Some(line) = self.network.advance(|line, news| {
             // Taken after the read, so that nothing seems to have arrived before it did.
             let now = self.clock.now();
             self.bots[line.bot].handle_news(now, line.connection, news, &mut self.books);
+            was_told = true;
         }) {
+            self.look_ahead(LOOK_AHEAD - 1);
             let now = self.clock.now();
-            self.attend(line.bot, now);
-            self.submit_due(now);
-            if let Some(bot) = self.network.coming_bots().nth(1) {
-                prefetch(&self.bots[bot]);
+            if mem::take(&mut was_told) {
+                self.attend(line.bot, now);
             }
+            self.submit_due(now);
         }
         Ok(has_more)
+    }
+
+    fn look_ahead(&self, calls: usize) {
+        if let Some(bot) = self.network.look_ahead(calls) {
+            prefetch(&self.bots[bot]);
+        }
     }
 
     fn handle_timeouts(&mut self, now: Moment) {

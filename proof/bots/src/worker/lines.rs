@@ -3,11 +3,11 @@
 use std::{borrow::Cow, io, mem, num::NonZeroU32, time::Duration};
 
 use meridian_client::ConnectionId;
-use meridian_index::prefetch;
 use meridian_socket::{ClientTls, Inbox, Socket};
 use meridian_world::HashMap;
 use mio::{Events, Poll, Registry, Token};
 
+use super::by_line::ByLine;
 use crate::narrow_links::NarrowLinks;
 
 /// As many as a process may have sockets, so that one round of reading leaves none waiting.
@@ -100,7 +100,7 @@ pub struct Lines {
     inbox: Inbox,
     tls: Option<ClientTls>,
     narrow_links: NarrowLinks,
-    lines: HashMap<LineId, Line>,
+    lines: ByLine<Line>,
     ready: Vec<LineId>,
     /// Lines that could not even be dialled or were hung up, and why.
     failed: HashMap<LineId, String>,
@@ -117,7 +117,7 @@ impl Lines {
             inbox: Inbox::default(),
             tls: trusted_pem.map(|pem| ClientTls::from_pem(pem.as_bytes())).transpose()?,
             narrow_links: NarrowLinks::default(),
-            lines: HashMap::default(),
+            lines: ByLine::default(),
             ready: Vec::new(),
             failed: HashMap::default(),
             cut_off: Vec::new(),
@@ -131,12 +131,12 @@ impl Lines {
         for (id, command) in mem::take(&mut self.stuck) {
             self.obey(id, command);
         }
-        self.ready.extend(self.lines.keys());
+        self.ready.extend(self.lines.iter().map(|(id, _)| id));
     }
 
     /// Has every line to these servers end when it is next read.
     pub fn hang_up(&mut self, urls: &[String]) {
-        for (&id, _) in self.lines.iter().filter(|(_, line)| urls.contains(&line.url)) {
+        for (id, _) in self.lines.iter().filter(|(_, line)| urls.contains(&line.url)) {
             self.failed.insert(id, "the fault plan broke it".to_owned());
             self.ready.push(id);
         }
@@ -147,7 +147,7 @@ impl Lines {
             let (is_distant, is_held) = (*is_distant, *is_distant);
             self.lines.insert(id, Line { url: url.clone(), socket: None, is_distant, is_held });
         }
-        let Some(line) = self.lines.get_mut(&id) else { return };
+        let Some(line) = self.lines.get_mut(id) else { return };
         if self.cut_off.contains(&line.url) {
             return self.stuck.push((id, command));
         }
@@ -158,7 +158,7 @@ impl Lines {
                     .and_then(|socket| line.take(socket, self.poll.registry(), id))
             }
             (Command::Upgrade, _) => line.release(self.poll.registry(), id),
-            (Command::Close, _) => return drop(self.lines.remove(&id)),
+            (Command::Close, _) => return self.lines.remove(id),
             (Command::Send(message), Some(socket)) => return socket.send(&message),
             (Command::Pong(payload), Some(socket)) => return socket.send_pong(&payload),
             (_, None) => return,
@@ -169,8 +169,8 @@ impl Lines {
         }
     }
 
-    pub fn is_distant(&self, id: LineId) -> bool {
-        self.lines.get(&id).is_some_and(|line| line.is_distant)
+    pub fn is_distant(&mut self, id: LineId) -> bool {
+        self.lines.get_mut(id).is_some_and(|line| line.is_distant)
     }
 
     /// Finds the lines that have news, without waiting. Says whether there may be more of them.
@@ -179,9 +179,10 @@ impl Lines {
             Err(error) if error.kind() == io::ErrorKind::Interrupted => return Ok(true),
             polled => polled?,
         }
+        self.events.iter().for_each(|event| self.prefetch(LineId::of(event.token()).bot));
         for event in &self.events {
             let id = LineId::of(event.token());
-            if let Some(Line { socket: Some(socket), is_held, .. }) = self.lines.get_mut(&id)
+            if let Some(Line { socket: Some(socket), is_held, .. }) = self.lines.get_mut(id)
                 && (!*is_held || event.is_error() || event.is_read_closed())
             {
                 socket.handle_event(event);
@@ -196,10 +197,8 @@ impl Lines {
         self.ready.iter().rev().copied()
     }
 
-    pub fn prefetch(&self, id: LineId) {
-        if let Some(line) = self.lines.get(&id) {
-            prefetch(line);
-        }
+    pub fn prefetch(&self, bot: usize) {
+        self.lines.prefetch(bot);
     }
 
     pub fn next_ready(&mut self) -> Option<LineId> {
@@ -209,10 +208,10 @@ impl Lines {
     /// Reads a line once. If it has more, it is ready again.
     pub fn read(&mut self, id: LineId, mut tell: impl FnMut(News<'_>)) {
         if let Some(problem) = self.failed.remove(&id) {
-            self.lines.remove(&id);
+            self.lines.remove(id);
             return tell(News::Closed(problem));
         }
-        let Some(Line { url, socket: Some(socket), .. }) = self.lines.get_mut(&id) else { return };
+        let Some(Line { url, socket: Some(socket), .. }) = self.lines.get_mut(id) else { return };
         if !socket.is_readable() || self.cut_off.contains(url) {
             return;
         }
@@ -224,7 +223,7 @@ impl Lines {
         self.inbox.messages().for_each(|message| tell(News::Message(message.into())));
         socket.take_ping().into_iter().for_each(|payload| tell(News::Ping(payload)));
         if let Err(ended) = received {
-            self.lines.remove(&id);
+            self.lines.remove(id);
             tell(News::Closed(ended.to_string()));
         } else if socket.is_readable() {
             self.ready.push(id);

@@ -3,6 +3,7 @@
 mod backlog;
 mod bot;
 mod bot_group;
+mod by_line;
 mod eyes;
 mod lines;
 mod network;

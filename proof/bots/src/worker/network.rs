@@ -3,13 +3,22 @@
 //! The sockets themselves have no delay. What a distant bot does reaches its socket half a round
 //! trip later, and what is read from the socket reaches the bot half a round trip after that.
 
-use std::{collections::BTreeMap, io, time::Duration};
+use std::{
+    cell::LazyCell,
+    collections::{BTreeMap, VecDeque},
+    io,
+    time::Duration,
+};
 
 use meridian_client::Action;
+use meridian_index::prefetch;
 use meridian_workloads::Latency;
-use meridian_world::{HashMap, Moment};
+use meridian_world::Moment;
 
-use super::lines::{Command, LineId, Lines, News};
+use super::{
+    by_line::ByLine,
+    lines::{Command, LineId, Lines, News},
+};
 use crate::clock::Clock;
 
 /// The worker sleeps at least this long, so that what falls due close together shares a wake-up.
@@ -20,7 +29,7 @@ pub struct Network {
     lines: Lines,
     clock: Clock,
     /// The connections of distant bots, until those bots are done with them.
-    paths: HashMap<LineId, Path>,
+    paths: ByLine<Path>,
     in_flight: InFlight,
 }
 
@@ -50,6 +59,8 @@ enum Transit {
 struct InFlight {
     transits: BTreeMap<(Moment, u64), (LineId, Transit)>,
     sent: u64,
+    /// Those that have fallen due. They are taken out together, so that their waits for memory overlap.
+    due: VecDeque<(LineId, Transit)>,
 }
 
 impl InFlight {
@@ -62,6 +73,13 @@ impl InFlight {
         self.add(*last, id, transit);
     }
 
+    fn take_due(&mut self, clock: Clock) {
+        let now = LazyCell::new(|| clock.now());
+        while let Some(first) = self.transits.first_entry().filter(|it| it.key().0 <= *now) {
+            self.due.push_back(first.remove());
+        }
+    }
+
     fn add(&mut self, due: Moment, id: LineId, transit: Transit) {
         self.sent += 1;
         self.transits.insert((due, self.sent), (id, transit));
@@ -71,7 +89,7 @@ impl InFlight {
 impl Network {
     pub fn new(trusted_pem: Option<&str>, clock: Clock) -> anyhow::Result<Self> {
         let lines = Lines::new(trusted_pem)?;
-        Ok(Self { lines, clock, paths: HashMap::default(), in_flight: InFlight::default() })
+        Ok(Self { lines, clock, paths: ByLine::default(), in_flight: InFlight::default() })
     }
 
     /// Lets nothing pass to or from exactly these servers, but for what is already on its way back.
@@ -86,19 +104,34 @@ impl Network {
 
     /// Does what several bots ask, and empties `actions`.
     pub fn act_on_all(&mut self, actions: &mut Vec<BotAction>) {
-        for &BotAction { bot, ref action, .. } in &*actions {
-            if let &Action::Send(connection, _) = action {
-                self.lines.prefetch(LineId { bot, connection });
-            }
-        }
         for BotAction { bot, latency, at, action } in actions.drain(..) {
             self.act(at, bot, latency, action);
         }
     }
 
-    /// The bots that [`Self::advance`] will soon come to, the next first.
-    pub fn coming_bots(&self) -> impl Iterator<Item = usize> {
-        self.lines.ready().map(|line| line.bot)
+    /// Fetches what it has of one bot's connections.
+    pub fn prefetch(&self, bot: usize) {
+        self.lines.prefetch(bot);
+        self.paths.prefetch(bot);
+    }
+
+    /// Fetches what [`Self::advance`] will need after so many more calls. Returns the bot that will
+    /// then be told anything.
+    pub fn look_ahead(&self, calls: usize) -> Option<usize> {
+        let due = &self.in_flight.due;
+        let Some((id, transit)) = due.get(calls) else {
+            let id = self.lines.ready().nth(calls - due.len())?;
+            self.prefetch(id.bot);
+            return self.in_flight.transits.is_empty().then_some(id.bot);
+        };
+        self.prefetch(id.bot);
+        let message = match transit {
+            Transit::Outbound(Command::Send(message)) => &message[..],
+            Transit::Inbound(News::Message(message)) => message,
+            _ => &[],
+        };
+        message.iter().step_by(64).take(4).for_each(prefetch);
+        matches!(transit, Transit::Inbound(_)).then_some(id.bot)
     }
 
     /// Does what a bot's session asks, once that has crossed the bot's `latency`.
@@ -127,25 +160,27 @@ impl Network {
             self.in_flight.add(now + legs.sum(), id, Transit::Outbound(Command::Upgrade));
         }
         let is_last = matches!(command, Command::Close);
-        if let Some(path) = self.paths.get_mut(&id) {
+        if let Some(path) = self.paths.get_mut(id) {
             self.in_flight.send(now, id, path, Transit::Outbound(command));
         }
         if is_last {
-            self.paths.remove(&id);
+            self.paths.remove(id);
         }
     }
 
-    /// Finds the sockets that have news, without waiting. Says whether there may be more of them.
+    /// Finds what is due and the sockets that have news, without waiting. Says whether there may be more.
     pub fn poll(&mut self) -> io::Result<bool> {
+        self.in_flight.take_due(self.clock);
         self.lines.poll()
     }
 
     /// Does the next thing that is due, or else reads one socket that [`Self::poll`] found.
     /// Returns whose connection that was, or `None` if there is nothing left to do.
     pub fn advance(&mut self, mut tell: impl FnMut(LineId, News<'_>)) -> Option<LineId> {
-        let first = self.in_flight.transits.first_entry();
-        if let Some(due) = first.filter(|first| first.key().0 <= self.clock.now()) {
-            let (id, transit) = due.remove();
+        if self.in_flight.due.is_empty() {
+            self.in_flight.take_due(self.clock);
+        }
+        if let Some((id, transit)) = self.in_flight.due.pop_front() {
             self.arrive(id, transit, tell);
             return Some(id);
         }
@@ -154,7 +189,7 @@ impl Network {
             self.lines.read(id, |news| tell(id, news));
             return Some(id);
         }
-        let mut path = self.paths.get_mut(&id);
+        let mut path = self.paths.get_mut(id);
         self.lines.read(id, |news| {
             if let Some(path) = &mut path {
                 let transit = Transit::Inbound(news.into_owned());
@@ -165,7 +200,7 @@ impl Network {
     }
 
     fn arrive(&mut self, id: LineId, transit: Transit, mut tell: impl FnMut(LineId, News<'_>)) {
-        match (transit, self.paths.get_mut(&id)) {
+        match (transit, self.paths.get_mut(id)) {
             (Transit::Outbound(command), _) => self.lines.obey(id, command),
             (Transit::Inbound(_), None) => {}
             (Transit::Inbound(News::Ping(payload)), Some(path)) => {
@@ -174,7 +209,7 @@ impl Network {
             }
             (Transit::Inbound(news), Some(_)) => {
                 if let News::Closed(_) = news {
-                    self.paths.remove(&id);
+                    self.paths.remove(id);
                 }
                 tell(id, news);
             }
