@@ -83,6 +83,7 @@ pub struct Figures {
     pub relayed_share: Option<f64>,
     pub views_opened_per_s: Option<f64>,
     pub views_displaced: Option<u64>,
+    pub helpers_added: Option<u64>,
     pub views_opened_while_idle: Option<u64>,
     pub bytes_per_update: f64,
     pub viewer_bytes_per_s: f64,
@@ -157,6 +158,7 @@ impl Figures {
             relayed_share: metrics.map(|it| it.relayed_share),
             views_opened_per_s: metrics.map(|it| it.views_opened_per_s),
             views_displaced: metrics.map(|it| it.views_displaced),
+            helpers_added: metrics.map(|it| it.helpers_added),
             views_opened_while_idle: observed.idle_metrics.map(|it| it.views_opened),
             bytes_per_update: tally.bytes as f64 / tally.updates.max(1) as f64,
             viewer_bytes_per_s: per_s(tally.bytes) / observed.viewers.max(1) as f64,
@@ -282,6 +284,9 @@ impl Figures {
                 f,
                 "           {displaced} changed server though their avatars kept to one region"
             )?;
+        }
+        if let Some(helpers) = self.helpers_added.filter(|count| *count > 0) {
+            writeln!(f, "           {helpers} helpers were named for crowded regions")?;
         }
         if let Some(opened) = self.views_opened_while_idle {
             writeln!(f, "           {opened} opened after the load had stopped")?;

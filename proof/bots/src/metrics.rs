@@ -37,6 +37,8 @@ pub(crate) struct Summary {
     pub views_opened_per_s: f64,
     /// Views that changed server though their avatars stayed in one region.
     pub views_displaced: u64,
+    /// The times that a server was named to help with a crowded region.
+    pub helpers_added: u64,
     /// The times that a server became a region's owner.
     pub regions_moved: u64,
 }
@@ -52,6 +54,7 @@ pub(crate) struct Reading {
     relayed_frame_bytes: u64,
     views_opened: u64,
     views_displaced: u64,
+    helpers_added: u64,
     leaderships: u64,
 }
 
@@ -99,6 +102,7 @@ impl Reading {
             relayed_frame_bytes: value("relayed_frame_bytes_total")?,
             views_opened: value("views_opened_total")?,
             views_displaced: value("views_displaced_total")?,
+            helpers_added: value("helpers_added_total")?,
             leaderships: value(r#"replication_events_total{event="leaderships"}"#)?,
         })
     }
@@ -117,6 +121,7 @@ fn summarize(samples: &[(Moment, Sample)]) -> Option<Summary> {
         views_opened: views_opened as u64,
         views_opened_per_s: views_opened / span.as_secs_f64().max(0.001),
         views_displaced: increase(samples, |it| it.views_displaced) as u64,
+        helpers_added: increase(samples, |it| it.helpers_added) as u64,
         regions_moved: increase(samples, |it| it.leaderships) as u64,
     })
 }
