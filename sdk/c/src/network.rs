@@ -13,7 +13,8 @@ use futures_util::{
     stream::{self, FuturesUnordered},
 };
 use meridian_client::{
-    Addressee, Change, Client, Config, Edit, Error, ObjectId, Place, RegionId, Rotation,
+    Addressee, Change, Client, Config, Edit, Error, ObjectId, Place, RegionId, Rotation, Ruling,
+    Version,
 };
 use tokio::{
     runtime,
@@ -31,10 +32,12 @@ static ENDING: Mutex<Vec<JoinHandle<()>>> = Mutex::new(Vec::new());
 pub enum Command {
     Ask(u64, Request),
     SetBudget(u32),
+    SetLessDetail(bool),
     SetTakesCalls(bool),
     Reply(u64, Vec<u8>),
     CatchUp,
     NoteProgress,
+    ConfirmMove,
     Panic,
 }
 
@@ -43,6 +46,7 @@ pub enum Request {
     MoveLatest(ObjectId, Place, Option<Rotation>),
     Read(ObjectId),
     Scan(RegionId),
+    Rule(Ruling),
     Call(Vec<u8>),
     Send(Addressee, Vec<u8>),
 }
@@ -140,12 +144,14 @@ async fn serve(
                     answers.push(ask(client, request).map(move |answer| (number, answer)));
                 }
                 Command::SetBudget(bytes_per_s) => client.set_budget(bytes_per_s),
+                Command::SetLessDetail(less_detail) => client.set_less_detail(less_detail),
                 Command::SetTakesCalls(takes_calls) => client.set_takes_calls(takes_calls),
                 Command::Reply(call, payload) => {
                     client.reply(call, &payload).expect("its length has been checked");
                 }
                 Command::CatchUp => client.with_set(|set| outlet.catch_up(set)),
                 Command::NoteProgress => client.note_progress(),
+                Command::ConfirmMove => client.confirm_move(),
                 Command::Panic => panic!("meridian_test_panic was called"),
             },
         }
@@ -181,6 +187,9 @@ fn ask(client: &Client, request: Request) -> LocalBoxFuture<'static, Result<Answ
         }
         Request::MoveLatest(id, place, rotation) => {
             client.move_latest(id, place, rotation).map_ok(Answer::Written).boxed_local()
+        }
+        Request::Rule(ruling) => {
+            client.rule(ruling).map_ok(|()| Answer::Written(Some(Version(0)))).boxed_local()
         }
         Request::Call(payload) => client.call(&payload).map_ok(Answer::Talked).boxed_local(),
         Request::Send(to, payload) => {

@@ -14,7 +14,9 @@ use tokio::{
 };
 use tokio_tungstenite::Connector;
 
-use super::{News, Observer, clock::Clock, moves::Moves, news::Audience, socket};
+use super::{
+    News, Observer, clock::Clock, displacement::Displacement, moves::Moves, news::Audience, socket,
+};
 use crate::{Action, Config, ConnectionId, Error, Event, Failure, Scan, Session, Status};
 
 /// What the client, the driver and the sockets' tasks have in common.
@@ -32,6 +34,7 @@ pub(super) struct State {
     pub audience: Audience,
     pub writes: Waiting<Version>,
     pub moves: Moves,
+    pub displacement: Displacement,
     pub reads: Waiting<(Result<Object, Refusal>, Option<Layers>)>,
     pub scans: Waiting<Box<Scan>>,
     pub talks: Waiting<Vec<u8>, Failure>,
@@ -49,6 +52,7 @@ impl Shared {
     ) -> Self {
         let trusted_pem = config.trusted_pem.clone();
         let state = State {
+            displacement: Displacement::new(config.avatar.unwrap_or_default().0),
             session: Session::new(config, rand::random(), Moment(0)),
             audience: Audience::new(observer),
             writes: Waiting::default(),
@@ -93,6 +97,10 @@ impl Shared {
     /// Changes the state, and has the driver look at it.
     pub fn act<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
         let mut state = self.lock();
+        let State { displacement, audience, moves, session, .. } = &mut *state;
+        if displacement.is_known_at(audience.taken_move()) {
+            displacement.review(0, moves, session);
+        }
         let result = change(&mut state);
         state.deliver_events();
         self.changed.notify_one();
@@ -120,6 +128,14 @@ impl State {
                 self.audience.observe(|observer| observer.on_time(time_ms));
             }
             self.audience.observe(|observer| observer.on_frame(version));
+            if let Some(avatar) = self.displacement.handle_frame(set) {
+                self.audience.observe(|observer| {
+                    if observer.confirms_moves() {
+                        self.displacement.await_confirmation();
+                    }
+                });
+                self.audience.tell(|| News::Status(Status::Moved(avatar.clone())));
+            }
             self.audience.end_frame();
             Ok(())
         });
@@ -134,6 +150,7 @@ impl State {
         while let Some(event) = self.session.poll_event() {
             match event {
                 Event::Answered { sequence, id, outcome } => {
+                    self.displacement.handle_answer(sequence, outcome);
                     self.moves.answer((id, sequence), outcome, &mut self.session);
                     resolve(&mut self.writes, sequence, outcome);
                 }
@@ -190,6 +207,8 @@ fn turn(shared: &Arc<Shared>, sockets: &mut HashMap<ConnectionId, Socket>) -> Op
     state.deliver_events();
     let (untaken, look_again_at) = state.audience.untaken_frames(shared.now());
     state.session.set_untaken_frames(untaken);
+    let State { displacement, moves, session, .. } = &mut *state;
+    displacement.review(untaken, moves, session);
     while let Some(action) = state.session.poll_action() {
         match action {
             Action::Open(id, url) => {

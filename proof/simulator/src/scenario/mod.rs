@@ -38,6 +38,8 @@ pub const FIRST_SEED_WITH_FEATURES: u64 = 1_000_000_000_000;
 pub const FIRST_SEED_WITH_GROUPS: u64 = 2_000_000_000_000;
 /// From this seed on, feeds work as they would in a much larger world.
 pub const FIRST_SEED_WITH_LARGE_FEEDS: u64 = 100_000_000_000_000;
+/// From this one on, there is a swarm of objects, some of them featured, and viewers ask for less detail.
+pub const FIRST_SEED_WITH_SWARMS: u64 = 10_000_000_000_000_000;
 /// From this hostile seed on, a player loses a layer on one side of each long split, and plays on the other.
 pub const FIRST_SEED_WITH_REVOCATION: u64 = 50_000_000;
 /// From this one on, children go from parent to parent across borders, just as faults begin and end.
@@ -60,6 +62,8 @@ pub struct Scenario {
     pub(crate) min_log_bytes: usize,
     /// With a crowd, how much of a step each view is said to take. A few are too many for one server.
     pub(crate) time_of_a_view: Option<Duration>,
+    /// Plain frames have none, so then no client asks for those.
+    pub(crate) has_outfits: bool,
     pub(crate) feed: meridian_feed::Config,
     pub(crate) most_latency_us: u32,
     /// What each way of each link between servers carries. No seed draws this, so bytes take no time.
@@ -191,6 +195,7 @@ impl Scenario {
             machines,
             min_log_bytes: dice.scale(1 << 10..=1 << 17) as usize,
             time_of_a_view: None,
+            has_outfits: false,
             feed: meridian_feed::Config::default(),
             most_latency_us: dice.scale(100..=2000),
             link_bytes_per_s: None,
@@ -233,6 +238,10 @@ impl Scenario {
             self.feed.slice_bytes = dice.scale(200..=4000) as usize;
             self.feed.fan_out = dice.pick(&[1, 1, 2, 3]);
             self.feed.tree_bytes = dice.pick(&[0, 0, 60]);
+        }
+        if features >= FIRST_SEED_WITH_SWARMS {
+            let Self { world, roles, luck, .. } = self;
+            workload::add_swarm(&mut Dice::new(*luck ^ 49), world, OPENING..quiet, roles);
         }
         let (stop, world) = (self.long_stop.as_ref(), &self.world);
         self.roles.extend(stop.map(|stop| stop.role(world, quiet)));
