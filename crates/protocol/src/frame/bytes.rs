@@ -132,7 +132,7 @@ pub(super) struct Packer<'a> {
 }
 
 /// The longest record without its data is an enter of 53 bytes.
-const RECORD_ROOM: usize = 64;
+pub(super) const RECORD_ROOM: usize = 64;
 
 impl Pack for Packer<'_> {
     #[inline(always)]

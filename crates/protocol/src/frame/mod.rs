@@ -6,6 +6,7 @@
 //! A *plain* frame has a record for each update. A *packed* one also has [`Turns`], whose symbols
 //! carry only what a [`Predictor`] didn't expect.
 
+mod bindings;
 mod bits;
 mod bound;
 mod bytes;

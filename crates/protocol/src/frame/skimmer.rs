@@ -1,9 +1,12 @@
 //! A cheap stand-in for a set, for a server that relays frames, and for bots that only make load.
 
+use std::mem;
+
 use meridian_world::{HashMap, ObjectId, Version};
 
 use super::{
     Handle,
+    bindings::{Bindings, Member},
     bytes::{Problem, Reader},
     members::{Brought, Head, Move, NO_SUCH_HANDLE, list_parents, read_moves},
 };
@@ -16,21 +19,11 @@ use crate::Malformed;
 /// at once would miss the cache every time. So it may notice a bad handle late, or never.
 #[derive(Clone, Debug, Default)]
 pub struct Skimmer {
-    bound: Vec<(Handle, Member)>,
+    bound: Bindings,
     /// Each undoes the first binding of its handle that is still there.
     left: Vec<Handle>,
     brought: Brought<Member>,
-    /// Of those that have one, and of some that have left.
-    parents: HashMap<ObjectId, ObjectId>,
     len: usize,
-}
-
-/// Packed, because a crowd's bots hold hundreds of millions of these between them.
-#[derive(Clone, Copy, Debug)]
-#[repr(Rust, packed(4))]
-struct Member {
-    id: ObjectId,
-    named: Version,
 }
 
 /// What a frame held.
@@ -52,19 +45,30 @@ impl Skimmer {
         let len = held.len();
         Self {
             len,
-            brought: held.map(|(id, named)| Member { id, named }).collect(),
+            brought: held.map(|(id, named)| Member { id, named, parent: 0 }).collect(),
             ..Self::default()
         }
     }
 
-    /// The same set, in which each of these children hangs from its parent.
+    /// The same set, in which each of these children hangs from its parent. It comes before any frame.
     pub fn with_parents(self, parents: impl Iterator<Item = (ObjectId, ObjectId)>) -> Self {
-        Self { parents: parents.collect(), ..self }
+        let parents: HashMap<_, _> = parents.collect();
+        let hung = |it: &Member| Member { parent: parents.get(&it.id).map_or(0, |it| it.0), ..*it };
+        Self { brought: self.brought.iter().map(hung).collect(), ..self }
     }
 
     /// The parents of these objects, as a `Watch` lists them.
     pub fn parents_of(&self, ids: &[u64]) -> Vec<u64> {
-        list_parents(ids, |id| self.parents.get(&id).copied())
+        // A later binding of an id replaces an earlier one that has yet to be matched up.
+        let mut parents = HashMap::default();
+        for member in self.brought.iter().copied().chain(self.bound.iter().map(|(_, it)| it)) {
+            match member.parent {
+                0 if parents.is_empty() => {}
+                0 => _ = parents.remove(&member.id),
+                parent => _ = parents.insert(member.id, ObjectId(parent)),
+            }
+        }
+        list_parents(ids, |id| parents.get(&id).copied())
     }
 
     /// Applies one frame's enters and leaves. After an error the skimmer must not be used again.
@@ -74,6 +78,10 @@ impl Skimmer {
             read_moves(&mut Reader(frame), |moved| self.apply_move(moved, &mut skimmed))?;
         let len = (self.len + skimmed.enters as usize).checked_sub(skimmed.leaves as usize);
         self.len = len.ok_or(NO_SUCH_HANDLE)?;
+        if self.bound.len() == self.len + self.left.len() {
+            // All that was brought has been rebound or dropped.
+            self.brought = Brought::default();
+        }
         if self.left.len() > self.len / 2 {
             self.match_up()?;
         }
@@ -83,6 +91,7 @@ impl Skimmer {
 
     #[inline]
     fn apply_move(&mut self, moved: Move, skimmed: &mut Skimmed) -> Result<(), Problem> {
+        let number = |parent: Option<ObjectId>| parent.map_or(0, |it| it.0);
         match moved {
             Move::Drop { position } => {
                 self.brought.take(position)?;
@@ -94,33 +103,22 @@ impl Skimmer {
             }
             Move::Rebind { position, handle, state, data } => {
                 let held = self.brought.take(position)?;
-                data.into_iter().for_each(|data| self.note_parent(held.id, data.parent()));
+                let parent = data.map_or(held.parent, |data| number(data.parent()));
                 let named = state.map_or(held.named, |(version, _)| version);
-                self.bound.push((handle, Member { named, ..held }));
+                self.bound.push(handle, Member { named, parent, ..held });
                 skimmed.updates += u32::from(state.is_some());
             }
             Move::Enter { handle, id, state: (named, _), data } => {
-                self.note_parent(id, data.parent());
-                self.bound.push((handle, Member { id, named }));
+                self.bound.push(handle, Member { id, named, parent: number(data.parent()) });
                 skimmed.enters += 1;
             }
             Move::Restate { handle, id, state: (named, _), data } => {
-                self.note_parent(id, data.parent());
                 self.left.push(handle);
-                self.bound.push((handle, Member { id, named }));
+                self.bound.push(handle, Member { id, named, parent: number(data.parent()) });
                 skimmed.updates += 1;
             }
         }
         Ok(())
-    }
-
-    #[inline]
-    fn note_parent(&mut self, id: ObjectId, parent: Option<ObjectId>) {
-        match parent {
-            Some(parent) => _ = self.parents.insert(id, parent),
-            None if self.parents.is_empty() => {}
-            None => _ = self.parents.remove(&id),
-        }
     }
 
     fn match_up(&mut self) -> Result<(), Problem> {
@@ -128,13 +126,11 @@ impl Skimmer {
         let mut leaves = HashMap::<Handle, u32>::default();
         leaves.reserve(self.left.len());
         self.left.drain(..).for_each(|handle| *leaves.entry(handle).or_default() += 1);
-        self.bound.retain(|(handle, _)| {
-            let unmatched = leaves.get_mut(handle).filter(|count| **count > 0);
-            unmatched.map(|count| *count -= 1).is_none()
-        });
-        if self.parents.len() > 2 * self.len {
-            let held = self.bound.iter().map(|(_, member)| member).chain(self.brought.iter());
-            self.parents = held.filter_map(|it| self.parents.remove_entry(&{ it.id })).collect();
+        for (handle, member) in mem::take(&mut self.bound).iter() {
+            match leaves.get_mut(&handle) {
+                Some(count @ 1..) => *count -= 1,
+                _ => self.bound.push(handle, member),
+            }
         }
         if expected == Some(self.bound.len()) { Ok(()) } else { Err(NO_SUCH_HANDLE) }
     }
@@ -144,8 +140,10 @@ impl Skimmer {
     pub fn renumber(&mut self) -> (Vec<u64>, Vec<u64>) {
         // A leave that matches nothing has taken nothing away.
         _ = self.match_up();
-        let bound = self.bound.drain(..).map(|(_, member)| member);
-        self.brought.renumber(bound, |member| (member.id, member.named))
+        let bound = mem::take(&mut self.bound);
+        self.len = bound.len() + self.brought.iter().count();
+        self.brought
+            .renumber(bound.iter().map(|(_, member)| member), |member| (member.id, member.named))
     }
 
     /// How many objects are in the set.

@@ -17,9 +17,8 @@ impl<T> Default for ByLine<T> {
 }
 
 impl<T> ByLine<T> {
-    /// `id` must be new.
     pub fn insert(&mut self, id: LineId, value: T) {
-        debug_assert!(self.get_mut(id).is_none());
+        self.remove(id);
         if self.0.len() <= id.bot {
             self.0.resize_with(id.bot + 1, SmallVec::new);
         }
