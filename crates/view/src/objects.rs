@@ -5,9 +5,10 @@ use std::collections::VecDeque;
 use meridian_feed::Observation;
 use meridian_index::{Index, prefetch, prefetch_at};
 use meridian_protocol::frame::Drift;
-use meridian_world::{Data, HashMap, Layer, Object, ObjectId, Pose, Stamp, Version};
+use meridian_region::IdTable;
+use meridian_world::{Data, HashMap, Layer, Object, ObjectId, Pose, Stamp, Threshold, Version};
 
-use crate::{Key, Source, Step, records::History};
+use crate::{Key, Source, Step, fresh_keys::FreshKeys, records::History};
 
 /// How long a removed object keeps its key. It may come back before a viewer has noticed, and until
 /// then the key still says which object a client's handle stands for.
@@ -17,18 +18,18 @@ const AHEAD: usize = 32;
 /// A blob's count and length, and a few dozen bytes.
 const USUAL_BLOB_BYTES: usize = 48;
 
-/// An object, in two cache lines.
+/// An object in one cache line, and its source and history in another.
 #[derive(Debug)]
-#[repr(align(128))]
+#[repr(C, align(128))]
 pub(crate) struct Entry {
     pub object: Object,
-    pub source: Source,
-    pub history: History,
     /// Its data has been as it is since this version, if not before.
     pub data_version: Version,
+    pub source: Source,
+    pub history: History,
 }
 
-const _: () = assert!(size_of::<Entry>() == 128);
+const _: () = assert!(size_of::<Entry>() == 128 && std::mem::offset_of!(Entry, source) == 64);
 
 /// When a key was given to its object, and when that was removed, if it has been.
 #[derive(Clone, Copy, Debug)]
@@ -90,11 +91,14 @@ pub(crate) struct Objects {
     entries: Vec<Entry>,
     lives: Vec<Life>,
     /// Those that linger too.
-    keys: HashMap<ObjectId, Key>,
+    keys: IdTable<Key>,
+    /// By key, about what its data takes on the wire.
+    data_bytes: Vec<u32>,
     lingering: VecDeque<(Step, Key)>,
     /// For each that lingers, the version at which it was deleted or out of reach.
     last_seen: HashMap<Key, Observation>,
     free: Vec<Key>,
+    fresh: FreshKeys,
 }
 
 impl Objects {
@@ -111,6 +115,21 @@ impl Objects {
     #[inline]
     pub fn prefetch(&self, key: Key) {
         prefetch(self.entry(key));
+    }
+
+    #[inline(always)]
+    pub fn prefetch_history(&self, key: Key) {
+        prefetch(&self.entry(key).history.changed);
+    }
+
+    #[inline(always)]
+    pub fn prefetch_object(&self, key: Key) {
+        prefetch(&self.entry(key).object.id);
+    }
+
+    #[inline(always)]
+    pub fn prefetch_source(&self, key: Key) {
+        prefetch(&self.entry(key).source.stamp);
     }
 
     #[inline]
@@ -134,28 +153,28 @@ impl Objects {
         prefetch(&self.lives[key as usize].reparented);
     }
 
-    /// The entries of `items`, fetched ahead of their use. Few of them are in the cache.
+    /// The entries of `items`, all but the first few fetched ahead of their use.
     #[inline]
     pub fn entries<T>(
         &self,
         items: &[T],
         key: impl Fn(&T) -> Key,
     ) -> impl ExactSizeIterator<Item = &Entry> {
-        items.iter().take(AHEAD).for_each(|item| self.prefetch(key(item)));
         items.iter().enumerate().map(move |(at, item)| {
             items.get(at + AHEAD).into_iter().for_each(|next| self.prefetch(key(next)));
             self.entry(key(item))
         })
     }
 
-    /// The same, with their data fetched too, as soon as the entries have come to say where it is.
+    /// The objects of `keys`, fetched likewise, and their data as soon as they have come to say where that is.
     #[inline]
-    pub fn entries_with_data(&self, keys: &[Key]) -> impl ExactSizeIterator<Item = &Entry> {
-        let prefetch_data = |&key: &Key| self.prefetch_data(key);
-        keys.iter().take(AHEAD / 2).for_each(prefetch_data);
-        self.entries(keys, |&key| key).enumerate().map(move |(at, entry)| {
-            keys.get(at + AHEAD / 2).into_iter().for_each(prefetch_data);
-            entry
+    pub fn with_data(&self, keys: &[Key]) -> impl ExactSizeIterator<Item = &Object> {
+        keys.iter().take(AHEAD).for_each(|&key| self.prefetch_object(key));
+        keys.iter().take(AHEAD / 2).for_each(|&key| self.prefetch_data(key));
+        keys.iter().enumerate().map(move |(at, &key)| {
+            keys.get(at + AHEAD).into_iter().for_each(|&later| self.prefetch_object(later));
+            keys.get(at + AHEAD / 2).into_iter().for_each(|&next| self.prefetch_data(next));
+            &self.entry(key).object
         })
     }
 
@@ -170,13 +189,30 @@ impl Objects {
         let is_right = |&key: &Key| {
             self.entry(key).object.id == id && self.lives[key as usize].removed.is_none()
         };
-        guess.filter(is_right).or_else(|| self.keys.get(&id).copied().filter(is_right))
+        guess.filter(is_right).or_else(|| self.keys.get(id).copied().filter(is_right))
     }
 
     /// The key of an object that is in the mirror, or lingers.
     #[inline]
     pub fn last_key(&self, id: ObjectId) -> Option<Key> {
-        self.keys.get(&id).copied()
+        self.keys.get(id).copied()
+    }
+
+    /// A hint that that will soon be asked for.
+    #[inline]
+    pub fn expect_key(&self, id: ObjectId) {
+        self.keys.prefetch(id);
+    }
+
+    /// Call it when an object has come, or has new data.
+    pub fn weigh(&mut self, key: Key) {
+        self.data_bytes.resize(self.entries.len(), 0);
+        self.data_bytes[key as usize] = self.entry(key).object.data.size_bytes() as u32;
+    }
+
+    #[inline]
+    pub fn data_bytes(&self, key: Key) -> usize {
+        self.data_bytes[key as usize] as usize
     }
 
     /// The newest news of an object that is in the mirror, or lingers.
@@ -227,7 +263,7 @@ impl Objects {
 
     /// Whether there are keys, and no object has one or lingers.
     pub fn are_all_gone(&self) -> bool {
-        !self.free.is_empty() && self.keys.is_empty() && self.lingering.is_empty()
+        !self.free.is_empty() && self.keys.count() == 0 && self.lingering.is_empty()
     }
 
     /// What each key from `first` on stands for, if its object is in the mirror.
@@ -238,14 +274,14 @@ impl Objects {
 
     /// Takes back an object that still lingers, as it was.
     pub fn revive(&mut self, id: ObjectId) -> Option<Key> {
-        let key = *self.keys.get(&id)?;
+        let key = *self.keys.get(id)?;
         self.lives[key as usize].removed = None;
         self.last_seen.remove(&key);
         Some(key)
     }
 
-    pub fn add(&mut self, object: Object, source: Source, now: Step) -> Key {
-        let key = self.free.pop().unwrap_or(self.entries.len() as Key);
+    pub fn add(&mut self, object: Object, source: Source, now: Step, threshold: Threshold) -> Key {
+        let key = self.free.pop().unwrap_or_else(|| self.fresh.take(&object, threshold));
         self.keys.insert(object.id, key);
         let (history, data_version) = (History::default(), object.version);
         let entry = Entry { object, source, history, data_version };
@@ -261,12 +297,13 @@ impl Objects {
             layer: Layer::PUBLIC,
             exposure: Exposure::Secret,
         };
-        if (key as usize) < self.entries.len() {
-            (self.entries[key as usize], self.lives[key as usize]) = (entry, life);
-        } else {
-            self.entries.push(entry);
-            self.lives.push(life);
+        if self.entries.len() <= key as usize {
+            let object = Object { data: Data::default(), ..entry.object };
+            let vacant = || Entry { object: object.clone(), history: History::default(), ..entry };
+            self.entries.resize_with(key as usize + 1, vacant);
+            self.lives.resize(key as usize + 1, Life { removed: Some(now), ..life });
         }
+        (self.entries[key as usize], self.lives[key as usize]) = (entry, life);
         key
     }
 
@@ -369,7 +406,7 @@ impl Objects {
             let object = &mut self.entries[key as usize].object;
             // It may have been revived and removed again, even in the same step.
             if self.lives[key as usize].removed == Some(then)
-                && self.keys.remove(&object.id).is_some()
+                && self.keys.remove(object.id).is_some()
             {
                 object.data = Data::default();
                 self.last_seen.remove(&key);
