@@ -69,3 +69,18 @@ Two profiles say why, both with plain frames on four busy cores: `city --side 3`
 
 Sending takes a quarter of the concert's profile, and over half of that is the server's side of TCP. So the city can't get from 80% to 65% by reading less: it would have to lose 43% of all that is outside the kernel, in pieces of 1 or 2%.
 The full concert has larger frames than this one, and should gain more from their being packed.
+
+## A second try
+
+A profile of the full city with TLS, with call graphs, put 49% of the bots' time outside the kernel. Sends took 27%, of which half is the server's side of TCP and its waking. Reads took 13%, with the acknowledgements that they send.
+Ordinary viewers are four fifths of the whole, at about 24 µs for a move and a frame. Their 10 µs outside the kernel are mostly waits for memory.
+
+So a connection's state moved from hash tables to an array by bot, where it can be fetched ahead. What is in flight for distant bots is taken out in batches, and a session keeps its first event, its floor and its newest waiting move in place.
+Side by side on five busy cores, `city --side 2 --scale 1.25 --servers 1 --wobble 20` took 0.54 cores for 0.56, and with `--links 40` 0.58 for 0.60. That is one pair each, and barely outside the noise. We had guessed a tenth. **The goal is still missed.**
+
+## The bots' memory
+
+`concert --fans 50000 --outfits 3 --motion human --links 40 --servers 24` could not have been played on 128 GB. With about 17,000 viewers in, the bots held 8.7 GB, and that grows with the square of the crowd.
+A skimmer kept 20 bytes for an object in a list that doubled, a table of parents, and for good the room of the set that it had last brought from another server.
+
+It now keeps each object as four varints, parent included, in chunks of 2 kB, and frees what it brought once all of that is rebound. With 18,300 viewers of the same seed, the bots held 2.7 GB. A server that relays frames uses the same skimmer.

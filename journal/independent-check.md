@@ -288,3 +288,16 @@ The code is older than the rewrite, but only pacing makes a viewer miss so many 
 **Scripts of old bugs.** Of 124, 116 passed on the first build, and one more once it had its simulator. Four that missed a time passed when they were run again, three of them beside 23b1e360 and with its figures.
 One shows the known wait after a power cut. The rush of handshakes failed its own control at first, and passed later. That makes 122. One proves nothing here: the 1,600 clients of a stopped region couldn't all connect, on 23b1e360 either.
 That last script also needed a new layout, since all of an owner's regions now stop together. Of the scripts, 18 were run on one of the last builds, and the rest only on earlier ones.
+
+## The check repeated on d6da7c3e
+
+The last merges of the redesign had come after the check above, so it was repeated. The machine's load was 20 to 200 on 32 cores, so these runs judge answers and not deadlines. **Nothing was lost.**
+
+| run | result |
+| --- | --- |
+| `scripts/audit --safety-only --tls --viewers 100 --objects 1500 --seed 1743120329`, with all 25 faults | All 17 results kept |
+| The second client, 16 of its 37 runs: storms, drains, joins, rolling restarts, bad disks, failure domains, partitions and squeezes | Each missed deadlines. In the two with squeezes, near objects paused for over 5 s. One storm had **two answers that the client objected to**, and 15 sessions that lingered |
+| 121 scripts of old bugs, leaving out those for C and C# | 116 passed, and one shows the known wait after a power cut. Four failed by themselves |
+
+Both answers were `UNKNOWN_PARENT`, to a player who boarded while views were seconds late (seed 822321664). A player can't board what its view doesn't show, which would explain them, but we didn't trace them.
+Three of the four scripts emptied the directory and expected the servers to fill it. They passed once they ran `meridian restore-directory`. The fourth finds no placement of the shape that it needs, and proves nothing.

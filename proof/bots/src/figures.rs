@@ -5,7 +5,7 @@ mod network;
 
 use std::{collections::BTreeMap, fmt, ops::Range};
 
-use meridian_checker::{Report, Run};
+use meridian_checker::{Fault, Report, Run};
 use meridian_world::Moment;
 use serde::Serialize;
 
@@ -119,7 +119,7 @@ impl Figures {
         threads.extend(totals.iter().flat_map(|meter| meter.threads.clone()));
         let busiest_thread = threads.iter().max_by(|one, other| one.cores.total_cmp(&other.cores));
         let slowness = |server: &str| Some(local?.slowness(server.parse().ok()?));
-        let faults = run.faults.iter();
+        let describe = |it: &Fault| format!("{:.1} s: {}", it.at.0 as f64 / 1e6, it.what);
         Self {
             valid: bots.flaws().chain(network.flaw()).next().is_none(),
             workload: run.world.name.clone(),
@@ -142,9 +142,7 @@ impl Figures {
             updates_per_s: per_s(tally.updates),
             moves_per_s: per_s(tally.moves),
             faults_injected: run.faults.len(),
-            faults: faults
-                .map(|it| format!("{:.1} s: {}", it.at.0 as f64 / 1e6, it.what))
-                .collect(),
+            faults: run.faults.iter().map(describe).collect(),
             hiccups: observed.evidence.hiccups.len(),
             server_cores: usage.map(|usage| usage.cores),
             server_cores_allowed: match observed.server_cores {
