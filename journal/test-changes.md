@@ -946,3 +946,7 @@ a founding folder that was replaced must now exit, and only the new paced walker
 - `where_most_servers_overrun_only_a_crowd_is_helped…`, in the balancer's `teams`, had a hot spot that only lacked room. [That no longer gets help](needless-helpers.md), so it is now also full. The assertions are the same.
 - D19's story, which is expected to fail, passed once Raft's heartbeats drew other dice. The bug is still there. It now plays four lucks, the old one among them, and fails if any does.
 - D3's story of two very slow servers, which is expected to fail, passed at 3% of their CPU once [a slow host stopped proposing](bugs/d3-overload-freezes-near-objects.md#a-slow-host-put-off-its-own-verdict). It now plays those cities at 2% as well.
+
+## A flood of commands
+
+`a_flood_of_commands_is_cut_into_entries_of_a_bounded_size_in_order` moved to `host/src/drafts.rs` with the code that it tests. It asks for the same sizes, and now compares every byte where it had checked their order.

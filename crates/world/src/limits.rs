@@ -20,6 +20,9 @@ pub const MAX_BATCH_REQUESTS: usize = 8192;
 pub const CHANGE_WINDOW_BYTES: usize = 1 << 20;
 /// An entry takes no more commands once it has this much. They wait for the next.
 pub const FULL_ENTRY_BYTES: usize = 2 << 20;
+/// The same for so many changes that name a parent, and for a batch too. Each walks its whole group, and in a
+/// group of 50 takes as long as 150 moves.
+pub const FULL_ENTRY_ATTACHMENTS: usize = 32;
 /// With more operations waiting, a loss is likely from a full queue, which repeats would keep full.
 pub const MAX_REPEATED_OPERATIONS: usize = 8192;
 /// Commands beyond this, for one region's next entries, are dropped. Their senders try again later.
@@ -51,8 +54,10 @@ pub const FIRST_CUT_PAGE_BYTES: usize = 16 << 10;
 /// Objects that enter a set together are cut into frames with about this much of their data.
 pub const MAX_ENTERING_BYTES: usize = 256 << 10;
 /// A client sees nothing of a message until it has all of it, and takes 1.5 s of silence for a
-/// failure. So a longer one goes in parts, of which a link of 100 kbit/s carries one in that time.
+/// failure. So a longer one goes in parts.
 pub const MESSAGE_PART_BYTES: usize = 16 << 10;
+/// The same for a link that may be narrow. Each packet then brings a whole part, however many are lost.
+pub const SHORT_PART_BYTES: usize = 1 << 10;
 /// A client this far behind gets no more frames until it has caught up, and then the newest state.
 pub const MAX_CLIENT_BACKLOG_BYTES: usize = 32 << 10;
 /// The kernel's buffer for each client. It is small, so that a slow reader soon shows as a backlog.
