@@ -84,3 +84,6 @@ Side by side on five busy cores, `city --side 2 --scale 1.25 --servers 1 --wobbl
 A skimmer kept 20 bytes for an object in a list that doubled, a table of parents, and for good the room of the set that it had last brought from another server.
 
 It now keeps each object as four varints, parent included, in chunks of 2 kB, and frees what it brought once all of that is rebound. With 18,300 viewers of the same seed, the bots held 2.7 GB. A server that relays frames uses the same skimmer.
+
+That run was stopped in its set-up, with 26,000 viewers in after 49 s of a clock slowed 12 times, since its five busy cores would have needed half an hour more. The bots then held 5.4 GB. **Neither that crowd nor the full arena has been played to its end.**
+With `--fans 10000 --scale 0.3 --outfits 3 --motion human --links 40 --servers 8 --seconds 3 --witnesses 60 --slow-time 6`, both were valid on those cores, and each was checked in under 20 s. Both missed many deadlines, and broke no other promise.
