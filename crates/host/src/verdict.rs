@@ -67,6 +67,10 @@ impl Verdict {
         // Such a server still gets through its work, so that goes only to servers that have room for it.
         let own = match defect.filter(|_| mesh.median_load(Load(0)) < Load::BEHIND) {
             Some(waiting) => (load.max(Load::OVERLOADED), Some(waiting)),
+            // It saves all the copies that come back at once, which keeps even a sound disk busy.
+            None if self.outlier.is_just_back(now) => {
+                (load, lateness.waiting().filter(|it| *it != Waiting::Disk))
+            }
             None => (load, lateness.waiting()),
         };
         self.outlier.review(now, own, mesh.heard());

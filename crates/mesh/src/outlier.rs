@@ -145,6 +145,11 @@ impl Outlier {
         if let State::Resting { until } = self.state { until - now } else { Duration::ZERO }
     }
 
+    /// Whether it is still taking its work back after a rest.
+    pub fn is_just_back(&self, now: Moment) -> bool {
+        self.returned_at.is_some_and(|then| now - then < timing::RECOVERY)
+    }
+
     /// It spends what is left of its rest on catching up, so being behind doesn't prolong that.
     pub fn begin_return(&mut self) {
         self.is_returning = self.is_slow();

@@ -81,6 +81,19 @@ fn a_large_scan_travels_in_pages_and_is_still_from_one_moment() {
 }
 
 #[test]
+fn a_first_set_comes_in_parts_that_even_a_narrow_link_carries_often() {
+    let (mut town, _) = crowded_town(90, 90);
+    town.admit(fan(ObjectId(200), town.now));
+    let lengths = |town: &Town| {
+        Vec::from_iter(town.guests.last().unwrap().heard.iter().map(|(.., message)| message.len()))
+    };
+    while lengths(&town).iter().sum::<usize>() < 100_000 {
+        town.step();
+    }
+    assert!(lengths(&town).into_iter().max() < Some(5000));
+}
+
+#[test]
 fn a_client_that_reads_steadily_is_kept_however_long_its_backlog_lasts() {
     let (mut town, _) = crowded_town(90, 90);
     town.admit(fan(ObjectId(200), town.now));
