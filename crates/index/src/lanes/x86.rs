@@ -3,6 +3,7 @@
 use std::arch::x86_64::{__m256i, __m512i, _CMP_LE_OQ, _MM_HINT_T1, _pdep_u64, _pext_u64};
 
 use bytemuck::cast;
+use meridian_world::Place;
 use pulp::{
     Scalar,
     core_arch::x86::Sse,
@@ -10,7 +11,10 @@ use pulp::{
 };
 
 use super::{Instructions, LOW_BITS, Lanes};
-use crate::seats::{Block, Head};
+use crate::{
+    bodies::Spot,
+    masks::{Block, rank},
+};
 
 /// Makes a closure one that can be called only once. Any other is called through a shim, which the compiler
 /// may not inline, and then every SIMD instruction in it becomes a call.
@@ -38,31 +42,38 @@ pub(super) fn prefetch(line: *const i8) {
 
 /// The seats of the `at`-th eight slots of a block.
 #[inline(always)]
-fn eight(V4 { avx512f, .. }: V4, Block { head, words }: Block, at: usize) -> __m512i {
+fn eight(V4 { avx512f, .. }: V4, Block { head, stored, words }: Block, at: usize) -> __m512i {
     let (all, some) = ((head.all >> (8 * at)) as u8, (head.some >> (8 * at)) as u8);
-    let own = avx512f._mm512_maskz_mov_epi64(some, cast(words.as_chunks::<8>().0[at]));
+    let packed =
+        cast(*words[rank(stored, 8 * at).min(56)..].first_chunk::<8>().expect("it has 64"));
+    let own = avx512f._mm512_mask_expand_epi64(packed, (stored >> (8 * at)) as u8, packed);
+    let own = avx512f._mm512_maskz_mov_epi64(some, own);
     avx512f._mm512_mask_mov_epi64(own, all, cast([u64::MAX; 8]))
 }
 
 impl Lanes for V4 {
     #[inline(always)]
-    fn replace(
-        self,
-        (old, words): (Head, &mut [u64; 64]),
-        new: Block,
-        seats: u64,
-        before: &mut [u64; 64],
-    ) -> u64 {
-        let mut differing = 0;
-        for at in 0..8 {
-            let (had, now) = (eight(self, Block { head: old, words }, at), eight(self, new, at));
-            (words.as_chunks_mut::<8>().0[at], before.as_chunks_mut::<8>().0[at]) =
-                (cast(now), cast(had));
-            let flipped = self.avx512f._mm512_xor_si512(had, now);
-            differing |= u64::from(self.avx512f._mm512_test_epi64_mask(flipped, cast([seats; 8])))
-                << (8 * at);
+    fn transpose(self, spots: [&Spot; 8], origin: Place) -> [[f32; 8]; 4] {
+        V3::transpose(*self, spots, origin)
+    }
+
+    #[inline(always)]
+    fn having(self, bits: u64, words: &[u64; 64]) -> u64 {
+        let mut found = 0;
+        for (at, &words) in words.as_chunks::<8>().0.iter().enumerate() {
+            let having = self.avx512f._mm512_test_epi64_mask(cast(words), cast([bits; 8]));
+            found |= u64::from(having) << (8 * at);
         }
-        differing
+        found
+    }
+
+    #[inline(always)]
+    fn compare(self, [old, new]: [Block; 2], seats: u64, flipped: &mut [u64; 64]) -> u64 {
+        for (at, flipped) in flipped.as_chunks_mut::<8>().0.iter_mut().enumerate() {
+            let all = self.avx512f._mm512_xor_si512(eight(self, old, at), eight(self, new, at));
+            *flipped = cast(self.avx512f._mm512_and_si512(all, cast([seats; 8])));
+        }
+        self.having(seats, flipped)
     }
 
     #[inline(always)]
@@ -126,6 +137,36 @@ impl Lanes for V4 {
 }
 
 impl Lanes for V3 {
+    #[inline(always)]
+    fn transpose(self, spots: [&Spot; 8], origin: Place) -> [[f32; 8]; 4] {
+        let Self { avx, avx2, .. } = self;
+        let origin = cast([[origin.x, origin.y, origin.z, 0]; 2]);
+        let mut pairs = [origin; 4];
+        for at in 0..4 {
+            pairs[at] = avx2._mm256_sub_epi32(cast([*spots[at], *spots[at + 4]]), origin);
+        }
+        let [a, b, c, d] = pairs;
+        let low = [avx2._mm256_unpacklo_epi32(a, b), avx2._mm256_unpacklo_epi32(c, d)];
+        let high = [avx2._mm256_unpackhi_epi32(a, b), avx2._mm256_unpackhi_epi32(c, d)];
+        [
+            cast(avx._mm256_cvtepi32_ps(avx2._mm256_unpacklo_epi64(low[0], low[1]))),
+            cast(avx._mm256_cvtepi32_ps(avx2._mm256_unpackhi_epi64(low[0], low[1]))),
+            cast(avx._mm256_cvtepi32_ps(avx2._mm256_unpacklo_epi64(high[0], high[1]))),
+            cast(avx2._mm256_unpackhi_epi64(high[0], high[1])),
+        ]
+    }
+
+    #[inline(always)]
+    fn having(self, bits: u64, words: &[u64; 64]) -> u64 {
+        let mut lacking = 0;
+        for (at, &words) in words.as_chunks::<4>().0.iter().enumerate() {
+            let common = self.avx2._mm256_and_si256(cast(words), cast([bits; 4]));
+            let empty = self.avx2._mm256_cmpeq_epi64(common, cast([0_u64; 4]));
+            lacking |= (self.avx._mm256_movemask_pd(cast(empty)) as u64) << (4 * at);
+        }
+        !lacking
+    }
+
     #[inline(always)]
     fn at_most(self, left: Self::f32s, right: Self::f32s) -> u64 {
         let lanes = self.avx._mm256_cmp_ps::<_CMP_LE_OQ>(cast(left), cast(right));
@@ -202,6 +243,14 @@ mod tests {
         assert!(to[..count].iter().eq(selected.map(|(_, item)| item)));
         assert_eq!(lanes.deposit(items[0], masks[0]), Scalar.deposit(items[0], masks[0]));
         assert_eq!(lanes.extract(items[0], masks[0]), Scalar.extract(items[0], masks[0]));
+        let block = std::array::from_fn(|at| masks[at % masks.len()] >> (at / 2));
+        assert_eq!(lanes.having(1 << 9, &block), Scalar.having(1 << 9, &block));
+        let spots: [Spot; 8] = std::array::from_fn(|at| Spot {
+            coordinates: [masks[at] as u32, items[at] as u32, items[at + 8] as u32],
+            sight: left[at],
+        });
+        let (spots, origin) = (spots.each_ref(), spots[3].place());
+        assert_eq!(lanes.transpose(spots, origin), Scalar.transpose(spots, origin));
         assert_eq!(lanes.top_bits(cast(left)), Scalar.top_bits(cast(left)));
     }
 
