@@ -28,7 +28,7 @@ use std::{
 use bytes::Bytes;
 use meridian_node::LinkEvent;
 use meridian_placement::{Halt, Map};
-use meridian_socket::{Authority, Buffer, ClientTls, Ended, ServerTls};
+use meridian_socket::{Authority, Buffer, ClientTls, Ended, ServerTls, TlsChannel};
 use meridian_world::{HashMap, Moment, ServerId, Workers, limits};
 use mio::{Registry, Token, event::Event, net::TcpStream};
 use slab::Slab;
@@ -378,7 +378,8 @@ impl Peers {
 
     fn accept(&mut self, now: Moment, tcp: TcpStream) -> io::Result<()> {
         let stage = Stage::Opening { dialled: None, deadline: now + OPENING_TIME };
-        let link = Link::new(tcp, self.tls.0.accept()?.into(), stage, &self.gate.own().encode())?;
+        let link =
+            Link::new(tcp, TlsChannel::accept(&self.tls.0)?, stage, &self.gate.own().encode())?;
         self.insert(link).map(drop)
     }
 
@@ -398,9 +399,9 @@ impl Peers {
     fn connect(&mut self, id: ServerId, stage: Stage, lane: Lane) -> io::Result<()> {
         let address = self.peers.get_mut(&id).and_then(|peer| peer.address.next());
         let tcp = TcpStream::connect(address.ok_or(io::ErrorKind::AddrNotAvailable)?)?;
-        let tls = self.tls.1.connect(Authority::MEMBER)?;
+        let tls = TlsChannel::connect(&self.tls.1, Authority::MEMBER)?;
         let greeting = Greeting { lane, ..self.gate.own().clone() };
-        self.insert(Link::new(tcp, tls.into(), stage, &greeting.encode())?).map(drop)
+        self.insert(Link::new(tcp, tls, stage, &greeting.encode())?).map(drop)
     }
 
     fn insert(&mut self, mut link: Link) -> io::Result<usize> {

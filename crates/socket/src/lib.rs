@@ -5,15 +5,20 @@
 //! and read with one call, into a buffer that the whole thread shares. A connection holds memory
 //! only for what the kernel would not take, or for a message that has half arrived.
 
+mod channel;
 mod framing;
 #[cfg(test)]
 mod fuzz;
+mod handshake;
 mod origins;
+mod record;
 mod socket;
 mod stream;
 mod tls;
+mod traffic;
 mod upgrade;
 
+pub use channel::TlsChannel;
 pub use framing::Inbox;
 pub use origins::Origins;
 pub use socket::Socket;

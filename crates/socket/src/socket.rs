@@ -16,7 +16,7 @@ use tungstenite::{
 };
 
 use crate::{
-    ClientTls, Ended, Inbox, Origins, ServerTls, Stream,
+    ClientTls, Ended, Inbox, Origins, ServerTls, Stream, TlsChannel,
     framing::{Decoder, apply_mask},
     upgrade::Upgrade,
 };
@@ -46,7 +46,7 @@ pub struct Socket {
 impl Socket {
     /// The server's end of a connection just accepted, taking messages of up to `limit_bytes`.
     pub fn accept(tcp: TcpStream, tls: Option<&ServerTls>, limit_bytes: usize) -> io::Result<Self> {
-        let tls = tls.map(ServerTls::accept).transpose()?.map(Into::into);
+        let tls = tls.map(TlsChannel::accept).transpose()?;
         Ok(Self::new(Stream::new(tcp, tls)?, Upgrade::default(), Decoder::new(true, limit_bytes)))
     }
 
@@ -67,7 +67,7 @@ impl Socket {
         let host = uri.host().unwrap_or_default().trim_matches(['[', ']']);
         let (tls, usual_port) = match (uri.scheme_str(), tls) {
             (Some("ws"), _) => (None, 80),
-            (Some("wss"), Some(tls)) => (Some(tls.connect(host)?.into()), 443),
+            (Some("wss"), Some(tls)) => (Some(TlsChannel::connect(tls, host)?), 443),
             (Some("wss"), None) => return Err(invalid("needs a certificate to trust")),
             _ => return Err(invalid("must begin with ws:// or wss://")),
         };

@@ -37,7 +37,7 @@ pub enum TlsError {
 
 /// What the end that listens needs for TLS. Cheap to clone.
 #[derive(Clone, Debug)]
-pub struct ServerTls(Arc<RwLock<Arc<ServerConfig>>>);
+pub struct ServerTls(pub(crate) Arc<RwLock<Arc<ServerConfig>>>);
 
 impl ServerTls {
     /// Shows a chain of certificates, with the first one's key, and asks clients for none.
@@ -50,6 +50,7 @@ impl ServerTls {
     fn new(mut config: ServerConfig) -> Self {
         // A client's next connection is to another server, which could not resume this one.
         config.send_tls13_tickets = 0;
+        config.enable_secret_extraction = true;
         Self(Arc::new(RwLock::new(Arc::new(config))))
     }
 
@@ -59,7 +60,7 @@ impl ServerTls {
         *self.0.write().unwrap_or_else(PoisonError::into_inner) = config;
     }
 
-    fn config(&self) -> Arc<ServerConfig> {
+    pub(crate) fn config(&self) -> Arc<ServerConfig> {
         self.0.read().unwrap_or_else(PoisonError::into_inner).clone()
     }
 
@@ -84,7 +85,12 @@ impl ClientTls {
             return Err(pem::Error::NoItemsFound.into());
         }
         let config = client_config()?.with_root_certificates(roots).with_no_client_auth();
-        Ok(Self(Arc::new(config)))
+        Ok(Self::new(config))
+    }
+
+    fn new(mut config: ClientConfig) -> Self {
+        config.enable_secret_extraction = true;
+        Self(Arc::new(config))
     }
 
     /// Begins this end of one connection, to a server that must prove to be `host`.
@@ -147,7 +153,7 @@ impl Authority {
             .with_single_cert(chain.clone(), key.clone_key())?;
         let client =
             client_config()?.with_root_certificates(roots).with_client_auth_cert(chain, key)?;
-        Ok((ServerTls::new(server), ClientTls(Arc::new(client))))
+        Ok((ServerTls::new(server), ClientTls::new(client)))
     }
 
     fn issue(

@@ -3,7 +3,7 @@
 use std::io::{self, IoSlice};
 
 use bytes::Bytes;
-use meridian_socket::{Buffer, Ended, Stream};
+use meridian_socket::{Buffer, Ended, Stream, TlsChannel};
 use meridian_world::{Moment, ServerId, timing};
 use mio::net::TcpStream;
 
@@ -52,12 +52,7 @@ pub enum Stage {
 }
 
 impl Link {
-    pub fn new(
-        tcp: TcpStream,
-        tls: rustls::Connection,
-        stage: Stage,
-        greeting: &[u8],
-    ) -> io::Result<Self> {
+    pub fn new(tcp: TcpStream, tls: TlsChannel, stage: Stage, greeting: &[u8]) -> io::Result<Self> {
         give_up_after(&tcp, timing::LINK_PATIENCE)?;
         let mut stream = Stream::new(tcp, Some(tls))?;
         let mut first = Batch::default();
