@@ -45,8 +45,9 @@ The player walks among 1,000 walkers and 700 props. Each row is one run of 20 s,
 At 3% loss among 1,400 walkers, three players' nearest 20 were over 250 ms old for 0.6% to 0.9% of the time. With plain frames that was 1.4% to 1.9%, and nobody was told `throttled`,
 so that gain is BBR's alone. The near set's change was never measured apart from pacing.
 
-**A login at 100 kbit/s is not reliable.** A client hears only whole messages, and one of 8 to 16 kB can take over its 1.5 s there. With 1,700 objects and packed frames, all six logins took their server for silent at least twice.
-Five had their sets after 7 to 8 s. One of the three that had other servers to try took 21 s. A server could ask for patience just before a large frame, or cut frames and TLS records smaller. Neither is built.
+**A login at 100 kbit/s used to keep reconnecting.** A client hears only whole messages, and one of 8 to 16 kB can take over its 1.5 s there. With 1,700 objects, four logins took their servers for silent
+14 times in 22 s, and two never had their sets. So until a client has reported a frame, and while it is paced, frames go in parts of 1 to 4 kB, each in its own TLS record.
+In one run all four then had their sets in 7.1 to 7.4 s, on their first connections. At 60 kbit/s that took 12 s, and near objects were still 12 s behind. The price is up to 64 sends for a first frame.
 
 ## What failed
 

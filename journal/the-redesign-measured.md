@@ -96,5 +96,5 @@ The last column is how long the machine's CPUs waited for its host's, over each 
 
 ## Left
 
-- Fronts cost more than before, though they send 40% of the bytes. We don't know why.
+- Fronts cost more than before, though they send 40% of the bytes. [Most of that had left the pools](the-fronts-cpu.md).
 - A crowd's frame is dearer than it was, and its servers take a tenth to a third more memory.

@@ -1,0 +1,58 @@
+# The fronts' CPU: TLS records, allocators and huge pages
+
+## Problem
+
+After [the redesign](the-redesign-measured.md) the city's fronts took 5.1 cores, up from 4.4, though they sent 40% of the bytes. That is 27 µs for each viewer and tick.
+
+**Most of that growth was only work that had left the pools.** With attackers, fronts and all pools together took 5.7 to 5.9 cores before, and 5.4 to 6.2 after. With `--links 120` they did grow, from 5.4–5.7 to 6.5.
+Part of that is [reports of frames](pacing.md). The kernel's counts for some 130 sockets showed 0.58 segments of input for each one sent before, and 0.75 after. Bare acknowledgements from the server rose from 0.36 to 0.43.
+BBR was no cause: both versions had it, as the machine's default.
+
+A profile of the city's fronts:
+
+| share | in |
+| --- | --- |
+| 31% | `send`. Of that, 19 points are loopback delivering to the bot and waking it |
+| 10% | `recv` |
+| 8% | `epoll_wait`, TCP's timers and the rest of the kernel |
+| 51% | our own code and its libraries. Only `memmove` and the allocator had over 2% |
+
+The time goes to cache misses, of up to 400 ns each on this virtual machine. A connection is touched ten times a second, so all of it is cold.
+
+## Options
+
+Eight clusters ran **at the same moment** on one machine of 32 cores, six times, on seeds 52000 to 52005. So all had the same neighbours. In one round the host withheld a tenth of the CPU, and two runs missed deadlines. The other 46 were clean.
+6eb52a7c has the switches.
+
+    meridian bench city --side 3 --servers 2 --tls --wobble 20 --seconds 10 --witnesses 20
+
+| variant | servers' cores, by round | fronts, median | bots | memory, MB |
+| --- | --- | --- | --- | --- |
+| 69b789c8 | 1.37, 1.55, 1.41, 1.29, 1.26, 1.26 | 0.69 | 0.79 | 349 |
+| sockets, frames, writers, accounts and answered connections fetched ahead | 1.37, 1.53, 1.39, 1.29, 1.24, 1.24 | 0.68 | 0.79 | 355 |
+| **and TLS records sealed and opened in place** | 1.25, 1.39, 1.25, 1.19, 1.14, 1.13 | 0.59 | 0.71 | 335 |
+| that, with fat LTO and one unit of code | 1.24, 1.38, 1.25, 1.16, 1.11, 1.12 | 0.59 | 0.70 | 332 |
+| or with Reno on loopback (`X_RENO`) | 1.25, 1.38, 1.24, 1.17, 1.13, 1.13 | 0.59 | 0.70 | 336 |
+| or with jemalloc (`X_ALLOC=j`) | 1.25, 1.39, 1.25, 1.17, 1.13, 1.12 | 0.60 | 0.70 | 295 |
+| or with huge pages wherever three quarters are in use (`X_COLLAPSE=384`) | 1.22, 1.34, 1.21, 1.14, 1.10, 1.09 | 0.58 | 0.70 | 360 |
+| or with jemalloc, and huge pages from a half | 1.22, 1.34, 1.20, 1.12, 1.08, 1.08 | 0.58 | 0.70 | 336 |
+
+## Choice
+
+**Records in place**, which save 8 to 10% of all the servers' CPU, since links between servers gain too. rustls allocates for each record, copies it several times, and keeps its keys behind pointers that we can't fetch ahead.
+
+The price is 250 lines of protocol that we must keep secure. rustls still does the handshake and derives every key, through its interface for kernel TLS, and ring does the ciphers.
+We frame records, number them, change a key after 8 million, and handle alerts. The tests play both ends against rustls with all three ciphers, in TLS 1.2 and 1.3.
+A TLS 1.2 connection ends when its key is worn out, or if it asks to renegotiate.
+
+The rest were left out. Fat LTO saves 1% for a much longer build. **jemalloc deserves another look**: it saves 12% of the memory, or 4% of the CPU if that goes on huge pages. It wasn't tried on a crowd, or on a world that empties, and it needs `make` to build.
+
+## Wrong guesses
+
+- **That fetching ahead would save a tenth.** The functions that waited did leave the profile, and the loops that fetch took their place. It saves 2% of a front.
+- **That the allocator's cold free lists mattered.** A cache of each thread's freed blocks (`X_ALLOC=c`) changed nothing in one pair of runs, and nor did jemalloc's.
+
+## Left
+
+The full city's fronts should now take about 4.4 cores, against a goal of 3.0. Over 60% of that is the kernel, so [the floor](socket-floor.md) of 2.7 stands unless there are fewer messages.
+Asking a still viewer for reports less often might save 2%, by estimate, but it would be paced half a second later.
