@@ -47,7 +47,8 @@ so that gain is BBR's alone. The near set's change was never measured apart from
 
 **A login at 100 kbit/s used to keep reconnecting.** A client hears only whole messages, and one of 8 to 16 kB can take over its 1.5 s there. With 1,700 objects, four logins took their servers for silent
 14 times in 22 s, and two never had their sets. So until a client has reported a frame, and while it is paced, frames go in parts of 1 to 4 kB, each in its own TLS record.
-In one run all four then had their sets in 7.1 to 7.4 s, on their first connections. At 60 kbit/s that took 12 s, and near objects were still 12 s behind. The price is up to 64 sends for a first frame.
+In four runs all 16 then had their sets in 7.1 to 7.5 s. Three reconnected once, at the same moment of one run on a very busy machine, and we don't know why.
+At 60 kbit/s that took 12 s, and near objects were still 12 s behind. The price is up to 64 sends for a first frame.
 
 ## What failed
 
