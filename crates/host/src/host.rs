@@ -371,8 +371,8 @@ impl Host {
             self.next_tick = now.next_beat(timing::STEP, timing::SLOT_PHASE + timing::SLOT);
             self.tick();
         }
-        // Each entry of a slow host has all that gathered during the last, and puts its verdict off for longer.
-        if self.slots.handle_timeout(now) && !self.verdict.is_suspect() {
+        // Each entry of a starved host has all that gathered during the last, and puts its verdict off for longer.
+        if self.slots.handle_timeout(now) && !self.verdict.is_delayed_by_work() {
             self.close_slot();
         }
     }

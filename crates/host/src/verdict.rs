@@ -34,6 +34,8 @@ pub(crate) struct Verdict {
     outlier: Outlier,
     /// Set while it is slow.
     cause: Option<Cause>,
+    /// As of the last heartbeat.
+    waits_for_cpu: bool,
     sheds_copies: bool,
     /// Until then it has only just been found slow, and puts off all the work that it can.
     handing_over_until: Moment,
@@ -74,6 +76,7 @@ impl Verdict {
             None => (load, lateness.waiting()),
         };
         self.outlier.review(now, own, mesh.heard());
+        self.waits_for_cpu = matches!(lateness.waiting(), Some(Waiting::Cpu(_)));
         let cause = defect.map(Waiting::cause).or(self.cause).or(own.1.map(Waiting::cause));
         self.set_cause(now, cause.filter(|_| self.outlier.is_slow()));
 
@@ -130,9 +133,10 @@ impl Verdict {
         self.cause.is_some()
     }
 
-    /// Whether it is about to be found slow, unless it recovers at once.
-    pub fn is_suspect(&self) -> bool {
-        self.outlier.is_suspect()
+    /// Whether it is about to be found short of CPU, unless it recovers at once. Any work puts that off.
+    /// A slow disk or network delays no heartbeat.
+    pub fn is_delayed_by_work(&self) -> bool {
+        self.outlier.is_suspect() && self.waits_for_cpu
     }
 
     pub fn cause(&self) -> Option<Cause> {
