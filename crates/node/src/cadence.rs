@@ -19,6 +19,9 @@ pub(crate) struct Cadence {
     look: Moment,
     /// When the last step began.
     began: Moment,
+    /// When the last step that was cued began.
+    served: Moment,
+    v: u32,
     /// When the front's last step had begun, as of then.
     cued: Option<Moment>,
     /// Whether the next cue starts a step, however late it is.
@@ -64,6 +67,8 @@ impl Cadence {
             beat,
             look,
             began: now,
+            served: now,
+            v: std::env::var("V").map_or(0u32, |it| it.parse().unwrap()),
             cued: None,
             is_hurried: false,
             publishers: BTreeMap::new(),
@@ -95,13 +100,21 @@ impl Cadence {
         self.is_hurried = true;
     }
 
+    /// The step that has begun leaves its cue to the next, which follows at once.
+    pub fn keep_cue(&mut self) {
+        (self.cued, self.is_hurried) = (None, true);
+    }
+
     /// When to call [`Self::is_due`] next, if the front's last step began at `cued`.
     ///
     /// A late front is waited for, but only for so much `patience`. It has to send every frame, so frames that
     /// were written meanwhile would only grow old. And if the whole process was paused, the feeds have yet to be read.
     pub fn next_look(&self, cued: Moment, patience: Duration) -> Moment {
         let is_cued = cued >= self.beat || self.is_hurried && self.cued != Some(cued);
-        if is_cued { self.look } else { self.look.max(self.began + patience) }
+        // A step that wrote no frames is no reason to put off the next that can.
+        let since =
+            if self.cued == Some(cued) || self.v & 64 == 0 { self.began } else { self.served };
+        if is_cued { self.look } else { self.look.max(since + patience) }
     }
 
     /// When the next step begins at the earliest.
@@ -130,7 +143,9 @@ impl Cadence {
         let front_lateness = Some(cued - self.beat).filter(|it| *it < self.step);
         let lateness = (now - self.look) + front_lateness.unwrap_or_default();
         let is_cued = self.cued.replace(cued) != Some(cued) || cued >= self.beat;
-        self.is_hurried &= !is_cued;
+        if is_cued {
+            (self.is_hurried, self.served) = (false, now);
+        }
         let stride = Stride { length: now - self.began, lateness, missed, is_cued };
         let served = self.beat + self.step * missed;
         self.publishers.retain(|_, it| it.last_beat + self.step >= served);

@@ -202,6 +202,13 @@ impl<O: Outlet> Connection<O> {
         if self.line.is_watched() { 0 } else { self.steps_between_frames(me) as u8 }
     }
 
+    /// Has its client merge its moves, from the next message on.
+    pub(crate) fn limit_credit(&mut self) {
+        if let Stage::Session(session) = &mut self.stage {
+            session.set_credit(true, &mut self.line.notice);
+        }
+    }
+
     /// Has its client put up with this much `silence`.
     pub(crate) fn ask_for_patience(&mut self, now: Moment, silence: Duration) {
         if let Stage::Session(_) = &self.stage {

@@ -225,6 +225,9 @@ impl<O: Outlet> Sessions<O> {
             // The end of the next step may be further off than they would wait.
             self.table.wake_all();
             for (connection, _) in self.table.awake() {
+                if std::env::var("V").map_or(0u32, |it| it.parse().unwrap()) & 128 > 0 {
+                    connection.limit_credit();
+                }
                 connection.ask_for_patience(now, timing::CLIENT_SILENCE * needed);
             }
         }

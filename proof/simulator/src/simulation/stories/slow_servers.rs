@@ -77,6 +77,14 @@ fn so_a_crash_beside_it_costs_no_more_than_any_other() {
 }
 
 #[test]
+fn an_owner_goes_on_committing_while_its_disk_awaits_the_verdict() {
+    (0..3).into_par_iter().for_each(|luck| {
+        let verdict = town_with(Defect::Disk(100), vec![0], luck).run();
+        assert_eq!(verdict.report.as_ref().unwrap().longest_pause_ms, 0.0, "{verdict}");
+    });
+}
+
+#[test]
 fn nothing_moves_while_all_share_the_defect() {
     DEFECTS[..4].par_iter().for_each(|&defect| {
         let scenario = town_with(defect, (0..SERVERS).collect(), 0);
