@@ -45,8 +45,8 @@ pub(crate) struct Peers {
     had_room_at: Moment,
     /// Since when its work has taken all of its time.
     full_since: Option<Moment>,
-    /// Whether a peer rests, so that its work stays with the others for half a minute or more.
-    has_resting: bool,
+    /// How many peers rest. Their work stays with the others for half a minute or more.
+    resting: usize,
 }
 
 impl Peers {
@@ -61,10 +61,9 @@ impl Peers {
         let mut weights = Vec::from_iter(peers().map(|it| it.own_weight));
         // A failed server's viewers come all at once, and that is over before any helper is ready.
         let has_lost_one = weights.len() < std::mem::replace(&mut self.count, weights.len());
-        self.has_resting = heard.values().any(|it| it.health == Health::Slow);
-        if has_lost_one
-            && !(self.has_resting
-                && std::env::var("V").map_or(0u32, |it| it.parse().unwrap()) & 512 > 0)
+        let resting = heard.values().filter(|it| it.health == Health::Slow).count();
+        let has_one_gone_to_rest = resting > std::mem::replace(&mut self.resting, resting);
+        if has_lost_one && !has_one_gone_to_rest
             || 2 * peers().filter(is_at_ease).count() < self.count
         {
             self.uneasy_until = now + timing::SETTLING_AFTER_OVERLOAD;
@@ -95,12 +94,10 @@ impl Peers {
         weight / CROWD_OVER_TYPICAL > self.typical_weight || weight > self.total_weight || is_rush
     }
 
-    /// Whether this server has been full for longer than a busy neighbour's hiccup lasts.
+    /// Whether this server has been full for longer than a busy neighbour's hiccup lasts. Beside a
+    /// resting peer, being full is no hiccup.
     pub fn is_full(&self, now: Moment) -> bool {
-        self.full_since.is_some_and(|since| {
-            self.has_resting && std::env::var("V").map_or(0u32, |it| it.parse().unwrap()) & 256 > 0
-                || now - since >= timing::FULL_FOR
-        })
+        self.full_since.is_some_and(|since| self.resting > 0 || now - since >= timing::FULL_FOR)
     }
 
     /// Whether to ask them for help with a crowd that has this `weight`, and which `has_team` or not.

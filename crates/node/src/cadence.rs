@@ -19,11 +19,10 @@ pub(crate) struct Cadence {
     look: Moment,
     /// When the last step began.
     began: Moment,
-    /// When the last step that was cued began.
-    served: Moment,
-    v: u32,
     /// When the front's last step had begun, as of then.
     cued: Option<Moment>,
+    /// When the last step that had a cue began.
+    served: Moment,
     /// Whether the next cue starts a step, however late it is.
     is_hurried: bool,
     publishers: BTreeMap<ServerId, Streak>,
@@ -67,9 +66,8 @@ impl Cadence {
             beat,
             look,
             began: now,
-            served: now,
-            v: std::env::var("V").map_or(0u32, |it| it.parse().unwrap()),
             cued: None,
+            served: now,
             is_hurried: false,
             publishers: BTreeMap::new(),
             late_until: now,
@@ -100,20 +98,14 @@ impl Cadence {
         self.is_hurried = true;
     }
 
-    /// The step that has begun leaves its cue to the next, which follows at once.
-    pub fn keep_cue(&mut self) {
-        (self.cued, self.is_hurried) = (None, true);
-    }
-
     /// When to call [`Self::is_due`] next, if the front's last step began at `cued`.
     ///
     /// A late front is waited for, but only for so much `patience`. It has to send every frame, so frames that
     /// were written meanwhile would only grow old. And if the whole process was paused, the feeds have yet to be read.
     pub fn next_look(&self, cued: Moment, patience: Duration) -> Moment {
         let is_cued = cued >= self.beat || self.is_hurried && self.cued != Some(cued);
-        // A step that wrote no frames is no reason to put off the next that can.
-        let since =
-            if self.cued == Some(cued) || self.v & 64 == 0 { self.began } else { self.served };
+        // A step without a cue wrote no frames, so it doesn't put off one that can.
+        let since = if self.cued == Some(cued) { self.began } else { self.served };
         if is_cued { self.look } else { self.look.max(since + patience) }
     }
 
@@ -197,6 +189,14 @@ mod tests {
         let are_cued = [(45, 40), (51, 40), (251, 40)]
             .map(|(ms, cued_ms)| cadence.begin(Moment(1000 * ms), Moment(1000 * cued_ms)).is_cued);
         assert_eq!(are_cued, [true, true, false]);
+    }
+
+    #[test]
+    fn a_step_without_frames_does_not_put_off_the_frames_of_a_late_cue() {
+        let (mut cadence, at) = (Cadence::new(Moment(0), timing::STEP), |ms| Moment(1000 * ms));
+        assert!(cadence.begin(at(31), at(20)).is_cued && !cadence.begin(at(231), at(20)).is_cued);
+        let looks = [20, 100].map(|ms| cadence.next_look(at(ms), timing::WAIT_FOR_FRONT));
+        assert_eq!(looks, [431, 251].map(at));
     }
 
     #[test]

@@ -43,9 +43,6 @@ pub struct Views {
     /// That of the last step.
     stride: Stride,
     meters: Meters,
-    was_movers: bool,
-    woken: bool,
-    v: u32,
     feed_lag: Timings,
     report: Option<Report>,
     to_host: VecDeque<ToHost>,
@@ -113,9 +110,6 @@ impl Views {
             turn: 0,
             cadence: Cadence::new(now, step),
             stride: Stride::default(),
-            was_movers: false,
-            woken: false,
-            v: std::env::var("V").map_or(0, |it| it.parse().unwrap()),
             meters: Meters {
                 load: LoadMeter::new(step),
                 overruns: OverrunMeter::new(step),
@@ -154,10 +148,7 @@ impl Views {
                     }
                     // Its client has had no frame since it left its last view, and a wait for the front is long now.
                     if self.cue.stretch > 1.0 && !opening.held.objects.is_empty() {
-                        if self.v & 32 == 0 {
-                            self.cadence.hurry();
-                        }
-                        self.woken = self.v & 16 > 0;
+                        self.cadence.hurry();
                     }
                 }
                 let (config, is_overloaded) = (&self.config, self.cue.is_overloaded);
@@ -196,9 +187,6 @@ impl Views {
 
     /// When to look next whether a step is due, unless the front speaks first.
     pub fn next_look(&self) -> Moment {
-        if self.woken {
-            return self.cadence.earliest();
-        }
         self.cadence.next_look(self.cue.began, timing::WAIT_FOR_FRONT.mul_f32(self.cue.stretch))
     }
 
@@ -249,17 +237,7 @@ impl Views {
             let review = Review::new(&self.cue.routes, STEPS_PER_REVIEW, each);
             self.server.review(now, review, turn, is_overloaded);
         }
-        self.woken = false;
-        let may =
-            if self.stride.is_cued { self.v & 4 > 0 && !self.was_movers } else { self.v & 16 > 0 };
-        let movers = may && self.cue.stretch > 1.0 && self.server.has_movers();
-        self.was_movers = movers && self.stride.is_cued;
-        if self.was_movers {
-            self.cadence.keep_cue();
-            self.stride.is_cued = false;
-        }
         let served = match (self.stride.is_cued, load < Load::FULL) {
-            _ if movers => Served::Movers,
             // Frames would only wait for the front, and take the CPU that it is waiting for.
             (false, _) => Served::Nobody,
             (true, false) => Served::AllButLogins,

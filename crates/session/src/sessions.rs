@@ -222,12 +222,11 @@ impl<O: Outlet> Sessions<O> {
         // In few steps, and down only at the end, since each costs a message to every client.
         let needed = (stretch.ceil() as u32).next_power_of_two();
         if needed > self.patience {
-            // The end of the next step may be further off than they would wait.
+            // The end of the next step may be further off than they would wait. So may the next frame, and
+            // until they hear of credit, they add to what the step after must read.
             self.table.wake_all();
             for (connection, _) in self.table.awake() {
-                if std::env::var("V").map_or(0u32, |it| it.parse().unwrap()) & 128 > 0 {
-                    connection.limit_credit();
-                }
+                connection.limit_credit();
                 connection.ask_for_patience(now, timing::CLIENT_SILENCE * needed);
             }
         }

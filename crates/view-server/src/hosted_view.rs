@@ -239,11 +239,6 @@ impl HostedView {
         self.leaving.is_some()
     }
 
-    /// Whether its client's set is on its way from this server, or has come and had no frame yet.
-    pub fn is_moving(&self) -> bool {
-        if self.frames == 0 { !self.is_login } else { self.is_leaving() }
-    }
-
     pub fn is_throttled(&self) -> bool {
         self.is_rationed || self.viewer.is_throttled()
     }

@@ -35,23 +35,10 @@ const LONGEST_LOGIN_WAIT: Duration = Duration::from_millis(500);
 pub enum Served {
     /// The front has yet to come back for more. Each view keeps its turn until it does.
     Nobody,
-    /// Only views that are leaving this server, or have brought a set to it. The rest keep their turns.
-    Movers,
     /// Logins wait.
     AllButLogins,
     /// Any that is due.
     All,
-}
-
-impl Served {
-    fn includes(self, view: &HostedView) -> bool {
-        match self {
-            Self::Nobody => false,
-            Self::Movers => view.is_moving(),
-            Self::AllButLogins => view.frames() > 0 || !view.is_login(),
-            Self::All => true,
-        }
-    }
 }
 
 /// How the server stands just now.
@@ -308,14 +295,18 @@ impl ViewServer {
                 if view.is_in_line() {
                     logins.extend((was_passed_over && view.is_login()).then(|| view.opened_at()));
                     new.push((*slot, &mut **view));
-                } else if is_ready && view.frames() > 0 && served.includes(view) {
+                } else if is_ready && view.frames() > 0 && served != Served::Nobody {
                     due.push(Due { is_fed: state.is_fed(view, delivered), view });
                 }
             }
         }
         self.oldest_login = logins.into_iter().min();
         self.unserved = new.iter().filter(|(_, view)| view.is_kept_waiting()).count();
-        new.retain(|(_, view)| served.includes(view));
+        new.retain(|(_, view)| match served {
+            Served::Nobody => false,
+            Served::AllButLogins => !view.is_login(),
+            Served::All => true,
+        });
         new.sort_unstable_by_key(|(slot, view)| (view.place_in_line(), *slot));
         new.truncate(LONGEST_LINE);
         self.line = new.iter().map(|(slot, _)| *slot).collect();
@@ -382,11 +373,6 @@ impl ViewServer {
         let mut due = Vec::from_iter(views.into_iter().map(|view| Due { view, is_fed: false }));
         let written = self.writer.write(state, &mut due, workers, |_| has_time().into());
         self.send(written);
-    }
-
-    /// Whether any view is one of the [`Served::Movers`].
-    pub fn has_movers(&self) -> bool {
-        self.views.iter().any(HostedView::is_moving)
     }
 
     /// Whether so many views wait for their first frames, or for so long, that no login should join them.
