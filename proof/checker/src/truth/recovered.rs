@@ -154,7 +154,8 @@ fn check_changes(
                 && last.verb != Verb::Delete
                 && last.place.is_none_or(|place| place == object.pose.place);
             let is_free = changes.iter().any(Submission::is_open);
-            let may_be_put_back = last.player.is_some() && truth.rulings.has_parcels();
+            let may_be_put_back =
+                (last.player.is_some() || !last.is_a_move()) && truth.rulings.has_parcels();
             object.version.0 > version && (is_release || may_be_put_back || is_free || is_attached)
         }
     };
