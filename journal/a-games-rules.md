@@ -60,3 +60,17 @@ Parcels and bans are ordered by stamps, which a server gives as it reads a reque
 A client now counts its attempts, and a region keeps each writer's newest for the retry limit.
 
 One seed had a wrong reason for a refusal, and one showed that a halted rider could be carried to the land's edge. The other failures were gaps in the checker: moves that are merged, logins that are pinned, and things that are put back.
+
+After that fix, 6 of 2,000 fresh seeds failed, all by two more gaps in the checker. A refused change that is sent again after a sale is refused as a stranger's, and a thing may be put back after a service's last change to it.
+
+## Measured
+
+`bench city --side 2 --servers 3 --tls --slow-time 3` ran with and without `--owners --parcels 625`, which is the density of 10,000 on the whole city. It was one pair, side by side on three cores of a busy machine.
+
+| | server cores | memory |
+| --- | --- | --- |
+| without | 1.59 | 275 MB |
+| with | 1.66 | 317 MB |
+
+That is 4% more, against a goal of 3%. Three other runs without them took 1.54 to 1.78 cores, so this can't tell the two apart. The memory is likely the owners': an object that had no extras gains a block of them, and one of rules, in each copy and mirror.
+One connection sets about 1,600 parcels a second.

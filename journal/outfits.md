@@ -29,3 +29,7 @@ Outfits, rules and the mark of a featured object went into the format together, 
 
 Each is one pointer, and that first made every object with extras larger. Making the set of layers one thin pointer, and a list in the links a boxed slice, paid for it.
 A record has 320 bytes, its links 160 and its extras 152, as before.
+
+## Measured
+
+A script had a ferry of 200 parts cross a border every 2 s, with 100 riders in 15 garments each. It ran once for 60 s on five servers under `--faults mixed`, in time slowed three times, with all 120 viewers checked. No promise was broken, and the longest pause was 795 ms.
