@@ -52,6 +52,37 @@ Lateness made frames dearer in five ways, which are gone.
 | An overloaded row counted every debt. | It does so only if that could change a plan. |
 | A new viewer had 9,000 objects put in its near list, two ticks before it counted as crowded. | It gets plain records until then. |
 
+## Result
+
+**Views cost about a tenth less in the city, and the concert still fails.** These are d6da7c3e and 69f31006 in turn, on seeds 881701 to 881703 and 32 cores that the bots shared.
+The later commit also has other work on fronts and hosts, so only the views' row is due to this entry.
+
+    meridian bench city --servers 16 --wobble 20 --tls --seconds 8
+
+| | before | after |
+| --- | --- | --- |
+| cores in views, without pools, to within 0.1 | 3.5, 3.0, 2.7 | 2.9, 2.7, 2.6 |
+| cores in all | 14.0, 11.2, 10.2 | 10.7, 10.1, 9.9 |
+| memory, MB | 3,139, 2,927, 2,874 | 2,906, 2,840, 2,860 |
+| violations | 5,355 and invalid, 0, 0 | 0, 0, 0 |
+| sight lag at p99.9, ms | 221, 147, 153 | 146, 146, 147 |
+| the longest sight lag, ms | 464, 160, 180 | **249, 241, 233**, not traced |
+| seconds that the CPUs waited for the host's | 67, 4, 0 | 13, 0, 1 |
+
+Two runs of `concert --servers 8` with the same flags had 6.6 and 7.3 million violations, on 19.2 and 19.3 cores and in 7.2 and 6.9 GB. Both were invalid, and the bots took 9 cores more.
+The worst steps took 250 to 390 ms, yet the views' threads were 40% busy and the fronts' 54%. Those add up to nearly one, so a late server's views and front may be taking turns. We didn't trace that.
+
+In `meridian-benchmarks view`, with the old engine and the new sharing one busy core, once each:
+
+| µs | before | after |
+| --- | --- | --- |
+| a frame of `city --side 4 --servers 4`, with the two changes that were later taken out | 12.2 | 10.2 |
+| a frame of `concert --servers 10 --only 3`, likewise | 50.8 | 42.8 |
+| a frame of `crowd-spot --servers 1 --viewers 1200` | 47.8 | 44.1 |
+| the first frame of a view that has moved, in that concert | 3,950 | 3,170 |
+
+In the concert, swapping seats between rows costs 1 µs a frame more than it did, on top of that.
+
 ## Each change's gain
 
 These are single profiles of the concert's densest patch, on a machine at a load of 50 to 100, scaled by the functions that didn't change. Trust only the larger ratios.
@@ -79,6 +110,7 @@ These are single profiles of the concert's densest patch, on a machine at a load
 
 ## Not done
 
+- A step hands its frames to the front only once it has written them all.
 - Waits for memory hardly overlap with arithmetic. An enter or a leave costs 300 ns, in bursts of fetches.
 - A viewer that misses its turn is still a guest in the next step, which costs a crowd's viewer as much as twenty frames.
 - Logins in one step and cell share no enters.
