@@ -5,7 +5,7 @@ mod network;
 
 use std::{collections::BTreeMap, fmt, ops::Range};
 
-use meridian_checker::{Report, Run};
+use meridian_checker::{Fault, Report, Run};
 use meridian_world::Moment;
 use serde::Serialize;
 
@@ -84,6 +84,7 @@ pub struct Figures {
     pub relayed_share: Option<f64>,
     pub views_opened_per_s: Option<f64>,
     pub views_displaced: Option<u64>,
+    pub helpers_added: Option<u64>,
     pub views_opened_while_idle: Option<u64>,
     pub bytes_per_update: f64,
     pub viewer_bytes_per_s: f64,
@@ -118,7 +119,7 @@ impl Figures {
         threads.extend(totals.iter().flat_map(|meter| meter.threads.clone()));
         let busiest_thread = threads.iter().max_by(|one, other| one.cores.total_cmp(&other.cores));
         let slowness = |server: &str| Some(local?.slowness(server.parse().ok()?));
-        let faults = run.faults.iter();
+        let describe = |it: &Fault| format!("{:.1} s: {}", it.at.0 as f64 / 1e6, it.what);
         Self {
             valid: bots.flaws().chain(network.flaw()).next().is_none(),
             workload: run.world.name.clone(),
@@ -141,9 +142,7 @@ impl Figures {
             updates_per_s: per_s(tally.updates),
             moves_per_s: per_s(tally.moves),
             faults_injected: run.faults.len(),
-            faults: faults
-                .map(|it| format!("{:.1} s: {}", it.at.0 as f64 / 1e6, it.what))
-                .collect(),
+            faults: run.faults.iter().map(describe).collect(),
             hiccups: observed.evidence.hiccups.len(),
             server_cores: usage.map(|usage| usage.cores),
             server_cores_allowed: match observed.server_cores {
@@ -159,6 +158,7 @@ impl Figures {
             relayed_share: metrics.map(|it| it.relayed_share),
             views_opened_per_s: metrics.map(|it| it.views_opened_per_s),
             views_displaced: metrics.map(|it| it.views_displaced),
+            helpers_added: metrics.map(|it| it.helpers_added),
             views_opened_while_idle: observed.idle_metrics.map(|it| it.views_opened),
             bytes_per_update: tally.bytes as f64 / tally.updates.max(1) as f64,
             viewer_bytes_per_s: per_s(tally.bytes) / observed.viewers.max(1) as f64,
@@ -284,6 +284,9 @@ impl Figures {
                 f,
                 "           {displaced} changed server though their avatars kept to one region"
             )?;
+        }
+        if let Some(helpers) = self.helpers_added.filter(|count| *count > 0) {
+            writeln!(f, "           {helpers} helpers were named for crowded regions")?;
         }
         if let Some(opened) = self.views_opened_while_idle {
             writeln!(f, "           {opened} opened after the load had stopped")?;
