@@ -63,7 +63,7 @@ impl Candidates<'_> {
                 wanting_all |= 1 << seat;
                 continue;
             }
-            let distance = |slot| self.bodies.get(self.key(slot)).place.distance_squared(eye.place);
+            let distance = |slot| self.bodies.place(self.key(slot)).distance_squared(eye.place);
             let seen = featured.iter().filter(|(_, seats)| seats >> seat & 1 == 1);
             ranked.clear();
             ranked.extend(seen.map(|&(slot, _)| (distance(slot), slot)));

@@ -6,16 +6,17 @@
 use meridian_world::Layer;
 
 use crate::{
-    Eye, Mask, Masks, SEATS, Seat, Seats, Slot,
+    Candidates, Eye, Mask, Masks, Order, SEATS, Seat, Seats, Slot,
     bodies::Bodies,
     cell::Cell,
-    columns::{DOUBT, Strip},
+    columns::{Columns, DOUBT, Strip},
     each_seat,
     groups::SHELTER,
     lanes::{Lanes, with_lanes},
     mask::{WORD, slots},
-    seats::Head,
+    masks::Head,
     stance::{Stance, with_width},
+    vicinity::Vicinity,
 };
 
 /// A sight this long may have been cut off at the largest number that it can be.
@@ -27,6 +28,8 @@ pub(crate) struct Sight {
     pub seen: Masks,
     /// What is in view only for the sake of something that hangs from it.
     pub supporting: Masks,
+    /// What may be among the nearest, for the eyes that are likely to wish for those.
+    pub vicinity: Vicinity,
     /// The slots of which floating point can't tell, each with the seats concerned.
     doubts: Vec<(Slot, Seats)>,
     scratch: Mask,
@@ -54,16 +57,16 @@ impl Coarseness {
 }
 
 impl Sight {
-    /// The tests wait for no memory, so they have the `upcoming` masks fetched meanwhile.
     pub fn find(
         &mut self,
-        (cell, bodies): (&Cell, &Bodies),
+        Candidates { cell, bodies }: Candidates,
+        columns: &Columns,
         eyes: &[(Seat, &Eye)],
-        upcoming: &Masks,
     ) {
         self.supporting.clear();
         self.seen.clear();
         if cell.square.is_none() {
+            self.vicinity.begin(None);
             eyes.iter().for_each(|&(seat, eye)| self.add_area((cell, bodies), seat, eye));
             return cell.groups.support(
                 cell.groups.attached(),
@@ -73,8 +76,11 @@ impl Sight {
         }
         let stance = Stance::new(eyes.iter().map(|&(seat, eye)| (seat, eye.place)), cell.origin);
         let coarseness = Coarseness::of(eyes, bodies);
+        let wishing = eyes.iter().filter(|(_, eye)| eye.wants_nearest);
+        let near = wishing.map(|(_, eye)| eye.cutoffs[Order::Nearest as usize]).reduce(f32::max);
+        self.vicinity.begin(near.map(|cutoff| (Order::Nearest, cutoff)));
         with_lanes!(lanes => with_width!(stance, WIDTH => {
-            self.test::<_, WIDTH>(lanes, (cell, upcoming), &stance, &coarseness)
+            self.test::<_, WIDTH>(lanes, (columns, &cell.taken), near, &stance, &coarseness)
         }));
         let mut by_seat = [None; SEATS];
         eyes.iter().for_each(|&(seat, eye)| by_seat[seat] = Some(eye));
@@ -91,7 +97,7 @@ impl Sight {
 
     fn add_area(&mut self, (cell, bodies): (&Cell, &Bodies), seat: Seat, eye: &Eye) {
         let is_inside = |key| {
-            eye.area.is_some_and(|area| area.contains(bodies.get(key).place))
+            eye.area.is_some_and(|area| area.contains(bodies.place(key)))
                 && bodies.layer(key) != Layer::CAMERA
         };
         cell.select(|key| is_inside(key) || Some(key) == eye.own, &mut self.scratch);
@@ -102,27 +108,32 @@ impl Sight {
     fn test<L: Lanes, const WIDTH: usize>(
         &mut self,
         lanes: L,
-        (cell, upcoming): (&Cell, &Masks),
+        (columns, taken): (&Columns, &Mask),
+        near: Option<f32>,
         stance: &Stance,
         coarseness: &Coarseness,
     ) {
         // Each sight was rounded down to a whole number, so the true one is less than one more.
         let for_all = lanes.splat((1.0 - DOUBT) / coarseness.most);
         let for_any = lanes.splat((1.0 + DOUBT) / coarseness.least);
-        let blocks = cell.columns.blocks().zip(self.seen.open(cell.columns.words()));
-        for (at, (block, (head, words))) in blocks.enumerate() {
-            upcoming.prefetch(at);
-            let (mut by_all, mut by_any) = (0, 0);
+        let cutoff = lanes.splat(near.unwrap_or(-1.0));
+        for (at, (block, &taken)) in columns.blocks().zip(&taken.words).enumerate() {
+            let (mut by_all, mut by_any, mut close) = (0, 0, 0);
             for lane in (0..WORD).step_by(L::F32_LANES) {
                 let row = block.row(lanes, lane);
                 let [least, most] = stance.bounds_squared(lanes, row.place);
                 by_all |= most.at_most(row.sight * for_all) << lane;
+                close |= least.at_most(cutoff) << lane;
                 let is_reached = least.at_most(row.sight.mul_add(for_any, for_any))
                     | lanes.splat(LONGEST_TRUE_SIGHT).at_most(row.sight);
                 by_any |= (is_reached & lanes.splat(0.0).at_most(row.sight)) << lane;
             }
-            *head = Head { all: by_all, some: by_any & !by_all };
-            for bit in slots(0, head.some) {
+            if near.is_some() {
+                self.vicinity.add(block, close & taken);
+            }
+            let head = Head { all: by_all & taken, some: by_any & !by_all & taken };
+            let words = self.seen.spare_words();
+            for (word, bit) in words.iter_mut().zip(slots(0, head.some)) {
                 let (place, sight) = block.candidate(bit);
                 let bound = if sight < LONGEST_TRUE_SIGHT { sight + 1.0 } else { f32::INFINITY };
                 let (low, high) = (sight * (1.0 - DOUBT), bound * (1.0 + DOUBT));
@@ -133,11 +144,12 @@ impl Sight {
                     surely |= distances.at_most(lanes.splat(low)) << first;
                     perhaps |= distances.at_most(lanes.splat(high)) << first;
                 }
-                words[bit % WORD] = surely & stance.seats;
+                *word = surely & stance.seats;
                 if surely != perhaps {
                     self.doubts.push((at * WORD + bit, (surely ^ perhaps) & stance.seats));
                 }
             }
+            self.seen.push(head);
         }
     }
 

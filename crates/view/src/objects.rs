@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use meridian_feed::Observation;
 use meridian_index::{Index, prefetch, prefetch_at};
 use meridian_protocol::frame::Drift;
+use meridian_region::IdTable;
 use meridian_world::{Data, HashMap, Layer, Object, ObjectId, Pose, Stamp, Version};
 
 use crate::{Key, Source, Step, records::History};
@@ -17,18 +18,18 @@ const AHEAD: usize = 32;
 /// A blob's count and length, and a few dozen bytes.
 const USUAL_BLOB_BYTES: usize = 48;
 
-/// An object, in two cache lines.
+/// An object in one cache line, and its source and history in another.
 #[derive(Debug)]
-#[repr(align(128))]
+#[repr(C, align(128))]
 pub(crate) struct Entry {
     pub object: Object,
-    pub source: Source,
-    pub history: History,
     /// Its data has been as it is since this version, if not before.
     pub data_version: Version,
+    pub source: Source,
+    pub history: History,
 }
 
-const _: () = assert!(size_of::<Entry>() == 128);
+const _: () = assert!(size_of::<Entry>() == 128 && std::mem::offset_of!(Entry, source) == 64);
 
 /// When a key was given to its object, and when that was removed, if it has been.
 #[derive(Clone, Copy, Debug)]
@@ -90,7 +91,9 @@ pub(crate) struct Objects {
     entries: Vec<Entry>,
     lives: Vec<Life>,
     /// Those that linger too.
-    keys: HashMap<ObjectId, Key>,
+    keys: IdTable<Key>,
+    /// By key, about what its data takes on the wire.
+    data_bytes: Vec<u32>,
     lingering: VecDeque<(Step, Key)>,
     /// For each that lingers, the version at which it was deleted or out of reach.
     last_seen: HashMap<Key, Observation>,
@@ -111,6 +114,21 @@ impl Objects {
     #[inline]
     pub fn prefetch(&self, key: Key) {
         prefetch(self.entry(key));
+    }
+
+    #[inline(always)]
+    pub fn prefetch_history(&self, key: Key) {
+        prefetch(&self.entry(key).history.changed);
+    }
+
+    #[inline(always)]
+    pub fn prefetch_object(&self, key: Key) {
+        prefetch(&self.entry(key).object.id);
+    }
+
+    #[inline(always)]
+    pub fn prefetch_source(&self, key: Key) {
+        prefetch(&self.entry(key).source.stamp);
     }
 
     #[inline]
@@ -134,28 +152,39 @@ impl Objects {
         prefetch(&self.lives[key as usize].reparented);
     }
 
-    /// The entries of `items`, fetched ahead of their use. Few of them are in the cache.
+    /// The entries of `items`, all but the first few fetched ahead of their use.
     #[inline]
     pub fn entries<T>(
         &self,
         items: &[T],
         key: impl Fn(&T) -> Key,
     ) -> impl ExactSizeIterator<Item = &Entry> {
-        items.iter().take(AHEAD).for_each(|item| self.prefetch(key(item)));
         items.iter().enumerate().map(move |(at, item)| {
             items.get(at + AHEAD).into_iter().for_each(|next| self.prefetch(key(next)));
             self.entry(key(item))
         })
     }
 
-    /// The same, with their data fetched too, as soon as the entries have come to say where it is.
+    /// The same, with what is known of their lives fetched too.
     #[inline]
-    pub fn entries_with_data(&self, keys: &[Key]) -> impl ExactSizeIterator<Item = &Entry> {
-        let prefetch_data = |&key: &Key| self.prefetch_data(key);
-        keys.iter().take(AHEAD / 2).for_each(prefetch_data);
-        self.entries(keys, |&key| key).enumerate().map(move |(at, entry)| {
-            keys.get(at + AHEAD / 2).into_iter().for_each(prefetch_data);
-            entry
+    pub fn entries_with_lives(&self, keys: &[Key]) -> impl ExactSizeIterator<Item = &Entry> {
+        keys.iter().enumerate().map(move |(at, &key)| {
+            if let Some(&later) = keys.get(at + AHEAD / 2) {
+                self.prefetch_with_life(later);
+            }
+            self.entry(key)
+        })
+    }
+
+    /// The objects of `keys`, fetched likewise, and their data as soon as they have come to say where that is.
+    #[inline]
+    pub fn with_data(&self, keys: &[Key]) -> impl ExactSizeIterator<Item = &Object> {
+        keys.iter().take(AHEAD).for_each(|&key| self.prefetch_object(key));
+        keys.iter().take(AHEAD / 2).for_each(|&key| self.prefetch_data(key));
+        keys.iter().enumerate().map(move |(at, &key)| {
+            keys.get(at + AHEAD).into_iter().for_each(|&later| self.prefetch_object(later));
+            keys.get(at + AHEAD / 2).into_iter().for_each(|&next| self.prefetch_data(next));
+            &self.entry(key).object
         })
     }
 
@@ -170,13 +199,30 @@ impl Objects {
         let is_right = |&key: &Key| {
             self.entry(key).object.id == id && self.lives[key as usize].removed.is_none()
         };
-        guess.filter(is_right).or_else(|| self.keys.get(&id).copied().filter(is_right))
+        guess.filter(is_right).or_else(|| self.keys.get(id).copied().filter(is_right))
     }
 
     /// The key of an object that is in the mirror, or lingers.
     #[inline]
     pub fn last_key(&self, id: ObjectId) -> Option<Key> {
-        self.keys.get(&id).copied()
+        self.keys.get(id).copied()
+    }
+
+    /// A hint that that will soon be asked for.
+    #[inline]
+    pub fn expect_key(&self, id: ObjectId) {
+        self.keys.prefetch(id);
+    }
+
+    /// Call it when an object has come, or has new data.
+    pub fn weigh(&mut self, key: Key) {
+        self.data_bytes.resize(self.entries.len(), 0);
+        self.data_bytes[key as usize] = self.entry(key).object.data.size_bytes() as u32;
+    }
+
+    #[inline]
+    pub fn data_bytes(&self, key: Key) -> usize {
+        self.data_bytes[key as usize] as usize
     }
 
     /// The newest news of an object that is in the mirror, or lingers.
@@ -227,7 +273,7 @@ impl Objects {
 
     /// Whether there are keys, and no object has one or lingers.
     pub fn are_all_gone(&self) -> bool {
-        !self.free.is_empty() && self.keys.is_empty() && self.lingering.is_empty()
+        !self.free.is_empty() && self.keys.count() == 0 && self.lingering.is_empty()
     }
 
     /// What each key from `first` on stands for, if its object is in the mirror.
@@ -238,7 +284,7 @@ impl Objects {
 
     /// Takes back an object that still lingers, as it was.
     pub fn revive(&mut self, id: ObjectId) -> Option<Key> {
-        let key = *self.keys.get(&id)?;
+        let key = *self.keys.get(id)?;
         self.lives[key as usize].removed = None;
         self.last_seen.remove(&key);
         Some(key)
@@ -369,7 +415,7 @@ impl Objects {
             let object = &mut self.entries[key as usize].object;
             // It may have been revived and removed again, even in the same step.
             if self.lives[key as usize].removed == Some(then)
-                && self.keys.remove(&object.id).is_some()
+                && self.keys.remove(object.id).is_some()
             {
                 object.data = Data::default();
                 self.last_seen.remove(&key);

@@ -15,6 +15,8 @@ use crate::Step;
 const BATCH: u32 = 128;
 /// More of them join a step until it exceeds the mean by this part of it.
 const UNEVENNESS: u32 = 16;
+/// A [district](crate::districts) is this power of two of cells across.
+const DISTRICT_BITS: u32 = 2;
 
 /// A viewer's cell, the length of its tick, and its step of that tick.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -64,6 +66,11 @@ impl Stagger {
 }
 
 impl Turn {
+    /// The same for all of its district.
+    pub fn of_district(self) -> Self {
+        Self { square: self.square.map(|it| it >> DISTRICT_BITS), ..self }
+    }
+
     /// Its first step after `now`.
     pub fn next_step(self, now: Step) -> Step {
         now + self.tick - (now + self.tick - self.phase as Step) % self.tick

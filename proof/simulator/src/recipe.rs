@@ -22,6 +22,9 @@ pub struct Recipe {
     /// Have a handful of objects change parents in quick bursts, while feeds are late.
     #[arg(long, conflicts_with_all = ["hostile", "overload"])]
     pub tumble: bool,
+    /// Have killed servers stop in order, so that they take up their votes again, and restart more of them.
+    #[arg(long, conflicts_with = "overload")]
+    pub restarts: bool,
     /// Have a service set outfits, owners, reserved fields, speeds, parcels and bans, which hostile players try to get round.
     #[arg(long, conflicts_with_all = ["hostile", "overload", "tumble"])]
     pub rules: bool,
@@ -38,6 +41,7 @@ impl Recipe {
             hostile: false,
             overload: false,
             tumble: false,
+            restarts: false,
             rules: false,
             links: Links::Local,
         }
@@ -57,7 +61,8 @@ impl Recipe {
             _ if self.tumble => Scenario::tumble,
             _ => Scenario::new,
         };
-        Scenario { links: self.links, ..draw(self.seed) }
+        let scenario = Scenario { links: self.links, ..draw(self.seed) };
+        if self.restarts { scenario.with_orderly_restarts() } else { scenario }
     }
 }
 
@@ -76,6 +81,7 @@ impl fmt::Display for Recipe {
             (self.hostile, "hostile"),
             (self.overload, "overload"),
             (self.tumble, "tumble"),
+            (self.restarts, "restarts"),
             (self.rules, "rules"),
         ] {
             if is_set {

@@ -6,6 +6,7 @@
 //! A *plain* frame has a record for each update. A *packed* one also has [`Turns`], whose symbols
 //! carry only what a [`Predictor`] didn't expect.
 
+mod bindings;
 mod bits;
 mod bound;
 mod bytes;
@@ -24,6 +25,8 @@ mod symbol;
 mod tests;
 mod turns;
 mod update;
+#[cfg(target_arch = "x86_64")]
+mod wide_join;
 mod writer;
 
 pub use bits::Piece;
