@@ -104,6 +104,12 @@ pub struct Candidates<'a> {
 }
 
 impl Candidates<'_> {
+    /// How many slots the list has. That falls when the cell numbers its candidates afresh.
+    #[inline]
+    pub fn slot_count(self) -> usize {
+        self.cell.keys.len()
+    }
+
     /// The object in a slot that is in view.
     #[inline(always)]
     pub fn key(self, slot: Slot) -> Key {

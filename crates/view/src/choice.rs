@@ -231,6 +231,7 @@ impl Choice<'_> {
         };
         lists.resize_with(lists.len().max(at + 1), List::default);
         let symbols = district.tracks(number).open(self.view, self.view.neighbourhoods.spares());
+        lists[at].fit_to(self.candidates.slot_count());
         let takers = lists[at].begin_turn(symbols, [willing, self.plans.punctual]);
         self.collect(&lists[at], is_chosen);
         self.end_turn((number, &mut lists[at]), takers, symbols);

@@ -58,6 +58,14 @@ pub(crate) struct List {
 }
 
 impl List {
+    /// Has all its followers start again if it has a slot that is gone, since the cell has only so many now.
+    /// An entry whose slot has merely passed to another object is taken out by itself.
+    pub fn fit_to(&mut self, slot_count: usize) {
+        if self.entries.last().is_some_and(|last| last.slot as usize >= slot_count) {
+            self.followers = 0;
+        }
+    }
+
     /// Begins a turn. Of the `willing` seats it is for those that follow the list, or `may_start` to.
     pub fn begin_turn(&mut self, symbols: &Symbols, [willing, may_start]: [Seats; 2]) -> Seats {
         let [turn_before, turn] = symbols.turns();

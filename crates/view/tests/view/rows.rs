@@ -324,6 +324,29 @@ impl Fair {
     }
 }
 
+/// The cell then numbers its candidates afresh, and the rows' lists still have the old slots.
+#[test]
+fn lists_outlast_the_departure_of_most_of_a_cells_candidates() {
+    const OBJECTS: u64 = 1_200;
+    // The lists' slots are beyond the cell's new ones, or are among them and name other objects.
+    for (staying, budget) in [(1_100..OBJECTS, 0), (1_100..OBJECTS, 2_000), (20..100, 0)] {
+        let mut fair = Fair::new(1, 4, OBJECTS);
+        Vec::from_iter(fair.stage.live.keys().copied()).into_iter().for_each(|id| fair.detach(id));
+        fair.clients.iter_mut().for_each(|client| client.viewer.set_budget(budget));
+        for tick in 0..40 {
+            if tick == 10 {
+                let ids = fair.stage.live.keys().copied();
+                let leaving = Vec::from_iter(ids.filter(|id| *id > 4 && !staying.contains(id)));
+                leaving.into_iter().for_each(|id| fair.stage.remove(id));
+            }
+            fair.walk(tick);
+            let truth = fair.truth();
+            (0..5).for_each(|_| fair.step(&truth, |_| true));
+            fair.stage.view.check_invariants();
+        }
+    }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { max_shrink_iters: 0, ..ProptestConfig::with_cases(1) })]
 
