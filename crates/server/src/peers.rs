@@ -61,6 +61,10 @@ const MAX_LINKS_A_PEER: usize = 2;
 /// The kernels at its ends may hold megabytes, and there is no telling how fast those go.
 const BURST_BYTES: usize = 128 << 10;
 const CONGESTED_FOR: Duration = Duration::from_secs(3);
+/// A front owes each link one read for so much time away, which is 64 MB a second. A fixed number for each
+/// step would leave a late front ever further behind its frames (journal/full-size.md).
+const TIME_A_READ: Duration = Duration::from_millis(2);
+const MOST_READS: u32 = 128;
 
 pub struct Peers {
     registry: Registry,
@@ -74,6 +78,7 @@ pub struct Peers {
     max_strangers: usize,
     /// Links with bytes to read.
     unread: Vec<usize>,
+    read_at: Moment,
     /// Peers with packets to send.
     unsent: Vec<ServerId>,
     buffer: Buffer,
@@ -155,6 +160,7 @@ impl Peers {
             links: Slab::new(),
             max_strangers: OpenFiles::of_this_process().for_strangers(),
             unread: Vec::new(),
+            read_at: Moment(0),
             unsent: Vec::new(),
             buffer: Buffer::default(),
             next_sweep: Moment(0),
@@ -230,7 +236,7 @@ impl Peers {
         !self.unread.is_empty()
     }
 
-    /// Reads once from each link that has something, so that a snapshot delays no heartbeat.
+    /// Reads from each link that has something. A host reads each once, so that a snapshot delays no heartbeat.
     pub fn receive(&mut self, now: Moment, mut deliver: impl FnMut(ServerId, Bytes)) {
         if now >= self.next_sweep {
             self.next_sweep = now + SWEEP_PERIOD;
@@ -241,11 +247,19 @@ impl Peers {
                 tracing::debug!(%error, "a peer's connection could not be taken");
             }
         }
+        let owed = (now - mem::replace(&mut self.read_at, now)).div_duration_f32(TIME_A_READ);
+        let most = if self.gate.own().lane == Lane::Fronts { MOST_READS } else { 1 };
+        for _ in 0..(owed as u32).clamp(1, most) {
+            self.read_each(now, &mut deliver);
+        }
+    }
+
+    fn read_each(&mut self, now: Moment, deliver: &mut impl FnMut(ServerId, Bytes)) {
         let mut unread = mem::take(&mut self.unread);
         unread.sort_unstable();
         unread.dedup();
         for key in unread {
-            if let Err(failure) = self.read(now, key, &mut deliver) {
+            if let Err(failure) = self.read(now, key, deliver) {
                 self.report(now, key, &failure);
                 let (stage, has_spoken) = (self.links[key].stage, self.links[key].has_spoken);
                 self.remove(key);

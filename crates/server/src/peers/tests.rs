@@ -176,6 +176,34 @@ fn no_packet_is_lost_as_a_link_is_handed_to_the_front() {
 }
 
 #[test]
+fn a_front_that_is_seldom_free_to_read_takes_more_than_one_read_of_frames() {
+    let (listeners, map) = cluster("127.0.0.1");
+    socket2::SockRef::from(&listeners[1]).set_recv_buffer_size(1 << 20).unwrap();
+    let [mut a, mut b] = [0, 1].map(|me| End::new(me, SECRET, &listeners, &map));
+    let (mut a_front, mut b_front) = (a.front(&map), b.front(&map));
+    run(&mut a_front, &mut b_front, |a_front, b_front| {
+        a_front.send(b"open");
+        a.turn();
+        b.turn();
+        !b_front.received.is_empty()
+    });
+    // The kernel may hold some of a burst back, until its window has opened.
+    let burst = vec![7; 160 << 10];
+    let comes_in_one_turn = |_| {
+        b_front.received.clear();
+        a_front.send(&burst);
+        a_front.turn();
+        thread::sleep(Duration::from_millis(20));
+        b_front.turn();
+        let has_come = |end: &End| end.received.iter().any(|it| *it == burst);
+        let came_at_once = has_come(&b_front);
+        run(&mut a_front, &mut b_front, |_, b_front| has_come(b_front));
+        came_at_once
+    };
+    assert!((0..50).any(comes_in_one_turn));
+}
+
+#[test]
 fn a_restarted_server_is_linked_again() {
     let (listeners, map) = cluster("127.0.0.1");
     let [mut a, mut b] = [0, 1].map(|me| End::new(me, SECRET, &listeners, &map));
