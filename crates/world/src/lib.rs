@@ -6,6 +6,7 @@
 
 mod account;
 mod backoff;
+mod cache;
 mod cause;
 mod change;
 mod config;
@@ -40,6 +41,7 @@ mod workers;
 
 pub use account::{Account, MAX_ACCOUNT_BYTES};
 pub use backoff::Backoff;
+pub use cache::{prefetch, prefetch_at};
 pub use cause::Cause;
 pub use change::{Change, Edit, Outcome, Patch, Refusal};
 pub use config::{ConfigError, World};
