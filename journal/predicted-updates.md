@@ -185,3 +185,7 @@ Our wrong guess was that the arithmetic would matter. It is 45 ns of the 1,000 t
 | The interpolator changes a glide in place | probably most of the browser's gain, but not timed alone |
 
 What is left is that the C library keeps the set twice, once on each thread, and touches five cache lines for a move on the game's side.
+
+A second attempt gained nothing (cfaa8c00). It sent for each object a few moves ahead, with real prefetches in the set too, gave the hints four ways, and cut a move's five lines to four.
+With four of each at once on a busy machine, that took 13.0 ms a second, against 12.6 before and 10.1 for 0.1.0. The last two changes alone took 12.9 and 14.3, against 12.1 and 13.5.
+In the profile the time had only moved to the loops with the prefetches. Our guess is that these wait for page tables, which only a tight burst overlaps.

@@ -6,7 +6,6 @@
 
 mod account;
 mod backoff;
-mod cache;
 mod cause;
 mod change;
 mod config;
@@ -41,7 +40,6 @@ mod workers;
 
 pub use account::{Account, MAX_ACCOUNT_BYTES};
 pub use backoff::Backoff;
-pub use cache::{prefetch, prefetch_at};
 pub use cause::Cause;
 pub use change::{Change, Edit, Outcome, Patch, Refusal};
 pub use config::{ConfigError, World};

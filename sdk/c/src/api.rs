@@ -243,7 +243,9 @@ pub unsafe extern "C" fn meridian_object(
     id: u64,
     object: *mut Object,
 ) -> Status {
-    unsafe { with(client, |it| put(object, it.scene().lend(ObjectId(id)).ok_or(NOT_IN_SET)?)) }
+    unsafe {
+        with(client, |it| put(object, it.scene().get(ObjectId(id)).ok_or(NOT_IN_SET)?.into()))
+    }
 }
 
 /// Writes as many of the set's objects as fit into your array, and says how many the set has.
@@ -254,7 +256,9 @@ pub unsafe extern "C" fn meridian_objects(
     capacity: usize,
     count: *mut usize,
 ) -> Status {
-    unsafe { with(client, |it| fill(it.scene().objects(), objects, capacity, count)) }
+    unsafe {
+        with(client, |it| fill(it.scene().objects().map(Into::into), objects, capacity, count))
+    }
 }
 
 /// Where an object of the set is in the world, whatever it hangs from, exactly as the servers have it.

@@ -17,8 +17,8 @@ use crate::{
     values::World,
 };
 
-/// How many moves ahead of its own an object is fetched.
-const AHEAD: usize = 6;
+/// So many objects are fetched at a time, which is few enough to stay in the nearest cache.
+const PREFETCHED: usize = 64;
 const FULL: Problem = Problem(Status::Full, c"too many requests await their answers; poll first");
 
 /// One session with a cluster, which outlives any one server.
@@ -217,23 +217,19 @@ impl Client {
 
     fn apply_frame(&mut self, items: Vec<Item>, at_s: f64) {
         let mut items = items.into_iter();
-        let moved = |item: Option<&Item>| match item {
-            Some(Item::Move(id, ..)) => Some(*id),
-            _ => None,
-        };
-        while let Some(item) = items.next() {
-            if let Some(id) = moved(items.as_slice().get(2 * AHEAD)) {
-                self.scene.expect_later(id);
-            }
-            if let Some(id) = moved(items.as_slice().get(AHEAD)) {
-                self.scene.expect(id);
-            }
-            match item {
-                Item::Move(id, version, pose) => {
-                    self.events.add(EventKind::Update).object =
-                        self.scene.shift(id, version, pose, at_s);
+        while let Some(upcoming) = items.as_slice().chunks(PREFETCHED).next() {
+            self.scene.prefetch(upcoming.iter().filter_map(|item| match item {
+                Item::Move(id, ..) => Some(*id),
+                Item::Other(_) => None,
+            }));
+            for item in items.by_ref().take(PREFETCHED) {
+                match item {
+                    Item::Move(id, version, pose) => {
+                        self.events.add(EventKind::Update).object =
+                            self.scene.shift(id, version, pose, at_s);
+                    }
+                    Item::Other(news) => self.apply(news, at_s),
                 }
-                Item::Other(news) => self.apply(news, at_s),
             }
         }
     }
@@ -241,9 +237,8 @@ impl Client {
     fn apply(&mut self, news: News, at_s: f64) {
         match news {
             News::Enter(object) | News::Update(object) => {
-                // The two share their data, so the scene keeps that alive.
-                let old = self.scene.put(object.clone(), at_s);
-                self.events.add_state(&object, old);
+                let (new, old) = self.scene.put(object, at_s);
+                self.events.add_state(new, old);
             }
             News::Leave(id) => {
                 self.scene.remove(id).into_iter().for_each(|it| self.events.add_leave(it))
@@ -271,12 +266,12 @@ impl Client {
         let now_s = self.epoch.elapsed().as_secs_f64();
         self.events.add(EventKind::Skipped);
         let ids: HashSet<_> = objects.iter().map(|object| object.id).collect();
-        let held = self.scene.objects().map(|object| ObjectId(object.id));
+        let held = self.scene.objects().map(|object| object.id);
         for id in Vec::from_iter(held.filter(|id| !ids.contains(id) || entered.contains(id))) {
             self.apply(News::Leave(id), now_s);
         }
         for object in objects {
-            if self.scene.get(object.id).as_ref() != Some(&object) {
+            if self.scene.get(object.id) != Some(&object) {
                 self.apply(News::Update(object), now_s);
             }
         }

@@ -2,9 +2,8 @@
 
 use std::{iter, mem};
 
-use meridian_world::{
-    Data, HashMap, Land, MAX_GROUP_DEPTH, Object, ObjectId, Pose, Version, prefetch, world_pose,
-};
+use meridian_index::prefetch;
+use meridian_world::{HashMap, Land, MAX_GROUP_DEPTH, Object, ObjectId, Pose, Version, world_pose};
 
 use crate::{
     cadence::Cadence,
@@ -20,23 +19,15 @@ pub struct Scene {
     members: Vec<Member>,
     /// In the same order. They are apart, since a game reads all of them each time that it draws.
     figures: Vec<Figure>,
-    /// What each member's pointers point into. A move doesn't have to fetch it.
-    data: Vec<Data>,
     limits: Limits,
 }
 
-/// An object as C has it, and its rhythm, in two cache lines.
 #[repr(align(64))]
 struct Member {
+    object: Object,
+    /// The same for C. It is kept, so that a move doesn't have to fetch the object's data.
     lent: values::Object,
     cadence: Cadence,
-}
-
-impl Member {
-    fn with(&self, data: Data) -> Object {
-        let values::Object { id, version, pose, .. } = self.lent;
-        Object { id: ObjectId(id), version: Version(version), pose: pose.into(), data }
-    }
 }
 
 /// All that is needed to draw an object, in two cache lines.
@@ -55,35 +46,32 @@ impl Scene {
             hints: Hints::new(),
             members: Vec::new(),
             figures: Vec::new(),
-            data: Vec::new(),
             limits,
         }
     }
 
-    /// Takes an enter or an update that arrived at `at_s`. Returns the state that it replaces.
-    pub fn put(&mut self, object: Object, at_s: f64) -> Option<Object> {
+    /// Takes an enter or an update that arrived at `at_s`. Returns it, and the state that it replaces.
+    pub fn put(&mut self, object: Object, at_s: f64) -> (&Object, Option<Object>) {
         let (id, parent, lent) =
             (object.id, object.data.parent().unwrap_or_default(), (&object).into());
         let standing = |pose| Figure { id, parent, glide: Glide::standing(pose, at_s) };
         let Some(index) = self.index(id) else {
             self.indexes.insert(id, self.members.len() as u32);
             self.hints.fit(self.indexes.len());
-            self.hints.set(id, self.members.len());
             self.figures.push(standing(&object.pose));
-            self.members.push(Member { lent, cadence: Cadence::default() });
-            self.data.push(object.data);
-            return None;
+            let member = Member { object, lent, cadence: Cadence::default() };
+            return (&self.members.push_mut(member).object, None);
         };
         let (member, figure) = (&mut self.members[index], &mut self.figures[index]);
-        let old = member.with(mem::replace(&mut self.data[index], object.data));
         if figure.parent == parent {
-            let states = [(old.version, &old.pose), (object.version, &object.pose)];
+            let states = [&member.object, &object].map(|it| (it.version, &it.pose));
             figure.glide.aim(states, &mut member.cadence, at_s, self.limits);
         } else {
             *figure = standing(&object.pose);
         }
+        let old = mem::replace(&mut member.object, object);
         member.lent = lent;
-        Some(old)
+        (&member.object, Some(old))
     }
 
     /// Takes an update that sets only a version and a pose.
@@ -94,71 +82,63 @@ impl Scene {
         pose: Pose,
         at_s: f64,
     ) -> values::Object {
-        let index = self.guess(id).or_else(|| self.search(id));
+        let index = self.guess(id).or_else(|| self.index(id));
         let index = index.expect("only an object in the set moves");
-        let Member { lent, cadence } = &mut self.members[index];
-        let states = [(Version(lent.version), &lent.pose.into()), (version, &pose)];
+        let Member { object, lent, cadence } = &mut self.members[index];
+        let states = [(object.version, &object.pose), (version, &pose)];
         self.figures[index].glide.aim(states, cadence, at_s, self.limits);
+        (object.version, object.pose) = (version, pose);
         (lent.version, lent.pose) = (version.0, pose.into());
         *lent
     }
 
-    /// A hint that this object will soon be [expected](Self::expect).
-    #[inline]
-    pub fn expect_later(&self, id: ObjectId) {
-        self.hints.prefetch(id);
+    /// A hint that these objects are about to move. In a crowd, waiting for memory is most of the cost.
+    pub fn prefetch(&mut self, ids: impl Iterator<Item = ObjectId> + Clone) {
+        ids.clone().for_each(|id| self.hints.prefetch(id));
+        ids.clone().for_each(|id| self.prefetch_at(self.hints.get(id)));
+        for id in ids {
+            if self.guess(id).is_none()
+                && let Some(index) = self.index(id)
+            {
+                self.hints.set(id, index);
+                self.prefetch_at(index);
+            }
+        }
     }
 
-    /// A hint that it is about to move. In a crowd, waiting for memory is most of the cost.
     #[inline]
-    pub fn expect(&mut self, id: ObjectId) {
-        let Some(index) = self.hints.get(id).or_else(|| self.search(id)) else { return };
+    fn prefetch_at(&self, index: usize) {
         if let Some((member, figure)) = self.members.get(index).zip(self.figures.get(index)) {
             prefetch(member);
             prefetch(figure);
         }
     }
 
-    /// The object's index, which its hint will give from now on.
-    fn search(&mut self, id: ObjectId) -> Option<usize> {
-        self.index(id).inspect(|&index| self.hints.set(id, index))
-    }
-
     /// The object's index, if its hint is right.
     #[inline]
     fn guess(&self, id: ObjectId) -> Option<usize> {
-        let index = self.hints.get(id)?;
+        let index = self.hints.get(id);
         (self.figures.get(index)?.id == id).then_some(index)
     }
 
     pub fn remove(&mut self, id: ObjectId) -> Option<Object> {
         let index = self.indexes.remove(&id)?;
         self.figures.swap_remove(index as usize);
-        if let Some(moved) = self.figures.get(index as usize) {
-            self.indexes.insert(moved.id, index);
-            self.hints.set(moved.id, index as usize);
-        }
-        Some(self.members.swap_remove(index as usize).with(self.data.swap_remove(index as usize)))
+        self.indexes.extend(self.figures.get(index as usize).map(|moved| (moved.id, index)));
+        Some(self.members.swap_remove(index as usize).object)
     }
 
-    pub fn get(&self, id: ObjectId) -> Option<Object> {
-        self.index(id).map(|index| self.members[index].with(self.data[index].clone()))
+    pub fn get(&self, id: ObjectId) -> Option<&Object> {
+        Some(&self.members[self.index(id)?].object)
     }
 
-    /// The same for C.
-    pub fn lend(&self, id: ObjectId) -> Option<values::Object> {
-        Some(self.members[self.index(id)?].lent)
-    }
-
-    pub fn objects(&self) -> impl ExactSizeIterator<Item = values::Object> {
-        self.members.iter().map(|member| member.lent)
+    pub fn objects(&self) -> impl ExactSizeIterator<Item = &Object> {
+        self.members.iter().map(|member| &member.object)
     }
 
     /// By the servers' own arithmetic.
     pub fn world_pose(&self, id: ObjectId, land: &Land) -> Option<Pose> {
-        let upward = iter::successors(self.get(id), |below| self.get(below.data.parent()?));
-        let line = Vec::from_iter(upward.take(MAX_GROUP_DEPTH + 1));
-        world_pose(line.first()?, land, |parent| line.iter().find(|it| it.id == parent))
+        world_pose(self.get(id)?, land, |parent| self.get(parent))
     }
 
     pub fn draw_pose(&self, id: ObjectId, now_s: f64) -> Option<DrawPose> {
@@ -238,7 +218,7 @@ mod tests {
     fn a_move_finds_its_object_after_a_leave_has_displaced_it() {
         let mut scene = scene();
         (1..=3).for_each(|id| _ = scene.put(object(id, None, [0; 3], [0; 3]), 0.0));
-        (1..=3).for_each(|id| scene.expect(ObjectId(id)));
+        scene.prefetch((1..=3).map(ObjectId));
         scene.remove(ObjectId(1));
         scene.put(object(4, None, [0; 3], [0; 3]), 0.0);
         for id in 2..=4 {

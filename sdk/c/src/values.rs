@@ -127,12 +127,6 @@ impl From<world::Pose> for Pose {
     }
 }
 
-impl From<Pose> for world::Pose {
-    fn from(Pose { place, size_mm, rotation }: Pose) -> Self {
-        Self { place: world::Offset::from(place).into(), size_mm, rotation: rotation.into() }
-    }
-}
-
 impl From<Place> for world::Offset {
     fn from(Place { x, y, z }: Place) -> Self {
         Self { x, y, z }

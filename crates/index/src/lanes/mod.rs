@@ -74,7 +74,29 @@ pub fn accelerated<T>(work: impl FnOnce() -> T) -> T {
     with_lanes!(_lanes => work())
 }
 
-pub use meridian_world::{prefetch, prefetch_at};
+/// Starts to fetch `value` into the cache, so that the waits for several things can overlap.
+#[inline(always)]
+pub fn prefetch<T: ?Sized>(value: &T) {
+    #[cfg(target_arch = "x86_64")]
+    {
+        const LINE: usize = 64;
+        let start = std::ptr::from_ref(value).cast::<i8>();
+        let skew = if align_of_val(value) >= size_of_val(value) { 0 } else { start.addr() % LINE };
+        for at in (0..skew + size_of_val(value)).step_by(LINE) {
+            x86::prefetch(start.wrapping_add(at));
+        }
+    }
+}
+
+/// The same for the first `bytes` at `start`, which are at most a cache line's worth.
+#[inline]
+#[cfg_attr(not(target_arch = "x86_64"), expect(unused_variables, reason = "it does nothing"))]
+pub fn prefetch_at(start: *const u8, bytes: usize) {
+    #[cfg(target_arch = "x86_64")]
+    for at in [0, bytes - 1] {
+        x86::prefetch(start.wrapping_add(at).cast());
+    }
+}
 
 /// An instruction set, with the few operations that `pulp` lacks, here as plain loops.
 pub(crate) trait Lanes: Simd {

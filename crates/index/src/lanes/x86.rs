@@ -1,11 +1,12 @@
 //! The operations of [`Lanes`] in AVX2 and AVX-512.
 
-use std::arch::x86_64::{__m256i, __m512i, _CMP_LE_OQ, _pdep_u64, _pext_u64};
+use std::arch::x86_64::{__m256i, __m512i, _CMP_LE_OQ, _MM_HINT_T1, _pdep_u64, _pext_u64};
 
 use bytemuck::cast;
 use meridian_world::Place;
 use pulp::{
     Scalar,
+    core_arch::x86::Sse,
     x86::{V3, V4},
 };
 
@@ -30,6 +31,13 @@ pub(crate) fn avx512() -> Option<V4> {
 #[inline(always)]
 pub(crate) fn avx2() -> Option<V3> {
     V3::try_new().filter(|_| Instructions::Avx2.are_allowed())
+}
+
+#[inline(always)]
+pub(super) fn prefetch(line: *const i8) {
+    if let Some(sse) = Sse::try_new() {
+        sse._mm_prefetch::<_MM_HINT_T1>(line);
+    }
 }
 
 /// The seats of the `at`-th eight slots of a block.

@@ -2,7 +2,7 @@
 
 use std::collections::hash_map::Entry;
 
-use meridian_world::{HashMap, prefetch};
+use meridian_world::HashMap;
 
 use super::{Handle, bytes::Problem};
 
@@ -56,11 +56,11 @@ impl<T> Bound<T> {
         Some((slot, &self.members[slot.0 as usize].as_ref()?.1))
     }
 
-    /// A hint that whatever is there now is about to be changed.
+    /// Reads whatever is there now, so that it is in the cache when it is needed.
     #[inline]
-    pub fn prefetch(&self, slot: Slot) {
-        if let Some(member) = self.members.get(slot.0 as usize) {
-            prefetch(member);
+    pub fn fetch(&self, slot: Slot, read: impl FnOnce(&T) -> u64) {
+        if let Some(Some((handle, member))) = self.members.get(slot.0 as usize) {
+            std::hint::black_box(u64::from(*handle) ^ read(member));
         }
     }
 

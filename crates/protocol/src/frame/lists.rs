@@ -1,6 +1,6 @@
 //! A client's ordered lists of moving objects.
 
-use meridian_world::{Object, prefetch};
+use meridian_world::Object;
 
 use super::{
     Handle, Predictor,
@@ -13,9 +13,6 @@ use super::{
 };
 
 pub(super) const NOT_HELD: Problem = "a symbol names a handle that is not in the set";
-
-/// How many entries ahead of their use a list is fetched.
-const AHEAD: usize = 12;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Entry {
@@ -54,14 +51,13 @@ impl Lists {
     }
 
     /// Reads one turn, for a set of `held_count` objects. Returns its list, and where in that the
-    /// entries are that it changed or inserted. It says which objects to `expect` updates of, as early as it can.
+    /// entries are that it changed or inserted.
     #[inline(always)]
     pub fn read_turn<'a>(
         &mut self,
         receiver: &mut Receiver,
         held_count: usize,
         held: impl Fn(Handle) -> Option<(Slot, &'a Object)>,
-        expect: impl Fn(Slot),
     ) -> Result<(&mut [Entry], &[u32]), Problem> {
         let head = receiver.bits(0, u8::BITS) as u8;
         if head & RESETS_ALL != 0 {
@@ -76,23 +72,16 @@ impl Lists {
         std::mem::swap(list, &mut self.before);
         list.clear();
         self.spoken.clear();
-        // The list has left the cache since its last turn.
-        prefetch(&self.before[..self.before.len().min(AHEAD)]);
+        // The list has left the cache since its last turn. These waits overlap, and those below wouldn't.
+        std::hint::black_box(self.before.iter().fold(0, |all, entry| all ^ entry.handle));
         let mut before = self.before.iter();
-        let mut next = || {
-            if let Some(later) = before.as_slice().get(AHEAD) {
-                prefetch(later);
-            }
-            before.next().ok_or("a turn has more symbols than its list has entries")
-        };
+        let mut next = || before.next().ok_or("a turn has more symbols than its list has entries");
         loop {
             match Kind::End.cross(receiver) {
                 kind @ (Kind::Change | Kind::AbruptChange | Kind::RemarkedChange) => {
                     self.spoken.push(list.len() as u32);
                     // In its new place, since a copy of what has just been written would stall.
-                    let entry = list.push_mut(*next()?);
-                    expect(entry.slot);
-                    entry.predictor.read_change(kind, receiver)?;
+                    list.push_mut(*next()?).predictor.read_change(kind, receiver)?;
                 }
                 Kind::Insertion => {
                     self.spoken.push(list.len() as u32);

@@ -129,17 +129,18 @@ impl Set {
         let (mut receiver, mut news) = (Receiver::new(turns), 0);
         while receiver.has_byte() {
             let held = |handle| self.bound.find(handle).map(|(slot, it)| (slot, &it.object));
-            let expect = |slot| self.bound.prefetch(slot);
-            let (list, spoken) =
-                self.lists.read_turn(&mut receiver, self.bound.len(), held, expect)?;
-            for &at in spoken {
-                let lists::Entry { handle, slot, predictor } = &mut list[at as usize];
-                let member = self.bound.get_mut_near(*handle, slot);
-                let object = &mut member.ok_or(lists::NOT_HELD)?.object;
-                if predictor.version() > object.version {
-                    (object.version, object.pose) = (predictor.version(), predictor.pose());
-                    news += 1;
-                    on_update(object);
+            let (list, spoken) = self.lists.read_turn(&mut receiver, self.bound.len(), held)?;
+            for batch in spoken.chunks(FETCHED) {
+                batch.iter().for_each(|&at| self.bound.fetch(list[at as usize].slot, state));
+                for &at in batch {
+                    let lists::Entry { handle, slot, predictor } = &mut list[at as usize];
+                    let member = self.bound.get_mut_near(*handle, slot);
+                    let object = &mut member.ok_or(lists::NOT_HELD)?.object;
+                    if predictor.version() > object.version {
+                        (object.version, object.pose) = (predictor.version(), predictor.pose());
+                        news += 1;
+                        on_update(object);
+                    }
                 }
             }
         }
@@ -162,7 +163,7 @@ impl Set {
         for (slot, handle) in slots.iter_mut().zip(update::upcoming_handles(updates)) {
             (*slot, count) = (self.bound.slot(handle).unwrap_or_default(), count + 1);
         }
-        slots[..count].iter().for_each(|&slot| self.bound.prefetch(slot));
+        slots[..count].iter().for_each(|&slot| self.bound.fetch(slot, state));
         count
     }
 
@@ -263,6 +264,12 @@ impl Set {
 
 /// So many objects are read ahead of their updates, so that the waits for memory overlap.
 const FETCHED: usize = 32;
+
+/// Something from each end of what an update changes.
+#[inline]
+fn state(Member { object, .. }: &Member) -> u64 {
+    object.version.0 ^ u64::from(object.pose.rotation.roll)
+}
 
 /// Only its data says whether an object's place was written as an offset.
 #[inline]
