@@ -41,8 +41,8 @@ pub fn check_recovered(
     // leaps. The first content counts, and any answer or frame that shows the second is a violation.
     let reports = Reports::read(history, &mut Findings::default())?;
     let (forced, mut truth) = (time(*forced.start())..time(*forced.end()), Truth::new(&terms));
-    let Ledger { objects: changed, sessions, .. } =
-        Ledger::read(&history.logs_of("changes"), |_| true)?;
+    let logs = Vec::from_iter(history.logs_of("changes").into_iter().enumerate());
+    let Ledger { objects: changed, sessions, .. } = Ledger::read(&logs, |_| true)?;
     truth.note_rules(&changed, &sessions, &terms);
     for (id, changes) in &changed {
         findings.changes += changes.len() as u64;
@@ -59,7 +59,7 @@ pub fn check_recovered(
     }
     truth.is_recovered = true;
     findings = findings.merged(place_groups(&mut truth, &stored, &terms));
-    let of_losses = crate::check_witnesses(history, &truth, &terms, findings)?;
+    let of_losses = crate::check_witnesses(history, truth, &terms, findings)?;
     if !of_losses.is_clean() {
         return Ok(of_losses);
     }
