@@ -32,6 +32,20 @@ So **no turn over 20 ms has not been shown**, and surely doesn't hold during suc
 
 In an earlier run, creations under moving parents were still waiting at a collection. The checker then called first versions of 5 `replayed` and `lost`. From reading, it is wrong: a home that drops an unused record raises the floor of new ones.
 
+## Bounding an entry
+
+One entry is applied whole, and an attachment in a group of 50 takes about 50 µs. So a batch, and an entry, now ends once it has 32 changes that name a parent. A slot proposes all of a region's entries together, so nothing waits longer.
+
+The same town was built as fast as one client could send it, on three servers whose hosts had priority on a busy machine. Each row is one run. The last two are builds without LTO, which are slower.
+
+| | turns over 20 ms, on all servers |
+| --- | --- |
+| Before | 28 |
+| Entries bounded | 176 |
+| **And a visit counted as 320 ns, not 80** | 2, both under 50 ms |
+
+Bounded entries alone made it worse, as far as such builds compare. Turns then used all of their allowance, which had been four times too generous to attachments.
+
 ## What is left
 
-One entry is still applied whole. So a burst of attachments makes a long turn, of about 50 µs for each in a group of 50. A new owner applies its whole backlog at once. A new mirror's subscription and a scan each go through the whole region.
+An attachment still walks its group about six times. A new owner applies its whole backlog at once. A new mirror's subscription and a scan each go through the whole region.
