@@ -25,14 +25,14 @@ The first two were not built. The price of ranking by distance is that a distant
 
 ## What it gains
 
-    meridian bench city --side 3 --servers 2 --seconds 10 --seed 7742 --witnesses 40 --slow-time 4 --wobble 20 [--less-detail]
+    meridian bench city --servers 16 --seconds 6 --seed 90417 --witnesses 64 --slow-time 8 --wobble 20 [--less-detail]
 
-One run each, both valid and clean, on a busy machine and before [the second round on bytes](predicted-updates.md#a-second-round).
+One run each, at the same time on a busy machine. Both were valid and clean.
 
-| | kB/s for a viewer | bytes an update | oldest state, ms | cores |
-| --- | --- | --- | --- | --- |
-| all detail | 9.17 | 4.79 | 175 | 2.4 |
-| less detail | 4.18 | 7.13 | 629 | 2.7 |
+| | kB/s for a viewer | bytes an update | oldest state, ms |
+| --- | --- | --- | --- |
+| all detail | 10.73 | 4.61 | 216 |
+| less detail | 4.68 | 6.83 | 663 |
 
 Our wrong guess was that it would save CPU too. A frame of the view alone took 20.2 µs, against 19.0: ranking costs what the symbols did.
 What is left of a frame is half changes, and half what no rationing touches: its notice, its enters, and insertions.

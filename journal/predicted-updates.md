@@ -135,6 +135,19 @@ These failed, each tuned by itself:
 
 So the city's changes stay 4.7 bits above their noise, and 1 of those is the symbol's kind. Human motion is as far from its goal as it was.
 
+With [districts](districts.md) too, these are the bytes of an update. Each is one run on a busy machine, and real servers had slowed clocks.
+
+| run | before | after | goal |
+| --- | --- | --- | --- |
+| real, `city --servers 16 --wobble 20` | 4.74, on other seeds at full speed | 4.61 | 4.7 |
+| real, the same at `--side 3` | 4.79 | 4.64 | |
+| real, the same at `--side 4` | 4.76 | 4.78, in an invalid run that missed deadlines | |
+| real, `city --side 4 --motion human` | 6.20, at side 3 | 5.95 | 4.7 |
+| the view alone, `concert --wobble 20` | 6.40 | 6.09 | 6.0 |
+| the same with `--outfits 10` | | 6.64 | 7.0 |
+
+So lateness can still cost more than this round gained. The new rules for changes cost the city 0.02 bytes, and were kept for what they save in crowds and on human motion.
+
 **Encoding is no faster.** We took the divisions and the clamps out of each field, and a change still has 680 instructions: about 90 for each of four fields, 230 before them, and 60 after.
 
 ## Enters
