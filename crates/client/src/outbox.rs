@@ -29,8 +29,8 @@ const QUERY_WINDOW: usize = 64;
 #[derive(Debug, Default)]
 pub(crate) struct Outbox {
     changes: Unanswered,
-    /// Made when first needed, since most sessions never meet an overload.
-    merges: Option<Box<Merges>>,
+    /// Made when a server first gives credit.
+    merges: Option<Merges>,
     highest_sent: u64,
     timestamps: Timestamps,
     queries: BTreeMap<u64, Kind>,
@@ -234,9 +234,12 @@ impl Outbox {
         if progress.queries_in_flight == QUERY_WINDOW {
             return None;
         }
-        let (&request, query) = self.queries.range(progress.last_query_sent + 1..).next()?;
+        let (&request, query) = self.queries.range_mut(progress.last_query_sent + 1..).next()?;
         if matches!(query, Kind::Scan(_)) && !self.knows_land {
             return None;
+        }
+        if let Kind::SetRule(ruling) = query {
+            ruling.attempt += 1;
         }
         progress.last_query_sent = request;
         progress.queries_in_flight += 1;

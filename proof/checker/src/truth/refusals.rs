@@ -66,14 +66,20 @@ impl Request<'_> {
         let is_plain = |it: &Submission| {
             it.is_a_move() && it.rights.is_none() && *it.more() == Default::default()
         };
-        let are_merged = |pair: &[Submission]| {
-            pair.iter().all(is_plain)
-                && pair[0].writer == pair[1].writer
-                && pair[1].scheduled <= pair[0].answered
+        let are_merged = |one: &Submission, next: &Submission| {
+            one.writer == next.writer && next.scheduled <= one.answered
         };
+        if !is_plain(self.change) {
+            return [false; 2];
+        }
+        // A change between them may never have left its session.
         let own = self.changes.element_offset(self.change).expect("it is one of them");
-        [own.wrapping_sub(1)..own + 1, own..own + 2]
-            .map(|pair| self.changes.get(pair).is_some_and(are_merged))
+        let before = self.changes[..own].iter().rfind(|it| is_plain(it));
+        let after = self.changes[own + 1..].iter().find(|it| is_plain(it));
+        [
+            before.is_some_and(|it| are_merged(it, self.change)),
+            after.is_some_and(|it| are_merged(self.change, it)),
+        ]
     }
 
     /// Nothing, and then each object that may have hung from this one at some time in `span`.
@@ -191,7 +197,15 @@ impl Request<'_> {
         }
         let (span, case) = (self.under_way(), self.case(self.under_way(), true));
         // A change in a term that is over has no receipt, so a retry is judged after its successors.
-        let last = if refusal == Refusal::NotInControl { u64::MAX } else { self.bounds[1] };
+        // So is one whose player has since lost the object, unless it was made.
+        let is_for_a_stranger = matches!(refusal, Refusal::NotOwner | Refusal::Forbidden)
+            && self.truth.has_rules(id)
+            && change.player.as_ref().is_some_and(|it| it.avatar != id);
+        let last = if refusal == Refusal::NotInControl || is_for_a_stranger {
+            u64::MAX
+        } else {
+            self.bounds[1]
+        };
         let may_hold = |test: &dyn Fn(&mut Instant) -> bool| {
             self.truth.at_some_instant(&span, |at| {
                 at.limit(id, self.bounds[0]..last);
