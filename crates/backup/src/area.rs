@@ -1,11 +1,15 @@
 //! The part of a backup that lies in one area, and putting that back in a live world.
 
-use std::iter::successors;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    iter::successors,
+};
 
-use meridian_client::Client;
+use futures_util::{StreamExt, stream};
+use meridian_client::{Client, Error};
 use meridian_world::{
     Area, Change, Edit, HashMap, HashSet, MAX_GROUP_DEPTH, MAX_GROUP_RADIUS_MM, Object, ObjectId,
-    Place, Ruling, SavedRule,
+    Place, Refusal, Ruling, SavedRule, Version,
 };
 
 use crate::{
@@ -15,7 +19,11 @@ use crate::{
     sorter::Sorter,
 };
 
-/// What [`replace`] did.
+const READS_AT_ONCE: usize = 128;
+/// An object that changes faster than it can be read and deleted, but stays in the area, is then deleted at any version.
+const CAREFUL_ATTEMPTS: usize = 5;
+
+/// What a [`Replacement`] did.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Replaced {
     /// What it then created.
@@ -24,6 +32,19 @@ pub struct Replaced {
     pub deleted: usize,
     /// The backup's ids that other objects outside the area have now. It left those alone.
     pub taken: Vec<ObjectId>,
+    /// Roots in the area that are not the backup's, and that somebody rides. It left those groups alone too.
+    pub ridden: Vec<ObjectId>,
+}
+
+/// How the objects in and around an area hang together.
+#[derive(Default)]
+struct Groups {
+    /// Those that stand in it, but for avatars.
+    roots: HashSet<ObjectId>,
+    /// Of all but avatars.
+    parents: HashMap<ObjectId, ObjectId>,
+    /// The parents of avatars.
+    seats: Vec<ObjectId>,
 }
 
 impl Export {
@@ -32,7 +53,8 @@ impl Export {
         if let Some(covered) = self.area.filter(|&it| !encloses(it, area)) {
             return Err(ImportError::BeyondFile(covered));
         }
-        let ids = self.ids_in(area).await?;
+        let Groups { roots, parents, .. } = self.groups_in(area).await?;
+        let ids = with_descendants(roots, &parents);
         let mut part = self.select(|item| ids.contains(&item.object.id)).await?;
         for rule in self.rules.iter() {
             if matches!(rule, SavedRule::Ruling(Ruling::Parcel(it)) if encloses(area, it.area)) {
@@ -42,19 +64,21 @@ impl Export {
         Ok(Self { area: Some(area), ..part })
     }
 
-    async fn ids_in(&self, area: Area) -> Result<HashSet<ObjectId>, TempFileError> {
+    async fn groups_in(&self, area: Area) -> Result<Groups, TempFileError> {
         let near = area.widened(2 * MAX_GROUP_RADIUS_MM);
-        let (mut roots, mut parents) = (HashSet::default(), HashMap::default());
+        let mut groups = Groups::default();
+        let Groups { roots, parents, seats } = &mut groups;
         self.visit(|Item { object, is_avatar, world, .. }| {
             match object.data.parent() {
-                _ if *is_avatar || !near.contains(world.place) => {}
+                _ if !near.contains(world.place) => {}
+                seat if *is_avatar => seats.extend(seat),
                 Some(parent) => _ = parents.insert(object.id, parent),
                 None => roots.extend(area.contains(world.place).then_some(object.id)),
             }
             Ok(())
         })
         .await?;
-        Ok(with_descendants(roots, &parents))
+        Ok(groups)
     }
 
     async fn select(&self, is_wanted: impl Fn(&Item) -> bool) -> Result<Self, TempFileError> {
@@ -83,69 +107,171 @@ impl Export {
     }
 }
 
-/// Makes `area` hold what it does in `export`. An object that differs is deleted, and created again. So is one
-/// that has been taken elsewhere, if it still has the same size, data and owner.
-///
-/// It can be repeated if it is interrupted. `on_progress` is told how many of the area's items are done.
-pub async fn replace(
-    client: &Client,
-    (export, area): (&Export, Area),
-    on_progress: impl Fn(u64),
-) -> Result<Replaced, ImportError> {
-    let part = export.within(area).await?;
-    let wanted = part.select(|_| true).await?.load()?.items;
-    let world = Export::take(client, |_| ()).await.map_err(ImportError::Unreadable)?;
-    let inside = world.ids_in(area).await?;
-    let is_concerned =
-        |it: &Item| inside.contains(&it.object.id) || wanted.contains_key(&it.object.id);
-    let concerned = world.select(is_concerned).await?;
+/// All that it takes to make an area hold what it does in an export. An object that differs is deleted, and created
+/// again. So is one that has been taken elsewhere, if it still has the same size, data and owner.
+pub struct Replacement {
+    area: Area,
+    part: Export,
+    wanted: BTreeMap<ObjectId, Item>,
+    /// The world's rules, and those of its objects that are in the area or have a wanted id.
+    concerned: Export,
+    doomed: HashMap<ObjectId, Doomed>,
+    taken: Vec<ObjectId>,
+    ridden: Vec<ObjectId>,
+}
 
-    let (mut taken, mut differing, mut parents) =
-        (Vec::new(), HashSet::default(), HashMap::default());
-    let judge = |Item { object, is_avatar, .. }: &Item| {
-        let (id, then) = (object.id, wanted.get(&object.id).map(|it| &it.object));
-        if !inside.contains(&id) && (*is_avatar || then.is_none_or(|it| !is_alike(it, object))) {
-            taken.push(id);
-        } else {
-            parents.extend(object.data.parent().map(|parent| (id, parent)));
-            differing.extend(then.is_none_or(|it| !is_same(it, object)).then_some(id));
-        }
-        Ok(())
-    };
-    concerned.visit(judge).await?;
+/// An object that is to be deleted, as it was when the world was read.
+struct Doomed {
+    version: Version,
+    parent: Option<ObjectId>,
+    is_inside: bool,
+}
 
-    // A deletion would detach them, so an object's children go with it.
-    let doomed = with_descendants(differing, &parents);
-    let mut pipeline = Pipeline::new(client);
-    for &id in &doomed {
-        pipeline.push(Change { id, edit: Edit::Delete, expected: None }, None).await?;
+impl Replacement {
+    /// Reads the world, and changes nothing.
+    pub async fn plan(client: &Client, export: &Export, area: Area) -> Result<Self, ImportError> {
+        let part = export.within(area).await?;
+        let wanted = part.select(|_| true).await?.load()?.items;
+        let world = Export::take(client, |_| ()).await.map_err(ImportError::Unreadable)?;
+        let Groups { roots, parents, seats } = world.groups_in(area).await?;
+        let root_of = |seat| ancestors(seat, &parents).last().unwrap_or(seat);
+        let is_visiting = |root: &ObjectId| roots.contains(root) && !wanted.contains_key(root);
+        let ridden = BTreeSet::from_iter(seats.into_iter().map(root_of).filter(is_visiting));
+        let standing = roots.into_iter().filter(|it| !ridden.contains(it)).collect();
+        let inside = with_descendants(standing, &parents);
+        let is_concerned =
+            |it: &Item| inside.contains(&it.object.id) || wanted.contains_key(&it.object.id);
+        let concerned = world.select(is_concerned).await?;
+
+        let (mut taken, mut differing, mut doomed) =
+            (Vec::new(), HashSet::default(), HashMap::default());
+        let judge = |Item { object, .. }: &Item| {
+            let (id, then) = (object.id, wanted.get(&object.id).map(|it| &it.object));
+            let is_inside = inside.contains(&id);
+            if is_inside || then.is_some_and(|it| is_alike(it, object)) {
+                let (version, parent) = (object.version, object.data.parent());
+                doomed.insert(id, Doomed { version, parent, is_inside });
+                differing.extend(then.is_none_or(|it| !is_same(it, object)).then_some(id));
+            } else {
+                taken.push(id);
+            }
+            Ok(())
+        };
+        concerned.visit(judge).await?;
+
+        // A deletion would detach them, so an object's children go with it.
+        let parents = doomed.iter().filter_map(|(&id, it)| Some((id, it.parent?))).collect();
+        let differing = with_descendants(differing, &parents);
+        doomed.retain(|id, _| differing.contains(id));
+        let (concerned, ridden) =
+            (Export { rules: world.rules, ..concerned }, Vec::from_iter(ridden));
+        Ok(Self { area, part, wanted, concerned, doomed, taken, ridden })
     }
-    pipeline.finish().await?;
 
-    let left = concerned.select(|it| !doomed.contains(&it.object.id)).await?;
-    let free = part.select(|it| taken.binary_search(&it.object.id).is_err()).await?;
-    let (free, left) =
-        (Export { rules: part.rules, ..free }, Export { rules: world.rules, ..left });
-    let imported = load(client, &free, left, on_progress).await?;
-    Ok(Replaced { imported, deleted: doomed.len(), taken })
+    /// If this is interrupted, a new plan goes on from there. `on_progress` is told how many of the area's items are done.
+    pub async fn carry_out(
+        self,
+        client: &Client,
+        on_progress: impl Fn(u64),
+    ) -> Result<Replaced, ImportError> {
+        let escaped = self.delete(client).await?;
+        let Self { part, wanted, concerned, doomed, mut taken, ridden, .. } = self;
+        let has_escaped = |id: ObjectId| {
+            let carrier =
+                |id: &ObjectId| doomed.get(id)?.parent.filter(|_| !wanted.contains_key(id));
+            successors(Some(id), carrier).any(|it| escaped.contains(&it))
+        };
+        let deleted = doomed.keys().filter(|&&id| !has_escaped(id)).count();
+        taken.extend(escaped.iter().filter(|id| wanted.contains_key(id)));
+        taken.sort_unstable();
+
+        let left = concerned.select(|it| !doomed.contains_key(&it.object.id)).await?;
+        let free = part.select(|it| taken.binary_search(&it.object.id).is_err()).await?;
+        let (free, left) =
+            (Export { rules: part.rules, ..free }, Export { rules: concerned.rules, ..left });
+        let imported = load(client, &free, left, on_progress).await?;
+        Ok(Replaced { imported, deleted, taken, ridden })
+    }
+
+    /// Deletes the doomed objects, and judges again any that has changed meanwhile. Returns those that have got away.
+    async fn delete(&self, client: &Client) -> Result<HashSet<ObjectId>, ImportError> {
+        // Being carried off takes no version, so a part that won't be created again goes only with its parent.
+        let goes_with_parent = |id: &ObjectId, it: &Doomed| {
+            !self.wanted.contains_key(id)
+                && it.parent.is_some_and(|it| self.doomed.contains_key(&it))
+        };
+        let tops = self.doomed.iter().filter(|(id, it)| !goes_with_parent(id, it));
+        let mut due =
+            Vec::from_iter(tops.map(|(&id, it)| deletion(id, Some(it.version), it.is_inside)));
+        let mut escaped = HashSet::default();
+        for attempt in 1.. {
+            let mut pipeline = Pipeline::new(client);
+            for change in due.drain(..) {
+                pipeline.push(change, None).await?;
+            }
+            let read = async |id| (id, client.read(id).await);
+            let mut readings =
+                stream::iter(pipeline.outdated().await?).map(read).buffered(READS_AT_ONCE);
+            while let Some((id, reading)) = readings.next().await {
+                let object = match reading {
+                    Err(Error::Refused(Refusal::UnknownId)) => continue,
+                    reading => reading.map_err(|error| ImportError::Interrupted(id, error))?,
+                };
+                let is_inside = self.has_stayed(&object);
+                if is_inside || self.wanted.get(&id).is_some_and(|it| is_alike(&it.object, &object))
+                {
+                    let expected = (attempt < CAREFUL_ATTEMPTS).then_some(object.version);
+                    due.push(deletion(id, expected, is_inside));
+                } else {
+                    escaped.insert(id);
+                }
+            }
+            if due.is_empty() {
+                break;
+            }
+        }
+        Ok(escaped)
+    }
+
+    /// Whether a doomed object that has changed since the world was read is in the area.
+    fn has_stayed(&self, object: &Object) -> bool {
+        let Doomed { parent, is_inside, .. } = self.doomed[&object.id];
+        match object.data.parent() {
+            _ if object.data.extras().is_avatar => false,
+            None => self.area.contains(object.pose.place),
+            now => is_inside && now == parent,
+        }
+    }
+}
+
+/// What hangs from an object outside the area stays.
+fn deletion(id: ObjectId, expected: Option<Version>, is_inside: bool) -> Change {
+    Change { id, edit: Edit::deletion(is_inside, None), expected }
+}
+
+/// A file may have a cycle.
+fn ancestors(
+    id: ObjectId,
+    parents: &HashMap<ObjectId, ObjectId>,
+) -> impl Iterator<Item = ObjectId> {
+    successors(parents.get(&id), |it| parents.get(it)).take(MAX_GROUP_DEPTH).copied()
 }
 
 fn with_descendants(
     mut tops: HashSet<ObjectId>,
     parents: &HashMap<ObjectId, ObjectId>,
 ) -> HashSet<ObjectId> {
-    // A file may have a cycle.
-    let ancestors = |id| successors(parents.get(id), |it| parents.get(it)).take(MAX_GROUP_DEPTH);
-    let below =
-        Vec::from_iter(parents.keys().filter(|id| ancestors(id).any(|it| tops.contains(it))));
+    let below = Vec::from_iter(
+        parents.keys().filter(|&&id| ancestors(id, parents).any(|it| tops.contains(&it))),
+    );
     tops.extend(below);
     tops
 }
 
-fn is_alike(one: &Object, other: &Object) -> bool {
+fn is_alike(then: &Object, now: &Object) -> bool {
     let [one, other] =
-        [one, other].map(|it| (it.pose.size_mm, it.data.bytes(), &it.data.extras().rules.owner));
-    one == other
+        [then, now].map(|it| (it.pose.size_mm, it.data.bytes(), &it.data.extras().rules.owner));
+    one == other && !now.data.extras().is_avatar
 }
 
 fn encloses(outer: Area, inner: Area) -> bool {

@@ -18,7 +18,7 @@ mod sorter;
 
 use std::collections::BTreeMap;
 
-pub use area::{Replaced, replace};
+pub use area::{Replaced, Replacement};
 pub use backup::Backup;
 pub use export::{ExportError, export};
 pub use file::FileError;

@@ -7,7 +7,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use futures_util::{FutureExt, future::BoxFuture};
 use meridian_client::{Client, Error};
-use meridian_world::{Change, Refusal, Version};
+use meridian_world::{Change, ObjectId, Refusal, Version};
 use tokio::time::Instant;
 
 use crate::ImportError;
@@ -24,6 +24,7 @@ pub(crate) struct Pipeline<'a> {
     unanswered: VecDeque<Sent>,
     carried_bytes: usize,
     fallbacks: usize,
+    outdated: Vec<ObjectId>,
 }
 
 struct Sent {
@@ -41,7 +42,13 @@ struct Refusals {
 
 impl<'a> Pipeline<'a> {
     pub fn new(client: &'a Client) -> Self {
-        Self { client, unanswered: VecDeque::new(), carried_bytes: 0, fallbacks: 0 }
+        Self {
+            client,
+            unanswered: VecDeque::new(),
+            carried_bytes: 0,
+            fallbacks: 0,
+            outdated: Vec::new(),
+        }
     }
 
     /// Sends a change, once there is room. If it would make a group too large, or gives a rider a place in the world,
@@ -60,10 +67,19 @@ impl<'a> Pipeline<'a> {
 
     /// Waits until all have been made, and returns how many were made by their fallbacks.
     pub async fn finish(mut self) -> Result<usize, ImportError> {
+        self.await_all().await.map(|()| self.fallbacks)
+    }
+
+    /// Waits until all have been answered, and returns the objects that were not at the expected version.
+    pub async fn outdated(mut self) -> Result<Vec<ObjectId>, ImportError> {
+        self.await_all().await.map(|()| self.outdated)
+    }
+
+    async fn await_all(&mut self) -> Result<(), ImportError> {
         while !self.unanswered.is_empty() {
             self.await_oldest().await?;
         }
-        Ok(self.fallbacks)
+        Ok(())
     }
 
     fn send(&mut self, change: Change, fallback: Option<Box<Change>>, refusals: Option<Refusals>) {
@@ -81,6 +97,7 @@ impl<'a> Pipeline<'a> {
         match (answer.await, fallback) {
             (Ok(_), _) => {}
             (Err(Error::Refused(Refusal::UnknownId)), _) if change.edit.is_deletion() => {}
+            (Err(Error::Refused(Refusal::WrongVersion)), _) => self.outdated.push(change.id),
             (
                 Err(Error::Refused(Refusal::GroupTooLarge | Refusal::WrongParent)),
                 Some(fallback),

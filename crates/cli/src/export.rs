@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::Context;
 use meridian_backup::Export;
-use meridian_world::Area;
+use meridian_world::{Area, Land, Place};
 
 use crate::connection::{Connection, progress};
 
@@ -26,6 +26,7 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     crate::signals::survive_file_size_limit()?;
     let (world, export) = args.connection.run(async |client| {
+        check_area(args.area, &client.world().land)?;
         let bar = progress(client.world().land.region_count(), "regions");
         let export = Export::take(&client, |done| bar.set_position(done)).await;
         bar.finish_and_clear();
@@ -49,6 +50,12 @@ pub fn parse_area(text: &str) -> anyhow::Result<Area> {
     };
     anyhow::ensure!(min_x <= max_x && min_y <= max_y, "write the lowest corner first");
     Ok(Area { min: [min_x, min_y], max: [max_x, max_y] })
+}
+
+pub fn check_area(area: Option<Area>, land: &Land) -> anyhow::Result<()> {
+    let is_on_land = area.is_none_or(|Area { min: [x, y], .. }| land.contains(Place::new(x, y, 0)));
+    anyhow::ensure!(is_on_land, "all of the area is off the land; its numbers are millimetres");
+    Ok(())
 }
 
 /// The name that stands for the standard input or output.

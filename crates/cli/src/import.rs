@@ -7,12 +7,12 @@ use std::{
 };
 
 use anyhow::Context;
-use meridian_backup::{Export, Imported, Replaced};
+use meridian_backup::{Export, Imported, Replaced, Replacement};
 use meridian_world::Area;
 
 use crate::{
     connection::{Connection, progress},
-    export::{AREA, STANDARD_STREAM, parse_area},
+    export::{AREA, STANDARD_STREAM, check_area, parse_area},
 };
 
 #[derive(clap::Args)]
@@ -39,10 +39,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         (name, Box::new(file))
     };
     let land = args.connection.run(async |client| Ok(client.world().land))?;
+    check_area(args.area, &land)?;
     let export =
         Export::read(file, &land).with_context(|| format!("nothing was loaded from {name}"))?;
 
-    let Replaced { imported, deleted, taken } = args.connection.run(async |client| {
+    let Replaced { imported, deleted, taken, ridden } = args.connection.run(async |client| {
         let export = match args.area {
             Some(area) => export.within(area).await?,
             None => export,
@@ -50,7 +51,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let bar = progress(export.objects(), "objects");
         let show = |done| bar.set_position(done);
         let outcome = match args.area.filter(|_| args.replace) {
-            Some(area) => meridian_backup::replace(&client, (&export, area), show).await,
+            Some(area) => {
+                async {
+                    Replacement::plan(&client, &export, area).await?.carry_out(&client, show).await
+                }
+                .await
+            }
             None => meridian_backup::import(&client, &export, show)
                 .await
                 .map(|imported| Replaced { imported, ..Replaced::default() }),
@@ -61,9 +67,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if args.replace {
         println!("Deleted {deleted} objects.");
     }
-    if !taken.is_empty() {
-        let ids = Vec::from_iter(taken.iter().map(ToString::to_string)).join(", ");
-        println!("Other objects outside the area have these ids now, and are left alone: {ids}");
+    for (ids, what) in [
+        (taken, "Other objects outside the area have these ids now"),
+        (ridden, "These vehicles have riders"),
+    ] {
+        if !ids.is_empty() {
+            let ids = Vec::from_iter(ids.iter().map(ToString::to_string)).join(", ");
+            println!("{what}, and are left alone: {ids}");
+        }
     }
     let Imported { created, detached, present, avatars } = imported;
     println!(

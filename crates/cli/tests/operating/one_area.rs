@@ -1,7 +1,8 @@
 //! Putting one area back from a backup, while the world runs.
 
+use meridian_backup::{Export, Replacement};
 use meridian_client::Client;
-use meridian_world::{Data, ObjectId, Offset, Patch, Place, Pose, Version};
+use meridian_world::{Area, Data, ObjectId, Offset, Patch, Place, Pose, Version};
 
 use crate::stage::{Stage, assert_says};
 
@@ -53,6 +54,7 @@ fn a_griefed_plot_is_put_back_and_nothing_else_changes() {
         ("--replace", "--area"),
         ("--replace --area 0,0,90000,90000", "only the area"),
         ("--replace --area 5,5,1,1", "lowest corner first"),
+        ("--area 900000000,0,900000001,1", "off the land"),
         ("--replace --area 1,2,3", "four whole numbers"),
     ] {
         assert_says(&stage.run(&format!("import plot.jsonl {flags}")).unwrap_err(), complaint);
@@ -64,4 +66,38 @@ fn a_griefed_plot_is_put_back_and_nothing_else_changes() {
         assert_eq!(stage.runtime.block_on(states(&client)), expected);
     }
     assert_eq!(stage.runtime.block_on(client.read(tree)).unwrap().version, Version(1));
+}
+
+#[test]
+fn what_passes_through_or_leaves_meanwhile_is_not_deleted() {
+    let [bus, cart, wheel, cup, junk, nail, vase, driver] = [1, 2, 3, 4, 5, 6, 7, 8].map(ObjectId);
+    let area = Area { min: [10_000; 2], max: [30_000; 2] };
+    let beside = Pose { place: Offset::new(1000, 0, 0).into(), ..at(0) };
+    let stage = Stage::new(1);
+    let client = stage.connect();
+    stage.runtime.block_on(async {
+        let _driver = Client::log_in(stage.config(), driver, at(25), b"").await.unwrap();
+        client.create(vase, at(20), b"").await.unwrap();
+        let export = Export::take(&client, |_| ()).await.unwrap();
+        for id in [bus, cart, cup, junk] {
+            client.create(id, at(25), b"").await.unwrap();
+        }
+        client.create_child(wheel, cart, beside, b"").await.unwrap();
+        client.create_child(nail, junk, beside, b"").await.unwrap();
+        client.update(driver, Patch::attach(bus)).await.unwrap();
+        client.move_to(vase, at(21).place).await.unwrap();
+
+        let replacement = Replacement::plan(&client, &export, area).await.unwrap();
+        client.move_to(cart, at(40).place).await.unwrap();
+        client.update(cup, Patch::attach(driver)).await.unwrap();
+        client.move_to(junk, at(26).place).await.unwrap();
+        client.delete(vase).await.unwrap();
+        client.create(vase, at(70), b"a boat").await.unwrap();
+        let mut expected = states(&client).await;
+        expected.retain(|(id, ..)| ![junk.0, nail.0].contains(id));
+
+        let done = replacement.carry_out(&client, |_| ()).await.unwrap();
+        assert_eq!(states(&client).await, expected);
+        assert_eq!((done.deleted, done.taken, done.ridden), (2, vec![vase], vec![bus]));
+    });
 }
