@@ -63,6 +63,21 @@ One seed had a wrong reason for a refusal, and one showed that a halted rider co
 
 After that fix, 6 of 2,000 fresh seeds failed, all by two more gaps in the checker. A refused change that is sent again after a sale is refused as a stranger's, and a thing may be put back after a service's last change to it.
 
+## Attacks
+
+A player's program on a real cluster left objects on another's parcel in several ways, which thousands of seeds had not found. The checker lets a thing be put back anywhere, and doesn't ask where it is left.
+
+| the way | the fix |
+| --- | --- |
+| Pick up a pole beside the parcel, hang a sign far out on it elsewhere, and have it put back | A part is judged at the remembered place too. If it doesn't fit there, the present place is remembered instead, or else the part is refused. Taking the group apart afterwards would have broken honest cars |
+| Delete the top of a held group. Each part went back to the top's place, with its children shifted | A part goes back to its own place |
+| Log out with the held thing outside the parcel, and its child inside. A shortcut trusted the radius of a root that had only just come off, which was 0 | Only a change takes that shortcut |
+| Carry in what a shop has put in one's hand | That has a passage too, if it has an owner. A region knows no account for any other |
+| Delete the parent of a part that is off the land, which brings that to the edge with its children | None yet. Each such part, and each series of them, would have to be judged as if put down |
+
+A server that was paused between stamping a ruling's copy and sending it on could outwait the receipt, and undo a newer ruling. Now dropping a receipt raises the rulebook's horizon, and a receipt lasts one more retry limit, since the copy's stamp may be the later.
+A signed timestamp in `SetRule` was written first, and dropped: a server that wakes reads no backlog anyway, and a wrong clock could have refused good rulings.
+
 ## Measured
 
 `bench city --side 2 --servers 3 --tls --slow-time 3` ran with and without `--owners --parcels 625`, which is the density of 10,000 on the whole city. It was one pair, side by side on three cores of a busy machine.

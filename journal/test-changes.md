@@ -950,3 +950,7 @@ a founding folder that was replaced must now exit, and only the new paced walker
 ## A flood of commands
 
 `a_flood_of_commands_is_cut_into_entries_of_a_bounded_size_in_order` moved to `host/src/drafts.rs` with the code that it tests. It asks for the same sizes, and now compares every byte where it had checked their order.
+
+## Parts of a thing on a parcel
+
+The checker takes one more cause for `ON_PARCEL`: an ancestor of the object, short of any avatar, stands on a parcel of others. [The rule is new](a-games-rules.md#attacks). What it asks of an accepted change is the same.

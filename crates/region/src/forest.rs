@@ -393,7 +393,7 @@ impl Forest {
             if self.transform(id).is_some_and(|it| !it.is_on(land)) {
                 self.let_off_capped_riders(id, land);
             }
-            if let Some(passage) = self.passage_of(id).cloned() {
+            if let Some(passage) = self.passage_of(id, land) {
                 self[id].links_mut().passage = Some(Box::new(passage));
             }
             let layer = self.layer_once_detached(id, None, None);

@@ -17,6 +17,7 @@ use crate::{
     rights::{self, Rights},
     rulebook::Parcels,
     toll::Charges,
+    trespass,
 };
 
 /// Where and when a change is judged.
@@ -48,6 +49,10 @@ impl<'a> Permit<'a> {
         let mut plan = Plan::of(attempt, record, forest, land, rules)?;
         let charges = match (rights, &mut plan) {
             (Some(rights), Plan::Put(state)) => rights.check_effects(state)?,
+            (None, Plan::Put(state)) => {
+                trespass::note_gift(attempt, state, forest, site);
+                Charges::new()
+            }
             _ => Charges::new(),
         };
         if let Plan::Put(state) = &mut plan
@@ -165,13 +170,15 @@ impl<'a> Permit<'a> {
                 };
                 forest.delete(id, &is_doomed, land)
             }
-            Plan::Put(state) => {
+            Plan::Put(mut state) => {
+                let passage = state.passage.take();
                 let (version, old_parent, parent) = (state.version, record.parent(), state.parent);
                 if record.body.is_none() && rules.are_since_8() {
                     record.created = version;
                 }
                 put(record, state, attempt, now);
                 forest.relink(id, old_parent, parent);
+                passage.into_iter().for_each(|it| forest.set_passage(id, it));
                 if attempt.edit().sets_rules() {
                     forest.forget_cargo(id);
                 }
@@ -190,13 +197,10 @@ fn swings_nothing(root: &Record) -> bool {
 
 #[inline]
 fn put(record: &mut Record, state: State, attempt: Attempt, now: Uptime) {
-    let State { version, pose, data, saved, passage, .. } = state;
+    let State { version, pose, data, saved, .. } = state;
     record.version = version;
     if let Some(saved) = saved {
         record.saved = saved;
-    }
-    if let Some(passage) = passage.filter(|it| it.is_some() || record.links.is_some()) {
-        record.links_mut().passage = passage;
     }
     match (attempt.edit(), &mut record.body) {
         (Edit::Update(_), Some(body)) => {

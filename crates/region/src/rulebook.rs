@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 pub use self::bans::BanPage;
 use self::bans::Bans;
 pub(crate) use self::parcels::Parcels;
-use crate::WriterId;
+use crate::{RETRY_LIMIT, WriterId};
 
 /// When a ruling was made, and by whom. No writer gives two rulings one stamp.
 type Rank = (Stamp, WriterId);
@@ -112,8 +112,12 @@ impl Rulebook {
 
     /// Drops the rulings from before `horizon` that no longer forbid anything.
     pub fn collect(&mut self, horizon: Stamp) {
-        self.receipts.retain(|_, it| it.kept_at >= horizon);
-        if self.parcels.collect(horizon) + self.bans.collect(horizon) > 0 {
+        // A receipt must outlast the stamp of any older copy, which a slow server may have read after it was kept.
+        let is_spent = |_: &_, it: &mut Receipt| {
+            it.kept_at.0.saturating_add(RETRY_LIMIT.as_micros() as u64) < horizon.0
+        };
+        let receipts = self.receipts.extract_if(.., is_spent).count();
+        if receipts + self.parcels.collect(horizon) + self.bans.collect(horizon) > 0 {
             self.horizon = horizon;
         }
     }

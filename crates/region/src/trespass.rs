@@ -5,11 +5,11 @@
 //!
 //! Anyone may walk or drive through a parcel, with whatever it holds. But a logout or an expiry can't be refused, and
 //! would leave those things there. So an object that a player holds or drives has a [`Passage`], and if it is left on
-//! such a parcel, it is put back.
+//! such a parcel, it is put back. All that hangs from it goes along, so a change to a part is judged at that place too.
 
 use meridian_world::{
-    Account, Area, Edit, MAX_GROUP_RADIUS_MM, ObjectId, Parcel, Place, Pose, Refusal, RegionId,
-    Rotation, Transform,
+    Account, Area, Edit, Land, MAX_GROUP_RADIUS_MM, ObjectId, Parcel, Place, Pose, Refusal,
+    RegionId, Rotation, Transform,
 };
 use serde::{Deserialize, Serialize};
 
@@ -69,18 +69,24 @@ pub(crate) fn check(
     let is_known = state.parent.is_some()
         || attempt.edit().place().is_none()
         || knows(site, reach(id, place, forest));
-    let is_clear = is_known && !trespasses(id, &after, player.account.as_ref(), forest, site);
+    let account = player.account.as_ref();
+    let is_far_from_all = record.is_root()
+        && !site.parcels.are_closed_to(account, reach(id, after.place(site.land), forest));
+    let is_clear = is_known && (is_far_from_all || !trespasses(id, &after, account, forest, site));
     let is_taken_along = match state.parent {
         Some(parent) => forest[parent].is_avatar(),
         None => is_aboard(player.avatar, id, forest),
     };
     let origin = match (is_taken_along, is_clear) {
         (false, false) => return Err(Refusal::OnParcel),
-        (false, true) => None,
+        (false, true) => match state.parent {
+            Some(parent) => new_origin(player, (id, state.pose), parent, forest, site)?,
+            None => None,
+        },
         (true, true) => Some((after.place(site.land), after.rotation())),
         (true, false) => {
             let found = || forest.world_pose(id, site.land).map(|it| (it.place, it.rotation));
-            let earlier = forest.passage_of(id).map(|it| (it.place, it.rotation));
+            let earlier = forest.passage_of(id, site.land).map(|it| (it.place, it.rotation));
             Some(earlier.or_else(found).ok_or(Refusal::OnParcel)?)
         }
     };
@@ -91,10 +97,47 @@ pub(crate) fn check(
     Ok(())
 }
 
+/// Where the thing that `parent` is a part of must go back to, if the old place won't do with this child on it.
+fn new_origin(
+    player: &Player,
+    (child, pose): (ObjectId, Pose),
+    parent: ObjectId,
+    forest: &Forest,
+    site: Site,
+) -> Result<Option<(Place, Rotation)>, Refusal> {
+    let (account, whole) = (player.account.as_ref(), forest.whole_of(parent));
+    let fits = match forest.transform_if_put_back(parent) {
+        Some(above) => {
+            let there = above.of_child(&pose);
+            knows(site, reach(child, there.place(site.land), forest))
+                && !trespasses(child, &there, account, forest, site)
+        }
+        None => forest[whole].parent().is_none(),
+    };
+    if fits {
+        return Ok(None);
+    }
+    let here = forest.transform(whole).filter(|it| !trespasses(whole, it, account, forest, site));
+    here.map(|it| Some((it.place(site.land), it.rotation()))).ok_or(Refusal::OnParcel)
+}
+
+/// Gives a passage to an account's object that a service puts in a hand, as if its owner had picked it up there.
+pub(crate) fn note_gift(attempt: Attempt, state: &mut State, forest: &Forest, site: Site) {
+    let Some(hand) = attempt.edit().parent().filter(|&it| forest[it].is_avatar()) else { return };
+    let rules = state.data.as_ref().map_or(forest[attempt.id()].rules(), |it| &it.extras().rules);
+    if site.parcels.are_in_use() && rules.owner.is_some() {
+        let Pose { place, rotation, .. } = state.pose;
+        let after = Placement { parent: Some(hand), place, rotation }.transform(forest);
+        let (place, rotation) = (after.place(site.land), after.rotation());
+        let (account, avatar) = (rules.owner.clone(), Some(hand));
+        state.passage = Some(Some(Box::new(Passage { account, avatar, place, rotation })));
+    }
+}
+
 /// Ends the passage of a root that its player has left, and returns whether it had to be put back.
 pub(crate) fn settle(root: ObjectId, forest: &mut Forest, site: Site) -> bool {
     let Some(passage) =
-        forest.passage_of(root).filter(|it| !is_aboard(it.avatar, root, forest)).cloned()
+        forest.passage_of(root, site.land).filter(|it| !is_aboard(it.avatar, root, forest))
     else {
         return false;
     };
@@ -110,10 +153,40 @@ pub(crate) fn settle(root: ObjectId, forest: &mut Forest, site: Site) -> bool {
 }
 
 impl Forest {
-    /// That of the object, or else of its nearest ancestor that has one. What a rider holds has its own or none.
-    pub fn passage_of(&self, id: ObjectId) -> Option<&Passage> {
+    /// That of the object, or else its share in that of its nearest ancestor that has one. What a rider holds has its own or none.
+    pub fn passage_of(&self, id: ObjectId, land: &Land) -> Option<Passage> {
         let mut things = self.upward(id).take_while(|it| !it.record.is_avatar());
-        things.find_map(|it| it.record.links.as_ref()?.passage.as_deref())
+        let passage = things.find_map(|it| it.record.links.as_ref()?.passage.as_deref())?;
+        if self[id].links.as_ref().is_some_and(|it| it.passage.is_some()) {
+            return Some(passage.clone());
+        }
+        let back = self.transform_if_put_back(id)?;
+        Some(Passage { place: back.place(land), rotation: back.rotation(), ..passage.clone() })
+    }
+
+    /// Ends the object's own passage, and gives any new one to the thing that it is a part of.
+    pub fn set_passage(&mut self, id: ObjectId, passage: Option<Box<Passage>>) {
+        self[id].links.iter_mut().for_each(|links| links.passage = None);
+        if passage.is_some() {
+            let whole = self.whole_of(id);
+            self[whole].links_mut().passage = passage;
+        }
+    }
+
+    /// The object or its highest ancestor, short of any avatar.
+    fn whole_of(&self, id: ObjectId) -> ObjectId {
+        self.upward(id).take_while(|it| !it.record.is_avatar()).last().map_or(id, |it| it.id)
+    }
+
+    fn transform_if_put_back(&self, id: ObjectId) -> Option<Transform> {
+        let record = &self[id];
+        let pose = record.pose().filter(|_| !record.is_avatar())?;
+        Some(match record.links.as_ref().and_then(|it| it.passage.as_deref()) {
+            Some(&Passage { place, rotation, .. }) => {
+                Transform::of_root(&Pose { place, rotation, ..pose })
+            }
+            None => self.transform_if_put_back(record.parent_here()?)?.of_child(&pose),
+        })
     }
 }
 
@@ -126,13 +199,12 @@ fn trespasses(
     site: Site,
 ) -> bool {
     let (record, place) = (&forest[id], transform.place(site.land));
-    let is_closed = |area| site.parcels.are_closed_to(account, area);
     let child_trespasses = |&child: &ObjectId| {
         let pose = forest[child].pose().filter(|_| !forest[child].is_avatar());
         pose.is_some_and(|it| trespasses(child, &transform.of_child(&it), account, forest, site))
     };
-    (!record.is_root() || is_closed(reach(id, place, forest)))
-        && (is_closed(Area::under(place)) || record.children().iter().any(child_trespasses))
+    site.parcels.are_closed_to(account, Area::under(place))
+        || record.children().iter().any(child_trespasses)
 }
 
 /// Where an object's descendants can be, if it is at `place`.

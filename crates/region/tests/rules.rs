@@ -462,6 +462,55 @@ fn so_does_a_vehicle_whose_driver_steps_off() {
 }
 
 #[test]
+fn a_thing_that_is_put_back_brings_no_newer_part_onto_a_parcel() {
+    let (town, pole, sign) = (&mut Town::new(), ADA + 1, ADA + 2);
+    town.give_bob(110);
+    town.by(ADA, pole, create(100)).and(town.by(ADA, sign, create(100))).unwrap();
+    town.by(ADA, pole, hang(ADA, 0)).and(town.by(ADA, ADA, go(80))).unwrap();
+    town.by(ADA, sign, hang(pole, 20)).and(town.by(ADA, ADA, go(100))).unwrap();
+    town.by(ADA, ADA, Edit::Delete).unwrap();
+    assert_eq!(town.x_m(pole), 80);
+
+    town.by(ADA, ADA, login(80)).and(town.by(ADA, ADA, hang(pole, 0))).unwrap();
+    town.by(ADA, sign, hang(pole, 0)).and(town.by(ADA, pole, go(100))).unwrap();
+    town.by(ADA, pole, go(120)).unwrap();
+    assert_eq!(town.by(ADA, sign, hang(pole, 20)), Err(Refusal::OnParcel));
+    town.by(ADA, sign, hang(pole, -20)).unwrap();
+}
+
+#[test]
+fn a_part_that_comes_off_on_a_parcel_goes_back_to_its_own_place() {
+    let (town, [handle, pole, sign]) = (&mut Town::new(), [1, 2, 3].map(|it| ADA + it));
+    town.give_bob(110);
+    [handle, pole, sign].into_iter().for_each(|id| town.by(ADA, id, create(100)).unwrap());
+    town.by(ADA, pole, hang(handle, -20)).and(town.by(ADA, sign, hang(pole, 20))).unwrap();
+    town.by(ADA, handle, hang(ADA, 0)).and(town.by(ADA, ADA, go(120))).unwrap();
+    town.by(ADA, handle, Edit::Delete).unwrap();
+    assert_eq!(town.x_m(pole), 80);
+}
+
+#[test]
+fn a_purchase_that_a_service_put_in_a_hand_is_not_left_on_a_parcel() {
+    let town = &mut Town::new();
+    town.give_bob(110);
+    [sell_to(Some("ada")), hang(ADA, 0)].into_iter().for_each(|edit| town.service(GEM, edit));
+    town.by(ADA, ADA, go(120)).and(town.by(ADA, ADA, Edit::Delete)).unwrap();
+    assert_eq!(town.x_m(GEM), 100);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_part_that_is_brought_back_onto_the_land_takes_no_child_onto_a_parcel() {
+    let (town, [handle, pole, sign]) = (&mut Town::new(), [1, 2, 3].map(|it| ADA + it));
+    town.give_bob(110);
+    [handle, pole, sign].into_iter().for_each(|id| town.by(ADA, id, create(10)).unwrap());
+    town.by(ADA, pole, hang(handle, -40)).unwrap();
+    // The sign is at 90 m, and at 120 m once the handle is deleted.
+    let outcome = town.by(ADA, sign, hang(pole, 120)).and(town.by(ADA, handle, Edit::Delete));
+    assert_eq!(outcome, Err(Refusal::OnParcel), "known issue: a part off the land");
+}
+
+#[test]
 fn of_two_rulings_the_later_stands_in_whatever_order_they_come() {
     let town = &mut Town::new();
     let ban = |until_s| Ruling::Ban(Ban { account: "ada".into(), until_s, reason: "spam".into() });
@@ -489,6 +538,23 @@ fn a_copy_that_a_server_reads_late_undoes_no_ruling_that_came_after_its_retry() 
     assert!(town.rule(4, 20, parcel(990, None)));
     town.send(2, copy(30, 1));
     assert_eq!(town.rules(), []);
+}
+
+#[test]
+fn nor_does_one_that_a_server_has_held_for_any_length_of_time() {
+    let (town, ruling) = (&mut Town::new(), parcel(990, Some(&[])));
+    let copy = |stamp, attempt| RulingCopy {
+        ruling: ruling.clone(),
+        stamp: Stamp(stamp),
+        request: 1,
+        attempt,
+    };
+    assert!(town.send(2, copy(10, 2)) && town.rule(4, 20, parcel(990, Some(&["bob"]))));
+    for _ in 0..40 {
+        town.stage.regions.iter_mut().for_each(|it| wait(it, 1));
+        town.send(2, copy(300_000_000, 1));
+        assert_eq!(town.rules(), [SavedRule::Ruling(parcel(990, Some(&["bob"])))]);
+    }
 }
 
 #[test]

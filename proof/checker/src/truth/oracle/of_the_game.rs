@@ -77,7 +77,22 @@ impl Case<'_> {
         let Some(place) = self.place_after(at, moved) else { return false };
         let certainty = if self.was_refused { Certainty::Perhaps } else { Certainty::Surely };
         let under_way = self.change.scheduled..self.change.answered + 1;
-        at.truth.rulings.is_closed(place, Some(player.account_crc()), &under_way, certainty)
+        let rulings = &at.truth.rulings;
+        let is_closed =
+            |place| rulings.is_closed(place, Some(player.account_crc()), &under_way, certainty);
+        if self.was_refused
+            && let Some(parent) = self.parent_after(at)
+        {
+            // It may not fit where the thing that it is a part of would be put back, which no history shows.
+            for above in at.upward(parent) {
+                if at.is_avatar(above) {
+                    break;
+                } else if at.place(above).is_some_and(is_closed) {
+                    return true;
+                }
+            }
+        }
+        is_closed(place)
             && (self.was_refused
                 || at.place(moved) != Some(place) && !self.is_taken_along(at, player.avatar))
     }
