@@ -88,4 +88,4 @@ A signed timestamp in `SetRule` was written first, and dropped: a server that wa
 | with | 1.66 | 317 MB |
 
 That is 4% more, against a goal of 3%. Three other runs without them took 1.54 to 1.78 cores, so this can't tell the two apart. The memory is likely the owners': an object that had no extras gains a block of them, and one of rules, in each copy and mirror.
-One connection sets about 1,600 parcels a second.
+One connection set about 1,600 parcels a second, which is a window of 64 for each round trip. The Rust client now lets rulings use all 256 that a server allows. An import of 5,000 bans went from 3.5–3.6 s to 1.3–1.4 s (three alternating pairs, on three servers of a busy machine). The TypeScript SDK keeps 64.

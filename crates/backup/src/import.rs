@@ -14,7 +14,7 @@ use crate::{
 };
 
 const REGIONS_AT_ONCE: u32 = 32;
-const RULINGS_AT_ONCE: usize = 64;
+const RULINGS_AT_ONCE: usize = 256;
 
 /// What an import did with a backup's items.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -24,6 +24,8 @@ const REPORT_EVERY_ANSWERS: u64 = 256;
 const LEAST_WINDOW: usize = 1024;
 /// The most reads and scans that are on a connection at once.
 const QUERY_WINDOW: usize = 64;
+/// A parcel or a ban has a tiny answer, so those may use all that a server allows.
+const RULING_WINDOW: usize = 256;
 
 /// Every change, read and scan that has no answer yet.
 #[derive(Debug, Default)]
@@ -231,11 +233,11 @@ impl Outbox {
 
     fn poll_query(&mut self) -> Option<Kind> {
         let progress = &mut self.progress;
-        if progress.queries_in_flight == QUERY_WINDOW {
-            return None;
-        }
         let (&request, query) = self.queries.range_mut(progress.last_query_sent + 1..).next()?;
-        if matches!(query, Kind::Scan(_)) && !self.knows_land {
+        let window = if matches!(query, Kind::SetRule(_)) { RULING_WINDOW } else { QUERY_WINDOW };
+        if progress.queries_in_flight >= window
+            || (matches!(query, Kind::Scan(_)) && !self.knows_land)
+        {
             return None;
         }
         if let Kind::SetRule(ruling) = query {
