@@ -953,4 +953,4 @@ a founding folder that was replaced must now exit, and only the new paced walker
 
 ## Parts of a thing on a parcel
 
-The checker takes one more cause for `ON_PARCEL`: an ancestor of the object, short of any avatar, stands on a parcel of others. [The rule is new](a-games-rules.md#attacks). What it asks of an accepted change is the same.
+The checker takes one more cause for `ON_PARCEL`: the object would hang on a held or ridden thing, of which some part stands on a parcel of others. Seeds 7700014 and 7700069 with `--rules` have such a refusal. [The rule is new](a-games-rules.md#attacks). What it asks of an accepted change is the same.

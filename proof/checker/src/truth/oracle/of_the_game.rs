@@ -84,12 +84,11 @@ impl Case<'_> {
             && let Some(parent) = self.parent_after(at)
         {
             // It may not fit where the thing that it is a part of would be put back, which no history shows.
-            for above in at.upward(parent) {
-                if at.is_avatar(above) {
-                    break;
-                } else if at.place(above).is_some_and(is_closed) {
-                    return true;
-                }
+            if parts_taken_along(at, parent)
+                .into_iter()
+                .any(|it| at.place(it).is_some_and(is_closed))
+            {
+                return true;
             }
         }
         is_closed(place)
@@ -131,4 +130,16 @@ impl Case<'_> {
         }
         Some(stance.composed.kept_under(None, at.land()).0)
     }
+}
+
+/// All the parts of the thing that `id` is a part of, if that is in a hand or has a rider.
+fn parts_taken_along(at: &mut Instant, id: ObjectId) -> Vec<ObjectId> {
+    let whole_of =
+        |at: &mut Instant, id| at.upward(id).into_iter().take_while(|&it| !at.is_avatar(it)).last();
+    let Some(whole) = whole_of(at, id) else { return Vec::new() };
+    let below = at.below(whole);
+    if at.parent(whole).is_none() && !below.iter().any(|&it| at.is_avatar(it)) {
+        return Vec::new();
+    }
+    [whole].into_iter().chain(below).filter(|&it| whole_of(at, it) == Some(whole)).collect()
 }
