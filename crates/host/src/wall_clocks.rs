@@ -55,6 +55,8 @@ pub(crate) struct WallClocks {
     steady_since: Moment,
     /// What was heard of each other server in this period, and in the one before, and when.
     heard: [BTreeMap<ServerId, (TimeOfDay, Moment)>; 2],
+    /// Each other server's newest reading, and when that came. An idle peer sends none for seconds.
+    newest: BTreeMap<ServerId, (Stamp, Moment)>,
     period_ends: Moment,
     agreed: Option<TimeOfDay>,
 }
@@ -90,10 +92,15 @@ impl WallClocks {
         // A server may be in reach before its first heartbeat has come.
         for (server, said) in peers.filter(|(_, said)| *said != WallClock::default()) {
             let theirs = (TimeOfDay::of(said.reading, now), now);
+            let newest = self.newest.entry(server).or_insert((said.reading, now));
+            if newest.0 != said.reading {
+                *newest = (said.reading, now);
+            }
+            let came = newest.1;
             // What a clock read before it last jumped says nothing of it now.
             let steady = Duration::from_secs(said.steady_s.into());
             for heard in &mut self.heard {
-                if heard.get(&server).is_some_and(|&(_, then)| now - then > steady) {
+                if heard.get(&server).is_some_and(|&(_, then)| came - then > steady) {
                     heard.remove(&server);
                 }
             }
@@ -203,6 +210,17 @@ mod tests {
         let noon = WallClock { reading: Stamp(NOON_S * 1_000_000), steady_s: 600, is_wrong: false };
         clocks.note_own(at(0), noon.reading);
         for second in 0..=8 {
+            clocks.compare(at(second), [1, 2].map(|it| (ServerId(it), noon)).into_iter(), false);
+            assert_eq!(clocks.error_s(), 0);
+        }
+    }
+
+    #[test]
+    fn nor_do_those_of_idle_peers_that_have_only_just_started() {
+        let mut clocks = WallClocks::default();
+        let noon = WallClock { reading: Stamp(NOON_S * 1_000_000), steady_s: 0, is_wrong: false };
+        clocks.note_own(at(0), noon.reading);
+        for second in 0..=4 {
             clocks.compare(at(second), [1, 2].map(|it| (ServerId(it), noon)).into_iter(), false);
             assert_eq!(clocks.error_s(), 0);
         }
