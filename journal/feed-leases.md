@@ -57,6 +57,13 @@ The owner's lease has since given way to [a read index](liveness.md#a-lease-woul
 The run on 1,000 servers had not ended after 27 minutes, with 96% of its time in `Mesh::path`. While servers are out of touch, each heartbeat lists most of them, and each path searched every peer's lists.
 Those are now looked up, and the whole run takes 7 minutes.
 
+## A first lease
+
+A request waited for the owner's next tick to send its probe. Since [heartbeats share packets](packets-by-kind.md), the probe and its echo could each wait as long again. A renewal has that time. But a first lease holds up a view's first frame, and every change that needs the view's word.
+In `400000895 --hostile --links internet` that cost a distant login a step, and its changes were 9 ms late.
+
+Now an owner probes at once for a mirror that has no lease left, and proposes an empty entry, whose packets carry the probe and the echo. That seed's last change commits 23 ms sooner. It costs one entry for each region that a mirror begins to lease.
+
 ## A wrong guess
 
 The first test of words that are held up delayed them by 600 ms, and hardly failed on the old rule. By then the mirror has given the owner up, and drops them. The test now delays them by 290 ms, and fails if a lease is counted from the answer.

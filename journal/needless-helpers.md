@@ -38,3 +38,16 @@ No server of that run was found slow, though round trips reached 36 ms against a
 ## The price
 
 A machine that loses half of its CPU keeps its viewers, and they are as late as it makes them, until its load reaches 250%.
+
+## Beside a resting server
+
+These rules made `217 --overload` fail. A slow server's views all went to one peer, which stayed at two and a half times its capacity for 3 s before it asked for help. The moves that followed lasted until 5.2 s after the fault.
+A resting server's work stays for half a minute, so being full beside one is no hiccup.
+
+| rule | that seed's recovery |
+| --- | --- |
+| none | 5.2 s |
+| While a peer rests, a full server doesn't wait its 2 s | 2.3 s |
+| **and a peer that goes to rest doesn't begin 3 s of unease** | 0.2 s |
+
+Both were chosen on that one seed, and have not been measured on real processes. Help still needs half again the typical weight, and peers that are at ease.

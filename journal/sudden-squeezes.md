@@ -71,6 +71,28 @@ The rules were chosen on seed 12, which passes by 43 ms. Over the 56 kept seeds 
 
 In seed 217 a helper was let go while a slow server rested, and two of its three views went to a server that carried that one's work. While any server rests, a team now waits 30 s before it shrinks, and not 3.
 
+## Seed 33, and five more rules
+
+With [districts](districts.md) and [fewer packets](packets-by-kind.md), seed 33 paused for 6.1 s, while a walker's view moved between two servers whose steps took a second each. Behind that was a pause of 5.3 s at the start.
+There, a service's credit left 1.6 s after its front had heard of the overload. And a late cue waited 0.8 s, since the views' patience began again at each step without frames.
+
+Commit aa88b21f has each rule behind a switch. The fresh seeds are the first 36 that we found from 9700000 on in which four or more servers have 10 to 29% of their CPU. Pauses are in seconds.
+
+| rule | 33 | 12 | 17 | fresh: mean | longest | shorter, longer |
+| --- | --- | --- | --- | --- | --- | --- |
+| none | 6.06 | 4.51 | 9.03 | 3.16 | 14.5 | |
+| A. Credit goes with the call for patience | 5.40 | 4.96 | 6.64 | 2.83 | 6.0 | 17, 6 |
+| B. A step without frames doesn't put off a late cue's | 5.06 | 4.72 | 7.59 | 2.99 | 10.5 | 13, 10 |
+| **A and B** | 4.93 | 4.52 | 6.90 | 2.95 | 12.5 | 18, 6 |
+| C. Views that are moving get a step of their own | 5.34 | 4.30 | 9.03 | 3.05 | 11.0 | 3, 1 |
+| A and C | 4.85 | 5.42 | 6.64 | 2.81 | 6.0 | 17, 6 |
+| A, B and C | 5.09 | 3.91 | 6.90 | 2.89 | 11.1 | 18, 6 |
+| A late front hears its peers and views again after its clients | 4.75 | 4.96 | 7.23 | 3.10 | 6.9 | 9, 17 |
+| A, and no client is read in the step that first asks for patience | 5.77 | 5.28 | 6.64 | 3.03 | 10.2 | 13, 11 |
+
+The last rule but one would also have let both kept seeds pass, but made most fresh seeds worse. C needs a second kind of step, and changed few seeds. Only A is a clear gain, and seed 33 needs B too.
+**Seed 33 passes by 67 ms, and any rule moves it by more than that.** Its cause is still D3. Nothing here has been measured on real processes.
+
 ## Left
 
 - In a deep squeeze each hop between threads or servers takes half a second or more, and a view that opens on another server needs about six.

@@ -954,3 +954,8 @@ a founding folder that was replaced must now exit, and only the new paced walker
 ## Parts of a thing on a parcel
 
 The checker takes one more cause for `ON_PARCEL`: the object would hang on a held or ridden thing, of which some part stands on a parcel of others. Seeds 7700014 and 7700069 with `--rules` have such a refusal. [The rule is new](a-games-rules.md#attacks). What it asks of an accepted change is the same.
+
+## A known seed of D2 misses one more deadline
+
+The line of `2000022004750 --links internet` in `known-failures.txt` said `stale`, and now says `late, stale`. The change is the same boarding, scheduled for 11.799 s, which makes [one visit in vain](bugs/d2-mutual-attachments.md) and commits at 11.946 s.
+At d6da7c3e one viewer had it 7 ms late. Now two have it 3 or 4 ms late, and the second is also owed the event that follows it. The bug is not fixed, and the line excuses more than it did.

@@ -195,3 +195,11 @@ It was found slow with the largest still to be written and applied. Now a host p
 | and no entries while a verdict is awaited | 2.9 s | 4.2 s |
 
 Two narrower rules changed little or nothing: only if the host's own load is high, and only if it counts as starved. Its long turns alternate with short ones, and the meter of load takes the lesser of any two in a row. That meter still misses such a host.
+
+At first the rule also held back a host whose *disk* stood out, though its followers commit without that disk, and its heartbeats are on time. A disk near the threshold stood out again and again, and each time its regions stopped for 100 or 200 ms.
+`111016442 --links internet` and `9231143 --hostile` showed that. Now only a host that waits for its CPU holds back. With a disk of 100 to 400 ms, deadlines were missed until 600 ms into the fault, and now none is (`an_owner_goes_on_committing_while_its_disk_awaits_the_verdict`).
+
+## An election among three slow servers
+
+At c6b4a079, `5400052324 --hostile` left a region without an owner until 5.1 s after all faults had ended. Three servers had just been found slow for their disks, and the region had lost its majority in a split.
+The longer wait for slow voters is the likely cause. The seed now takes another course and passes, but nothing has mended this.

@@ -126,6 +126,16 @@ fn where_most_servers_overrun_only_a_crowd_is_helped_and_a_hot_spot_once_they_ha
 }
 
 #[test]
+fn a_hot_spot_that_is_full_of_a_resting_servers_views_is_helped_at_once() {
+    let mut stage = Stage { own_weight: 3, ..Stage::new(10) };
+    assert_eq!(stage.review(100), []);
+    stage.heard.entry(ServerId(9)).and_modify(|it| it.health = Health::Slow);
+    let own = stage.heard.get_mut(&DECIDER).unwrap();
+    (own.own_weight, own.load, own.room) = (3, Load::FULL, Room(-50));
+    assert_eq!(stage.review(1).len(), 2);
+}
+
+#[test]
 fn with_no_crowd_only_a_server_that_has_more_than_its_share_and_stays_full_is_helped() {
     let helpers = |own_weight, load, reviews| {
         let mut stage = Stage { own_weight, ..Stage::new(-50) };
