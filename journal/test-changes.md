@@ -950,3 +950,7 @@ a founding folder that was replaced must now exit, and only the new paced walker
 ## A flood of commands
 
 `a_flood_of_commands_is_cut_into_entries_of_a_bounded_size_in_order` moved to `host/src/drafts.rs` with the code that it tests. It asks for the same sizes, and now compares every byte where it had checked their order.
+
+## Parts of a thing on a parcel
+
+The checker takes one more cause for `ON_PARCEL`: the object would hang on a held or ridden thing, of which some part stands on a parcel of others. Seeds 7700014 and 7700069 with `--rules` have such a refusal. [The rule is new](a-games-rules.md#attacks). What it asks of an accepted change is the same.
