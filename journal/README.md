@@ -32,10 +32,14 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Respawns](respawns.md) | Each state names the version of its creation, so a new life is a leave and an enter. | simulated |
 | [Attachments](attachments.md) | A group travels to its new parent with the request, and only views compose places. | argued; the choice is model-checked and measured |
 | [Rights](rights.md) | A region judges a change by all that it would do, and a player's attachment ends with its control. | argued; each attack is a test |
+| [A game's own rules](a-games-rules.md) | Owners, reserved fields and parcels are judged at the commit. | argued; the choice is measured |
+| [Outfits](outfits.md) | An outfit is a value of its avatar. | argued; the choice is measured |
+| [Calls and messages](calls.md) | They go from front to front, at most once, and touch no disk. | argued; the choice is measured |
 | [One birth](one-birth.md) | Every record begins in one place, above its id's earlier lives. Two that meet are both kept. | argued; the choice is simulated |
 | [Groups in a census](census-of-groups.md) | Doubtful records stay in their groups, and only verdicts travel. | the old design fails a random test that the new one passes; one rival argued |
 | [Stored formats](stored-formats.md) | Old log entries are replayed by a frozen copy of the old rules. | argued |
 | [An export of one instant](one-instant.md) | Owners pause for one round trip, and mark their regions. | three rivals argued; the choice is tested |
+| [Restoring an area](restoring-an-area.md) | Each group is deleted at the version that was read, and judged again if it has changed. | argued; the choice is measured |
 | [The speed of an import](import-speed.md) | Answers are awaited in order, and objects are sorted through files. | measured |
 | [Retries](retries.md) | Each change carries a timestamp, and regions forget by counting, not by the clock. | argued; the choice is measured |
 | [Pursuit](pursuit.md) | Regions pass a change on after its object, from the first miss. | simulated |
@@ -49,6 +53,9 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Forced recovery](forced-recovery.md) | The world begins a new epoch, and each home takes a census of its ids. | simulated for versions, argued for the rest; the choice is model-checked |
 | [The write path](write-path.md) | Followers apply in batches, a slot has one fsync, and small writers spread out. | measured together; two rivals argued |
 | [Fewer packets from Raft](fewer-packets.md) | An owner's regions share two followers, and a step has one entry unless a client waits. | measured |
+| [Packets by kind](packets-by-kind.md) | What has time to spare shares a packet. | simulated |
+| [The second slot](the-second-slot.md) | It stays, since one slot costs distant players about 10 ms. | measured, in single runs |
+| [Stalls under faults](stalls-under-faults.md) | A stuck link is bypassed, and a repair moves few copies. | traced |
 | [Short moves](short-moves.md) | Plain moves are rows of bits, and a player's own has a short path. | measured |
 | [Long turns](long-turns.md) | Followers apply entries by a count of their work. | measured |
 | [The routing table](routing-table.md) | Owners say what they own, and quiet feeds say nothing. | argued; the choice is measured |
@@ -64,14 +71,18 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Frame encoding](frame-encoding.md) | Updates carry low bits, so one record serves every viewer. | measured |
 | [Predicted updates](predicted-updates.md) | Clients keep lists of moving objects, with a predictor for each. | measured |
 | [Neighbourhoods](neighbourhoods.md) | Neighbours take one turn, with a word for each object. It halves the bytes, and costs CPU unless they are dressed. | measured |
+| [Districts](districts.md) | Sixteen cells share predictors, and a row of viewers touches less memory. | measured |
 | [Smooth motion](smooth-motion.md) | A glide keeps the pace of its object's versions. | modelled |
 | [Pacing](pacing.md) | A client reports the frames that its game has taken. | measured, one run each |
 | [Merging at the writer](merging-at-the-writer.md) | Without credit, an SDK keeps only each object's newest move. | measured in small, invalid runs |
 | [The first seconds of a squeeze](sudden-squeezes.md) | Views write no frames for a front that has not come back, and clients are warned at once. | simulated |
+| [Hiccups and late steps](late-steps.md) | Two faults were fixed, but distant players have lost 10 ms of slack. | measured |
 | [A rush of logins](rush-of-logins.md) | Handshakes take spare time, and don't count as load. | measured |
 | [The shell around the views](the-shell.md) | Local views are polled on news, and step when their feeds have come. | measured, one run each |
 | [Patches](patches.md) | A crowd is cut along a curve, and only a crowd gets helpers. | measured against lots, in runs that were all late |
+| [Needless helpers](needless-helpers.md) | A server asks for help by its count of viewers. | traced |
 | [Rationing](rationing.md) | In a crowd, distant objects go by lots in turn, not by priority. | measured |
+| [Featured objects and less detail](less-detail.md) | Both only say what is in a viewer's near list. | argued; the choice is measured |
 | [Crowds](crowds.md) | A crowd is split between servers by load, not by area. | measured |
 | [A cluster with no room](no-room.md) | Logins are refused once no server has room and a quarter of all steps overrun. | measured against mean load and four other shares |
 | [Threads and teams](threads-and-teams.md) | The views have their own thread, and a crowd is dealt out by lot to servers that have measured room. | measured against the old balancer, patches of land, and sending feeds directly |
@@ -86,6 +97,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [What one change costs](cost-of-a-change.md) | Regions and mirrors fetch their memory in bursts, and plain moves have short paths. | measured; four further options are noted |
 | [What a crowded viewer costs](crowded-viewers.md) | A held set crosses fronts packed, and a crowded cell is served in few steps. A move costs half as much, and a frame a sixth less. | measured; five rivals built |
 | [The socket floor](socket-floor.md) | One thread on epoll, woken every 20 ms. | measured |
+| [The fronts' CPU](the-fronts-cpu.md) | TLS records are sealed in place. | measured |
 | [Sockets](sockets.md) | The kernel gives up on a link after 800 ms. | measured for links, argued for clients |
 | [Finding a server](finding-a-server.md) | A client races its attempts. | simulated |
 | [Sleeps and remounts](sleeps-and-remounts.md) | An SDK replaces a connection that it has not heard for a minute, and never sends a login that was cancelled. | argued; each fault has a test |
@@ -143,6 +155,8 @@ Not every rival was built, so the last column says what each choice rests on.
 | [A load like real people's](lifelike-load.md) | A model of a person follows each script's route, and makes its moves as they are played. | argued; the choice is measured |
 | [Hindered links](hindered-links.md) | One loopback address for each pair of servers, and real TCP pushes back on a narrow link. | argued; the choice is measured |
 | [A quarter of the world on separate machines](packets-on-separate-machines.md) | Pings tell when a network is full, and bots can run beside their servers. One run in seven was valid. | measured |
+| [A bench for the whole world](benching-the-whole-world.md) | The checker and the conductor each fit one small machine. | argued; the choice is measured |
+| [The whole world on separate machines](full-size.md) | The first try missed, and found a crash and starved links. A real loss of power lost nothing. | measured |
 | [Cheaper bots](cheaper-bots.md) | They take 80% of the CPU that they did, against a goal of 65%. Most of the rest is the kernel's. | measured |
 | [Causes of misses](causes-of-misses.md) | Servers record their steps and commits, and the bench infers a late change's way from those. | argued; the choice is measured |
 | [Fuzzing](fuzzing.md) | A peer's commands are checked as they arrive. | argued; the choice is measured |
