@@ -10,7 +10,7 @@ use meridian_index::{
     Candidates, Counter, Key, LOTS, Mask, Masks, Outline, SEATS, Seat, Seats, Slot, accelerated,
     each_seat,
 };
-use meridian_protocol::frame::Piece;
+use meridian_protocol::frame::{Drift, Piece};
 
 use crate::{
     Step, View,
@@ -374,7 +374,10 @@ impl Choice<'_> {
                 let age = ages[usize::from(aged & inserted != 0)];
                 let insertion = &mut self.updates.insertion;
                 insertion.clear();
-                predictor.insertion(key, view.objects.entry(key).history.drift(age), insertion);
+                // A drift can remember more than the seats are cleared for.
+                let drift = view.objects.entry(key).history.drift(age);
+                let drift = if symbol.is_private { Drift::ANY } else { drift };
+                predictor.insertion(key, drift, insertion);
                 script.insert(inserted, insertion);
             }
             script.remove(had & !kept);

@@ -100,11 +100,14 @@ impl Subject {
     /// A symbol with no pieces yet.
     #[inline(always)]
     fn symbol(self, idle_steps: u32) -> Symbol {
+        let is_private = self.layer != Layer::PUBLIC;
+        // Changes of data keep an object moving, so they would tell of a move from any time before a grant.
+        let is_telltale = is_private & (self.data_steps <= self.still_steps);
         Symbol {
             key: self.key,
             data_steps: self.data_steps,
-            is_moving: self.still_steps <= idle_steps,
-            is_private: self.layer != Layer::PUBLIC,
+            is_moving: (self.still_steps <= idle_steps) & !is_telltale,
+            is_private,
             ..Symbol::default()
         }
     }

@@ -2,7 +2,7 @@
 
 use meridian_protocol::frame::Set;
 use meridian_view::Viewer;
-use meridian_world::{Layer, Object, ObjectId, Offset};
+use meridian_world::{Data, Layer, Object, ObjectId, Offset, Place};
 
 use crate::{
     riders::ROOM,
@@ -14,12 +14,45 @@ const INSIDER: u64 = 2;
 const OUTSIDERS: [u64; 2] = [4, 5];
 const CART: u64 = 10;
 const DANCER: u64 = 11;
+const STARVED: Turns = Turns::Rationed(4_000);
+const BYSTANDERS: std::ops::Range<u64> = 100..400;
+const WATCHED_FROM_M: i32 = -4;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Reveal {
     Itself,
     ByItsRoot,
     ByAGrant,
+    /// It is deleted, and its key passes to a public object.
+    ByItsKey,
+}
+
+/// What the dancer does once it can be seen.
+#[derive(Clone, Copy, Debug, Default)]
+enum Sequel {
+    #[default]
+    Walks,
+    /// It stands, and changes its data twice a second.
+    Chats,
+    /// It walks from this tick on.
+    Rests(i32),
+}
+
+/// When the outsiders get its updates.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+enum Turns {
+    #[default]
+    EachTick,
+    WithLessDetail,
+    /// They are in a crowd, and have so many bytes a second.
+    Rationed(u32),
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Plot {
+    has_hidden_data: bool,
+    sequel: Sequel,
+    turns: Turns,
 }
 
 fn grant_room(avatar: &mut Object) {
@@ -31,10 +64,13 @@ fn set_layer(stage: &mut Stage, id: u64, layer: Layer) {
 }
 
 /// Each tick's bytes for the outsiders. The dancer is revealed at tick 0, in a state that doesn't depend on `is_wild`.
-fn frames(reveal: Reveal, is_wild: bool) -> Vec<Vec<u8>> {
+fn frames(reveal: Reveal, plot: Plot, is_wild: bool) -> Vec<Vec<u8>> {
     let mut stage = Stage::new();
-    stage.edit(INSIDER, grant_room);
-    OUTSIDERS.into_iter().for_each(|id| stage.put(id, east(1)));
+    // What a rationed neighbour sees can shift how its row's updates are encoded, as the guide says.
+    if !matches!(plot.turns, Turns::Rationed(_)) {
+        stage.edit(INSIDER, grant_room);
+    }
+    [INSIDER].into_iter().chain(OUTSIDERS).for_each(|id| stage.put(id, east(WATCHED_FROM_M)));
     set_layer(&mut stage, CART, ROOM);
     let start = if reveal == Reveal::ByItsRoot {
         stage.edit(DANCER, |it| {
@@ -48,15 +84,44 @@ fn frames(reveal: Reveal, is_wild: bool) -> Vec<Vec<u8>> {
     };
     let ids = [INSIDER].into_iter().chain(OUTSIDERS);
     let mut viewers = Vec::from_iter(ids.map(|id| stage.connect(id, 0, Set::default()).viewer));
+    for viewer in &mut viewers {
+        viewer.set_less_detail(plot.turns == Turns::WithLessDetail);
+        if let Turns::Rationed(bytes_per_s) = plot.turns {
+            viewer.set_budget(bytes_per_s);
+        }
+    }
     let play_tick = |tick: i32| {
+        for id in BYSTANDERS.filter(|_| plot.turns != Turns::EachTick) {
+            stage.put(
+                id,
+                Place { z: (id as u32 * tick.pow(2) as u32) % 97, ..east(WATCHED_FROM_M) },
+            );
+        }
         // Both dancers make equally many changes, but the tame one then rests.
         let changes = match tick {
             -20 if !is_wild => 20,
             ..0 if !is_wild => 0,
-            _ => 1,
+            ..0 => 1,
+            _ => match plot.sequel {
+                Sequel::Walks => 1,
+                Sequel::Chats => 0,
+                Sequel::Rests(until) => i32::from(tick >= until),
+            },
         };
+        let speaks = match plot.sequel {
+            _ if tick < 0 => plot.has_hidden_data && tick == if is_wild { -1 } else { -20 },
+            Sequel::Walks | Sequel::Rests(_) => false,
+            Sequel::Chats => tick % 5 == 1,
+        };
+        if speaks {
+            stage.edit(DANCER, |it| {
+                it.data = Data::from(&tick.max(0).to_le_bytes()[..])
+                    .with_extras(it.data.extras().clone());
+            });
+        }
         for _ in 0..changes {
-            let flourish = if is_wild { (-tick).max(0) } else { 0 };
+            let tick = if is_wild { tick } else { tick.max(-1) };
+            let flourish = (-1 - tick).max(0);
             stage.edit(DANCER, |it| {
                 it.pose.place.x = start.wrapping_add_signed(100 * tick + 7 * flourish);
                 (it.pose.place.z, it.pose.rotation.yaw) = (flourish as u32, 99 * flourish as u16);
@@ -69,6 +134,7 @@ fn frames(reveal: Reveal, is_wild: bool) -> Vec<Vec<u8>> {
                 set_layer(&mut stage, CART, Layer::PUBLIC);
                 stage.tell_of_ties(DANCER);
             }
+            Reveal::ByItsKey => stage.remove(DANCER),
             Reveal::ByAGrant => OUTSIDERS.into_iter().for_each(|id| stage.edit(id, grant_room)),
         }
         let mut sent = Vec::new();
@@ -83,14 +149,24 @@ fn frames(reveal: Reveal, is_wild: bool) -> Vec<Vec<u8>> {
         }
         sent
     };
-    (-20..60).map(play_tick).collect()
+    (-20..120).map(play_tick).collect()
+}
+
+/// The first tick at which the outsiders can tell the two pasts apart.
+fn first_difference(reveal: Reveal, plot: Plot) -> Option<i32> {
+    let [tame, wild] = [false, true].map(|is_wild| frames(reveal, plot, is_wild));
+    (-20..)
+        .zip(tame.iter().zip(&wild))
+        .find_map(|(tick, (tame, wild))| (tame != wild).then_some(tick))
 }
 
 #[track_caller]
 fn check(reveal: Reveal) {
-    let [tame, wild] = [false, true].map(|is_wild| frames(reveal, is_wild));
-    for (tick, (tame, wild)) in (-20..).zip(tame.iter().zip(&wild)) {
-        assert_eq!(tame, wild, "at tick {tick}");
+    for turns in [Turns::EachTick, Turns::WithLessDetail, Turns::Rationed(20_000), STARVED] {
+        for sequel in [Sequel::Walks, Sequel::Chats, Sequel::Rests(26), Sequel::Rests(70)] {
+            let plot = Plot { has_hidden_data: turns != STARVED, sequel, turns };
+            assert_eq!(first_difference(reveal, plot), None, "{plot:?}");
+        }
     }
 }
 
@@ -110,7 +186,20 @@ fn nor_how_anything_moved_on_a_layer_before_the_viewer_was_granted_that() {
 }
 
 #[test]
+fn nor_how_the_last_owner_of_a_key_moved() {
+    check(Reveal::ByItsKey);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn nor_whether_its_data_changed_while_a_starved_viewer_waited_for_a_turn() {
+    let plot = Plot { has_hidden_data: true, sequel: Sequel::Walks, turns: STARVED };
+    let ticks = [Reveal::ByItsRoot, Reveal::ByAGrant].map(|it| first_difference(it, plot));
+    assert_eq!(ticks, [None; 2], "known issue: the first update repeats the data");
+}
+
+#[test]
 fn a_few_seconds_after_a_grant_private_objects_cost_no_more_than_public_ones() {
-    let last_second = |reveal| frames(reveal, true).iter().rev().take(10).flatten().count();
+    let last_second = |reveal| frames(reveal, Plot::default(), true)[70..80].concat().len();
     assert!(last_second(Reveal::ByAGrant) <= last_second(Reveal::Itself));
 }
