@@ -1,6 +1,8 @@
 //! One end of a TLS connection, from its handshake to its last record. It has no socket.
 
 #[cfg(test)]
+mod fuzz;
+#[cfg(test)]
 mod tests;
 
 use std::{cell::RefCell, io, io::IoSlice, mem};
@@ -67,11 +69,19 @@ impl TlsChannel {
 
     /// Has a client `send` its first records.
     pub(crate) fn begin(&mut self, mut send: impl FnMut(&[u8])) -> Result<(), Error> {
-        self.shake_hands(&[], &mut send)
+        match self.stage {
+            Stage::Handshake { .. } => self.shake_hands(&[], &mut send),
+            Stage::Traffic(_) | Stage::Over => Ok(()),
+        }
     }
 
     pub(crate) fn awaits_hello(&self) -> bool {
         matches!(&self.stage, Stage::Handshake { handshake, .. } if handshake.awaits_hello())
+    }
+
+    /// Whether the other end has said that nothing more will come.
+    pub(crate) fn has_heard_goodbye(&self) -> bool {
+        matches!(&self.stage, Stage::Traffic(it) if it.has_heard_goodbye())
     }
 
     /// How many short records have been opened since the last call.

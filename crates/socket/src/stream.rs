@@ -81,13 +81,14 @@ impl Stream {
 
     /// Reads once. The bytes may be none.
     pub fn read<'b>(&mut self, buffer: &'b mut Buffer) -> Result<&'b mut [u8], Ended> {
-        if self.is_abandoned() {
+        if self.is_abandoned() || self.tls.as_ref().is_some_and(TlsChannel::has_heard_goodbye) {
             return Err(Ended::Closed);
         }
         let head_room = self.tls.as_ref().map_or(0, TlsChannel::head_room);
         let mut count = self.read_wire(&mut buffer.0[head_room..])?;
         if let Some(tls) = &mut self.tls {
             count = tls.open(&mut buffer.0[..head_room + count], self.wire.sender())?;
+            self.is_readable |= tls.has_heard_goodbye();
         }
         Ok(&mut buffer.0[..count])
     }

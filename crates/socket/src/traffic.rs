@@ -45,6 +45,10 @@ impl Traffic {
         })
     }
 
+    pub fn has_heard_goodbye(&self) -> bool {
+        self.has_heard_goodbye
+    }
+
     /// Appends to `out` one record with as much of `parts` as fits, and leaves them with the rest.
     /// It fails once TLS 1.2 has worn its key out.
     pub fn seal(&mut self, parts: &mut Parts, out: &mut Vec<u8>) -> Result<(), Error> {
@@ -81,15 +85,23 @@ impl Traffic {
             (ContentType::Handshake, part @ [_, ..]) if self.opening.is_tls13() => {
                 self.take_messages(part)?;
             }
-            (ContentType::Alert, &[level, alert]) => match alert.into() {
-                AlertDescription::CloseNotify => self.has_heard_goodbye = true,
-                AlertDescription::UserCanceled => {}
-                _ if level == WARNING && !self.opening.is_tls13() => {}
-                alert => return Err(Error::AlertReceived(alert)),
-            },
+            (ContentType::Alert, &[level, alert]) if self.message.is_empty() => {
+                match alert.into() {
+                    AlertDescription::CloseNotify => self.has_heard_goodbye = true,
+                    AlertDescription::UserCanceled => {}
+                    _ if level == WARNING && !self.opening.is_tls13() => {}
+                    alert => return Err(Error::AlertReceived(alert)),
+                }
+            }
             _ => return Err(InvalidMessage::UnexpectedMessage("after the handshake").into()),
         }
         Ok(0)
+    }
+
+    /// Appends a record that may hold anything.
+    #[cfg(test)]
+    pub fn seal_any(&mut self, kind: u8, content: &[u8], out: &mut Vec<u8>) {
+        self.sealing.seal(kind.into(), out, |out| out.extend(content));
     }
 
     fn take_messages(&mut self, part: &[u8]) -> Result<(), Error> {
@@ -115,7 +127,9 @@ impl Traffic {
                 _ => return Err(InvalidMessage::UnexpectedMessage("after the handshake").into()),
             }
         }
-        self.message = rest.to_vec();
+        if rest.len() < self.message.len() {
+            self.message = rest.to_vec();
+        }
         Ok(())
     }
 }

@@ -2,6 +2,7 @@
 
 use std::{
     io::{Read, Write},
+    net::{TcpListener, TcpStream},
     sync::Arc,
 };
 
@@ -12,7 +13,7 @@ use rustls::{
 };
 
 use super::*;
-use crate::Authority;
+use crate::{Authority, Buffer, Ended, Stream};
 
 struct Pair {
     ours: TlsChannel,
@@ -194,5 +195,25 @@ fn short_records_are_counted_however_the_reads_cut_them() {
         let records = [1, 1400, 17, 16_000, 982].map(|bytes| pair.their_records(&vec![0; bytes]));
         pair.receive(&records.concat(), read_bytes).unwrap();
         assert_eq!(pair.ours.take_short_records(), 3);
+    }
+}
+
+/// A client may wait for the answer to its goodbye before it closes TCP (RFC 5246 §7.2.1).
+#[test]
+fn a_goodbye_ends_a_stream_whose_tcp_stays_open() {
+    for mut pair in Pair::all() {
+        pair.theirs.writer().write_all(b"last").unwrap();
+        pair.theirs.send_close_notify();
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut theirs = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        theirs.write_all(&pair.their_records(b"")).unwrap();
+        let (ours, _) = listener.accept().unwrap();
+        ours.peek(&mut [0]).unwrap();
+        ours.set_nonblocking(true).unwrap();
+        let mut stream = Stream::new(mio::net::TcpStream::from_std(ours), Some(pair.ours)).unwrap();
+        let mut buffer = Buffer::default();
+        assert_eq!(stream.read(&mut buffer).unwrap(), b"last");
+        assert!(stream.is_readable());
+        assert!(matches!(stream.read(&mut buffer), Err(Ended::Closed)));
     }
 }
