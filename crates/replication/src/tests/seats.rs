@@ -2,7 +2,10 @@
 
 use std::{collections::BTreeMap, mem, panic};
 
-use rand::RngExt;
+use rand::{
+    RngExt,
+    seq::{IndexedRandom, SliceRandom},
+};
 
 use super::{
     cluster::{Cluster, USUAL},
@@ -221,6 +224,47 @@ fn play(seed: u64, gives_seats_twice: bool) -> BTreeMap<&'static str, u64> {
 #[test]
 fn random_faults_among_orderly_stops_lose_nothing() {
     check_seeds(&[], |seed| play(seed, false));
+}
+
+/// A voter leaves its seat at some moment of a move, which has four voters for a while, and is replaced.
+/// Its old disk then claims the seat from whichever servers knew least.
+fn claim_after_a_move(seed: u64) -> BTreeMap<&'static str, u64> {
+    let mut cluster = Cluster::found(seed, 5, &[&[0, 1, 2]], USUAL);
+    assert!(cluster.run_until(5_000, Cluster::is_settled));
+    let [sleeper, laggard, other] = [4, 5, 5].map(|count| cluster.rng.random_range(0..count));
+    let moves: [&[usize]; 5] = [&[0, 1, 3], &[3, 1, 2], &[0, 3, 2], &[1, 3, 4], &[0, 1]];
+    let (mut steps, mut left) = ([0, 1, 2, 3], Default::default());
+    steps[1..].shuffle(&mut cluster.rng);
+    for step in steps {
+        match step {
+            1 => {
+                stop_in_order(&mut cluster, sleeper);
+                let server = &mut cluster.servers[sleeper];
+                left = (mem::take(&mut server.seats), server.disk.clone());
+            }
+            2 => cluster.split_off(&[laggard, other]),
+            _ => {
+                let servers = *moves.choose(&mut cluster.rng).unwrap();
+                cluster.move_to(servers);
+            }
+        }
+        wait_at_random(&mut cluster);
+    }
+    cluster.start(sleeper);
+    (0..3).for_each(|_| wait_at_random(&mut cluster));
+    cluster.network.cuts.clear();
+    cluster.split_off(&[sleeper, laggard, other]);
+    (cluster.servers[sleeper].seats, cluster.checks_disks) = (left.0, false);
+    cluster.restart_with(sleeper, left.1);
+    cluster.run(2_000);
+    cluster.network.cuts.clear();
+    cluster.converge(30_000);
+    cluster.totals()
+}
+
+#[test]
+fn old_seats_from_a_change_of_voters_lose_nothing() {
+    check_seeds(&[], claim_after_a_move);
 }
 
 #[test]
