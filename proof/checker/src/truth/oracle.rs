@@ -32,6 +32,8 @@ pub(super) struct Case<'a> {
     /// Where the history leaves open what a view said, the server gets the benefit of the doubt.
     /// So this says which way the doubt falls.
     pub was_refused: bool,
+    /// Whether it is a login that stayed where its avatar was, so that the parent which it names counts for nothing.
+    pub is_pinned: bool,
     /// Whether it may have been merged with the move before it, and with the one after it. Such moves are judged
     /// together, as the last of them.
     pub may_be_merged: [bool; 2],
@@ -102,7 +104,7 @@ pub(super) const OF_PLAYERS: &[Rule] = &[
 
 impl Case<'_> {
     fn named(&self) -> Option<ObjectId> {
-        self.change.more().hanging.named()
+        self.change.more().hanging.named().filter(|_| !self.is_pinned)
     }
 
     /// The descendant in question, if it does hang from the object.

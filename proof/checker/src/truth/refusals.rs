@@ -57,6 +57,7 @@ impl Request<'_> {
             caps: &self.terms.run.caps,
             player,
             was_refused,
+            is_pinned: false,
             may_be_merged: self.may_be_merged(),
             descendant: None.into(),
         }
@@ -136,8 +137,7 @@ impl Request<'_> {
             && change.more().hanging.named().is_some()
             && self.truth.has_rules(id)
             && self.track.possible(version).iter().any(|it| it.parent == 0);
-        if is_pinned
-            || version >= self.track.untraced_from.min(self.track.states.len() as u64)
+        if version >= self.track.untraced_from.min(self.track.states.len() as u64)
             || is_plain
                 && !self.truth.is_parent(id)
                 && !self.truth.has_rules(id)
@@ -150,7 +150,7 @@ impl Request<'_> {
             Verb::Emit => self.under_way(),
             _ => self.track.commit(version, self.truth.clock_error),
         };
-        let (case, mut against) = (self.case(commit.clone(), false), None);
+        let (case, mut against) = (Case { is_pinned, ..self.case(commit.clone(), false) }, None);
         let is_allowed = self.descendants(&commit).all(|descendant| {
             self.truth.at_some_instant(&commit, |at| {
                 case.descendant.set(descendant);

@@ -346,6 +346,7 @@ fn is_left_behind(before: &mut Instant, id: ObjectId) -> bool {
 fn is_let_off(before: &mut Instant, id: ObjectId) -> bool {
     before.truth.has_rules(id)
         && before.is_avatar(id)
+        && before.ties(id).rules.movement.is_set()
         && before.upward(id).split_off(1).into_iter().any(|above| {
             let next = before.ask(above, |version, _| version + 1);
             let after = before.truth.track(above).map_or(&[][..], |it| it.possible(next));

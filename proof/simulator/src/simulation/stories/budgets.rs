@@ -10,11 +10,13 @@ const STAGE: RegionId = RegionId(0);
 #[test]
 #[should_panic(expected = "known issue D19")]
 fn a_viewer_with_a_low_budget_has_a_stalled_writers_changes_within_5_s_of_their_coming() {
-    (0..4).for_each(check_stalled_writer);
+    let are_clean = [0, 1, 2, 3].map(is_clean_with_a_stalled_writer);
+    assert!(are_clean[0], "the first luck used to pass");
+    assert_eq!(are_clean, [true; 4], "known issue D19");
 }
 
 /// With some lucks the changes come just before their turn.
-fn check_stalled_writer(luck: u64) {
+fn is_clean_with_a_stalled_writer(luck: u64) -> bool {
     let mut scenario = Scenario::strip(1, 3, luck);
     let mut ids = scenario.ids_of(STAGE);
     let (mut stalled, mut busy) = (Role::default(), Role::default());
@@ -36,7 +38,7 @@ fn check_stalled_writer(luck: u64) {
     scenario.weather = Weather::Storm;
     let verdict = scenario.run();
     assert!(verdict.failures().iter().all(|&it| it == "stale"), "{verdict}");
-    assert!(verdict.is_clean(), "known issue D19: {verdict}");
+    verdict.is_clean()
 }
 
 #[test]

@@ -52,6 +52,12 @@ fn and_none_stays_stopped_while_they_have_a_twentieth() {
     assert!(pause_ms <= 5000.0, "near objects paused for {pause_ms} ms");
 }
 
+#[test]
+fn nor_while_they_have_a_thirtieth() {
+    let pause_ms = longest_pause_ms(throttled_cities(&[0, 1], 3));
+    assert!(pause_ms <= 5000.0, "near objects paused for {pause_ms} ms");
+}
+
 /// Some still don't, which the next test shows.
 #[test]
 fn at_a_fiftieth_most_cities_get_away_from_them_before_they_recover() {
@@ -64,8 +70,7 @@ fn at_a_fiftieth_most_cities_get_away_from_them_before_they_recover() {
 #[test]
 #[should_panic(expected = "known issue D3")]
 fn near_objects_keep_moving_while_two_servers_of_a_region_are_very_slow() {
-    let pause_ms =
-        longest_pause_ms([3, 2].into_iter().flat_map(|it| throttled_cities(&[0, 1], it)).collect());
+    let pause_ms = longest_pause_ms(throttled_cities(&[0, 1], 2));
     assert!(pause_ms <= 5000.0, "known issue D3: near objects paused for {pause_ms} ms");
 }
 
