@@ -83,6 +83,12 @@ impl Answers<'_> {
                     (Promise::WrongAnswer, answered_us - scheduled_us >= RETRY_LIMIT_US)
                 }
                 _ if submission.is_doubtful() => continue,
+                // Only the object's region knows whether the player has been given it.
+                (_, Some(Refusal::Unavailable))
+                    if is_forbidden && change.verb() != Verb::Create =>
+                {
+                    continue;
+                }
                 _ if flaw.is_some() => (Promise::WrongAnswer, refusal == flaw),
                 (Some(version), _) if change.verb() == Verb::Emit => {
                     *last = version;
