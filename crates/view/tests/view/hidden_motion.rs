@@ -63,6 +63,40 @@ fn set_layer(stage: &mut Stage, id: u64, layer: Layer) {
     stage.edit(id, |it| it.data.edit_extras(|it| it.layer = layer));
 }
 
+/// Makes the dancer's changes of one tick. It passes `start` at tick 0.
+fn dance(stage: &mut Stage, plot: Plot, is_wild: bool, start: u32, tick: i32) {
+    // Both dancers make equally many changes, but the tame one then rests.
+    let changes = match tick {
+        -20 if !is_wild => 20,
+        ..0 if !is_wild => 0,
+        ..0 => 1,
+        _ => match plot.sequel {
+            Sequel::Walks => 1,
+            Sequel::Chats => 0,
+            Sequel::Rests(until) => i32::from(tick >= until),
+        },
+    };
+    let speaks = match plot.sequel {
+        _ if tick < 0 => plot.has_hidden_data && tick == if is_wild { -1 } else { -20 },
+        Sequel::Walks | Sequel::Rests(_) => false,
+        Sequel::Chats => tick % 5 == 1,
+    };
+    if speaks {
+        stage.edit(DANCER, |it| {
+            it.data =
+                Data::from(&tick.max(0).to_le_bytes()[..]).with_extras(it.data.extras().clone());
+        });
+    }
+    for _ in 0..changes {
+        let tick = if is_wild { tick } else { tick.max(-1) };
+        let flourish = (-1 - tick).max(0);
+        stage.edit(DANCER, |it| {
+            it.pose.place.x = start.wrapping_add_signed(100 * tick + 7 * flourish);
+            (it.pose.place.z, it.pose.rotation.yaw) = (flourish as u32, 99 * flourish as u16);
+        });
+    }
+}
+
 /// Each tick's bytes for the outsiders. The dancer is revealed at tick 0, in a state that doesn't depend on `is_wild`.
 fn frames(reveal: Reveal, plot: Plot, is_wild: bool) -> Vec<Vec<u8>> {
     let mut stage = Stage::new();
@@ -97,36 +131,7 @@ fn frames(reveal: Reveal, plot: Plot, is_wild: bool) -> Vec<Vec<u8>> {
                 Place { z: (id as u32 * tick.pow(2) as u32) % 97, ..east(WATCHED_FROM_M) },
             );
         }
-        // Both dancers make equally many changes, but the tame one then rests.
-        let changes = match tick {
-            -20 if !is_wild => 20,
-            ..0 if !is_wild => 0,
-            ..0 => 1,
-            _ => match plot.sequel {
-                Sequel::Walks => 1,
-                Sequel::Chats => 0,
-                Sequel::Rests(until) => i32::from(tick >= until),
-            },
-        };
-        let speaks = match plot.sequel {
-            _ if tick < 0 => plot.has_hidden_data && tick == if is_wild { -1 } else { -20 },
-            Sequel::Walks | Sequel::Rests(_) => false,
-            Sequel::Chats => tick % 5 == 1,
-        };
-        if speaks {
-            stage.edit(DANCER, |it| {
-                it.data = Data::from(&tick.max(0).to_le_bytes()[..])
-                    .with_extras(it.data.extras().clone());
-            });
-        }
-        for _ in 0..changes {
-            let tick = if is_wild { tick } else { tick.max(-1) };
-            let flourish = (-1 - tick).max(0);
-            stage.edit(DANCER, |it| {
-                it.pose.place.x = start.wrapping_add_signed(100 * tick + 7 * flourish);
-                (it.pose.place.z, it.pose.rotation.yaw) = (flourish as u32, 99 * flourish as u16);
-            });
-        }
+        dance(&mut stage, plot, is_wild, start, tick);
         match reveal {
             _ if tick != 0 => {}
             Reveal::Itself => set_layer(&mut stage, DANCER, Layer::PUBLIC),
