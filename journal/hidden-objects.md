@@ -62,6 +62,19 @@ The memory of a private object is only for viewers that have had their layers si
 
 A predictor may still have learnt from states that were on the viewer's layers, but a little beyond its sight. To prevent that, each viewer would need predictors of its own.
 
+## What a slower viewer could still learn
+
+That test had only viewers who get every update, and a dancer who walks on. With less detail, low budgets, and a dancer who rests or chats, the two pasts differed in four more ways.
+
+| what told of the past | now |
+| --- | --- |
+| Changes of data keep an object "moving" for as long as they go on. So its entry told of a move from any time before a grant | A private object has an entry only if its last change was of its pose alone |
+| An insertion is cut to a drift that remembers up to 5 s, or for ever, and a clearance covers 2.4 s | A private object's insertion carries the whole pose. We didn't measure the bytes |
+| An update repeats data that has changed since the viewer's last turn, even if the object entered after that | **Open.** A row doesn't know when each seat got an object. Sending all private data again after each grant would hide it, but out of a throttled viewer's budget |
+| The order and length of public objects' updates, beside a throttled neighbour who sees the layer | Listed in the guide. It goes when that neighbour sees nothing hidden, and we traced it no further |
+
+We first blamed the last on the count of changes that decides whether records are shared, but equal counts changed nothing. Two suspects were innocent: the longer stay in lists whose turns are far apart, and a key that passes to another object.
+
 ## What else we looked at
 
 We timed a read, a boarding and a claim, for an unused id and for a hidden object in each of four regions. The first two were alike. The claim was refused after 5 steps for the unused id, and after 11 for an object

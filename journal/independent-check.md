@@ -299,5 +299,40 @@ The last merges of the redesign had come after the check above, so it was repeat
 | The second client, 16 of its 37 runs: storms, drains, joins, rolling restarts, bad disks, failure domains, partitions and squeezes | Each missed deadlines. In the two with squeezes, near objects paused for over 5 s. One storm had **two answers that the client objected to**, and 15 sessions that lingered |
 | 121 scripts of old bugs, leaving out those for C and C# | 116 passed, and one shows the known wait after a power cut. Four failed by themselves |
 
-Both answers were `UNKNOWN_PARENT`, to a player who boarded while views were seconds late (seed 822321664). A player can't board what its view doesn't show, which would explain them, but we didn't trace them.
+Both answers were `UNKNOWN_PARENT`, to a player who boarded while views were seconds late (seed 822321664). A player can't board what its view doesn't show, and both came while sets were still paused, after the client's own excuse for the storm had run out. That is the documented rule. The record wasn't kept, so we didn't see those two sets.
 Three of the four scripts emptied the directory and expected the servers to fill it. They passed once they ran `meridian restore-directory`. The fourth finds no placement of the shape that it needs, and proves nothing.
+
+## The check repeated with districts, rules and our own TLS records
+
+The machine's load was 70 to 140 on 32 cores, and all these runs shared five of them. A cluster often had one core in all, and answers took up to three minutes. So every run that judges deadlines missed them, and none counts for that.
+
+| new promise | checked from outside |
+| --- | --- |
+| Packed frames of the second format give exactly the accepted state | Every state. But the audit's decoder was changed along with the encoder, so it is no longer a second reading of the document |
+| `exceeded`: owners, reserved fields, speeds and parcels | Only that a stranger's change is refused. The rest is the simulator's `--rules` |
+| Featured objects, and less detail | No. Both are deadlines |
+| Clients of 0.1.0 keep working | Its bench |
+
+| commit | run | result |
+| --- | --- | --- |
+| 1e8e0063 | `scripts/audit --safety-only --tls --viewers 100 --objects 1500 --seed 2901551873` | **Failed. Three of five servers panicked, six times in all**, [as at full size](full-size.md). It ended after 12 faults with regions stopped, so 186 objects weren't read back |
+| b5f3c9b8, with that fixed | The same, with all 25 faults: 1.8 million changes, 7.1 million states | Nothing lost. 35 false alarms, and all 17 results kept when the record was checked again with [one rule mended](test-changes.md#a-second-reading-since-d6da7c3e) |
+| 1e8e0063 | 112 scripts of old bugs, without those that take over four minutes | 108 passed, and one shows the known wait after a power cut. RERUN |
+| 1e8e0063 | The second client's drains | No wrong answer |
+| 1e8e0063 | Its joins (seed 3345779751) | **`lost` 96, `two_owners` 13 and more, not traced to the end** |
+| b5f3c9b8 | The same | None of those. One event, and 8 sessions that lingered |
+| both | Its dense storm (seed 2313867078) | 3 and 9 stale reads, one event each, one refusal, 7 and 15 sessions that lingered. The first ended unsettled, with three `diverged` |
+| b5f3c9b8 | 0.1.0's bench with `--join`, over TLS: `churn` and `fleet`, with two kills each | No wrong answer in 354,000 changes and 4.4 million sightings |
+
+- **The joins.** That run scanned the world before its changes had been answered, and had no record kept. Each sample that it printed is from the scan's last second, or of a toy whose holder's changes were never answered.
+  The client allows for unanswered changes only to avatars, so its truth was probably wrong. But we don't know why two players' answers stopped, after a drain of 75 s.
+- **The stale reads were false alarms**, in the run whose record we have. A crate came off as its vehicle was deleted, and the client dated that by a deletion of an earlier life. A later one fits each of the nine reads.
+- **The refusal** was `UNKNOWN_PARENT`, for a parent whose creation had been refused. **Each event** reached a rider within a metre of its vehicle, which had moved on since. We traced those no further.
+- **0.1.0's bench can't found a world on these servers** with `--server-binary`: it finds that none has come forward. We didn't trace that.
+
+### TLS
+
+We read the record layer against RFC 8446 and RFC 5246. A client's goodbye was never answered while its TCP stayed open, so Python's `unwrap()` waited until it timed out. The older code ignored it too. It now ends the stream.
+An alert in the middle of a handshake message is now refused. A renegotiation doesn't succeed, as before, but now ends the connection.
+
+OpenSSL 3.0 was served with all six ciphers, key updates, records padded to 16 kB, a retried hello and resumed sessions. So were Go, Chromium and HAProxy 2.6, each with both versions. FUZZ

@@ -950,3 +950,25 @@ a founding folder that was replaced must now exit, and only the new paced walker
 ## A flood of commands
 
 `a_flood_of_commands_is_cut_into_entries_of_a_bounded_size_in_order` moved to `host/src/drafts.rs` with the code that it tests. It asks for the same sizes, and now compares every byte where it had checked their order.
+
+## A second reading since d6da7c3e
+
+No seed was dropped, and only the two tests that are named above as moved or rewritten are gone. These changes had no line:
+
+| change | as strict? |
+| --- | --- |
+| 64 packed vectors were encoded again, and the documented example has 22 bits for 23 | Yes. No expected result changed |
+| `rows.rs` lets a viewer with less detail wait for its sweep, and `stage.rs` leaves "featured" out of what is sent | Yes, for every viewer that they had before |
+| The test of short TLS records moved to `channel/tests.rs` | Yes |
+| The checker judges early the objects for which `depends_on_others` is false, and a witness only by its `objects_concerned` | Yes. No rule that can object to such a change reads another object. What is left out was never sent, and is out of sight from all the viewer's places |
+| In a world with parcels, a forced recovery may leave an object at a later version. A refusal for a stranger may be judged after a sale | Yes without rules. With parcels, the first excuses any later version of most objects, which is wider than a putting back needs |
+
+These were weaker than they had to be, or wrong:
+
+| was | now |
+| --- | --- |
+| A pinned login was excused from every rule about groups and layers | Only the parent that it names is ignored |
+| `is_let_off` excused a rider with any rule, even a reserved field | It must have a movement rule. Ground level still counts as an edge of the land. 150 seeds of `--rules` pass with both changes |
+| D3's story at 3% was part of an expected failure | It must pass. The expected failure plays 2% |
+| D19's story stopped at the first luck that failed | All four must break nothing but `stale`, and the first must be clean |
+| The audit demanded `FORBIDDEN` for a player's change to another's object | It also takes `UNAVAILABLE`, since that object's region now decides. That is looser, as the guide is. It still counts as `Refused` in normal time, and an acceptance is still wrong. This change has had no second reader |

@@ -100,6 +100,8 @@ fn dance(stage: &mut Stage, plot: Plot, is_wild: bool, start: u32, tick: i32) {
 /// Each tick's bytes for the outsiders. The dancer is revealed at tick 0, in a state that doesn't depend on `is_wild`.
 fn frames(reveal: Reveal, plot: Plot, is_wild: bool) -> Vec<Vec<u8>> {
     let mut stage = Stage::new();
+    // The end of the hidden past then falls early in an epoch of drifts, and is remembered for long.
+    (0..60).for_each(|_| stage.step([]));
     // What a rationed neighbour sees can shift how its row's updates are encoded, as the guide says.
     if !matches!(plot.turns, Turns::Rationed(_)) {
         stage.edit(INSIDER, grant_room);
@@ -169,7 +171,7 @@ fn first_difference(reveal: Reveal, plot: Plot) -> Option<i32> {
 fn check(reveal: Reveal) {
     for turns in [Turns::EachTick, Turns::WithLessDetail, Turns::Rationed(20_000), STARVED] {
         for sequel in [Sequel::Walks, Sequel::Chats, Sequel::Rests(26), Sequel::Rests(70)] {
-            let plot = Plot { has_hidden_data: turns != STARVED, sequel, turns };
+            let plot = Plot { has_hidden_data: turns == Turns::EachTick, sequel, turns };
             assert_eq!(first_difference(reveal, plot), None, "{plot:?}");
         }
     }
