@@ -972,3 +972,6 @@ These were weaker than they had to be, or wrong:
 | D3's story at 3% was part of an expected failure | It must pass. The expected failure plays 2% |
 | D19's story stopped at the first luck that failed | All four must break nothing but `stale`, and the first must be clean |
 | The audit demanded `FORBIDDEN` for a player's change to another's object | It also takes `UNAVAILABLE`, since that object's region now decides. That is looser, as the guide is. It still counts as `Refused` in normal time, and an acceptance is still wrong. This change has had no second reader |
+## Parts of a thing on a parcel
+
+The checker takes one more cause for `ON_PARCEL`: the object would hang on a held or ridden thing, of which some part stands on a parcel of others. Seeds 7700014 and 7700069 with `--rules` have such a refusal. [The rule is new](a-games-rules.md#attacks). What it asks of an accepted change is the same.
