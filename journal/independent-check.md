@@ -317,7 +317,7 @@ The machine's load was 70 to 140 on 32 cores, and all these runs shared five of 
 | --- | --- | --- |
 | 1e8e0063 | `scripts/audit --safety-only --tls --viewers 100 --objects 1500 --seed 2901551873` | **Failed. Three of five servers panicked, six times in all**, [as at full size](full-size.md). It ended after 12 faults with regions stopped, so 186 objects weren't read back |
 | b5f3c9b8, with that fixed | The same, with all 25 faults: 1.8 million changes, 7.1 million states | Nothing lost. 35 false alarms, and all 17 results kept when the record was checked again with [one rule mended](test-changes.md#a-second-reading-since-d6da7c3e) |
-| 1e8e0063 | 112 scripts of old bugs, without those that take over four minutes | 108 passed, and one shows the known wait after a power cut. RERUN |
+| 1e8e0063 | 112 scripts of old bugs, without those that take over four minutes | 108 passed, and one shows the known wait after a power cut. Two couldn't reach a server or its status, for a cause that we didn't find, and passed on b5f3c9b8. The rush of handshakes failed its own control |
 | 1e8e0063 | The second client's drains | No wrong answer |
 | 1e8e0063 | Its joins (seed 3345779751) | **`lost` 96, `two_owners` 13 and more, not traced to the end** |
 | b5f3c9b8 | The same | None of those. One event, and 8 sessions that lingered |
@@ -335,4 +335,4 @@ The machine's load was 70 to 140 on 32 cores, and all these runs shared five of 
 We read the record layer against RFC 8446 and RFC 5246. A client's goodbye was never answered while its TCP stayed open, so Python's `unwrap()` waited until it timed out. The older code ignored it too. It now ends the stream.
 An alert in the middle of a handshake message is now refused. A renegotiation doesn't succeed, as before, but now ends the connection.
 
-OpenSSL 3.0 was served with all six ciphers, key updates, records padded to 16 kB, a retried hello and resumed sessions. So were Go, Chromium and HAProxy 2.6, each with both versions. FUZZ
+OpenSSL 3.0 was served with all six ciphers, key updates, records padded to 16 kB, a retried hello and resumed sessions. So were Go, Chromium and HAProxy 2.6, each with both versions. Two new fuzzers found nothing in 300,000 inputs each.
