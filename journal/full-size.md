@@ -5,9 +5,16 @@
 1. Does a real loss of power, which drops what wasn't synced, lose an acknowledged change? Our other tests only imitate it. Five small machines answer that, and rehearse the scripts for the next.
 2. Do 256 servers hold 300,000 viewers at full speed, with a kill and a cut? One machine runs that world only [slowed 16 times](whole-world.md), which hides every cost of the network.
 
+## A real loss of power
+
+Four servers of e087c119 ran on separate machines of 4 cores, with the embedded directory on a fifth, which kept its power. A writer changed 500 objects throughout.
+One server lost power, then all four, then two, and then all four again. Each loss killed the processes without closing their connections, and dropped every write that had not been synced.
+
+Of 708,592 acknowledged changes none was lost, and no change was refused. Writes went on about 1 s after the servers were started again. That is one run, which cost 1.3 core-hours. It says nothing of a directory that loses power.
+
 ## The first try at full size
 
-**Both runs missed deadlines, both were invalid, and in one of them two servers crashed by themselves.** No change was lost, and no viewer was sent a wrong state.
+**Both runs missed deadlines, both were invalid, and in one of them two servers crashed by themselves.** No change was lost, and no witness was sent a wrong state.
 
 It was `city --side 32 --links 40 --wobble 20` on 4f78b73b, with TLS and etcd. The bots ran beside their servers, on machines of 5 cores whose networks are good for about 30,000 packets a second.
 That commit gave a busy host one slot a step. We have since removed the rule, which saved about 15% of the packets and added about 10 ms of lag.
