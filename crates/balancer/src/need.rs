@@ -45,6 +45,8 @@ pub(crate) struct Peers {
     had_room_at: Moment,
     /// Since when its work has taken all of its time.
     full_since: Option<Moment>,
+    /// How many peers rest. Their work stays with the others for half a minute or more.
+    resting: usize,
 }
 
 impl Peers {
@@ -59,7 +61,11 @@ impl Peers {
         let mut weights = Vec::from_iter(peers().map(|it| it.own_weight));
         // A failed server's viewers come all at once, and that is over before any helper is ready.
         let has_lost_one = weights.len() < std::mem::replace(&mut self.count, weights.len());
-        if has_lost_one || 2 * peers().filter(is_at_ease).count() < self.count {
+        let resting = heard.values().filter(|it| it.health == Health::Slow).count();
+        let has_one_gone_to_rest = resting > std::mem::replace(&mut self.resting, resting);
+        if has_lost_one && !has_one_gone_to_rest
+            || 2 * peers().filter(is_at_ease).count() < self.count
+        {
             self.uneasy_until = now + timing::SETTLING_AFTER_OVERLOAD;
         }
         let own = &heard[&me];
@@ -88,9 +94,10 @@ impl Peers {
         weight / CROWD_OVER_TYPICAL > self.typical_weight || weight > self.total_weight || is_rush
     }
 
-    /// Whether this server has been full for longer than a busy neighbour's hiccup lasts.
+    /// Whether this server has been full for longer than a busy neighbour's hiccup lasts. Beside a
+    /// resting peer, being full is no hiccup.
     pub fn is_full(&self, now: Moment) -> bool {
-        self.full_since.is_some_and(|since| now - since >= timing::FULL_FOR)
+        self.full_since.is_some_and(|since| self.resting > 0 || now - since >= timing::FULL_FOR)
     }
 
     /// Whether to ask them for help with a crowd that has this `weight`, and which `has_team` or not.

@@ -371,8 +371,8 @@ impl Host {
             self.next_tick = now.next_beat(timing::STEP, timing::SLOT_PHASE + timing::SLOT);
             self.tick();
         }
-        // Each entry of a slow host has all that gathered during the last, and puts its verdict off for longer.
-        if self.slots.handle_timeout(now) && !self.verdict.is_suspect() {
+        // Each entry of a starved host has all that gathered during the last, and puts its verdict off for longer.
+        if self.slots.handle_timeout(now) && !self.verdict.is_delayed_by_work() {
             self.close_slot();
         }
     }
@@ -754,6 +754,11 @@ impl Host {
                 for region in regions {
                     if self.owned.get(&region).is_some_and(|owned| owned.is_open) {
                         self.renewals.add(self.now, region, (server, asked_at), &mut self.replicas);
+                        if self.renewals.is_first(self.now, region, server) {
+                            // A heartbeat and its answer each wait for a packet, which an entry provides.
+                            self.replicas.send_probe(region);
+                            self.enqueue_in_a_hurry(region, &[]);
+                        }
                     }
                 }
             }

@@ -21,6 +21,8 @@ pub(crate) struct Cadence {
     began: Moment,
     /// When the front's last step had begun, as of then.
     cued: Option<Moment>,
+    /// When the last step that had a cue began.
+    served: Moment,
     /// Whether the next cue starts a step, however late it is.
     is_hurried: bool,
     publishers: BTreeMap<ServerId, Streak>,
@@ -65,6 +67,7 @@ impl Cadence {
             look,
             began: now,
             cued: None,
+            served: now,
             is_hurried: false,
             publishers: BTreeMap::new(),
             late_until: now,
@@ -101,7 +104,9 @@ impl Cadence {
     /// were written meanwhile would only grow old. And if the whole process was paused, the feeds have yet to be read.
     pub fn next_look(&self, cued: Moment, patience: Duration) -> Moment {
         let is_cued = cued >= self.beat || self.is_hurried && self.cued != Some(cued);
-        if is_cued { self.look } else { self.look.max(self.began + patience) }
+        // A step without a cue wrote no frames, so it doesn't put off one that can.
+        let since = if self.cued == Some(cued) { self.began } else { self.served };
+        if is_cued { self.look } else { self.look.max(since + patience) }
     }
 
     /// When the next step begins at the earliest.
@@ -130,7 +135,9 @@ impl Cadence {
         let front_lateness = Some(cued - self.beat).filter(|it| *it < self.step);
         let lateness = (now - self.look) + front_lateness.unwrap_or_default();
         let is_cued = self.cued.replace(cued) != Some(cued) || cued >= self.beat;
-        self.is_hurried &= !is_cued;
+        if is_cued {
+            (self.is_hurried, self.served) = (false, now);
+        }
         let stride = Stride { length: now - self.began, lateness, missed, is_cued };
         let served = self.beat + self.step * missed;
         self.publishers.retain(|_, it| it.last_beat + self.step >= served);
@@ -182,6 +189,14 @@ mod tests {
         let are_cued = [(45, 40), (51, 40), (251, 40)]
             .map(|(ms, cued_ms)| cadence.begin(Moment(1000 * ms), Moment(1000 * cued_ms)).is_cued);
         assert_eq!(are_cued, [true, true, false]);
+    }
+
+    #[test]
+    fn a_step_without_frames_does_not_put_off_the_frames_of_a_late_cue() {
+        let (mut cadence, at) = (Cadence::new(Moment(0), timing::STEP), |ms| Moment(1000 * ms));
+        assert!(cadence.begin(at(31), at(20)).is_cued && !cadence.begin(at(231), at(20)).is_cued);
+        let looks = [20, 100].map(|ms| cadence.next_look(at(ms), timing::WAIT_FOR_FRONT));
+        assert_eq!(looks, [431, 251].map(at));
     }
 
     #[test]
