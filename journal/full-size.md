@@ -69,7 +69,7 @@ A front read 128 kB from each link each time round its loop. One that is on time
 Server 99 took 10 to 20 steps a second, which allowed 3 to 5 MB a second on a link. Each helper wrote up to 12 or 15. The rest queued, and a link may queue 32 MB, which is about 10 s at that rate.
 
 First frames and the answers to polls waited in that queue. A client is asked to move only once its new view has sent a frame, so the connections that made the front late couldn't leave it. Views were then lost, 1,645 times, and each was opened again with a large first frame.
-From 400 to 1,040 of its viewers had no view for 25 s, while the helpers were under half busy. One second after the load stopped, all had one. Servers 43, 70, 203 and 213 of run a show the same signs.
+From 390 to 1,040 of its viewers had no view for 25 s, while the helpers were under half busy. One second after the load stopped, all had one. Servers 43, 70, 203 and 213 of run a show the same signs.
 
 A front now owes each link one read for each 2 ms that it has been away. The simulator could not have found this, since the limit was in the shell.
 
@@ -83,12 +83,16 @@ These are seeds 902 to 904, on a machine that was busy with other work. All six 
 | views lost | 658, 0, 0 | 0, 0, 0 |
 | recovery after the squeeze | 1.7, 1.6, 1.0 s | 1.8, 1.6, 3.1 s |
 
+On a quiet machine, in turn, on seeds 911 to 913, near objects paused for 5.6, 3.4 and 7.1 s before (bee51bcc), and for 4.9, 3.1 and 3.3 s after (8338d3c9). One run lost 705 views before, and none lost any after.
+The time without a view hardly changed there, and recovery took 1.5, 1.1 and 1.3 s before, and 1.7, 2.5 and 1.2 s after. The host withheld CPU from the third pair, and its later run had 34,950 stale states outside the squeeze. The other five had none.
+No run has yet had one late front beside idle helpers, as the full size did.
+
 ### The change that waited 28 s
 
 The bench put this down to "committing" at server 131, and we believed it at first. But none of that server's 15,672 commits in those seconds took over 250 ms. The writer's server had about 600 requests waiting throughout, and no more at the end than at the start.
 The bench takes a change to reach its server half a round trip after it was due, so it books any wait in the real network to the commit.
 
-The writers were bots on the machine of server 129, which lost 37% of its CPU. That server shed 1,330 views, and its clients followed them. Their traffic had been on loopback, and now crossed the machine's network at 75,000 packets a second.
+The writers seem to have been bots on the machine of server 129, which lost 37% of its CPU. That server shed 1,330 views, and its clients followed them. Their traffic had been on loopback, and now crossed the machine's network at 75,000 packets a second.
 Pings took 5.8 s at p99. The two witnesses that were stale for 30 s were watching those bots' avatars. We infer this from the rates, and have no trace of the change itself.
 
 So **bots beside their servers turn each shedding into a full network**. That is also why machines reached 90,000 packets a second.
@@ -127,11 +131,12 @@ Deliveries are half of what hosts send, and in and out they already exceed the g
 ### Thin servers that never recovered
 
 Earlier, 256 servers with a hundredth of the city ran on one machine, in 140 network namespaces, and kept 27 of its 32 cores busy. After a kill and a cut they refused 627,000 changes, and the world could not be read back in 75 s.
-We have not traced that.
+We have not traced that. One attempt to repeat it, on 8338d3c9 with the launcher's proxies, did not even start within 95 s, while the host withheld about half of the CPU.
+The servers lost touch with each other 71,000 times, which is about once for each server and peer, and could not reach their directory. So a large cluster that is very short of CPU may be unable to settle, with no fault at all.
 
 ### What the next try should do
 
-1. Search the servers' logs for panics before anything else. `cluster-bench` now fails on a machine whose server has ended without a fault, but the bench's report still doesn't say so.
+1. Search the servers' logs for panics before anything else. The bench should fail a run in which a server ends without a fault, and doesn't yet.
 2. Give each server a machine of its own, with 8 cores where it has over 2,000 viewers. Doubling up replaced stalls with a want of CPU. Start a seventh more machines than are needed, and drop those that fail the probe.
 3. Put the bots on other machines, or have a bot's traffic follow its connection. Otherwise one server that sheds makes the run invalid.
 4. Rehearse one overloaded server on a few machines first. That would have shown the starved links for a few core-hours.
