@@ -193,7 +193,8 @@ mod tests {
 
     #[test]
     fn a_step_without_frames_does_not_put_off_the_frames_of_a_late_cue() {
-        let (mut cadence, at) = (Cadence::new(Moment(0), timing::STEP), |ms| Moment(1000 * ms));
+        let (mut cadence, at) =
+            (Cadence::new(Moment(0), timing::STEP), |ms: u64| Moment(1000 * ms));
         assert!(cadence.begin(at(31), at(20)).is_cued && !cadence.begin(at(231), at(20)).is_cued);
         let looks = [20, 100].map(|ms| cadence.next_look(at(ms), timing::WAIT_FOR_FRONT));
         assert_eq!(looks, [431, 251].map(at));
