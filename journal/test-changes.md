@@ -971,7 +971,7 @@ These were weaker than they had to be, or wrong:
 | `is_let_off` excused a rider with any rule, even a reserved field | It must have a movement rule. Ground level still counts as an edge of the land. 150 seeds of `--rules` pass with both changes |
 | D3's story at 3% was part of an expected failure | It must pass. The expected failure plays 2% |
 | D19's story stopped at the first luck that failed | All four must break nothing but `stale`, and the first must be clean |
-| The audit demanded `FORBIDDEN` for a player's change to another's object | It also takes `UNAVAILABLE`, since that object's region now decides. That is looser, as the guide is. It still counts as `Refused` in normal time, and an acceptance is still wrong. This change has had no second reader |
+| The audit demanded `FORBIDDEN` for a player's change to another's object | It also takes `UNAVAILABLE`, since that object's region now decides. That is looser, as the guide is. It still counts as `Refused` in normal time, and an acceptance is still wrong. A second reading agreed |
 ## Parts of a thing on a parcel
 
 The checker takes one more cause for `ON_PARCEL`: the object would hang on a held or ridden thing, of which some part stands on a parcel of others. Seeds 7700014 and 7700069 with `--rules` have such a refusal. [The rule is new](a-games-rules.md#attacks). What it asks of an accepted change is the same.
@@ -979,4 +979,4 @@ The checker takes one more cause for `ON_PARCEL`: the object would hang on a hel
 ## A known seed of D2 misses one more deadline
 
 The line of `2000022004750 --links internet` in `known-failures.txt` said `stale`, and now says `late, stale`. The change is the same boarding, scheduled for 11.799 s, which makes [one visit in vain](bugs/d2-mutual-attachments.md) and commits at 11.946 s.
-At d6da7c3e one viewer had it 7 ms late. Now two have it 3 or 4 ms late, and the second is also owed the event that follows it. The bug is not fixed, and the line excuses more than it did.
+At d6da7c3e one viewer had it 7 ms late. Now two have it 3 or 4 ms late, and the second is also owed the event that follows it. A second reading of the trace agreed that it is D2. The bug is not fixed, and the line excuses more than it did.
