@@ -62,7 +62,9 @@ Those are now looked up, and the whole run takes 7 minutes.
 A request waited for the owner's next tick to send its probe. Since [heartbeats share packets](packets-by-kind.md), the probe and its echo could each wait as long again. A renewal has that time. But a first lease holds up a view's first frame, and every change that needs the view's word.
 In `400000895 --hostile --links internet` that cost a distant login a step, and its changes were 9 ms late.
 
-Now an owner probes at once for a mirror that has no lease left, and proposes an empty entry, whose packets carry the probe and the echo. That seed's last change commits 23 ms sooner. It costs one entry for each region that a mirror begins to lease.
+In 742f02e5 an owner probed at once for a mirror that had no lease left, and proposed an empty entry, whose packets carried the probe and the echo. That seed's last change committed 23 ms sooner.
+We took it out again, since two other seeds of `--hostile --links internet` then failed. In 263007097 one state was 0.4 ms late during a drain, and in 5400020546 changes went unanswered until 6.7 s after a storm with slow disks.
+We traced neither. The rule may only have changed their course, so their causes may well remain. 400000895 is listed as a known failure, and so is `5400052324 --hostile`, which that commit had hidden.
 
 ## A wrong guess
 
