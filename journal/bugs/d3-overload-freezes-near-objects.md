@@ -202,4 +202,4 @@ At first the rule also held back a host whose *disk* stood out, though its follo
 ## An election among three slow servers
 
 At c6b4a079, `5400052324 --hostile` left a region without an owner until 5.1 s after all faults had ended. Three servers had just been found slow for their disks, and the region had lost its majority in a split.
-The longer wait for slow voters is the likely cause. The seed now takes another course and passes, but nothing has mended this.
+The longer wait for slow voters is the likely cause. Nothing has mended this, and the seed is a known failure.
