@@ -218,7 +218,7 @@ but two cases in some 200 million events are too few for one run to confirm the 
 A smaller run later showed that a draining server waited for its next offer of a transfer before it told a viewer to leave, which [has been fixed](bugs-found.md).
 
 **Not covered:** separate machines, power loss, crowds of over 2,000 fans, and valid timing on aca1920. Logins were refused, but no server was seen to raise its overload level, so the order of degrading and the deadlines of those who are in a full cluster were not checked.
-The audit sees that mirrors carry on without a snapshot only by the effects. [The audit's page](../docs/testing/audit.md#promised-and-not-checked-here) lists what it never checks.
+The audit sees that mirrors carry on without a snapshot only by the effects. [The audit's page](../proof/audit/README.md#promised-and-not-checked-here) lists what it never checks.
 
 ## The sixth round, 2027-01-08
 

@@ -178,7 +178,7 @@ Near objects paused for 27 s in both, which is far over the promised 5 s.
 
 ### One server's views
 
-In [the view benchmark](../docs/testing/benchmarking.md#one-servers-views), one core served 3,575 fans on time and eight served 14,000 (seed 28301). That is 3.9 times, and the goal is five. Three other searches on eight cores gave 9,687 to 10,937.
+In [the view benchmark](../proof/benchmarks/README.md), one core served 3,575 fans on time and eight served 14,000 (seed 28301). That is 3.9 times, and the goal is five. Three other searches on eight cores gave 9,687 to 10,937.
 A frame takes 23 µs of CPU when eight threads write them and 17 to 20 µs on one, and 2.9 ms of each step are not shared. For the same 2,469 viewers on one core (`view concert --servers 1 --one-in 10`, seeds 28200 to 28202),
 b2a2ed5 took 0.73, 1.07 and 0.71 of the core, and this design 0.49, 0.58 and 0.55.
 
