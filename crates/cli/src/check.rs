@@ -6,7 +6,7 @@ use meridian_checker::History;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A folder that `meridian bench --record` wrote, or any in the format of docs/testing/history.md.
+    /// A folder that `meridian bench --record` wrote, or any in the format of proof/checker/FORMAT.md.
     folder: PathBuf,
     /// Print the report as JSON.
     #[arg(long)]

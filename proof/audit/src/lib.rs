@@ -1,4 +1,4 @@
-//! An independent check of Meridian's promises. `docs/testing/audit.md` lists them.
+//! An independent check of Meridian's promises. `proof/audit/README.md` lists them.
 //!
 //! It is written from the public documents alone, and shares no code with the rest of the project,
 //! so that a misunderstanding there is not repeated here. Keep it so: its duplicates are the point.

@@ -8,7 +8,7 @@ use serde::Serialize;
 
 use crate::{metrics::MetricsLog, short, usage_log::UsageLog};
 
-/// docs/testing/benchmarking.md defines each figure.
+/// proof/bots/README.md defines each figure.
 #[derive(Clone, Copy, Debug, Serialize)]
 #[allow(missing_docs, reason = "the names are the keys of the JSON, which has its own document")]
 pub struct FaultCosts {

@@ -32,7 +32,7 @@ pub enum HistoryError {
         cause: io::Error,
     },
     /// A file breaks the format.
-    #[error("{path}, line {line}: {problem}; docs/testing/history.md gives the format")]
+    #[error("{path}, line {line}: {problem}; proof/checker/FORMAT.md gives the format")]
     Format {
         /// The file.
         path: PathBuf,

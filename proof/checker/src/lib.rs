@@ -1,6 +1,6 @@
 //! Holds what clients sent and saw to Meridian's promises.
 //!
-//! Clients write a [`History`] through a [`Recorder`]; docs/testing/history.md gives the format. Then
+//! Clients write a [`History`] through a [`Recorder`]; proof/checker/FORMAT.md gives the format. Then
 //! [`check`] works out from the writers' logs what was true when (`truth`), and holds each
 //! witness to that by brute force (`witness`). It knows nothing of how servers find what is
 //! visible, and has its own copy of the rule.

@@ -1,4 +1,4 @@
-// Writes what clients send and see, in the format of docs/testing/history.md.
+// Writes what clients send and see, in the format of proof/checker/FORMAT.md.
 
 import { mkdirSync, writeFileSync } from "node:fs";
 import { join } from "node:path";

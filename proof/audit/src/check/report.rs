@@ -12,7 +12,7 @@ const EXCUSED_US: u64 = 5 * SECOND;
 const NEWS_LOST_US: u64 = 2500 * MS;
 const EXAMPLES: usize = 6;
 
-/// The promises, as `docs/testing/audit.md` explains them.
+/// The promises, as `proof/audit/README.md` explains them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Promise {
     Lost,

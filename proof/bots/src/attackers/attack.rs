@@ -1,4 +1,4 @@
-//! The attacks. docs/testing/benchmarking.md describes each.
+//! The attacks. proof/bots/README.md describes each.
 //!
 //! An attacker has one *main* connection, on which it logs in and sends all the changes that a
 //! server might accept. Those go into the history, since honest witnesses will see them. Its
@@ -28,7 +28,7 @@ const OWN_LAYER: Layer = Layer(4_000_000_000);
 /// One way to hurt other players.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize)]
 #[serde(rename_all = "snake_case")]
-#[allow(missing_docs, reason = "docs/testing/benchmarking.md describes each")]
+#[allow(missing_docs, reason = "proof/bots/README.md describes each")]
 pub enum Attack {
     RefusedTeleports,
     FalseHellos,

@@ -1,4 +1,4 @@
-//! Attacks on rights, secrecy and caps, each of which says whether it worked. docs/testing/benchmarking.md
+//! Attacks on rights, secrecy and caps, each of which says whether it worked. proof/bots/README.md
 //! describes them.
 
 use std::time::{Duration, Instant};
@@ -24,7 +24,7 @@ const MAX_CONNECTIONS: usize = 8;
 /// One way to do, or to learn, what a player may not.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize)]
 #[serde(rename_all = "snake_case")]
-#[allow(missing_docs, reason = "docs/testing/benchmarking.md describes each")]
+#[allow(missing_docs, reason = "proof/bots/README.md describes each")]
 pub enum Cheat {
     HideByAttaching,
     RevealByAttaching,

@@ -28,7 +28,7 @@ use crate::{
 /// Of one server's slow steps during a miss, so many are named. A pause stalls three of its threads.
 const SLOWEST: usize = 3;
 
-/// One missed deadline, explained. docs/testing/benchmarking.md defines each key.
+/// One missed deadline, explained. proof/bots/README.md defines each key.
 #[derive(Clone, Debug, Serialize)]
 #[allow(missing_docs, reason = "the names are the keys of the JSON, which has its own document")]
 pub struct Cause {
