@@ -4,6 +4,7 @@
 
 1. Does a real loss of power, which drops what wasn't synced, lose an acknowledged change? Our other tests only imitate it. Five small machines answer that, and rehearse the scripts for the next.
 2. Do 256 servers hold 300,000 viewers at full speed, with a kill and a cut? One machine runs that world only [slowed 16 times](whole-world.md), which hides every cost of the network.
+3. Before the second try, on 16 machines: does one overloaded server among idle helpers now keep most of its views, and how many cores does a machine need for its viewers? On one machine, a server that is short of CPU starves its helpers too.
 
 ## A real loss of power
 
