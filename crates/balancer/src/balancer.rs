@@ -122,7 +122,9 @@ impl Balancer {
         let (me, health, usual) = (self.me, self.health(), self.routes.usual());
         let is_served = |region: RegionId| usual[region.index()].is_some();
         self.assignment.review((&self.map, health), &self.heard, is_served);
-        let changes = self.writers.review(counts.values().map(|it| it.views).sum());
+        let views = counts.values().map(|it| it.views).sum();
+        self.teams.shedding.review(now, views, self.busy);
+        let changes = self.writers.review(views);
         let shares = self.busy.by_region(counts, changes as usize);
         let part = |(&region, count): (&RegionId, &Headcount)| {
             let (views, weight, share) =

@@ -74,6 +74,11 @@ impl Busy {
         Room((TARGET - others).min(target - feeds - views))
     }
 
+    /// Whether its front is busy enough to pass views on, and busier than the thread of the views.
+    pub(crate) fn is_front_the_limit(self) -> bool {
+        self.front.0 > ((TARGET + TOLERANCE) as u16).max(self.feeds.0 + self.frames.0)
+    }
+
     /// The share of its time that the thread of the views is about to need for them.
     fn on_views(self) -> Load {
         Load(self.frames.0 + WORK_AFTER_ARRIVAL * self.arrivals.0)

@@ -8,6 +8,7 @@ use crate::{
     curve::Curve,
     patches::{owner_at, owners_within},
     routes::Heard,
+    shedding::Shedding,
 };
 
 /// The weight of the member that has the most room. One that has a whole target's less has none.
@@ -23,6 +24,8 @@ pub struct Crowd {
     members: Vec<Member>,
     curve: Curve,
     division: Division,
+    /// Whether this server may pass on views only because it is too busy.
+    may_shed: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -72,7 +75,11 @@ impl Crowd {
             let closeness = TARGET - best.saturating_sub(offer(member)).min(TARGET);
             member.weight = (closeness as u64).pow(2);
         }
-        Some(Self { members, curve, division })
+        Some(Self { members, curve, division, may_shed: true })
+    }
+
+    pub(crate) fn with(self, shedding: Shedding) -> Self {
+        Self { may_shed: !shedding.is_paused(), ..self }
     }
 
     /// Where on the region's curve a view at `place` is.
@@ -113,7 +120,8 @@ impl Crowd {
             (is_relief || !owner.is_behind && owner.room > 0)
                 && !self.has_patch_near(me, place, margin_mm)
         };
-        let is_shed = own.excess > TOLERANCE && is_drawn(f32::from(own.excess) / 100.0);
+        let is_shed =
+            self.may_shed && own.excess > TOLERANCE && is_drawn(f32::from(own.excess) / 100.0);
         // When few have room, few lots find one. So those few are not sent everybody's views at once.
         let any = || is_shed.then(|| self.draw(lot)).filter(|it| it.is_roomier_than(own));
         owner.filter(wants).or_else(any).map(|it| it.server)

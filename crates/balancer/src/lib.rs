@@ -19,6 +19,7 @@ mod need;
 mod overload;
 mod patches;
 mod routes;
+mod shedding;
 mod teams;
 mod writers;
 

@@ -36,6 +36,8 @@ pub(crate) struct Peers {
     typical_weight: u64,
     total_weight: u64,
     own_weight: u64,
+    /// About how much the typical weight has risen in the last few seconds.
+    typical_growth: u64,
     /// Until then views may be coming from a server that has failed, or back to this one.
     recovers_until: Moment,
     reviewed_at: Option<Moment>,
@@ -75,7 +77,7 @@ impl Peers {
         let is_full = own.load >= Load::FULL || own.front_busy >= FULL_FRONT;
         self.full_since = is_full.then(|| self.full_since.unwrap_or(now));
         weights.sort_unstable();
-        self.typical_weight = weights.get(self.count.saturating_sub(1) / 2).copied().unwrap_or(0);
+        self.note_typical(now, weights.get(self.count.saturating_sub(1) / 2).copied().unwrap_or(0));
         self.total_weight = weights.into_iter().fold(0, u64::saturating_add);
         self.own_weight = own.own_weight;
         // It is reviewed only while it is healthy.
@@ -86,11 +88,21 @@ impl Peers {
         }
     }
 
+    fn note_typical(&mut self, now: Moment, weight: u64) {
+        let before = std::mem::replace(&mut self.typical_weight, weight);
+        let forgotten =
+            self.reviewed_at.map_or(1.0, |then| (now - then).div_duration_f32(timing::RECOVERY));
+        let growth = self.typical_growth.saturating_add(weight).saturating_sub(before);
+        self.typical_growth = (growth as f32 * (1.0 - forgotten)) as u64;
+    }
+
     /// Whether a region whose views have this `weight` is a crowd. In a small cluster it need only outweigh
-    /// all the rest. A rush is about to make one, and its views have `new_weight`.
+    /// all the rest. A rush is about to make one, and its views have `new_weight`. While the whole
+    /// world fills, every region has many new views, so a rush must stand out from those.
     pub fn is_crowd(&self, now: Moment, weight: u64, new_weight: u64) -> bool {
-        let is_rush = new_weight >= LEAST_RUSH.max(self.typical_weight / TYPICAL_OVER_RUSH)
-            && now >= self.recovers_until;
+        let least_rush = LEAST_RUSH.max(self.typical_weight / TYPICAL_OVER_RUSH);
+        let is_rush =
+            new_weight >= least_rush.max(self.typical_growth) && now >= self.recovers_until;
         weight / CROWD_OVER_TYPICAL > self.typical_weight || weight > self.total_weight || is_rush
     }
 

@@ -66,7 +66,8 @@ impl Routes {
         teams.follow(me, &usual, heard);
         let crowd = |(region, helpers)| {
             let division = (Curve::through(&land, region), teams.division(region));
-            Some((region, Crowd::new((region, usual[region.index()]), helpers, division, heard)?))
+            let crowd = Crowd::new((region, usual[region.index()]), helpers, division, heard)?;
+            Some((region, crowd.with(teams.shedding)))
         };
         let crowds = teams.iter().filter_map(crowd).collect();
         let (margins, reachable) = (Margins::new(land), heard.keys().copied().collect());

@@ -22,6 +22,7 @@ use crate::{
     need::Peers,
     patches::{Holder, Patches},
     routes::Heard,
+    shedding::Shedding,
 };
 
 /// What a server has decided about crowds.
@@ -52,6 +53,7 @@ pub(crate) struct Teams {
     crowds: BTreeSet<RegionId>,
     /// For each team that this server decides on and that has a helper to spare, since when.
     spare_since: BTreeMap<RegionId, Moment>,
+    pub shedding: Shedding,
     pub counters: TeamCounters,
 }
 
@@ -161,7 +163,7 @@ impl Teams {
         let spare = team.spare(helpers.iter().map(|it| (*it, part_of(it))).collect());
         let would_help = match self.crowds.contains(&region) {
             true => self.peers.would_help_crowd(now, weight, !helpers.is_empty()),
-            false => self.peers.would_help_hot_spot(now),
+            false => self.peers.would_help_hot_spot(now) && !self.shedding.is_paused(),
         };
         let new = match would_help {
             true => self.recruit(region, team.room, (me, &helpers), heard),

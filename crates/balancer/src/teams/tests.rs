@@ -15,6 +15,7 @@ struct Stage {
     own_share: Load,
     /// Their weight. Each other server's views weigh 1.
     own_weight: u64,
+    new_weight: u64,
 }
 
 impl Stage {
@@ -34,6 +35,7 @@ impl Stage {
             now: Moment(0),
             own_share: Load(100),
             own_weight: 100,
+            new_weight: 0,
         }
     }
 
@@ -43,7 +45,11 @@ impl Stage {
             self.now = self.now + Duration::from_millis(100);
             let own = BTreeMap::from([(
                 REGION,
-                OwnPart { share: self.own_share, weight: self.own_weight, new_weight: 0 },
+                OwnPart {
+                    share: self.own_share,
+                    weight: self.own_weight,
+                    new_weight: self.new_weight,
+                },
             )]);
             self.teams.decide(self.now, DECIDER, &[Some(DECIDER)], &own, &self.heard);
         }
@@ -145,6 +151,25 @@ fn with_no_crowd_only_a_server_that_has_more_than_its_share_and_stays_full_is_he
     assert_eq!(helpers(1, Load::BEHIND, 100), 0, "its machine has lost CPU");
     assert_eq!(helpers(3, Load(60), 100), 0, "it only overruns some steps");
     assert_eq!([20, 21].map(|reviews| helpers(3, Load::FULL, reviews)), [0, 2]);
+}
+
+#[test]
+fn logins_are_a_rush_only_if_the_other_servers_are_not_filling_as_fast() {
+    let helpers = |others_too: bool| {
+        let views = |count: u64| count * crate::OWN_WEIGHT as u64;
+        let mut stage = Stage { own_weight: 0, ..Stage::new(10) };
+        stage.heard.values_mut().for_each(|it| it.own_weight = views(500));
+        stage.review(60);
+        for tenth in 1..=40 {
+            (stage.own_weight, stage.new_weight) = (views(20 * tenth), views(20 * tenth.min(10)));
+            let growth = views(25 * u64::from(others_too));
+            stage.heard.values_mut().for_each(|it| it.own_weight += growth);
+            stage.heard.entry(DECIDER).and_modify(|it| it.room = Room(10 - tenth as i16));
+            stage.review(1);
+        }
+        stage.review(0).len()
+    };
+    assert_eq!([false, true].map(helpers), [1, 0]);
 }
 
 #[test]

@@ -7,6 +7,9 @@ use crate::Counting;
 
 /// So many views take one percent of a server's time.
 const VIEWS_PER_PERCENT: usize = 20;
+const SOCKETS_PER_PERCENT: usize = 14;
+/// A client takes so long to follow its view.
+const FOLLOWING: Duration = Duration::from_millis(1500);
 /// The viewers that each region has anyway.
 const RESIDENTS: usize = 300;
 
@@ -24,6 +27,10 @@ struct Town {
     lot: u64,
     /// This server says that it is behind, though its views take little time.
     behind: Option<ServerId>,
+    /// Whether sockets take time too, and the most while their frames are relayed.
+    charges_fronts: bool,
+    /// When each view left a server.
+    departures: Vec<(Moment, ServerId)>,
 }
 
 fn region_at(place: Place) -> RegionId {
@@ -47,6 +54,8 @@ impl Town {
             counted: 0,
             lot: 0,
             behind: None,
+            charges_fronts: false,
+            departures: Vec::new(),
         };
         (0..size).for_each(|region| town.arrive(region, RESIDENTS));
         town.counted = town.viewers.len();
@@ -81,10 +90,19 @@ impl Town {
                 let count: usize = views.values().map(|it| it.views).sum();
                 let frames = Load((count / VIEWS_PER_PERCENT) as u16);
                 let arrivals = Load(2 * views.values().map(|it| it.new_weight as u16).sum::<u16>());
+                let recent = self.departures.iter().rev().take_while(|it| *now - it.0 < FOLLOWING);
+                let sockets = count + 2 * recent.filter(|it| it.1 == server.me).count();
+                let front =
+                    Load((usize::from(self.charges_fronts) * sockets / SOCKETS_PER_PERCENT) as u16);
                 let load = if self.behind == Some(server.me) { Load::BEHIND } else { frames };
                 let mirrored = Vec::from_iter(server.mirrored_regions());
                 server.set_peers(said.iter().filter(|(id, _)| *id != server.me).cloned().collect());
-                server.note_step(*now, load, Busy { frames, arrivals, ..Busy::default() }, false);
+                server.note_step(
+                    *now,
+                    load,
+                    Busy { front, frames, arrivals, ..Busy::default() },
+                    false,
+                );
                 server.review(*now, &mirrored, &views);
             }
         }
@@ -103,6 +121,7 @@ impl Town {
                 _ => None,
             };
             self.moves += usize::from(to.is_some());
+            self.departures.extend(to.map(|_| (self.cluster.now, *server)));
             *server = to.unwrap_or(*server);
         }
     }
@@ -167,6 +186,14 @@ fn a_team_grows_as_far_as_its_crowd_needs_and_then_stays_put() {
         assert!(sizes.contains(&size), "{fans} fans have {size} servers");
         assert_eq!(town.moves, 0);
     }
+}
+
+#[test]
+fn a_front_that_is_just_full_keeps_most_of_its_views_though_each_that_leaves_makes_it_busier() {
+    let mut town = Town { charges_fronts: true, ..Town::of(8) };
+    town.gather(&[(3, 1000)]);
+    let kept = town.viewers.iter().filter(|it| it.1 == ServerId(3)).count();
+    assert!((850..1000).contains(&kept) && town.moves < 450, "it kept {kept} of 1,300");
 }
 
 #[test]
