@@ -52,6 +52,9 @@ const SLOWEST_REDIAL: Duration = Duration::from_millis(250);
 /// A peer that is turned away needs an operator, or a newer map at one end.
 const REDIAL_AFTER_REFUSAL: Duration = Duration::from_secs(1);
 const OPENING_TIME: Duration = Duration::from_secs(5);
+/// Servers that are short of CPU and begin hundreds of handshakes at once finish none in time, and so begin them
+/// all again, for ever. One that is older than [`MAX_WAIT`] isn't counted, since its peer may be frozen.
+const MAX_HANDSHAKES: usize = 16;
 const SWEEP_PERIOD: Duration = Duration::from_millis(250);
 /// What a connection gets to prove who it is, while others wait for its place.
 const CROWDED_OPENING_TIME: Duration = Duration::from_millis(250);
@@ -326,7 +329,7 @@ impl Peers {
 
     /// Writes each peer's batch with one system call, and dials those that have no link.
     pub fn flush(&mut self, now: Moment, workers: &impl Workers) {
-        let mut batches = BTreeMap::new();
+        let (mut batches, mut undialled) = (BTreeMap::new(), Vec::new());
         for id in mem::take(&mut self.unsent) {
             let peer = self.peers.get_mut(&id).expect("peers are never forgotten");
             if let Some(&key) = peer.links.last() {
@@ -335,12 +338,11 @@ impl Peers {
                 peer.batch = Batch::default();
             } else {
                 self.unsent.push(id);
-                if now >= peer.next_dial
-                    && let Err(error) = self.dial(now, id)
-                {
-                    tracing::debug!(peer = %id, %error, "a peer could not be dialled");
-                }
+                undialled.extend((now >= peer.next_dial).then_some(id));
             }
+        }
+        if !undialled.is_empty() {
+            self.dial_some(now, undialled);
         }
         if batches.is_empty() {
             return;
@@ -357,6 +359,25 @@ impl Peers {
                 sends.iter_mut().for_each(|(link, batch)| link.stream.send(&batch.parts()));
             },
         );
+    }
+
+    /// Dials as many of these peers as there is room for. Those that have waited longest come first.
+    fn dial_some(&mut self, now: Moment, mut ids: Vec<ServerId>) {
+        let is_under_way = |link: &Link| match link.stage {
+            Stage::Opening { dialled: Some(_), deadline } => {
+                link.is_connected && deadline - now > OPENING_TIME - MAX_WAIT
+            }
+            _ => false,
+        };
+        let under_way = self.links.iter().filter(|(_, link)| is_under_way(link)).count();
+        // Two servers come to each other at the same turn, so no server is dialled by all at once.
+        let me = self.gate.own().from;
+        ids.sort_by_cached_key(|id| (self.peers[id].next_dial, id.0 ^ me.0));
+        for id in ids.into_iter().take(MAX_HANDSHAKES.saturating_sub(under_way)) {
+            if let Err(error) = self.dial(now, id) {
+                tracing::debug!(peer = %id, %error, "a peer could not be dialled");
+            }
+        }
     }
 
     /// Takes the next link that another server has dialled, if there is one.

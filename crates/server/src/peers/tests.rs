@@ -534,3 +534,27 @@ fn a_peer_whose_link_ends_is_dead_only_if_a_new_one_is_refused() {
         a.turn();
     }
 }
+
+#[test]
+fn handshakes_begin_a_few_at_a_time_and_frozen_peers_hold_up_the_rest_only_briefly() {
+    let (listeners, mut map) = cluster("127.0.0.1");
+    let frozen = TcpListener::bind("127.0.0.1:0").unwrap();
+    let peer_address = frozen.local_addr().unwrap().to_string();
+    let member = Member { peer_address, ..map.members[&ServerId(1)].clone() };
+    let ids = Vec::from_iter((2..2 + 3 * MAX_HANDSHAKES as u32).map(ServerId));
+    map.members.extend(ids.iter().map(|&id| (id, member.clone())));
+    let mut end = End::new(0, SECRET, &listeners, &map);
+    for round in 1..=3 {
+        let now = Moment(0) + MAX_WAIT * round;
+        for _ in 0..10 {
+            ids.iter().for_each(|&id| end.peers.send(now, id, Bytes::from_static(b"hello")));
+            end.turn_at(now);
+            while end.peers.links.iter().any(|(_, link)| !link.is_connected) {
+                let mut events = Events::with_capacity(16);
+                end.poll.poll(&mut events, None).unwrap();
+                events.iter().for_each(|event| end.peers.handle_event(event));
+            }
+        }
+        assert_eq!(end.peers.links.len(), round as usize * MAX_HANDSHAKES);
+    }
+}
