@@ -307,6 +307,7 @@ impl Args {
     fn joined_target(&self) -> Result<TargetCluster> {
         let Elsewhere { join, fault_log, token_key, trust, .. } = &self.elsewhere;
         let (mut urls, mut admin_urls, mut map) = (join.clone(), Vec::new(), None);
+        let mut names = Vec::new();
         ensure!(
             urls.is_empty() || !self.elsewhere.beside_servers,
             "--beside-servers must know who owns each region; give --join no URLs, and name the --directory"
@@ -316,6 +317,7 @@ impl Args {
             for (id, member) in &map.insert(Box::new(ledger.map())).members {
                 urls.push(member.client_url.clone());
                 admin_urls.push(ledger.listings[id].profile.admin_url.clone());
+                names.push(ledger.listings[id].profile.name.clone());
             }
         }
         let scheme = if trust.is_some() { "wss://" } else { "ws://" };
@@ -327,6 +329,7 @@ impl Args {
         Ok(TargetCluster::Joined {
             urls,
             admin_urls,
+            names,
             map,
             fault_log: fault_log.clone(),
             credentials,

@@ -22,6 +22,8 @@ const WITNESSES_A_WORKER: f64 = 120.0;
 /// A viewer that is looking for a server holds up to five sockets, and a process may have 20,000.
 const MAX_AVATARS_A_WORKER: usize = 3_900;
 const CHANGES_PER_S_A_CONNECTION: f64 = 10_000.0;
+/// A machine's land has a crowd if it has so many times the avatars of the median machine's.
+const CROWD_OVER_TYPICAL: usize = 5;
 /// So that an object and its rivals are written to on different connections.
 const LANES_FOR_RIVALS: usize = 3;
 
@@ -37,6 +39,8 @@ pub struct Assignment<'a> {
     belongings: Rc<HashMap<ObjectId, Vec<Track>>>,
     described: Rc<[ObjectId]>,
     is_beside_servers: bool,
+    /// The avatars that are played away from their land all the same.
+    fans: HashSet<ObjectId>,
 }
 
 impl<'a> Assignment<'a> {
@@ -54,6 +58,7 @@ impl<'a> Assignment<'a> {
             belongings: script.belongings().into(),
             described: attached_ids(script).into(),
             is_beside_servers: false,
+            fans: HashSet::default(),
         })
     }
 
@@ -100,7 +105,8 @@ impl<'a> Assignment<'a> {
                 casts[home(script, role, actor, &homes)][position].push(actor);
             }
         }
-        let assign = |(machine, actors): (&Machine, _)| {
+        let fans = spread_crowds(&mut casts);
+        let assign = |((machine, actors), fans): ((&Machine, _), _)| {
             let hiring = Hiring { workers: Some(machine.workers), ..Hiring::default() };
             let roles = Self::cast(script, actors, &hiring);
             Ok(Self {
@@ -109,9 +115,10 @@ impl<'a> Assignment<'a> {
                 belongings: belongings.clone(),
                 described: described.clone(),
                 is_beside_servers: true,
+                fans,
             })
         };
-        staffed.into_iter().zip(casts).map(assign).collect()
+        staffed.into_iter().zip(casts).zip(fans).map(assign).collect()
     }
 
     pub fn worker_count(&self) -> usize {
@@ -126,8 +133,10 @@ impl<'a> Assignment<'a> {
         let script = self.script;
         let mut shares = Vec::new();
         for (role, mut actors, workers) in self.roles {
+            let is_beside =
+                |actor: &Actor| self.is_beside_servers && !self.fans.contains(&actor[0].id);
             let entry = |actor: &Actor| match actor[0].keys.first() {
-                Some(key) if role == Role::Writers || self.is_beside_servers => {
+                Some(key) if role == Role::Writers || is_beside(actor) => {
                     near(script.world.land.region_at(key.place))
                 }
                 _ => actor[0].share(urls.len()),
@@ -168,6 +177,25 @@ impl<'a> Assignment<'a> {
         }
         shares
     }
+}
+
+/// Deals the avatars of each machine with a crowd out to all, and returns those that each has got.
+/// Most will be connected to helpers, and no one machine could play them.
+fn spread_crowds(casts: &mut [[Vec<Actor>; 3]]) -> Vec<HashSet<ObjectId>> {
+    let counts = Vec::from_iter(casts.iter().map(|[_, viewers, _]| viewers.len()));
+    let typical = *counts.clone().select_nth_unstable((counts.len() - 1) / 2).1;
+    let most = (CROWD_OVER_TYPICAL * typical).max(VIEWERS_A_WORKER as usize);
+    let mut fans = vec![HashSet::default(); casts.len()];
+    for crowded in (0..casts.len()).filter(|&machine| counts[machine] > most) {
+        for role in [1, 2] {
+            let actors = std::mem::take(&mut casts[crowded][role]);
+            for (actor, machine) in actors.into_iter().zip((0..counts.len()).cycle()) {
+                fans[machine].insert(actor[0].id);
+                casts[machine][role].push(actor);
+            }
+        }
+    }
+    fans
 }
 
 /// The machine that an actor will be connected to for most of the timed part, given each region's.
@@ -330,6 +358,17 @@ mod tests {
         }
         assert_eq!(dealt, script.tracks.len());
         assert!(away * 50 < avatars, "{away} of {avatars}");
+    }
+
+    #[test]
+    fn beside_servers_a_crowd_is_played_by_all_machines() {
+        let script = Recipe { scale: 0.1, ..Recipe::new(Workload::Concert) }.generate().unwrap();
+        let machines =
+            [0, 1, 2, 3].map(|it| Machine { servers: vec![it], workers: 3, ..Machine::default() });
+        let whole = Assignment::new(&script, &HashSet::default(), &Hiring::default()).unwrap();
+        let parts = whole.by_machine(&machines, |region| region.index() / 4).unwrap();
+        let viewers = Vec::from_iter(parts.iter().map(|it| it.roles[1].1.len()));
+        assert!(viewers.iter().all(|count| (500..800).contains(count)), "{viewers:?}");
     }
 
     #[test]

@@ -109,11 +109,7 @@ impl Bench {
         drop(tracks);
         let start = conductor.start()?;
         let timed = after(start, timed_ms.start)..after(start, timed_ms.end);
-        if let (Some(injector), Some(local), Some(cluster)) =
-            (&mut conductor.injector, self.target.local(), &conductor.cluster)
-        {
-            injector.schedule(&local.faults, &timed, cluster);
-        }
+        self.schedule_faults(&mut conductor, &timed);
         let attackers = self.start_attackers(&conductor, &timed, has_subscribers)?;
         conductor.play(start, timed_ms)?;
         let (attacks, attackers_excuse) = attackers.map(Attackers::finish).transpose()?.unzip();
@@ -125,8 +121,9 @@ impl Bench {
         } = conductor;
         watcher(Progress::at(Stage::Collecting))?;
         let Returns { mut totals, machines, clock_error_us } = crew.finish()?;
-        let Injected { faults, mut excuses, splits, hiccups } =
-            self.injected(injector, &clock, start)?;
+        let injected = self.injected(injector, &clock, start)?;
+        let crashes = injected.crashes(self.target.names(), &scraper.ends());
+        let Injected { faults, mut excuses, splits, hiccups } = injected;
         excuses.extend(attackers_excuse);
         // A server that never came back would otherwise go unnoticed behind the other two copies.
         cluster.as_mut().map_or(Ok(()), LocalCluster::wait_until_ready)?;
@@ -159,6 +156,7 @@ impl Bench {
             threads: meter.threads(),
             totals,
             unsettled_changes,
+            crashes,
             evidence,
             loads: metrics.loads(),
             attacks: attacks.unwrap_or_default(),
@@ -207,6 +205,14 @@ impl Bench {
             wobble: self.wobble,
             ..Conductor::new(clock, Crew::new(clock, Some(&self.history)), watcher)
         })
+    }
+
+    fn schedule_faults(&self, conductor: &mut Conductor, timed: &Range<Moment>) {
+        if let (Some(injector), Some(local), Some(cluster)) =
+            (&mut conductor.injector, self.target.local(), &conductor.cluster)
+        {
+            injector.schedule(&local.faults, timed, cluster);
+        }
     }
 
     fn start_attackers(

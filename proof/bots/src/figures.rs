@@ -13,7 +13,7 @@ pub use self::{bots::BotFigures, network::NetworkFigures};
 use crate::{
     Bench, Cause, FaultCosts, LoadSample, MirrorSizes, ServerCores, Tally, Usage, Verdict,
     attackers::AttackTallies,
-    causes::Evidence,
+    causes::{Evidence, WitnessMisses},
     link::Totals,
     metrics::Summary,
     slowdown,
@@ -30,6 +30,7 @@ pub(crate) struct Observed {
     pub totals: Vec<Totals>,
     pub usage: Option<Usage>,
     pub unsettled_changes: u64,
+    pub crashes: Vec<String>,
     pub evidence: Evidence,
     pub loads: Vec<Vec<LoadSample>>,
     pub attacks: AttackTallies,
@@ -41,6 +42,13 @@ pub(crate) struct Observed {
 }
 
 impl Observed {
+    fn cores_allowed(&self) -> Option<usize> {
+        match self.server_cores {
+            ServerCores::Count(count) => Some(count),
+            ServerCores::Shared | ServerCores::Load(_) => None,
+        }
+    }
+
     fn timed_s(&self) -> f64 {
         (self.timed.end - self.timed.start).as_secs_f64().max(0.001)
     }
@@ -72,6 +80,7 @@ pub struct Figures {
     pub moves_per_s: f64,
     pub faults_injected: usize,
     pub faults: Vec<String>,
+    pub crashes: Vec<String>,
     pub hiccups: usize,
     pub server_cores: Option<f64>,
     pub server_cores_allowed: Option<usize>,
@@ -100,6 +109,7 @@ pub struct Figures {
     pub unsettled_changes: u64,
     pub attacks: AttackTallies,
     pub misses: Vec<Cause>,
+    pub misses_by_witness: Vec<WitnessMisses>,
     pub server_loads: Vec<Vec<LoadSample>>,
     #[serde(flatten)]
     pub report: Report,
@@ -143,12 +153,10 @@ impl Figures {
             moves_per_s: per_s(tally.moves),
             faults_injected: run.faults.len(),
             faults: run.faults.iter().map(describe).collect(),
+            crashes: observed.crashes.clone(),
             hiccups: observed.evidence.hiccups.len(),
             server_cores: usage.map(|usage| usage.cores),
-            server_cores_allowed: match observed.server_cores {
-                ServerCores::Count(count) => Some(count),
-                ServerCores::Shared | ServerCores::Load(_) => None,
-            },
+            server_cores_allowed: observed.cores_allowed(),
             busiest_server_cores: usage.map(|usage| usage.busiest_cores),
             busiest_thread_cores: busiest_thread.map(|thread| thread.cores),
             busiest_thread: busiest_thread.map(|it| format!("{} of server {}", it.name, it.server)),
@@ -174,6 +182,7 @@ impl Figures {
             unsettled_changes: observed.unsettled_changes,
             attacks: observed.attacks.clone(),
             misses: report.worst_misses.iter().map(|it| observed.evidence.explain(it)).collect(),
+            misses_by_witness: observed.evidence.misses_by_witness(&report),
             server_loads: observed.loads.clone(),
             report,
             run: run.clone(),
@@ -197,6 +206,8 @@ impl Figures {
             (!names.is_empty()).then(|| format!("{what}: {}", names.join(", ")))
         };
         let failures = [
+            (!self.crashes.is_empty())
+                .then(|| format!("servers ended that no fault names: {}", self.crashes.join(", "))),
             attacks(Verdict::Succeeded, "attacks succeeded"),
             attacks(Verdict::Untried, "attacks could not be tried"),
             (!broken.is_empty()).then(|| format!("promises were broken: {}", broken.join(", "))),
@@ -218,6 +229,11 @@ impl Figures {
     fn write_worst_misses(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut worst = Vec::from_iter(&self.misses);
         worst.sort_by(|one, other| other.overdue_ms.total_cmp(&one.overdue_ms));
+        if let [first, ..] = &self.misses_by_witness[..] {
+            let (count, WitnessMisses { witness, count: most, .. }) =
+                (self.misses_by_witness.len(), first);
+            writeln!(f, "\n{count} witnesses had misses, and {witness} the most: {most}.")?;
+        }
         if !worst.is_empty() {
             writeln!(f, "\nThe worst misses. --json and --report have those of every second.")?;
         }
@@ -234,6 +250,7 @@ impl Figures {
             self.viewer_bytes_per_s_max / 1000.0,
         )?;
         self.write_servers(f)?;
+        self.crashes.iter().try_for_each(|crash| writeln!(f, "  CRASHED  {crash}; see its log"))?;
         write!(f, "{}", self.network)?;
         writeln!(
             f,

@@ -1,8 +1,9 @@
 //! Reading every server's metrics and trace through a run, from its admin port.
 
 use std::{
+    collections::BTreeSet,
     fs::File,
-    io::Write,
+    io::{ErrorKind, Write},
     path::PathBuf,
     sync::{Arc, Mutex, MutexGuard},
     thread::{self, JoinHandle},
@@ -33,13 +34,26 @@ struct Shared {
     clock: Clock,
     folder: Option<PathBuf>,
     traces: Mutex<Traces>,
+    lives: Mutex<Lives>,
+}
+
+/// A server that has answered, and whose port then refuses, has ended.
+#[derive(Default)]
+struct Lives {
+    running: BTreeSet<usize>,
+    ends: Vec<(usize, Moment)>,
 }
 
 impl Scraper {
     /// With a `folder`, every page of metrics is kept there, in one file for each server.
     pub fn new(clock: Clock, folder: Option<PathBuf>) -> Self {
         Self {
-            shared: Arc::new(Shared { clock, folder, traces: Mutex::default() }),
+            shared: Arc::new(Shared {
+                clock,
+                folder,
+                traces: Mutex::default(),
+                lives: Mutex::default(),
+            }),
             samples: Vec::new(),
         }
     }
@@ -53,13 +67,18 @@ impl Scraper {
         let sample = move || {
             let config = ureq::Agent::config_builder().proxy(None).timeout_global(Some(PATIENCE));
             let agent: ureq::Agent = config.build().into();
-            let get = |url: String| agent.get(url).call().ok()?.body_mut().read_to_string().ok();
+            let get = |url: String| agent.get(url).call()?.body_mut().read_to_string();
             let mut servers = Vec::from_iter(admin_urls.into_iter().enumerate());
             crate::map_on_threads(&mut servers, SERVERS_A_THREAD, |(server, url)| {
                 shared.scrape(*server, |path| get(format!("{url}{path}")))
             })
         };
         self.samples.push((now, thread::spawn(sample)));
+    }
+
+    /// Each time that a server was found to have ended: which, and when.
+    pub fn ends(&self) -> Vec<(usize, Moment)> {
+        self.shared.lives.lock().expect("no holder panics").ends.clone()
     }
 
     pub fn finish(self) -> (MetricsLog, Traces) {
@@ -70,10 +89,16 @@ impl Scraper {
 }
 
 impl Shared {
-    fn scrape(&self, server: usize, get: impl Fn(&str) -> Option<String>) -> Option<Reading> {
-        let page = get("/metrics")?;
+    fn scrape(
+        &self,
+        server: usize,
+        get: impl Fn(&str) -> Result<String, ureq::Error>,
+    ) -> Option<Reading> {
+        let page = get("/metrics");
+        self.note_life(server, page.as_ref().err());
+        let page = page.ok()?;
         let (since, asked) = (self.traces().read_up_to(server), self.clock.now());
-        if let Some(text) = get(&format!("/trace?since={}", since.0)) {
+        if let Ok(text) = get(&format!("/trace?since={}", since.0)) {
             let waited = asked..self.clock.now();
             // An older release has no trace, and a newer one may have another.
             if let Ok(piece) = serde_json::from_str(&text) {
@@ -88,6 +113,17 @@ impl Shared {
             }
         }
         Reading::parse(&page)
+    }
+
+    fn note_life(&self, server: usize, error: Option<&ureq::Error>) {
+        let mut lives = self.lives.lock().expect("no holder panics");
+        let is_refused =
+            matches!(error, Some(ureq::Error::Io(it)) if it.kind() == ErrorKind::ConnectionRefused);
+        if error.is_none() {
+            lives.running.insert(server);
+        } else if is_refused && lives.running.remove(&server) {
+            lives.ends.push((server, self.clock.now()));
+        }
     }
 
     fn traces(&self) -> MutexGuard<'_, Traces> {

@@ -24,6 +24,8 @@ pub enum TargetCluster {
         urls: Vec<String>,
         /// Their admin ports, in the same order, or none if those are unknown.
         admin_urls: Vec<String>,
+        /// The same for their names.
+        names: Vec<String>,
         /// With this, each object is driven through its owner. Otherwise, through any server.
         map: Option<Box<Map>>,
         /// Where faults that are injected from outside are logged. It is read after the run.
@@ -61,6 +63,14 @@ impl TargetCluster {
         match self {
             Self::Local(_) => Vec::new(),
             Self::Joined { admin_urls, .. } => admin_urls.clone(),
+        }
+    }
+
+    /// Those of a joined cluster's servers. The launcher watches over a local one's.
+    pub(crate) fn names(&self) -> &[String] {
+        match self {
+            Self::Local(_) => &[],
+            Self::Joined { names, .. } => names,
         }
     }
 

@@ -6,8 +6,8 @@ use hdrhistogram::Histogram;
 use meridian_world::ObjectId;
 
 use crate::{
-    MissedShare, Percentiles, Promise, Report, Run, Timelines,
-    misses::WorstMisses,
+    Miss, MissedShare, Percentiles, Promise, Report, Run, Timelines,
+    misses::{MissCounts, WorstMisses},
     normal::Pause,
     overload::Worst,
     spans::{MS, NEVER, SECOND, Time, seconds, time},
@@ -27,7 +27,8 @@ pub(crate) struct Findings {
     /// The deadlines that were checked in normal operation, for enters and leaves and for states.
     pub visibility_deadlines: u64,
     pub state_deadlines: u64,
-    pub worst_misses: WorstMisses,
+    worst_misses: WorstMisses,
+    miss_counts: MissCounts,
     troubles: Troubles,
     pub sight_lag: Lags,
     pub uncrowded_sight_lag: Lags,
@@ -81,6 +82,13 @@ impl Findings {
         violations.offer(at, describe);
     }
 
+    /// Keeps what helps to explain a violation that has been counted.
+    pub fn missed(&mut self, miss: Miss) {
+        let key = (miss.viewer, miss.overdue_from.0 / SECOND as u64, miss.change.region);
+        *self.miss_counts.entry(key).or_default() += 1;
+        self.worst_misses.offer(miss);
+    }
+
     pub fn paused(&mut self, pause: Option<Pause>) {
         self.longest_pause = self.longest_pause.max(pause);
         pause.into_iter().for_each(|pause| self.troubles.note(pause.trouble()));
@@ -101,6 +109,9 @@ impl Findings {
         self.visibility_deadlines += other.visibility_deadlines;
         self.state_deadlines += other.state_deadlines;
         other.worst_misses.into_misses().for_each(|miss| self.worst_misses.offer(miss));
+        for (key, count) in other.miss_counts {
+            *self.miss_counts.entry(key).or_default() += count;
+        }
         self.troubles.add(other.troubles);
         self.sight_lag.add(other.sight_lag);
         self.uncrowded_sight_lag.add(other.uncrowded_sight_lag);
@@ -186,6 +197,7 @@ impl Findings {
             false_refusals: self.false_refusals,
             lost_events: self.lost_events,
             timelines: self.timelines,
+            miss_counts: self.miss_counts,
             worst_misses: self.worst_misses.into_misses().collect(),
         }
     }

@@ -106,6 +106,9 @@ pub(crate) fn moment(time: Time) -> Moment {
     Moment(time.max(0) as u64)
 }
 
+/// How many deadlines were missed, by the witness, the second, and the region that had to accept the change.
+pub type MissCounts = BTreeMap<(ObjectId, u64, RegionId), u64>;
+
 /// By the second in which their deadlines passed, and then the most overdue first.
 #[derive(Default)]
 pub(crate) struct WorstMisses(BTreeMap<Time, Vec<Miss>>);

@@ -162,6 +162,9 @@ pub struct Report {
     /// The worst few missed deadlines of each second.
     #[serde(skip)]
     pub worst_misses: Vec<Miss>,
+    /// Where and when all of them were.
+    #[serde(skip)]
+    pub miss_counts: crate::misses::MissCounts,
 }
 
 impl Report {

@@ -7,15 +7,16 @@
 mod stages;
 mod traces;
 mod whereabouts;
+mod witness_misses;
 
 use std::{cmp::Reverse, fmt, ops::Range, time::Duration};
 
 use meridian_checker::{Miss, Promise};
 use meridian_placement::Map;
-use meridian_world::{Moment, ObjectId};
+use meridian_world::{Moment, ObjectId, RegionId};
 use serde::Serialize;
 
-pub use self::stages::Stages;
+pub use self::{stages::Stages, witness_misses::WitnessMisses};
 pub(crate) use self::{
     traces::Traces,
     whereabouts::{HoldUp, Route, Whereabouts},
@@ -79,8 +80,10 @@ impl Evidence {
         let sent = writer.map_or(span.start, |(worker, _)| worker.free_from(span.start));
         let mut servers =
             Servers { writer: writer.map(|it| it.1), owner: None, viewer: viewer.map(|it| it.1) };
-        let followed = stages::follow(miss, sent, servers, &self.traces);
-        servers.owner = followed.map(|(owner, _)| owner).or_else(|| self.planned_owner(miss));
+        let queued = writer.map_or(Duration::ZERO, |it| self.queue_between(it, sent));
+        let followed = stages::follow(miss, sent, queued, servers, &self.traces);
+        servers.owner =
+            followed.map(|(owner, _)| owner).or_else(|| self.planned_owner(change.region));
 
         let mut on_the_way =
             Vec::from_iter([servers.writer, servers.owner, servers.viewer].into_iter().flatten());
@@ -133,14 +136,25 @@ impl Evidence {
     /// The worker that played `id`, and the server that it was last connected to for that by `at`.
     fn connection(&self, id: ObjectId, at: Moment) -> Option<(&Whereabouts, usize)> {
         let (worker, url) = self.workers.iter().find_map(|it| Some((it, it.server_of(id, at)?)))?;
-        Some((worker, self.urls.iter().position(|it| it == url)?))
+        Some((worker, self.number_of(url)?))
     }
 
-    /// For servers that keep no trace.
-    fn planned_owner(&self, miss: &Miss) -> Option<usize> {
+    fn number_of(&self, url: &str) -> Option<usize> {
+        self.urls.iter().position(|it| it == url)
+    }
+
+    /// How long the real network held a packet `at` that time, one way between a worker and a server.
+    fn queue_between(&self, (worker, server): (&Whereabouts, usize), at: Moment) -> Duration {
+        match self.machines_of(&[server], &[worker])[..] {
+            [one, other] => (one.wait_at(at) + other.wait_at(at)) / 2,
+            _ => Duration::ZERO,
+        }
+    }
+
+    fn planned_owner(&self, region: RegionId) -> Option<usize> {
         let map = self.map.as_ref()?;
-        let owner = map.members.get(map.servers_of(miss.change.region).first()?)?;
-        self.urls.iter().position(|url| *url == owner.client_url)
+        let owner = map.members.get(map.servers_of(region).first()?)?;
+        self.number_of(&owner.client_url)
     }
 
     fn delays_of(&self, server: usize, span: &Range<Moment>) -> Vec<String> {

@@ -3,7 +3,7 @@
 //! A trace names no change. But a change takes the first step, and the first entry of its region's
 //! log, that it can, as a passenger takes the first train. So its times can be read off the traces.
 
-use std::fmt;
+use std::{fmt, time::Duration};
 
 use meridian_checker::Miss;
 use meridian_trace::{Commit, Thread, Trace};
@@ -18,7 +18,9 @@ const STEPS_TO_ANSWER: usize = 1 + (timing::TICK.as_micros() / timing::STEP.as_m
 /// Where a change spent its time in the servers.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub struct Stages {
-    /// Until the writer's server had read it, and sent it to its region.
+    /// In the real network's queues, on its way to the writer's server.
+    pub queued_ms: f64,
+    /// From then until that server had read it, and sent it to its region.
     pub unread_ms: f64,
     /// From then until a majority had saved it. Any retry is a part of this.
     pub committing_ms: f64,
@@ -29,33 +31,37 @@ pub struct Stages {
 }
 
 /// The server that committed the change of `miss`, which was `sent` then, and the change's stages.
+/// The change and its answer were each `queued` for so long between the writer and its server.
 pub(super) fn follow(
     miss: &Miss,
     sent: Moment,
+    queued: Duration,
     servers: Servers,
     traces: &Traces,
 ) -> Option<(usize, Stages)> {
     let (entry, exit) = (traces.of(servers.writer?)?, traces.of(servers.viewer?)?);
     let one_way = miss.change.round_trip / 2;
-    let next_step = entry.steps.partition_point(|step| step.began < sent + one_way);
+    let next_step = entry.steps.partition_point(|step| step.began < sent + one_way + queued);
     let forwarded = entry.steps.get(next_step)?.forwarded;
-    let (owner, commit) = find_commit(miss, forwarded, entry, traces)?;
+    let (owner, commit) = find_commit(miss, forwarded, queued, entry, traces)?;
 
     let left = before(miss.until, miss.viewer_round_trip / 2);
     let later = &exit.feedings[exit.feedings.partition_point(|it| it.fed < commit.committed)..];
     let has_it = |&(region, stamp): &_| region == commit.region && stamp >= commit.stamp;
     let fed = later.iter().find(|it| it.feeds.iter().any(has_it)).map_or(left, |it| it.fed);
     // A miss also ends when a later change makes the set right, so a stage may be cut short.
-    let times = [miss.change.scheduled + one_way, forwarded, commit.committed, fed, left];
-    let [unread_ms, committing_ms, feed_ms, turn_ms] =
-        [0, 1, 2, 3].map(|stage| ms(times[stage + 1].min(left) - times[stage]));
-    Some((owner, Stages { unread_ms, committing_ms, feed_ms, turn_ms }))
+    let due = miss.change.scheduled + one_way;
+    let times = [due, due + queued, forwarded, commit.committed, fed, left];
+    let [queued_ms, unread_ms, committing_ms, feed_ms, turn_ms] =
+        [0, 1, 2, 3, 4].map(|stage| ms(times[stage + 1].min(left) - times[stage]));
+    Some((owner, Stages { queued_ms, unread_ms, committing_ms, feed_ms, turn_ms }))
 }
 
 /// The first entry that the change can have been in, and whose it was.
 fn find_commit(
     miss: &Miss,
     forwarded: Moment,
+    queued: Duration,
     entry: &Trace,
     traces: &Traces,
 ) -> Option<(usize, Commit)> {
@@ -65,7 +71,7 @@ fn find_commit(
         .fold(forwarded, |at, it| if (it.due..it.ended).contains(&at) { it.ended } else { at });
     // An answer that left much later shows that the change missed some entries, or was sent again.
     let not_before = miss.change.answered.and_then(|at| {
-        let left = before(at, miss.change.round_trip / 2);
+        let left = before(at, miss.change.round_trip / 2 + queued);
         let steps = entry.steps.partition_point(|step| step.began < left);
         Some(entry.steps[steps.checked_sub(STEPS_TO_ANSWER + 1)?].began)
     });
@@ -81,13 +87,16 @@ fn find_commit(
     firsts.min_by_key(|(_, commit)| commit.committed)
 }
 
-fn before(time: Moment, span: std::time::Duration) -> Moment {
+fn before(time: Moment, span: Duration) -> Moment {
     Moment(time.0.saturating_sub(span.as_micros() as u64))
 }
 
 impl fmt::Display for Stages {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { unread_ms, committing_ms, feed_ms, turn_ms } = self;
+        let Self { queued_ms, unread_ms, committing_ms, feed_ms, turn_ms } = self;
+        if *queued_ms > 0.0 {
+            write!(f, "{queued_ms:.0} in its queues, ")?;
+        }
         write!(
             f,
             "{unread_ms:.0} waiting to be read, {committing_ms:.0} committing, {feed_ms:.0} in the feed, \

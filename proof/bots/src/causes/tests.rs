@@ -71,7 +71,7 @@ fn explain_on(machines: Vec<Machine>, traces: Vec<Trace>, answered_ms: u64) -> C
 #[track_caller]
 fn check(traces: [Trace; 3], answered_ms: u64, stages_ms: [f64; 4], delay: Option<&str>) {
     let cause = explain(traces.into(), answered_ms);
-    let Stages { unread_ms, committing_ms, feed_ms, turn_ms } = cause.stages.unwrap();
+    let Stages { unread_ms, committing_ms, feed_ms, turn_ms, .. } = cause.stages.unwrap();
     assert_eq!([unread_ms, committing_ms, feed_ms, turn_ms], stages_ms);
     assert_eq!(cause.servers, Servers { writer: Some(0), owner: Some(1), viewer: Some(2) });
     assert_eq!(cause.delays.first().and_then(|it| it.split(" of ").next()), delay);
@@ -113,18 +113,49 @@ fn servers_that_keep_no_trace_are_still_named() {
     );
 }
 
+fn machine(server: usize, queued_at_ms: u64, queued_ms: u64) -> Machine {
+    let ping =
+        |(ms, took_ms)| Ping { to: 0, sent: at(ms), took: Some(Duration::from_millis(took_ms)) };
+    let pings = [(0, 1), (queued_at_ms, 1 + queued_ms)].map(ping).into();
+    let log = MachineLog { pings, ..MachineLog::default() };
+    Machine { address: format!("host-{server}"), servers: vec![server], workers: 0, log }
+}
+
+#[test]
+fn a_wait_between_the_writer_and_its_server_is_not_taken_for_a_commit() {
+    let stages = |beside_the_writer| {
+        let traces = [false, true, false].map(|is_owner| trace(is_owner, 0..0, 0));
+        let machines =
+            vec![machine(beside_the_writer, 1010, 200), machine(9 - beside_the_writer, 1010, 0)];
+        let stages = explain_on(machines, traces.into(), 1390).stages.unwrap();
+        [stages.queued_ms, stages.committing_ms]
+    };
+    assert_eq!([9, 0].map(stages), [[100.0, 8.0], [0.0, 188.0]]);
+}
+
+#[test]
+fn each_witness_has_its_misses_counted_by_the_server_that_it_was_on() {
+    let route = Route {
+        ids: vec![ObjectId(8)],
+        servers: vec![(at(0), "a".into()), (at(2500), "b".into())],
+    };
+    let workers = vec![Whereabouts { routes: vec![route], machine: 4, ..Default::default() }];
+    let evidence = Evidence { urls: vec!["a".into(), "b".into()], workers, ..Default::default() };
+    let miss_counts =
+        [(1, 5), (2, 7), (3, 1)].map(|(second, count)| ((ObjectId(8), second, REGION), count));
+    let all = evidence.misses_by_witness(&meridian_checker::Report {
+        miss_counts: miss_counts.into(),
+        ..Default::default()
+    });
+    let (by_server, by_owner) = ([(0, 5), (1, 8)].into(), [].into());
+    assert_eq!(
+        all,
+        [WitnessMisses { witness: ObjectId(8), machine: Some(4), count: 13, by_server, by_owner }]
+    );
+}
+
 #[test]
 fn a_queue_is_named_only_if_it_was_on_the_way_at_the_time() {
-    let machine = |server: usize, queued_at_ms: u64, queued_ms: u64| {
-        let ping = |(ms, took_ms)| Ping {
-            to: 0,
-            sent: at(ms),
-            took: Some(Duration::from_millis(took_ms)),
-        };
-        let pings = [(0, 1), (queued_at_ms, 1 + queued_ms)].map(ping).into();
-        let log = MachineLog { pings, ..MachineLog::default() };
-        Machine { address: format!("host-{server}"), servers: vec![server], workers: 0, log }
-    };
     let explain = |viewers_ms| {
         let machines =
             vec![machine(0, 1500, 300), machine(2, 1100, viewers_ms), machine(9, 1100, 300)];

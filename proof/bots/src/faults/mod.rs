@@ -1,5 +1,6 @@
 //! Faults: those that a plan injects into a local cluster, and those that someone else did.
 
+mod crashes;
 mod hiccups;
 mod injector;
 mod operator;

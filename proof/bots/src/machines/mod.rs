@@ -107,6 +107,18 @@ impl Machine {
         waits.map(|(_, wait)| wait).max().filter(|wait| wait.is_long())
     }
 
+    /// What its network added to a round trip that began `at` that time, if that was much. While pings
+    /// were lost, TCP is taken to have waited for the first that got through.
+    pub fn wait_at(&self, at: Moment) -> Duration {
+        let mut later = self.waits().filter(|(sent, _)| *sent >= at).peekable();
+        let first = later.peek().map_or(at, |(sent, _)| *sent);
+        let wait = later.find_map(|(sent, wait)| match wait {
+            Wait::For(wait) => Some((sent - first) + wait),
+            Wait::Lost => None,
+        });
+        wait.filter(|wait| *wait > QUEUED).unwrap_or_default()
+    }
+
     /// When each ping that tells of this machine alone was sent, and how it fared. The conductor's
     /// own machine has no such pings, and is judged by the best of a few in a row, to different machines.
     fn waits(&self) -> impl Iterator<Item = (Moment, Wait)> {

@@ -71,7 +71,7 @@ impl Witness<'_> {
                 });
                 findings.state_deadlines += u64::from(!is_checked);
                 let change = MissedChange::of(pair.versions, version, &self.terms.run.world.land);
-                findings.worst_misses.offer(self.miss(Promise::Stale, pair, at..until, change));
+                findings.missed(self.miss(Promise::Stale, pair, at..until, change));
             }
         }
     }

@@ -156,9 +156,7 @@ impl Witness<'_> {
             let (ids, land) = (tracks.map(|track| track.id), &self.terms.run.world.land);
             if let Some(change) = MissedChange::last_of(&ids, at - pair.deadline, self.truth, land)
             {
-                findings
-                    .worst_misses
-                    .offer(Miss { is_grazing, ..self.miss(promise, pair, part, change) });
+                findings.missed(Miss { is_grazing, ..self.miss(promise, pair, part, change) });
             }
         }
         violations
