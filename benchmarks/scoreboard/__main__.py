@@ -1,7 +1,7 @@
 """Says where the project stands: makes the runs that measure its goals, and writes docs/testing/benchmarks.md.
 
     scripts/scoreboard --quick                a few runs, in under ten minutes on 32 quiet cores
-    scripts/scoreboard                        every run, in about two hours
+    scripts/scoreboard                        every run, in about three hours
     scripts/scoreboard fleet mixed            only these runs
     scripts/scoreboard city --against v1      the servers of this tree and of that commit in turn, three times each
 
@@ -10,6 +10,7 @@ Each run's output, figures and page are left in target/scoreboard. docs/testing/
 
 import argparse
 import doctest
+import math
 import os
 import random
 import re
@@ -89,11 +90,11 @@ def compare(chosen: list[Run], options: argparse.Namespace) -> bool:
     return is_any_worse
 
 
-def repeat(run: Run, servers: Servers, bench_arguments: list[str]) -> list[Result]:
+def repeat(run: Run, servers: Servers, bench_arguments: list[str], others: results.Results) -> list[Result]:
     conditions = " with ".join([conditions_of(servers), *(f"`{it}`" for it in bench_arguments)])
     repeats: list[Result] = []
     while len(repeats) < run.repeats and not any(it.flaws for it in repeats):
-        seed = random.getrandbits(32)
+        seed = others[run.seed_of][-1].seed if run.seed_of in others else random.getrandbits(32)
         result = run.measure(servers, seed, run.name, bench_arguments)
         repeats.append(replace(result, seed=seed, conditions=conditions))
     return repeats
@@ -106,20 +107,33 @@ def score(chosen: list[Run], options: argparse.Namespace) -> bool:
     columns = {column: results.load(file) for column, file in files.items()}
     column, is_any_missed = "baseline" if options.baseline else "newest", False
     options.results.mkdir(parents=True, exist_ok=True)
+    if options.from_log:
+        columns[column] |= results.from_lines(options.from_log.read_text().splitlines())
+        results.save(files[column], columns[column])
+    made: results.Results = {}
+    deadline = time.monotonic() + (options.resume_for or math.inf)
     try:
         for run in chosen:
+            kept = columns[column].get(run.name, []) if options.resume_for else []
+            if time.monotonic() > deadline or any(it.conditions.startswith(conditions_of(servers)) for it in kept):
+                continue
             if need := run.unmet_need(servers):
                 print(f"{run.name}: not run, since it needs {need}")
                 continue
             began = time.monotonic()
-            repeats = columns[column][run.name] = repeat(run, servers, options.bench_arg)
+            repeats = repeat(run, servers, options.bench_arg, columns[column])
+            made[run.name] = columns[column][run.name] = repeats
             results.save(files[column], columns[column])
             took_s = time.monotonic() - began
             print(f"{run.name}, in {took_s:.0f} s: {page.describe(repeats, keys_of(run))}", flush=True)
             verdicts = {it.verdict({run.name: repeats}, columns["baseline"]) for it in goals_of(run)}
+            verdicts |= {it.verdict(made, columns["baseline"]) for it in goals_of(run) if it.of_run}
             is_any_missed |= bool(verdicts & {Verdict.MISSED, Verdict.STALLED})
     finally:
-        options.page.write_text(page.render(SECTIONS, columns["baseline"], columns["newest"]))
+        old_page = options.page.read_text() if options.page.exists() else ""
+        options.page.write_text(page.render(old_page, SECTIONS, columns["baseline"], columns["newest"]))
+        shown = {name: keys_of(RUNS[name]) + [key for it in goals_of(RUNS[name]) for key in it.shown] for name in made}
+        sys.stdout.writelines(f"{line}\n" for line in results.to_lines(made, shown))
     return is_any_missed
 
 
@@ -136,6 +150,8 @@ def parse_options() -> argparse.Namespace:
     add("--results", type=Path, metavar="DIR", default=HERE / "results", help="where the results are kept")
     add("--page", type=Path, metavar="FILE", default=ROOT / "docs/testing/benchmarks.md", help="the page to write")
     add("--bench-arg", action="append", default=[], metavar="ARG", help="one more argument for each bench")
+    add("--resume-for", type=int, metavar="SECONDS", help="begin runs for so long, and skip those made here today")
+    either("--from-log", type=Path, metavar="FILE", help="keep the results that another machine printed; run nothing")
     either("--page-only", action="store_true", help="write the page from the kept results, and run nothing")
     either("--self-test", action="store_true", help="test the scoreboard's own rules, and run nothing")
     options = parser.parse_args()
@@ -143,7 +159,9 @@ def parse_options() -> argparse.Namespace:
         parser.error(f"there is no run named {', '.join(unknown)}; --help lists them")
     if options.server_binary and not (options.server_binary.is_file() and os.access(options.server_binary, os.X_OK)):
         parser.error(f"{options.server_binary} is no program")
-    if options.baseline and not options.server_binary:
+    if options.from_log and not options.from_log.is_file():
+        parser.error(f"{options.from_log} is no file")
+    if options.baseline and not (options.server_binary or options.from_log):
         parser.error("--baseline needs --server-binary, with the first release's `meridian`")
     return options
 
@@ -152,7 +170,7 @@ def main() -> bool:
     options = parse_options()
     if options.self_test:
         return sum(doctest.testmod(module).failed for module in (goals, page, results, runs)) > 0
-    if options.page_only:
+    if options.page_only or options.from_log:
         return score([], options)
     names = options.runs + [run.name for run in RUNS.values() if run.quick and options.quick]
     OUTPUTS.mkdir(parents=True, exist_ok=True)

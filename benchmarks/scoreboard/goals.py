@@ -27,12 +27,13 @@ class Goal:
     runs: list[str] = field(default_factory=list)
     at_most: dict[str, float] = field(default_factory=dict)
     of_baseline: dict[str, float] = field(default_factory=dict)
+    of_run: dict[str, dict[str, float]] = field(default_factory=dict)
     # More figures for the page.
     shown: list[str] = field(default_factory=list)
     unmeasured: str = ""
 
     def limited(self) -> list[str]:
-        return [*self.at_most, *self.of_baseline]
+        return [*self.at_most, *self.of_baseline, *(key for shares in self.of_run.values() for key in shares)]
 
     def verdict(self, results: Results, baseline: Results) -> Verdict:
         """
@@ -48,22 +49,35 @@ class Goal:
         ('UNMEASURED', 'MISSED', 'MISSED')
         >>> {verdict(Result(good), **gap) for gap in ({"runs": "ab"}, {"unmeasured": "some"}, {"baseline": {}})}
         {'PARTLY'}
+        >>> goal, plain = Goal("", ["a", "b"], of_run={"a": {"cores": 1.1}}), {"a": [Result({"cores": 10})]}
+        >>> [goal.verdict(plain | {"b": [Result({"cores": cores})]}, {}).name for cores in (11, 12)]
+        ['MET', 'MISSED']
         """
-        verdicts = {self.verdict_on(it, baseline.get(run)) for run in self.runs for it in results.get(run, [])}
+        at_most = self.at_most.copy()
+        for run, shares in self.of_run.items():
+            at_most |= shares_of(results.get(run), shares)
+        verdicts = {
+            self.verdict_on(it, at_most, baseline.get(run)) for run in self.runs for it in results.get(run, [])
+        }
         if not verdicts:
             return Verdict.UNMEASURED
         if self.unmeasured or not all(results.get(run) for run in self.runs):
             verdicts.add(Verdict.PARTLY)
         return next(verdict for verdict in Verdict if verdict in verdicts)
 
-    def verdict_on(self, result: Result, baseline: list[Result] | None) -> Verdict:
-        before = baseline[-1].figures if baseline else {}
-        limits = self.at_most | {key: share * before[key] for key, share in self.of_baseline.items() if key in before}
+    def verdict_on(self, result: Result, at_most: dict[str, float], baseline: list[Result] | None) -> Verdict:
+        before = shares_of(baseline, self.of_baseline)
+        limits = at_most | before
         if any(result.figures.get(key, math.inf) > most for key, most in limits.items()):
             return Verdict.MISSED
         if result.flaws:
             return Verdict.STALLED if result.is_excusable else Verdict.MISSED
         return Verdict.MET if self.of_baseline.keys() <= before.keys() else Verdict.PARTLY
+
+
+def shares_of(repeats: list[Result] | None, shares: dict[str, float]) -> dict[str, float]:
+    figures = repeats[-1].figures if repeats else {}
+    return {key: share * figures[key] for key, share in shares.items() if key in figures}
 
 
 def load(runs: dict[str, Run]) -> dict[str, list[Goal]]:

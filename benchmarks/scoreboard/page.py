@@ -3,9 +3,9 @@
 from .goals import Goal
 from .results import WORDING, Result, Results
 
-OPENING = """# Benchmarks
-
-`scripts/scoreboard` writes this page, and [the guide](benchmarking.md#the-scoreboard) explains it.
+HEADING = "## The scoreboard\n"
+OPENING = f"""{HEADING}
+`scripts/scoreboard` writes the rest of this page, and [the guide](benchmarking.md#the-scoreboard) explains it.
 A run is *clean* if it was valid and broke no promise. Each result is one run on a fresh seed, unless it says otherwise.
 A goal such as "60% of the cores" is a share of the first release's figure, so that release misses it.
 [runs.toml](../../benchmarks/scoreboard/runs.toml) has each run's command, and
@@ -40,12 +40,13 @@ def row(goal: Goal, baseline: Results, newest: Results) -> str:
     return f"| {says} | {cell(goal, baseline, baseline)} | {cell(goal, newest, baseline)} |"
 
 
-def render(sections: dict[str, list[Goal]], baseline: Results, newest: Results) -> str:
-    lines = [OPENING]
+def render(old_page: str, sections: dict[str, list[Goal]], baseline: Results, newest: Results) -> str:
+    """What the old page has above the scoreboard's heading is written by hand, and stays."""
+    lines = [(old_page.partition(HEADING)[0] if HEADING in old_page else "# Benchmarks\n\n") + OPENING]
     for title, results in ("The first release", baseline), ("The newest", newest):
         conditions = sorted({result.conditions for repeats in results.values() for result in repeats})
         lines.append(f"- **{title}**: {'; '.join(conditions) or 'not run yet'}.")
     for heading, goals in sections.items():
-        lines += ["", f"## {heading}", "", "| goal | the first release | the newest |", "| --- | --- | --- |"]
+        lines += ["", f"### {heading}", "", "| goal | the first release | the newest |", "| --- | --- | --- |"]
         lines += [row(goal, baseline, newest) for goal in goals]
     return "\n".join(lines) + "\n"

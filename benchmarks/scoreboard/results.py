@@ -3,7 +3,7 @@
 import json
 import math
 import statistics
-from dataclasses import asdict, dataclass, field
+from dataclasses import asdict, dataclass, field, replace
 from pathlib import Path
 from typing import Any
 
@@ -67,6 +67,35 @@ def save(path: Path, results: Results) -> None:
     """Writes a line for each run, so that a diff shows which were run again."""
     lines = [f'"{name}": {json.dumps([asdict(it) for it in results[name]])}' for name in sorted(results)]
     path.write_text("{\n" + ",\n".join(lines) + "\n}\n")
+
+
+def to_lines(results: Results, keys: dict[str, list[str]]) -> list[str]:
+    """A short form for a log, with only each run's `keys`.
+
+    >>> runs = {"a": [Result({"cores": 2.5}, ["1 late"], seed=7, conditions="here"), Result(conditions="here")]}
+    >>> from_lines(["other output", *to_lines(runs, {"a": ["cores"]})]) == runs
+    True
+    """
+    lines, conditions = [], None
+    for name, it in ((name, it) for name, repeats in results.items() for it in repeats):
+        if it.conditions != conditions:
+            lines.append(f"CONDITIONS {(conditions := it.conditions)}")
+        figures = {key: figure for key, figure in it.figures.items() if key in keys[name]}
+        fields = [name, figures, it.flaws, it.is_excusable, it.remark, it.seed]
+        lines.append("RESULT " + json.dumps(fields, separators=(",", ":")))
+    return lines
+
+
+def from_lines(lines: list[str]) -> Results:
+    results: Results = {}
+    conditions = ""
+    for kind, _, rest in (line.strip().partition(" ") for line in lines):
+        if kind == "CONDITIONS":
+            conditions = rest
+        elif kind == "RESULT":
+            name, *fields = json.loads(rest)
+            results.setdefault(name, []).append(replace(Result(*fields), conditions=conditions))
+    return results
 
 
 def judge(bench: dict[str, Any]) -> Result:

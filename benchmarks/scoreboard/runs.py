@@ -53,6 +53,7 @@ class Run:
     cores: int = 32
     limit_s: int = 150
     repeats: int = 1
+    seed_of: str = ""
     quick: bool = False
 
     def slowdown(self, cores: int) -> int:
@@ -69,7 +70,7 @@ class Run:
 
     def unmet_need(self, servers: Servers) -> str | None:
         """What it needs and doesn't have here."""
-        if self.tool in ("index", "seeds") and not servers.tree:
+        if self.tool in ("cargo", "index", "seeds") and not servers.tree:
             return "the servers' source"
         if self.tool == "index" and "avx512f" not in Path("/proc/cpuinfo").read_text():
             return "AVX-512, without which the point grid has no vector code and is no fair rival"
@@ -83,6 +84,8 @@ class Run:
             match self.tool, servers.tree:
                 case "seeds", Path() as tree:
                     return count_known_failures(tree / self.arguments)
+                case "cargo", Path() as tree:
+                    return run_cargo(tree, self.arguments.format(seed=seed).split(), label, limit_s)
                 case "index", Path() as tree:
                     return race_indexes(tree, words, label, limit_s)
                 case "colyseus", _:
@@ -166,6 +169,13 @@ def race_indexes(tree: Path, arguments: list[str], label: str, limit_s: int) -> 
         raise NoFiguresError(said.strip().rpartition("\n")[2][:200])
     ms_a_tick = dict(re.findall(r"^(edge|setless-grid) +([\d.]+)", said, re.MULTILINE))
     return Result({"index_time": round(float(ms_a_tick["edge"]) / float(ms_a_tick["setless-grid"]), 3)})
+
+
+def run_cargo(tree: Path, arguments: list[str], label: str, limit_s: int) -> Result:
+    said = output_of(["sh", "-c", 'cargo "$@" && echo passed', "cargo", *arguments], label, limit_s, tree)
+    if arguments[0] == "test" and not re.search(r"^running [1-9]", said, re.MULTILINE):
+        raise NoFiguresError("no test ran")
+    return Result(flaws=[] if said.endswith("passed\n") else ["it failed"])
 
 
 def count_known_failures(file: Path) -> Result:
