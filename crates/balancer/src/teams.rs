@@ -8,11 +8,7 @@
 #[cfg(test)]
 mod tests;
 
-use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 use meridian_mesh::{Division, Health, Load, Presence, Room};
 use meridian_world::{Moment, RegionId, ServerId, timing};
@@ -50,7 +46,8 @@ pub(crate) struct Teams {
     patches: BTreeMap<RegionId, Patches>,
     peers: Peers,
     /// The regions whose teams this server has found to be for crowds. The others are hot spots.
-    crowds: BTreeSet<RegionId>,
+    /// Each comes with the last time that it was seen to be a crowd or to grow, and its weight then.
+    crowds: BTreeMap<RegionId, (Moment, u64)>,
     /// For each team that this server decides on and that has a helper to spare, since when.
     spare_since: BTreeMap<RegionId, Moment>,
     pub shedding: Shedding,
@@ -111,7 +108,7 @@ impl Teams {
     ) {
         let is_mine = |region: &RegionId| usual[region.index()] == Some(me);
         self.spare_since.retain(|region, _| is_mine(region));
-        self.crowds.retain(|region| self.helpers.contains_key(region));
+        self.crowds.retain(|region, _| self.helpers.contains_key(region));
         self.peers.review(now, me, heard);
         let mut parts = BTreeMap::from_iter(
             self.helpers.keys().map(|it| (*it, own.get(it).copied().unwrap_or_default())),
@@ -126,17 +123,32 @@ impl Teams {
             let helpers = self.helpers.get(&region).into_iter().flatten().filter(|it| **it != me);
             let helped = helpers.filter_map(|it| heard.get(it)?.part_of(region));
             let weight = helped.fold(own.weight, |sum, it| sum.saturating_add(it.weight));
-            self.crowds.extend(self.peers.is_crowd(now, weight, own.new_weight).then_some(region));
+            self.review_crowd(now, region, weight, own.new_weight);
             let mut helpers = self.choose_helpers(now, (me, region), own.share, weight, heard);
             if !helpers.is_empty() {
                 // A standby lists itself, so that it keeps its views when the primary is back.
                 helpers.push(me);
                 // Patches move most of a region's views, and a hot spot need pass on only its excess.
-                if self.crowds.contains(&region) || !self.division(region).patches.is_empty() {
+                if self.crowds.contains_key(&region) || !self.division(region).patches.is_empty() {
                     self.cut_patches(now, (me, region), &helpers, heard);
                 }
                 self.helpers.insert(region, helpers);
             }
+        }
+    }
+
+    /// A rush that ends at under half of a crowd has only filled a busy part of town. That shows before
+    /// its views have settled, and have been moved to patches.
+    fn review_crowd(&mut self, now: Moment, region: RegionId, weight: u64, new_weight: u64) {
+        let last = self.crowds.get(&region).copied();
+        let has_grown = last.is_some_and(|(_, then)| weight > then.saturating_add(then / 10));
+        if has_grown || self.peers.is_crowd(now, weight, new_weight) {
+            self.crowds.insert(region, (now, weight));
+        } else if last.is_some_and(|(then, _)| now - then > timing::CROWD_SETTLES_IN * 3 / 4)
+            && !self.peers.is_crowd(now, weight.saturating_mul(2), 0)
+        {
+            self.crowds.remove(&region);
+            self.patches.remove(&region);
         }
     }
 
@@ -161,7 +173,7 @@ impl Teams {
             .map(part_of)
             .fold(Part::new(&heard[&me], own_share, is_settled), Part::and);
         let spare = team.spare(helpers.iter().map(|it| (*it, part_of(it))).collect());
-        let would_help = match self.crowds.contains(&region) {
+        let would_help = match self.crowds.contains_key(&region) {
             true => self.peers.would_help_crowd(now, weight, !helpers.is_empty()),
             false => self.peers.would_help_hot_spot(now) && !self.shedding.is_paused(),
         };

@@ -173,6 +173,23 @@ fn logins_are_a_rush_only_if_the_other_servers_are_not_filling_as_fast() {
 }
 
 #[test]
+fn a_rush_that_ends_far_short_of_a_crowd_is_no_longer_helped_as_one() {
+    let helpers = |count: u64| {
+        let views = |count: u64| count * crate::OWN_WEIGHT as u64;
+        let mut stage = Stage { own_weight: views(count), ..Stage::new(-20) };
+        stage.heard.values_mut().for_each(|it| it.own_weight = views(1000));
+        assert_eq!(stage.review(60), []);
+        stage.new_weight = views(500);
+        assert_eq!(stage.review(1).len(), 1);
+        stage.new_weight = 0;
+        stage.review(16);
+        stage.help(30, -10);
+        stage.review(1).len()
+    };
+    assert_eq!([2000, 3000].map(helpers), [1, 2]);
+}
+
+#[test]
 fn a_helper_that_fails_is_replaced() {
     let mut stage = Stage::new(-20);
     let failed = stage.review(1)[0];
