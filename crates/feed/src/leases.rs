@@ -4,6 +4,8 @@
 //! successor. So the mirror asks, and names the time by its own clock. An owner that is sure to have no
 //! successor sends that time back in the region's feed, behind all that it has committed. The mirror then
 //! has every change that was acknowledged before it asked. No two clocks are compared, and no heartbeat counts.
+//!
+//! All moments here are the steady clock's, so no overload stretches a lease.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -36,11 +38,12 @@ impl Leases {
         self.nearby = regions;
     }
 
-    /// Whether the lease on `region` holds. From now on it is kept up.
-    pub fn require(&mut self, now: Moment, region: RegionId) -> bool {
+    /// Whether the lease on `region` covers a `moment`, which may be past. From now on it is kept up.
+    pub fn require(&mut self, moment: Moment, region: RegionId) -> bool {
         let lease = self.leases.entry(region).or_default();
-        (lease.needed_at, self.needed_at) = (now, Some(now));
-        now < lease.ends
+        lease.needed_at = lease.needed_at.max(moment);
+        self.needed_at = self.needed_at.max(Some(lease.needed_at));
+        moment < lease.ends
     }
 
     /// The region's feed has brought the answer to a request that was made at `asked_at`.

@@ -422,9 +422,9 @@ impl<K: Copy> Mirror<K> {
         self.merge.sessions.get(&avatar).copied()
     }
 
-    /// Whether the mirror is sure to have every change to an object, but for those of the last
-    /// [`timing::FEED_LEASE`]. That takes a lease on the object's region, which is kept up from now on.
-    pub fn require_lease(&mut self, now: Moment, id: ObjectId) -> bool {
+    /// Whether the mirror is sure to have every change to an object, up to [`timing::FEED_LEASE`] before a
+    /// `moment` of the steady clock. That takes a lease on the object's region, which is kept up from now on.
+    pub fn require_lease(&mut self, moment: Moment, id: ObjectId) -> bool {
         let region = self.merge.next_teller(id).filter(|it| !self.feeds[it.index()].needs_snapshot);
         if region.is_none()
             && let Some(teller) = self.merge.teller(id)
@@ -433,7 +433,7 @@ impl<K: Copy> Mirror<K> {
             let urgent = &mut self.awaited.entry(teller).or_default().urgent;
             urgent.extend((urgent.len() < MAX_URGENT).then_some(id));
         }
-        region.is_some_and(|region| self.leases.require(now, region))
+        region.is_some_and(|region| self.leases.require(moment, region))
     }
 
     /// Has a lease on the region under `place` asked for, ahead of the need.
@@ -441,7 +441,7 @@ impl<K: Copy> Mirror<K> {
         self.leases.require(now, self.land.region_at(place));
     }
 
-    /// The requests for leases that are due. They must leave no earlier than `now`.
+    /// The requests for leases that are due. They must leave no earlier than `now`, by the steady clock.
     pub fn poll_renewals(&mut self, now: Moment) -> Vec<(ServerId, ToPublisher)> {
         let owner_of =
             |region: RegionId| self.feeds[region.index()].owner.map(|(server, _)| server);

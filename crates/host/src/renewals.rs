@@ -30,8 +30,11 @@ impl Renewals {
     ) {
         if let Some(probe) = replicas.probe(region) {
             let waiting = self.waiting.entry(region).or_default();
-            // Those leases would have ended by now.
-            while waiting.pop_front_if(|it| now - it.came_at > timing::FEED_LEASE).is_some() {}
+            // A late answer still releases the frames that were withheld for it.
+            while waiting
+                .pop_front_if(|it| now - it.came_at > timing::LONGEST_WITHHOLDING)
+                .is_some()
+            {}
             waiting.push_back(Renewal { mirror, asked_at, came_at: now, probe });
         }
     }

@@ -136,7 +136,7 @@ impl Views {
 
     /// This server's front has something to say.
     pub fn handle_front(&mut self, real_now: Moment, ToViews(request): ToViews) {
-        let now = self.timeouts.advance(real_now);
+        let now = self.advance(real_now);
         match request {
             Request::Message(session, message) => {
                 if let ToView::Open(opening) = &message {
@@ -169,6 +169,13 @@ impl Views {
                 self.server.handle_lookup((now, clock), id, answer);
             }
         }
+    }
+
+    /// Returns what the clock for timeouts reads.
+    fn advance(&mut self, real_now: Moment) -> Moment {
+        let now = self.timeouts.advance(real_now);
+        self.server.set_clock(self.timeouts);
+        now
     }
 
     fn handle_peers(&mut self, now: Moment, servers: Vec<ServerId>) {
@@ -213,13 +220,13 @@ impl Views {
             self.feed_lag.record(Duration::from_micros(lag_us));
             self.cadence.note_delivery(publisher, Moment(now.0.saturating_sub(lag_us)));
         }
-        let now = self.timeouts.advance(now);
+        let now = self.advance(now);
         self.server.take_feeds(now);
     }
 
     /// Writes the frames that are due to the views that are running.
     pub fn step(&mut self, real_now: Moment, workers: &impl Workers) {
-        let now = self.timeouts.advance(real_now);
+        let now = self.advance(real_now);
         let Cue { health, load, is_overloaded, .. } = self.cue;
         self.server.view_mut().set_time(real_now);
         self.server.view_mut().set_overload(is_overloaded.then_some(f32::from(load.0) / 100.0));
@@ -315,7 +322,7 @@ impl Views {
             self.ask_feeds();
         }
         if self.to_host.is_empty() {
-            let renewals = self.server.poll_renewals(self.timeouts.now());
+            let renewals = self.server.poll_renewals();
             self.tell_feeds(renewals);
         }
         self.to_host.pop_front()

@@ -7,7 +7,7 @@ use meridian_relay::{Clearance, Ending, FrameHeader, Opening, Terms, ViewId};
 use meridian_view::{Config, HeldSet, Scratch, View, Viewer};
 use meridian_world::{Area, Moment, Place, ServerId, Stamp, Version, timing};
 
-use crate::mirror_state::MirrorState;
+use crate::mirror_state::MirrorState, outbox::Premise;
 
 pub(crate) struct HostedView {
     /// The session's server, and its name for this view.
@@ -99,7 +99,7 @@ impl HostedView {
             state.mirror.await_stamp_everywhere(held.floor);
         }
         if opening.clearance.as_ref().is_some_and(|it| !it.layers.is_empty()) {
-            state.mirror.prepare_lease(now, opening.place);
+            state.mirror.prepare_lease(state.clock.real_now(), opening.place);
         }
         Self {
             session,
@@ -249,9 +249,14 @@ impl HostedView {
 
     /// Whether its client may be shown what the avatar sees.
     #[inline]
-    pub fn is_cleared(&self, now: Moment, state: &mut MirrorState) -> bool {
+    pub fn is_cleared(&self, state: &mut MirrorState) -> bool {
         let viewer = (self.viewer.avatar(), Some(&self.viewer));
-        self.clearance.as_ref().is_none_or(|it| state.may_show(now, viewer, it))
+        self.clearance.as_ref().is_none_or(|it| state.may_show(viewer, it))
+    }
+
+    /// What a lease has yet to confirm of the frame that it has just written.
+    pub fn premise(&self, state: &mut MirrorState) -> Option<Premise> {
+        state.premise(self.viewer.avatar(), self.clearance.as_deref()?)
     }
 
     /// Whether the mirror has another session as logged in as its avatar.

@@ -11,6 +11,7 @@ mod frames;
 mod hosted_view;
 mod lookups;
 mod mirror_state;
+mod outbox;
 mod review;
 mod server;
 mod view_table;

@@ -4,12 +4,13 @@ use meridian_feed::{Delivery, Mirror, Observation};
 use meridian_region::Answer;
 use meridian_relay::Clearance;
 use meridian_view::{Config, DigestKey, HeldSet, Key, Reading, Step, View, Viewer};
-use meridian_world::{Moment, ObjectId, RegionId, ServerId, Stamp, World, timing};
+use meridian_world::{Moment, ObjectId, RegionId, ServerId, Stamp, TimeoutClock, World, timing};
 
 use crate::{
     coverage::Coverage,
     hosted_view::HostedView,
     lookups::{Lookup, Lookups},
+    outbox::{Finding, Premise},
 };
 
 /// All that this server's views share.
@@ -18,6 +19,8 @@ pub(crate) struct MirrorState {
     pub view: View,
     pub coverage: Coverage,
     pub lookups: Lookups,
+    /// Leases go by its steady reading.
+    pub clock: TimeoutClock,
     /// What the feeds have brought since the last step.
     deliveries: Vec<(ServerId, Delivery)>,
     /// Whether the mirror may have changed since the views last took a step.
@@ -42,6 +45,7 @@ impl MirrorState {
             view: View::new(world, config, digest_key),
             coverage: Coverage::new(world.land),
             lookups: Lookups::default(),
+            clock: TimeoutClock::new(now),
             deliveries: Vec::new(),
             has_changed: true,
             last_step: (now, Stamp(0)),
@@ -102,22 +106,49 @@ impl MirrorState {
         self.view.resume(avatar, held, now.checked_sub(Step::from(age))?, self.mirror.horizon())
     }
 
-    /// Whether a player may see from its `avatar`, as the mirror has that `now`.
+    /// Whether a player may see from its `avatar`, as the mirror has that now.
     ///
     /// A layer may have been revoked in a region that the mirror no longer hears from. So a player who
     /// sees or rides anything private is shown nothing at all without a lease on its avatar's region.
+    /// In an overload the lease may come afterwards, so whatever is written needs its [`Self::premise`].
     #[inline]
     pub fn may_show(
         &mut self,
-        now: Moment,
         (avatar, viewer): (ObjectId, Option<&Viewer>),
         clearance: &Clearance,
     ) -> bool {
+        let (now, is_overloaded) = (self.clock.real_now(), self.is_cluster_overloaded());
         self.view.layers_of(avatar, viewer).is_some_and(|(sees, is_on)| {
             let is_public = sees.is_empty() && !is_on.is_private();
             clearance.covers(sees.iter().chain([is_on]), || self.mirror.session_of(avatar))
-                && (is_public || self.mirror.require_lease(now, avatar))
+                && (is_public || self.mirror.require_lease(now, avatar) || is_overloaded)
         })
+    }
+
+    pub fn is_cluster_overloaded(&self) -> bool {
+        self.clock.stretch() > 1.0
+    }
+
+    /// What has yet to be confirmed, if anything, before a player is sent what it [may be shown](Self::may_show).
+    pub fn premise(&mut self, avatar: ObjectId, clearance: &Clearance) -> Option<Premise> {
+        let ((sees, is_on), at) = (self.view.layers_of(avatar, None)?, self.clock.real_now());
+        let is_sure = (sees.is_empty() && !is_on.is_private()) || self.mirror.require_lease(at, avatar);
+        (!is_sure).then(|| Premise { at, avatar, sees: sees.clone(), is_on, clearance: clearance.clone() })
+    }
+
+    pub fn judge(&mut self, Premise { at, avatar, sees, is_on, clearance }: &Premise) -> Finding {
+        let still_holds = self.view.layers_of(*avatar, None).is_some_and(|(sees_now, is_on_now)| {
+            sees.iter().all(|layer| sees_now.contains(layer))
+                && (!is_on.is_private() || *is_on == is_on_now || sees_now.contains(*is_on))
+                && clearance.covers(sees.iter().chain([*is_on]), || self.mirror.session_of(*avatar))
+        });
+        if !still_holds || self.clock.real_now() - *at > timing::LONGEST_WITHHOLDING {
+            Finding::Void
+        } else if self.mirror.require_lease(*at, *avatar) {
+            Finding::Confirmed
+        } else {
+            Finding::Open
+        }
     }
 
     /// Returns whether that changed what is mirrored.

@@ -1,7 +1,7 @@
 //! The views of one server, from their opening to their end.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::BTreeMap,
     mem,
     sync::Arc,
     time::Duration,
@@ -13,13 +13,14 @@ use meridian_mesh::Health;
 use meridian_region::{Answer, WriterId};
 use meridian_relay::{Ending, FromView, Opening, ToView, ViewId};
 use meridian_view::{Config, DigestKey, Key, View, Viewer};
-use meridian_world::{Moment, ObjectId, RegionId, ServerId, Stamp, Workers, World, timing};
+use meridian_world::{Moment, ObjectId, RegionId, ServerId, Stamp, TimeoutClock, Workers, World, timing};
 
 use crate::{
     Review,
-    frames::{Due, FrameWriter, Letter, Written, neighbours},
+    frames::{Due, FrameWriter, Written, neighbours},
     hosted_view::{Footing, HostedView},
     mirror_state::MirrorState,
+    outbox::Outbox,
     view_table::{Name, ViewTable, name_of},
 };
 
@@ -98,7 +99,7 @@ pub struct ViewServer {
     counting: Counting,
     /// Whether any view may have lost its footing since the last step.
     has_coverage_changed: bool,
-    outbox: VecDeque<Letter>,
+    outbox: Outbox,
     counters: ViewCounters,
 }
 
@@ -125,9 +126,14 @@ impl ViewServer {
             counts: BTreeMap::new(),
             counting: Counting::default(),
             has_coverage_changed: false,
-            outbox: VecDeque::new(),
+            outbox: Outbox::default(),
             counters: ViewCounters::default(),
         }
+    }
+
+    /// The clock has moved. It must have been read after all input so far had come, since leases go by it.
+    pub fn set_clock(&mut self, clock: TimeoutClock) {
+        self.state.clock = clock;
     }
 
     /// A session has something to say to its view.
@@ -142,13 +148,15 @@ impl ViewServer {
             ToView::Sees { heir: Some(heir), .. } => heir,
             _ => name_of(session),
         };
+        let mut premise = None;
         let reply = match (message, self.views.get_mut(name)) {
             (ToView::Open(opening), _) => self.open(conditions, session, &opening),
             (ToView::Adopt { from, writer }, _) => Some(self.adopt(now, from, writer, session)),
             (ToView::Close, _) => return self.close(name_of(session)),
             (ToView::Sees { avatar, id, clearance, .. }, view) => {
                 let is_cleared =
-                    clearance.is_none_or(|it| self.state.may_show(now, (avatar, None), &it));
+                    clearance.as_ref().is_none_or(|it| self.state.may_show((avatar, None), it));
+                premise = clearance.filter(|_| is_cleared).and_then(|it| self.state.premise(avatar, &it));
                 // A mirror that lacks the avatar, or may be behind the client, says nothing yet.
                 // Without the view it can't tell whether it is behind.
                 let is_behind =
@@ -164,7 +172,9 @@ impl ViewServer {
             }
             (ToView::Stop, Some(view)) => return view.stop(),
         };
-        self.outbox.extend(reply.map(|reply| (session, reply)));
+        if let Some(reply) = reply {
+            self.outbox.push_given((session, reply), premise);
+        }
     }
 
     fn open(
@@ -199,12 +209,14 @@ impl ViewServer {
         writer: WriterId,
         session: (ServerId, ViewId),
     ) -> FromView {
-        let Some(view) = self.views.get_mut(old).filter(|view| view.is_adoptable_by(writer)) else {
+        // The new connection would carry on from frames that may yet be dropped.
+        let view = self.views.get_mut(old).filter(|_| !self.outbox.withholds_from(old));
+        let Some(view) = view.filter(|view| view.is_adoptable_by(writer)) else {
             return FromView::Unknown;
         };
         let (frames, avatar) = (view.frames(), self.state.view.observe(view.viewer().avatar()));
         let from = view.session();
-        self.outbox.push_back((from, FromView::Moved { frames, heir: name_of(session) }));
+        self.outbox.push((from, FromView::Moved { frames, heir: name_of(session) }));
         if session.0 != self.me {
             // That session must have the set in case this server dies, and gets it when the view ends.
             view.stop();
@@ -223,7 +235,7 @@ impl ViewServer {
 
     /// The next message for a session.
     pub fn poll_message(&mut self) -> Option<((ServerId, ViewId), FromView)> {
-        self.outbox.pop_front()
+        self.outbox.pop()
     }
 
     /// Mirrors all that is seen from these regions.
@@ -247,7 +259,7 @@ impl ViewServer {
             let (server, _) = view.session();
             view.set_rationed(is_overloaded);
             if view.sees_other_login(&self.state) {
-                self.outbox.push_back((view.session(), FromView::OtherLogin));
+                self.outbox.push((view.session(), FromView::OtherLogin));
             }
             if view.is_abandoned(now) || !review.routes.reaches(server) && !view.has_credit() {
                 abandoned.push(name_of(view.session()));
@@ -289,7 +301,7 @@ impl ViewServer {
                 let is_ready = is_due
                     && footing == Footing::Firm
                     && view.has_credit()
-                    && view.is_cleared(now, state);
+                    && view.is_cleared(state);
                 let was_passed_over = view.is_kept_waiting();
                 view.set_in_line(is_ready && view.frames() == 0 && !ends);
                 if view.is_in_line() {
@@ -366,7 +378,7 @@ impl ViewServer {
         }
         let mut views = self.views.at(&slots);
         views.retain_mut(|it| {
-            it.footing(state) == Footing::Firm && it.has_credit() && it.is_cleared(now, state)
+            it.footing(state) == Footing::Firm && it.has_credit() && it.is_cleared(state)
         });
         state.view.join_step(&mut Vec::from_iter(views.iter_mut().map(|it| it.viewer_mut())));
         // A read that began in this step might be older than what the clients have. So none is asked for yet.
@@ -388,7 +400,11 @@ impl ViewServer {
             self.counters.frame_bytes += frame.len() as u64;
             self.counters.relayed_frame_bytes += frame.len() as u64 * u64::from(*server != self.me);
         }
-        self.outbox.extend(frames);
+        let may_lack_leases = self.state.is_cluster_overloaded();
+        for letter in frames {
+            let view = may_lack_leases.then(|| self.views.get_mut(name_of(letter.0))).flatten();
+            self.outbox.push_given(letter, view.and_then(|view| view.premise(&mut self.state)));
+        }
     }
 
     /// Hands these views' sets back to their sessions.
@@ -407,7 +423,9 @@ impl ViewServer {
             },
         );
         for (view, _, ending) in ended {
-            self.outbox.extend(ending.map(|ending| (view.session(), FromView::Ended(ending))));
+            if let Some(ending) = ending {
+                self.outbox.push((view.session(), FromView::Ended(ending)));
+            }
             self.state.view.remove_viewer(view.into_viewer());
         }
     }
@@ -469,6 +487,9 @@ impl ViewServer {
     /// Takes in the deliveries that are waiting.
     pub fn take_feeds(&mut self, now: Moment) {
         self.state.take_feeds(now);
+        for spoilt in self.outbox.settle(|premise| self.state.judge(premise)) {
+            self.close(spoilt);
+        }
     }
 
     /// A step begins, with the cluster's clock at `clock`.
@@ -492,8 +513,8 @@ impl ViewServer {
     }
 
     /// The requests for leases that are due.
-    pub fn poll_renewals(&mut self, now: Moment) -> Vec<(ServerId, ToPublisher)> {
-        self.state.mirror.poll_renewals(now)
+    pub fn poll_renewals(&mut self) -> Vec<(ServerId, ToPublisher)> {
+        self.state.mirror.poll_renewals(self.state.clock.real_now())
     }
 
     /// The next read by id.

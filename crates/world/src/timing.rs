@@ -39,6 +39,12 @@ pub const TIME_INSIDE: Duration = ms(75);
 pub const NEAR_ROUND_TRIP: Duration = FARTHEST_ROUND_TRIP.saturating_sub(times(3, STEP));
 /// A message that isn't pressing waits this long at most, for a packet that is leaving anyway.
 pub const WAIT_FOR_PACKET: Duration = STEP.saturating_sub(HOP);
+/// A mirror that needs a lease on a region's feed asks for a new one this often, in a cluster of any size.
+pub const LEASE_RENEWAL: Duration = TICK;
+/// The lease ends this long after it was asked for. No fault or overload keeps a revoked layer open for longer.
+pub const FEED_LEASE: Duration = ms(300);
+/// A frame that was written with no lease is dropped, unless one covers it within this time.
+pub const LONGEST_WITHHOLDING: Duration = times(2, RECOVERY);
 
 // Noticing a failure, from the quickest sign to the slowest.
 
@@ -58,10 +64,6 @@ pub const STREAM_QUESTION: Duration = times(4, HEARTBEAT);
 pub const PARTNER_SILENCE: Duration = times(2, LEADER_SILENCE);
 /// A process can show that it lives for this long while its host takes no turn.
 pub const HOST_STALL: Duration = ELECTION_TIMEOUT;
-/// A mirror that needs a lease on a region's feed asks for a new one this often, in a cluster of any size.
-pub const LEASE_RENEWAL: Duration = TICK;
-/// The lease ends this long after it was asked for. No fault keeps a revoked layer open for longer.
-pub const FEED_LEASE: Duration = ms(300);
 /// How long a region's leader may be silent before a follower stands for election, though its server is heard.
 pub const ELECTION_TIMEOUT: Duration = times(6, HEARTBEAT);
 /// Views wait this long for a late front, and then take one step without it.

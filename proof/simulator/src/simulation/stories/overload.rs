@@ -1,6 +1,8 @@
 //! Machines that are short of CPU may slow distant objects, but near ones must not pause for over 5 s.
 
+use meridian_access::Grant;
 use meridian_checker::{Excuse, Scope};
+use meridian_world::Layer;
 use rayon::prelude::*;
 
 use super::*;
@@ -91,6 +93,20 @@ fn near_objects_keep_moving_when_a_server_fails_while_all_have_a_fifth_of_their_
     }
     let pause_ms = longest_pause_ms(cities);
     assert!(pause_ms <= 5000.0, "known issue D3: near objects paused for {pause_ms} ms");
+}
+
+/// A lease then takes longer to come than it lasts.
+#[test]
+fn players_with_a_private_layer_get_frames_while_all_servers_have_a_quarter_of_their_cpu() {
+    let mut city = cities_of_size(SERVERS, &[0, 1, 2, 3], 25).next().unwrap();
+    for role in &mut city.roles {
+        let grant = Grant::new("eve", meridian_access::Role::Player);
+        let layers = vec![Layer(7)].into();
+        role.grant = role.avatar.map(|(id, _)| Grant { avatar: Some(id), layers, ..grant });
+    }
+    let pause_ms = pause_ms(city);
+    println!("near objects paused for {pause_ms} ms");
+    assert!(pause_ms <= 5000.0);
 }
 
 /// It once dropped entries for all of 10 s, and catching up on those then prolonged its rest.

@@ -197,3 +197,38 @@ fn words_that_were_held_up_keep_a_layer_open_no_longer() {
     let open_ms = gallery.stays_open_ms(SPLIT_MS);
     assert!(open_ms <= 110 + 300, "{open_ms} ms");
 }
+
+/// Every disk is slow, so timeouts stretch. The layer is revoked beyond a split, which then heals.
+#[test]
+fn an_overload_keeps_a_revoked_layer_open_no_longer() {
+    let Gallery { mut scenario, replicas, secrets } = Gallery::new(7);
+    let (avatar, _) = scenario.roles[0].avatar.unwrap();
+    let mut warden = Role { entrance: Some(replicas[0]), ..Role::default() };
+    let revoke = ExtrasPatch { access: Some(Access::Revoke(ROOM)), ..ExtrasPatch::default() };
+    warden.submit(after_opening(500), avatar, Edit::Update(Patch::default()));
+    warden.submit(after_opening(2500), avatar, Edit::Update(revoke.into()));
+    scenario.roles.push(warden);
+    let slow_disks = Fault::SlowDisk { servers: (0..7).collect(), most_fsync_ms: 300 };
+    scenario.faults.push((after_opening(1200)..after_opening(5000), slow_disks));
+    let mut scribe = Role { entrance: scenario.roles[1].entrance, ..Role::default() };
+    for region in scenario.world.land.regions() {
+        let id = scenario.ids_of(region).nth(1000).unwrap();
+        scribe.create(after_opening(0), id, spot(region, 0), 1);
+        (10..50)
+            .for_each(|it| scribe.move_to(after_opening(100 * it), id, spot(region, it as u32)));
+    }
+    scenario.roles.push(scribe);
+    scenario.strike(Blow::Cut, &replicas[..2], after_opening(2500), Duration::from_secs(2));
+
+    let mut simulation = Simulation::new(&scenario);
+    simulation.open();
+    let mut newest_ms = 0;
+    for now_ms in (2000..9000).step_by(20) {
+        simulation.play_until(after_opening(now_ms));
+        let held = secrets.iter().filter(|(_, id)| simulation.clients.holds(0, *id));
+        newest_ms = held.map(|(ms, _)| *ms).fold(newest_ms, u64::max);
+    }
+    assert!((1200..2500 + 300).contains(&newest_ms), "a secret of {newest_ms} ms was shown");
+    let is_thrown_out = secrets.iter().all(|(_, id)| !simulation.clients.holds(0, *id));
+    assert!(is_thrown_out && simulation.clients.holds(0, avatar));
+}
