@@ -250,7 +250,7 @@ impl Views {
             (true, false) => Served::AllButLogins,
             (true, true) => Served::All,
         };
-        self.server.write_frames(now, workers, served);
+        self.server.write_frames(workers, served);
         self.report = Some(self.make_report());
     }
 

@@ -7,7 +7,7 @@ use meridian_relay::{Clearance, Ending, FrameHeader, Opening, Terms, ViewId};
 use meridian_view::{Config, HeldSet, Scratch, View, Viewer};
 use meridian_world::{Area, Moment, Place, ServerId, Stamp, Version, timing};
 
-use crate::mirror_state::MirrorState, outbox::Premise;
+use crate::{mirror_state::MirrorState, outbox::Premise};
 
 pub(crate) struct HostedView {
     /// The session's server, and its name for this view.

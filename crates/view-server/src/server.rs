@@ -1,11 +1,6 @@
 //! The views of one server, from their opening to their end.
 
-use std::{
-    collections::BTreeMap,
-    mem,
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use meridian_balancer::{Counting, Headcount};
 use meridian_feed::{Delivery, Mirror, Move, ToPublisher};
@@ -13,7 +8,9 @@ use meridian_mesh::Health;
 use meridian_region::{Answer, WriterId};
 use meridian_relay::{Ending, FromView, Opening, ToView, ViewId};
 use meridian_view::{Config, DigestKey, Key, View, Viewer};
-use meridian_world::{Moment, ObjectId, RegionId, ServerId, Stamp, TimeoutClock, Workers, World, timing};
+use meridian_world::{
+    Moment, ObjectId, RegionId, ServerId, Stamp, TimeoutClock, Workers, World, timing,
+};
 
 use crate::{
     Review,
@@ -156,7 +153,8 @@ impl ViewServer {
             (ToView::Sees { avatar, id, clearance, .. }, view) => {
                 let is_cleared =
                     clearance.as_ref().is_none_or(|it| self.state.may_show((avatar, None), it));
-                premise = clearance.filter(|_| is_cleared).and_then(|it| self.state.premise(avatar, &it));
+                premise =
+                    clearance.filter(|_| is_cleared).and_then(|it| self.state.premise(avatar, &it));
                 // A mirror that lacks the avatar, or may be behind the client, says nothing yet.
                 // Without the view it can't tell whether it is behind.
                 let is_behind =
@@ -280,7 +278,7 @@ impl ViewServer {
 
     /// Takes a step: writes the frames of the running views that are due, and ends the views that can't
     /// or shouldn't go on. New views wait for [`Self::admit`].
-    pub fn write_frames(&mut self, now: Moment, workers: &impl Workers, served: Served) {
+    pub fn write_frames(&mut self, workers: &impl Workers, served: Served) {
         let state = &mut self.state;
         let checks_all =
             state.view.take_has_an_avatar_jumped() | mem::take(&mut self.has_coverage_changed);
@@ -595,7 +593,7 @@ mod tests {
         let object = Object { id: avatar, version, pose, data: Default::default() };
         server.state.view.insert(object, Source { region: Some(RegionId(0)), stamp: Stamp(1) });
         let is_full_after_a_step_without_time = |_| {
-            server.write_frames(now, &Inline, Served::All);
+            server.write_frames(&Inline, Served::All);
             server.admit(now, &Inline, || false);
             server.is_line_full(now + 2 * LONGEST_LOGIN_WAIT)
         };
@@ -658,7 +656,7 @@ mod tests {
         /// Takes a step, and returns the numbers of the views that wrote their first frames.
         fn step(&mut self) -> Vec<u64> {
             self.now = self.now + timing::STEP;
-            self.server.write_frames(self.now, &Inline, Served::All);
+            self.server.write_frames(&Inline, Served::All);
             self.server.admit(self.now, &Inline, || true);
             let messages = std::iter::from_fn(|| self.server.poll_message());
             let frames =
@@ -674,7 +672,7 @@ mod tests {
         hall.open(1, 0, vec![]);
         let mut turns_after = |steps, served| {
             for _ in 0..steps {
-                hall.server.write_frames(hall.now, &Inline, served);
+                hall.server.write_frames(&Inline, served);
                 hall.server.admit(hall.now, &Inline, || true);
             }
             hall.server.counters().turns

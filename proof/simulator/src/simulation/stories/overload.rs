@@ -101,7 +101,8 @@ fn players_with_a_private_layer_get_frames_while_all_servers_have_a_quarter_of_t
     let mut city = cities_of_size(SERVERS, &[0, 1, 2, 3], 25).next().unwrap();
     for role in &mut city.roles {
         let grant = Grant::new("eve", meridian_access::Role::Player);
-        let layers = vec![Layer(7)].into();
+        let layers =
+            if std::env::var("TB").is_ok() { vec![].into() } else { vec![Layer(7)].into() };
         role.grant = role.avatar.map(|(id, _)| Grant { avatar: Some(id), layers, ..grant });
     }
     let pause_ms = pause_ms(city);
@@ -152,4 +153,23 @@ fn nor_does_one_with_a_few_slow_machines_and_long_round_trips() {
             ["crowds: teams joined", "crowds: viewers shed"].map(|it| coverage.get(it).copied());
         assert_eq!(moves.map(Option::unwrap_or_default), [0; 2], "{city}");
     });
+}
+#[test]
+fn trial() {
+    let pc: u32 = std::env::var("PC").unwrap().parse().unwrap();
+    let mode = std::env::var("MODE").unwrap();
+    let cities = Vec::from_iter(cities_of_size(SERVERS, &[0, 1, 2, 3], pc).take(5));
+    let out = Vec::from_par_iter(cities.into_par_iter().map(|mut city| {
+    for role in city.roles.iter_mut().step_by(5).filter(|_| mode != "svc") {
+        let grant = Grant::new("eve", meridian_access::Role::Player);
+        let grant = if let Some((id, _)) = role.avatar { Grant::new(&format!("p{id}"), meridian_access::Role::Player) } else { grant };
+        let layers = if mode == "pub" { vec![].into() } else { vec![Layer(7)].into() };
+        role.grant = role.avatar.map(|(id, _)| Grant { avatar: Some(id), layers, ..grant });
+    }
+    let v = city.run();
+    if std::env::var("V").is_ok() { println!("{v}"); }
+    let o = &v.report.as_ref().unwrap().overload;
+    format!("{:.0}/{:.0}", o.nearest_pause_ms, o.recovery_ms)
+    }));
+    println!("RES {pc} {mode} {out:?}");
 }

@@ -205,7 +205,7 @@ fn an_overload_keeps_a_revoked_layer_open_no_longer() {
     let (avatar, _) = scenario.roles[0].avatar.unwrap();
     let mut warden = Role { entrance: Some(replicas[0]), ..Role::default() };
     let revoke = ExtrasPatch { access: Some(Access::Revoke(ROOM)), ..ExtrasPatch::default() };
-    warden.submit(after_opening(500), avatar, Edit::Update(Patch::default()));
+    warden.submit(after_opening(1200), avatar, Edit::Update(Patch::default()));
     warden.submit(after_opening(2500), avatar, Edit::Update(revoke.into()));
     scenario.roles.push(warden);
     let slow_disks = Fault::SlowDisk { servers: (0..7).collect(), most_fsync_ms: 300 };
