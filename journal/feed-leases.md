@@ -57,6 +57,30 @@ The owner's lease has since given way to [a read index](liveness.md#a-lease-woul
 The run on 1,000 servers had not ended after 27 minutes, with 96% of its time in `Mesh::path`. While servers are out of touch, each heartbeat lists most of them, and each path searched every peer's lists.
 Those are now looked up, and the whole run takes 7 minutes.
 
+## A lease must not stretch
+
+Leases went by the clock for timeouts, which runs up to eight times slower while most servers are overloaded. So a revoked layer could stay open for 2.4 s.
+`an_overload_keeps_a_revoked_layer_open_no_longer` makes every disk slow, and revokes a layer beyond a split. On the old rule the player was shown an object that was submitted 875 ms after the split.
+
+1. **Delay the revocation's answer until stretched leases have ended.** A successor, or the region that an avatar has jumped to, doesn't know what leases were granted. Not built.
+2. **Use the steady clock, and nothing more.** In an overload an answer takes over 300 ms, so each lease has ended when it arrives.
+3. **Use the steady clock, and withhold frames.** While timeouts are stretched, a view writes its frame with no lease. The frame leaves once a lease covers the moment of its writing, if the avatar still has the layers. Otherwise it is dropped, and the view with it.
+
+2c07fff4 has the second behind a switch. These are the longest pauses of near objects, in seconds, in five simulated cities. Their four servers have a quarter of their CPU for 20 s, and one viewer in five is a player.
+
+| the players have | pauses |
+| --- | --- |
+| no layer | 2.8, 2.7, 2.7, 2.6, 3.0 |
+| a layer, under the second option | 14.8, 10.2, 11.5, 13.0, 16.2 |
+| **a layer, under the third** | 4.7, 3.6, 2.4, 2.6, 3.2 |
+
+At 40% of the CPU all three rows are between 1.3 and 2.2 s. Nothing changes while timeouts are not stretched.
+The price is a reconnection for a player whose withheld frame can't be confirmed: after a revocation, or a jump beyond the mirror. A layer that is revoked and granted again between two looks at the feeds counts as never lost.
+
+**A wrong guess.** We first gave every viewer a layer, and the second option then did best. Views that got no frames freed the CPU that leases needed. It starves only a minority.
+
+The views' thread also read the clock before its queues. If it was stopped in between, it judged new objects by an old time. It now reads the clock afterwards.
+
 ## A first lease
 
 A request waited for the owner's next tick to send its probe. Since [heartbeats share packets](packets-by-kind.md), the probe and its echo could each wait as long again. A renewal has that time. But a first lease holds up a view's first frame, and every change that needs the view's word.

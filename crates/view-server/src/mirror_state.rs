@@ -126,7 +126,7 @@ impl MirrorState {
     }
 
     pub fn is_cluster_overloaded(&self) -> bool {
-        self.clock.stretch() > 1.0 && std::env::var("TA").is_err()
+        self.clock.stretch() > 1.0
     }
 
     /// What has yet to be confirmed, if anything, before a player is sent what it [may be shown](Self::may_show).
@@ -134,7 +134,7 @@ impl MirrorState {
         let ((sees, is_on), at) = (self.view.layers_of(avatar, None)?, self.clock.real_now());
         let is_sure =
             (sees.is_empty() && !is_on.is_private()) || self.mirror.require_lease(at, avatar);
-        (!is_sure && std::env::var("TC").is_err()).then(|| Premise {
+        (!is_sure).then(|| Premise {
             at,
             avatar,
             sees: sees.clone(),

@@ -95,19 +95,19 @@ fn near_objects_keep_moving_when_a_server_fails_while_all_have_a_fifth_of_their_
     assert!(pause_ms <= 5000.0, "known issue D3: near objects paused for {pause_ms} ms");
 }
 
-/// A lease then takes longer to come than it lasts.
+/// A lease then takes longer to come than it lasts. Frames that waited for one would pause for over 10 s in each city.
 #[test]
 fn players_with_a_private_layer_get_frames_while_all_servers_have_a_quarter_of_their_cpu() {
-    let mut city = cities_of_size(SERVERS, &[0, 1, 2, 3], 25).next().unwrap();
-    for role in &mut city.roles {
-        let grant = Grant::new("eve", meridian_access::Role::Player);
-        let layers =
-            if std::env::var("TB").is_ok() { vec![].into() } else { vec![Layer(7)].into() };
-        role.grant = role.avatar.map(|(id, _)| Grant { avatar: Some(id), layers, ..grant });
+    let mut cities = throttled_cities(&[0, 1, 2, 3], 25);
+    for role in cities.iter_mut().flat_map(|city| city.roles.iter_mut().step_by(5)) {
+        role.grant = role.avatar.map(|(id, _)| {
+            let grant = Grant::new(&format!("p{id}"), meridian_access::Role::Player);
+            Grant { avatar: Some(id), layers: vec![Layer(7)].into(), ..grant }
+        });
     }
-    let pause_ms = pause_ms(city);
-    println!("near objects paused for {pause_ms} ms");
-    assert!(pause_ms <= 5000.0);
+    let pauses_ms = Vec::from_par_iter(cities.into_par_iter().map(pause_ms));
+    let mean_ms = pauses_ms.iter().sum::<f64>() / pauses_ms.len() as f64;
+    assert!(mean_ms <= 5000.0, "near objects paused for {pauses_ms:?} ms");
 }
 
 /// It once dropped entries for all of 10 s, and catching up on those then prolonged its rest.
@@ -153,23 +153,4 @@ fn nor_does_one_with_a_few_slow_machines_and_long_round_trips() {
             ["crowds: teams joined", "crowds: viewers shed"].map(|it| coverage.get(it).copied());
         assert_eq!(moves.map(Option::unwrap_or_default), [0; 2], "{city}");
     });
-}
-#[test]
-fn trial() {
-    let pc: u32 = std::env::var("PC").unwrap().parse().unwrap();
-    let mode = std::env::var("MODE").unwrap();
-    let cities = Vec::from_iter(cities_of_size(SERVERS, &[0, 1, 2, 3], pc).take(5));
-    let out = Vec::from_par_iter(cities.into_par_iter().map(|mut city| {
-    for role in city.roles.iter_mut().step_by(5).filter(|_| mode != "svc") {
-        let grant = Grant::new("eve", meridian_access::Role::Player);
-        let grant = if let Some((id, _)) = role.avatar { Grant::new(&format!("p{id}"), meridian_access::Role::Player) } else { grant };
-        let layers = if mode == "pub" { vec![].into() } else { vec![Layer(7)].into() };
-        role.grant = role.avatar.map(|(id, _)| Grant { avatar: Some(id), layers, ..grant });
-    }
-    let v = city.run();
-    if std::env::var("V").is_ok() { println!("{v}"); }
-    let o = &v.report.as_ref().unwrap().overload;
-    format!("{:.0}/{:.0}", o.nearest_pause_ms, o.recovery_ms)
-    }));
-    println!("RES {pc} {mode} {out:?}");
 }
