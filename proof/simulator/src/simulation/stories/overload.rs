@@ -101,7 +101,7 @@ fn players_with_a_private_layer_get_frames_while_all_servers_have_a_quarter_of_t
     let mut cities = throttled_cities(&[0, 1, 2, 3], 25);
     for role in cities.iter_mut().flat_map(|city| city.roles.iter_mut().step_by(5)) {
         role.grant = role.avatar.map(|(id, _)| {
-            let grant = Grant::new(&format!("p{id}"), meridian_access::Role::Player);
+            let grant = Grant::new(format!("p{id}"), meridian_access::Role::Player);
             Grant { avatar: Some(id), layers: vec![Layer(7)].into(), ..grant }
         });
     }
