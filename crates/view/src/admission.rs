@@ -23,7 +23,7 @@ use std::num::NonZeroU32;
 use meridian_feed::Observation;
 use meridian_index::{Eye, Index, Look, Slot, prefetch};
 use meridian_protocol::frame::Carry;
-use meridian_world::{HashMap, HashSet, Object, ObjectId, RegionId, Stamp, Viewpoint};
+use meridian_world::{HashMap, HashSet, Layer, Object, ObjectId, RegionId, Stamp, Viewpoint};
 
 use self::held_groups::HeldGroups;
 use crate::{
@@ -351,7 +351,7 @@ impl Admission {
                 let known = brought.known(&self.held);
                 brought.is_in_view = true;
                 if !brought.is_outlived && is_current((key, entry), Some(known), self.floor, gate) {
-                    let lacks = lack(known, entry);
+                    let lacks = lack(known, entry, || gate.index.layer(key));
                     moves.rebinds.push((brought.position, key, lacks));
                     if lacks == Carry::StateAndData && brought.has_new_life(key, &self.held, gate) {
                         moves.respawned.push(key);
@@ -601,8 +601,12 @@ fn is_no_older((key, entry): (Key, &Entry), last: Observation, index: &Index) ->
 
 /// How much of the mirror's object the client lacks.
 #[inline(always)]
-pub(crate) fn lack(known: Known, entry: &Entry) -> Carry {
+pub(crate) fn lack(known: Known, entry: &Entry, layer: impl Fn() -> Layer) -> Carry {
     let (version, lacks) = match known {
+        // A client may claim a version from before its grant, to find out when the data changed.
+        Known::AtLeast(version) if version != entry.object.version && layer() != Layer::PUBLIC => {
+            return Carry::StateAndData;
+        }
         Known::AtLeast(version) => (version, Carry::Nothing),
         Known::Observed { last, lacks } => (last.version, lacks),
     };

@@ -40,17 +40,41 @@ pub(crate) struct Plans {
     /// Their turns are the ones that the district has offered.
     in_step: Seats,
     /// Their clients read symbols, and some have been punctual enough to start on a list.
-    pub packing: Seats,
+    packing: Seats,
     pub punctual: Seats,
     /// Of the packing seats that may see anything private.
     clearances: Vec<(Seat, Clearance)>,
+    /// They have been owed updates since before their grants, so only they can tell what private data they lack.
+    newly_granted: Seats,
+    current_at: CurrentAt,
+}
+
+/// By packing seat, the steps at which its fresh and its aged objects were last all current.
+#[derive(Debug)]
+struct CurrentAt([[Step; 2]; SEATS]);
+
+impl Default for CurrentAt {
+    fn default() -> Self {
+        Self([[0; 2]; SEATS])
+    }
 }
 
 impl Plans {
-    pub fn note_clearance(&mut self, seat: Seat, clearance: Clearance) {
+    pub fn add_packing(&mut self, seat: Seat, clearance: Clearance, since: [Step; 2]) {
+        self.packing |= 1 << seat;
+        self.current_at.0[seat] = since;
         if clearance != Clearance::default() {
             self.clearances.push((seat, clearance));
+            self.newly_granted |= Seats::from(!clearance.covers(since[1] + 1)) << seat;
         }
+    }
+
+    /// The packing seats that may lack data which changed in this `step`, if the object is `aged` for some.
+    #[cold]
+    fn lacking_data(&self, step: Step, aged: Seats) -> Seats {
+        each_seat(self.packing).fold(0, |all, seat| {
+            all | Seats::from(self.current_at.0[seat][(aged >> seat & 1) as usize] < step) << seat
+        })
     }
 
     pub fn add(&mut self, seat: Seat, share: Option<&Share>) {
@@ -339,9 +363,10 @@ impl Choice<'_> {
     #[inline(always)]
     fn compose(&mut self, list: u8, takers: Seats, symbols: &Symbols) -> (&mut Script, u32) {
         let Updates { plain, scripts, script_count, by_symbols, newcomers, .. } = self.updates;
-        let (view, uncleared) = (self.view, symbols.uncleared(&self.plans.clearances));
+        let (view, plans) = (self.view, self.plans);
+        let uncleared = symbols.uncleared(&plans.clearances) | plans.newly_granted;
         let ages = self.since.map(|since| view.records.age(view.now - since));
-        let [fresh_steps, aged_steps] = self.since.map(|since| few_steps(view.now - since));
+        let aged_steps = few_steps(view.now - self.since[1]);
         *script_count += 1;
         scripts.resize_with(scripts.len().max(*script_count), Script::default);
         let script = &mut scripts[*script_count - 1];
@@ -384,11 +409,10 @@ impl Choice<'_> {
             script.remove(had & !kept);
             script.note_entry(Entry { slot, key, seats: kept | inserted });
             // New data needs a record, and then the symbol is no news.
-            *by_symbol = match symbol.data_steps {
-                steps if steps >= aged_steps => paid & takers,
-                steps if steps >= fresh_steps => paid & takers & !aged,
-                _ => 0,
-            };
+            *by_symbol = paid & takers;
+            if symbol.data_steps < aged_steps && *by_symbol != 0 {
+                *by_symbol &= !plans.lacking_data(view.now - Step::from(symbol.data_steps), aged);
+            }
             if paid != *by_symbol {
                 note_plain(plain, key, paid & !*by_symbol, aged);
             }

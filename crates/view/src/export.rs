@@ -35,7 +35,7 @@ impl View {
                 waits.push((entry.object.id, self.now.saturating_sub(since)));
             }
             let is_owed = are_owed.next() == Some(true);
-            let since = if is_owed { oldest } else { *looked };
+            let since = if is_owed { viewer.reveals.current_at(key, oldest) } else { *looked };
             (entry.object.id, self.known((key, entry), [*looked, since], is_owed))
         });
         let objects = admission.unnamed().chain(named).collect();

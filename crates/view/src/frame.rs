@@ -184,13 +184,30 @@ impl View {
         if has_drops {
             viewer.hearing.shown = viewer.hearing.shown.max(viewer.admission.floor());
         }
+        let paid = viewer.ration.oldest();
+        self.note_reveals(viewer, &draft.moves.enters, paid);
         let written = self.write(viewer, draft, scratch, out);
+        viewer.reveals.expire(paid);
         if out.len() > start {
             let is_mirrored = viewer.admission.unnamed_count() <= MAX_UNNAMED;
             viewer.bookmark = is_mirrored.then_some(self.now);
         }
         viewer.ration.spend(out.len() - start);
         Written { bytes: out.len() - start, ..written }
+    }
+
+    /// Keeps later updates from telling that data changed between the step `paid` and a grant.
+    fn note_reveals(&self, viewer: &mut Viewer, enters: &[Key], paid: Step) {
+        if viewer.clearance.covers(paid + 1) {
+            return;
+        }
+        for &key in enters {
+            if self.index.layer(key) != Layer::PUBLIC
+                && self.objects.entry(key).history.data_changed > paid
+            {
+                viewer.reveals.note(key, self.now);
+            }
+        }
     }
 
     /// Sends a subscriber the last states of what emits and leaves, and notes the versions that it will have.
@@ -352,7 +369,7 @@ impl View {
             for (&key, entry) in own.iter().zip(self.objects.entries(own, |&key| key)) {
                 let drift = entry.history.drift(age);
                 let drift = if is_secret(&key) { Drift::ANY } else { drift };
-                self.write_update(&mut writer, key, drift, since);
+                self.write_update(&mut writer, key, drift, viewer.reveals.current_at(key, since));
             }
         }
         if !draft.has_turns() {

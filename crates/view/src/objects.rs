@@ -325,11 +325,17 @@ impl Objects {
         self.lives[key as usize].reparented = now;
     }
 
-    /// Notes the layer on which an object's newest state was made.
-    pub fn note_layer(&mut self, key: Key, layer: Layer) {
-        if std::mem::replace(&mut self.lives[key as usize].layer, layer) != layer {
-            self.entry_mut(key).history.conceal();
+    /// Notes the layer on which an object's newest state was made. Returns whether that is another than before.
+    pub fn set_layer(&mut self, key: Key, layer: Layer, now: Step) -> bool {
+        let life = &mut self.lives[key as usize];
+        let is_new = std::mem::replace(&mut life.layer, layer) != layer;
+        let entry = &mut self.entries[key as usize];
+        // One that has only just come has no past to conceal.
+        if is_new && (life.born < now || entry.history.changed > 0) {
+            entry.history.conceal(now);
+            entry.data_version = entry.object.version;
         }
+        is_new
     }
 
     pub fn note_new_grants(&mut self, avatar: Key, now: Step) {

@@ -36,7 +36,7 @@ pub(crate) enum Age {
 pub(crate) struct History {
     /// When it last changed, or 0.
     pub changed: Step,
-    /// When its data last changed, or its version went back, or 0.
+    /// When its data or its group's layer last changed, or its version went back, or 0.
     pub data_changed: Step,
     epochs: [[Drift; 2]; 2],
     ever: Drift,
@@ -60,9 +60,9 @@ impl History {
         self.pace == Pace::Moving
     }
 
-    /// Has the next change count as one that could have come from any state.
-    pub fn conceal(&mut self) {
-        self.pace = Pace::Concealed;
+    /// Has the next change count as one that could have come from any state, and the data as new in step `now`.
+    pub fn conceal(&mut self, now: Step) {
+        (self.pace, self.data_changed) = (Pace::Concealed, now);
     }
 
     pub fn drift(&self, age: Age) -> Drift {

@@ -96,6 +96,7 @@ impl View {
             return Some(Known::deleted_before(self.objects.created(key)));
         }
         // One that has no place may be anywhere.
-        last.pose.map(|_| Known::Observed { last, lacks: lack(claimed, self.objects.entry(key)) })
+        let lacks = lack(claimed, self.objects.entry(key), || last.layer);
+        last.pose.map(|_| Known::Observed { last, lacks })
     }
 }

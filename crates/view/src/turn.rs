@@ -449,8 +449,7 @@ impl<'a> Turn<'a> {
                 viewer.probation_until = viewer.probation_until.max(view.now + 1);
             }
             if viewer.packs {
-                plans.packing |= 1 << sheet.seat;
-                plans.note_clearance(sheet.seat, viewer.clearance);
+                plans.add_packing(sheet.seat, viewer.clearance, sheet.since);
                 plans.punctual |= Seats::from(viewer.probation_until <= view.now) << sheet.seat;
                 since = [0, 1].map(|age| since[age].min(sheet.since[age]));
             }

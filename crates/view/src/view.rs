@@ -11,7 +11,7 @@ use meridian_world::{
 use crate::{
     Bug, Config, DigestKey, Heard, HeldSet, Key, Reading, Source, Step, Viewer,
     admission::{Admission, Feeds, READ_STEPS},
-    clearance::Clearance,
+    clearance::{Clearance, Reveals},
     event_log::{EventLog, Logged},
     groups::Groups,
     hearing::Hearing,
@@ -259,6 +259,7 @@ impl View {
             sent_versions: SentVersions::new(&held.versions),
             has_layers: false,
             clearance: Clearance::default(),
+            reveals: Reveals::default(),
             digest: self.digest_key.digest(held),
             eye: Eye::default(),
             owed: Mask::default(),
@@ -431,7 +432,9 @@ impl View {
     }
 
     fn note_exposure(&mut self, key: Key, layer: Layer) {
-        self.objects.note_layer(key, layer);
+        if self.objects.set_layer(key, layer, self.now + 1) {
+            self.property_changes.forget(key);
+        }
         match layer {
             Layer::PUBLIC => self.objects.note_public(key),
             _ => {

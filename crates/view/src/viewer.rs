@@ -5,8 +5,14 @@ use meridian_protocol::frame::Values;
 use meridian_world::{ObjectId, Place, Stamp, Version};
 
 use crate::{
-    Key, Standpoint, Step, admission::Admission, clearance::Clearance, hearing::Hearing,
-    neighbourhoods::Seating, ration::Ration, sent_versions::SentVersions, stagger::Turn,
+    Key, Standpoint, Step,
+    admission::Admission,
+    clearance::{Clearance, Reveals},
+    hearing::Hearing,
+    neighbourhoods::Seating,
+    ration::Ration,
+    sent_versions::SentVersions,
+    stagger::Turn,
 };
 
 /// One client's set. Made by [`View::add_viewer`](crate::View::add_viewer).
@@ -23,6 +29,7 @@ pub struct Viewer {
     /// Whether the settings in its last frame had any private layer.
     pub(crate) has_layers: bool,
     pub(crate) clearance: Clearance,
+    pub(crate) reveals: Reveals,
     /// Of the set that the client holds.
     pub(crate) digest: u64,
     /// What it sees is what the client holds under handles.

@@ -1,8 +1,8 @@
 //! Predictors and records are shared, and have a memory. Yet no byte may depend on motion that its viewer could not see.
 
 use meridian_protocol::frame::Set;
-use meridian_view::Viewer;
-use meridian_world::{Data, Layer, Object, ObjectId, Offset, Place};
+use meridian_view::{HeldSet, Viewer};
+use meridian_world::{Data, Layer, Object, ObjectId, Offset, Place, Stamp};
 
 use crate::{
     riders::ROOM,
@@ -48,9 +48,18 @@ enum Turns {
     Rationed(u32),
 }
 
+/// What the wild dancer changes just before it is revealed, and the tame one long before.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+enum Secret {
+    #[default]
+    None,
+    Bytes,
+    Property,
+}
+
 #[derive(Clone, Copy, Debug, Default)]
 struct Plot {
-    has_hidden_data: bool,
+    secret: Secret,
     sequel: Sequel,
     turns: Turns,
 }
@@ -77,11 +86,14 @@ fn dance(stage: &mut Stage, plot: Plot, is_wild: bool, start: u32, tick: i32) {
         },
     };
     let speaks = match plot.sequel {
-        _ if tick < 0 => plot.has_hidden_data && tick == if is_wild { -1 } else { -20 },
+        _ if tick < 0 => plot.secret != Secret::None && tick == if is_wild { -1 } else { -20 },
         Sequel::Walks | Sequel::Rests(_) => false,
         Sequel::Chats => tick % 5 == 1,
     };
-    if speaks {
+    if speaks && plot.secret == Secret::Property {
+        let change = [(u8::from(tick < 0), &tick.max(0).to_le_bytes()[..])].into_iter().collect();
+        stage.edit(DANCER, |it| it.data.edit_extras(|it| it.properties.apply(&change)));
+    } else if speaks {
         stage.edit(DANCER, |it| {
             it.data =
                 Data::from(&tick.max(0).to_le_bytes()[..]).with_extras(it.data.extras().clone());
@@ -145,6 +157,14 @@ fn frames(reveal: Reveal, plot: Plot, is_wild: bool) -> Vec<Vec<u8>> {
             Reveal::ByAGrant => OUTSIDERS.into_iter().for_each(|id| stage.edit(id, grant_room)),
         }
         let mut sent = Vec::new();
+        if tick == 3 {
+            // A view that moved now would tell the next one how much to send.
+            let held = stage.view.export(&viewers[1], Stamp(0)).unwrap();
+            sent.extend(format!("{:?}", held.objects.iter().find(|it| it.0.0 == DANCER)).bytes());
+            // And a client may come back with a version that it never had.
+            let held = HeldSet::claimed(Stamp(0), (vec![DANCER], vec![10]));
+            viewers.push(stage.view.add_viewer(ObjectId(OUTSIDERS[1]), &held));
+        }
         for _ in 0..5 {
             let mut due = Vec::from_iter(viewers.iter_mut().filter(|it| stage.view.is_due(it)));
             stage.view.step(&mut due);
@@ -171,7 +191,7 @@ fn first_difference(reveal: Reveal, plot: Plot) -> Option<i32> {
 fn check(reveal: Reveal) {
     for turns in [Turns::EachTick, Turns::WithLessDetail, Turns::Rationed(20_000), STARVED] {
         for sequel in [Sequel::Walks, Sequel::Chats, Sequel::Rests(26), Sequel::Rests(70)] {
-            let plot = Plot { has_hidden_data: turns == Turns::EachTick, sequel, turns };
+            let plot = Plot { secret: Secret::Bytes, sequel, turns };
             assert_eq!(first_difference(reveal, plot), None, "{plot:?}");
         }
     }
@@ -198,11 +218,14 @@ fn nor_how_the_last_owner_of_a_key_moved() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn nor_whether_its_data_changed_while_a_starved_viewer_waited_for_a_turn() {
-    let plot = Plot { has_hidden_data: true, sequel: Sequel::Walks, turns: STARVED };
-    let ticks = [Reveal::ByItsRoot, Reveal::ByAGrant].map(|it| first_difference(it, plot));
-    assert_eq!(ticks, [None; 2], "known issue: the first update repeats the data");
+    for secret in [Secret::Bytes, Secret::Property] {
+        for sequel in [Sequel::Walks, Sequel::Chats] {
+            let plot = Plot { secret, sequel, turns: STARVED };
+            let ticks = [Reveal::ByItsRoot, Reveal::ByAGrant].map(|it| first_difference(it, plot));
+            assert_eq!(ticks, [None; 2], "{plot:?}");
+        }
+    }
 }
 
 #[test]
