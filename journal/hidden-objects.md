@@ -70,10 +70,39 @@ That test had only viewers who get every update, and a dancer who walks on. With
 | --- | --- |
 | Changes of data keep an object "moving" for as long as they go on. So its entry told of a move from any time before a grant | A private object has an entry only if its last change was of its pose alone |
 | An insertion is cut to a drift that remembers up to 5 s, or for ever, and a clearance covers 2.4 s | A private object's insertion carries the whole pose. We didn't measure the bytes |
-| An update repeats data that has changed since the viewer's last turn, even if the object entered after that | **Open.** A row doesn't know when each seat got an object. Sending all private data again after each grant would hide it, but out of a throttled viewer's budget |
-| The order and length of public objects' updates, beside a throttled neighbour who sees the layer | Listed in the guide. It goes when that neighbour sees nothing hidden, and we traced it no further |
+| An update repeats data that has changed since the viewer's last turn, even if the object entered after that | [Closed](#when-the-data-changed) |
+| The order and length of public objects' updates, beside a throttled neighbour who sees the layer | [Kept](#a-neighbours-budget), and listed in the guide |
 
 We first blamed the last on the count of changes that decides whether records are shared, but equal counts changed nothing. Two suspects were innocent: the longer stay in lists whose turns are far apart, and a key that passes to another object.
+
+## When the data changed
+
+**The missing fact was when a viewer got the object.** Without it, data counted as lacking if it had changed since the viewer was last owed nothing. Looking for every reader of that time found two more ways to ask,
+and the test now fails on each without its fix:
+
+- A view that moved told the next one to send the data again.
+- A Watch signs its ids, but not their versions. A client could claim any older version, and see whether the rebind had data. By halving, it could find the version of the last change.
+
+| option | why not |
+| --- | --- |
+| Send all private data again after each grant | It doubles a login into a private crowd, out of a throttled viewer's budget |
+| Pay all debts at a grant | Up to 200 kB at once, for a viewer that may have 4 kB a second |
+| Note the step of every enter | A table for each viewer, as large as its set |
+| **Note only those private enters whose data is newer than the viewer's oldest debt, until that debt is paid** | Chosen (`Reveals`). A viewer with no recent grant pays one comparison a frame |
+
+A root's new layer needs no note. It now counts as new data for the whole group, as it always did for the root. A claimed version is not believed of a private object,
+so after a reconnection one that has changed since its enter is sent with its data.
+
+A row also sent a record of new data to all its seats if any of them lacked that. Each seat is now asked for itself.
+
+## A neighbour's budget
+
+With a neighbour who sees the layer and has 20 kB a second, 14 of the test's 16 plots still differ. With 4 kB none does. We charged that neighbour the same made-up bytes in both pasts, and all 16 were equal.
+So the one thing that gets through is how much budget the neighbour has left. That decides how many public objects are in its near list, and so whose predictors its district keeps.
+
+We judged that this tells of the neighbour, and of no hidden object. It has no id, place or value in it, and the neighbour's link, its own choice of budget and its public events move it in the same way.
+The only cure is to share nothing between viewers whose layers differ. A world that gives each player a layer for its home would then encode every change once for each viewer.
+Keeping apart only those who are throttled doesn't help, since their leaving would show.
 
 ## What else we looked at
 

@@ -14,6 +14,7 @@ const INSIDER: u64 = 2;
 const OUTSIDERS: [u64; 2] = [4, 5];
 const CART: u64 = 10;
 const DANCER: u64 = 11;
+const AT_THE_LIMIT: Turns = Turns::Rationed(20_000);
 const STARVED: Turns = Turns::Rationed(4_000);
 const BYSTANDERS: std::ops::Range<u64> = 100..400;
 const WATCHED_FROM_M: i32 = -4;
@@ -114,8 +115,8 @@ fn frames(reveal: Reveal, plot: Plot, is_wild: bool) -> Vec<Vec<u8>> {
     let mut stage = Stage::new();
     // The end of the hidden past then falls early in an epoch of drifts, and is remembered for long.
     (0..60).for_each(|_| stage.step([]));
-    // What a rationed neighbour sees can shift how its row's updates are encoded, as the guide says.
-    if !matches!(plot.turns, Turns::Rationed(_)) {
+    // How much of its budget a neighbour has left can shift how its row's updates are encoded, as the guide says.
+    if plot.turns != AT_THE_LIMIT {
         stage.edit(INSIDER, grant_room);
     }
     [INSIDER].into_iter().chain(OUTSIDERS).for_each(|id| stage.put(id, east(WATCHED_FROM_M)));
@@ -189,7 +190,7 @@ fn first_difference(reveal: Reveal, plot: Plot) -> Option<i32> {
 
 #[track_caller]
 fn check(reveal: Reveal) {
-    for turns in [Turns::EachTick, Turns::WithLessDetail, Turns::Rationed(20_000), STARVED] {
+    for turns in [Turns::EachTick, Turns::WithLessDetail, AT_THE_LIMIT, STARVED] {
         for sequel in [Sequel::Walks, Sequel::Chats, Sequel::Rests(26), Sequel::Rests(70)] {
             let plot = Plot { secret: Secret::Bytes, sequel, turns };
             assert_eq!(first_difference(reveal, plot), None, "{plot:?}");
