@@ -985,3 +985,8 @@ At d6da7c3e one viewer had it 7 ms late. Now two have it 3 or 4 ms late, and the
 
 `400000895 --hostile --links internet` is up to 9 ms late (D1), and `5400052324 --hostile` leaves a region without an owner for 5.1 s (D3). Both passed at d6da7c3e, and are now in `known-failures.txt`.
 Neither is fixed: [the one fix that we tried](feed-leases.md#a-first-lease) made two other seeds fail. These lines have had no second reading.
+
+## Hidden data is no longer an expected failure
+
+In `view/tests/view/hidden_motion.rs`, every plot now has hidden data, where only those with prompt viewers did. Each also compares what a moving view hands on, and the answer to a claimed version.
+The starved plots now have a neighbour who sees the layer. Nothing was loosened.
