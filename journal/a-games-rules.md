@@ -52,6 +52,19 @@ Anyone may drive through, and an expiry can't be refused. So a held or driven th
 | At the account's home, read at each Hello | A commit for each connection, and open sessions would still have to be found |
 | **In region 0, whose news each server reads once a second** | One small request a second for each server, and none for a Hello. A lost message only delays a ban |
 
+That design had three holes. A server that started while region 0 was stopped gave up on the list, and let everybody in. A ban that was acknowledged just before the stop reached no server.
+And a fresh fetch emptied the copy at its first page, so the bans on later pages lapsed for a moment.
+
+| how to know the bans without region 0 | verdict |
+| --- | --- |
+| Refuse all players until it is back | After a power cut, one stopped region would close the world |
+| Ask the other servers, or keep a file | Nobody can tell whether such a copy is complete, and the last second's bans are in none |
+| Keep them in every region | 1,024 copies, and no ban while any region is stopped |
+| Write to a majority of five regions, and read a majority | A keeper that had missed a lifting would bring the ban back, once the others had forgotten it |
+| **Write to three regions, and read any one** | Nothing new is stored or sent. The price is that a ban is refused while any of the three is stopped, though the others take it |
+
+Bans that were set before this are in region 0 alone, until they are set again. Parcels and objects' rules have no such hole, since each is in the log of the region that judges by it.
+
 ## What the simulator found
 
 `--rules` has two services that set rules at random, and three hostile players.

@@ -985,3 +985,9 @@ At d6da7c3e one viewer had it 7 ms late. Now two have it 3 or 4 ms late, and the
 
 `400000895 --hostile --links internet` is up to 9 ms late (D1), and `5400052324 --hostile` leaves a region without an owner for 5.1 s (D3). Both passed at d6da7c3e, and are now in `known-failures.txt`.
 Neither is fixed: [the one fix that we tried](feed-leases.md#a-first-lease) made two other seeds fail. These lines have had no second reading.
+
+## Three keepers of bans
+
+| test | as strict? |
+| --- | --- |
+| `bans_hold_through_an_outage_and_are_fetched_afresh_after_a_long_one` names the keepers that run | Yes. It now also asks that bans hold between the pages of a fresh fetch |

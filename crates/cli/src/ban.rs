@@ -50,7 +50,7 @@ pub fn run(Args { account, length, reason, connection, .. }: Args) -> anyhow::Re
 }
 
 fn list(connection: &Connection, now_s: u64) -> anyhow::Result<()> {
-    let scan = connection.run(async |client| Ok(client.scan(Ban::KEEPER).await?))?;
+    let scan = connection.run(async |client| Ok(client.scan(Ban::FIRST_KEEPER).await?))?;
     for rule in scan.rules {
         if let SavedRule::Ruling(Ruling::Ban(Ban { account, until_s, reason })) = rule {
             let left =

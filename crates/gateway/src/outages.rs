@@ -44,6 +44,10 @@ impl Outages {
         self.regions.is_empty()
     }
 
+    pub fn has(&self, region: RegionId) -> bool {
+        self.regions.contains_key(&region)
+    }
+
     pub fn comebacks(&self) -> u64 {
         self.comebacks
     }

@@ -12,7 +12,7 @@ mod parcels;
 
 use std::collections::BTreeMap;
 
-use meridian_world::{Account, Area, Land, RegionId, Ruling, SavedRule, Stamp};
+use meridian_world::{Account, Area, Ban, Land, RegionId, Ruling, SavedRule, Stamp};
 use serde::{Deserialize, Serialize};
 
 pub use self::bans::BanPage;
@@ -104,10 +104,11 @@ impl Rulebook {
         self.bans.after(cursor)
     }
 
-    /// The rulings in force that the region `here` answers for. Each parcel has one such region.
+    /// The rulings in force that the region `here` answers for. Each has one such region.
     pub fn listed(&self, here: RegionId, land: &Land, now: Stamp) -> Vec<SavedRule> {
         let parcels = self.parcels.starting_in(land.area_of(here)).map(Ruling::Parcel);
-        parcels.chain(self.bans.in_force(now).map(Ruling::Ban)).map(SavedRule::Ruling).collect()
+        let bans = self.bans.in_force(now).filter(|_| here == Ban::FIRST_KEEPER);
+        parcels.chain(bans.map(Ruling::Ban)).map(SavedRule::Ruling).collect()
     }
 
     /// Drops the rulings from before `horizon` that no longer forbid anything.

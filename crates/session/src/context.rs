@@ -10,7 +10,7 @@ use meridian_protocol::wire::close::Reason;
 use meridian_region::Operation;
 use meridian_relay::{ToView, ViewId};
 use meridian_talk::Exchange;
-use meridian_world::{Ban, Moment, ObjectId, Place, ServerId, Stamp, Version};
+use meridian_world::{Moment, ObjectId, Place, ServerId, Stamp, Version};
 
 use crate::{
     SessionCounters, Signer, attendance::Attendance, ban_list::BanList, farewell::Farewell,
@@ -192,7 +192,7 @@ impl Shared {
         knows_rules: bool,
     ) -> Result<(), Farewell> {
         if !self.bans.is_ready() && who.is_player() && self.authenticator.has_keys() {
-            let problem = "the server has just started, and doesn't know yet who is banned";
+            let problem = "the server has yet to learn who is banned; try another";
             return Err(Farewell::new(Reason::Unavailable, problem));
         }
         let Some(ban) = who.name().and_then(|it| self.bans.find(it, cx.wall_clock)) else {
@@ -205,10 +205,11 @@ impl Shared {
 
     /// Asks for news of bans when that is due. A cluster with no keys seldom has players to ban.
     pub fn poll_bans(&mut self, cx: &mut Context) {
+        let has_owner = |region| cx.gateway.has_owner(region);
         if (self.authenticator.has_keys() || !self.accounts.is_empty())
-            && let Some(read) = self.bans.poll(cx.real_now)
+            && let Some((keeper, read)) = self.bans.poll(cx.real_now, &cx.map.world.land, has_owner)
         {
-            cx.ask((ConnectionId::SERVER, Subject::Region(Ban::KEEPER)), (0, read), None);
+            cx.ask((ConnectionId::SERVER, Subject::Region(keeper)), (0, read), None);
         }
     }
 

@@ -137,8 +137,8 @@ impl<O: Outlet> Sessions<O> {
         to: ConnectionId,
         reply: (Pending, Option<Answer>),
     ) -> u64 {
-        if let Operation::ReadBans(cursor) = reply.0.operation {
-            self.shared.bans.handle_answer(cursor, reply.1);
+        if let Operation::ReadBans(_) = reply.0.operation {
+            self.shared.bans.handle_answer(reply.1);
             return 0;
         }
         // An answer that nobody was sent is never read.

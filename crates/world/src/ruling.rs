@@ -40,8 +40,14 @@ pub struct Ban {
 impl Ban {
     /// The latest time, which JavaScript can still hold exactly.
     pub const FOR_GOOD_S: u64 = (1 << 53) - 1;
-    /// The region that keeps all bans.
-    pub const KEEPER: RegionId = RegionId(0);
+    /// The keeper whose scans list the bans.
+    pub const FIRST_KEEPER: RegionId = RegionId(0);
+
+    /// Each of these regions keeps all bans, so any one that runs can tell them. A small land names some twice.
+    pub fn keepers(land: &Land) -> [RegionId; 3] {
+        let count = land.region_count() as u32;
+        [Self::FIRST_KEEPER, RegionId(count / 2), RegionId(count - 1)]
+    }
 
     /// Whether it is in force at this time of day.
     pub fn holds_at(&self, wall_clock: Stamp) -> bool {
@@ -95,7 +101,7 @@ impl Ruling {
             Self::Parcel(parcel) => {
                 land.area_of(region).widened(Parcel::KNOWN_WITHIN_MM).gap_squared(parcel.area) == 0
             }
-            Self::Ban(_) => region == Ban::KEEPER,
+            Self::Ban(_) => Ban::keepers(land).contains(&region),
         }
     }
 }

@@ -2,6 +2,7 @@
 
 mod attachments;
 mod avatars;
+mod bans;
 mod budgets;
 mod bystanders;
 mod clocks;
