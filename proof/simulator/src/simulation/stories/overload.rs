@@ -1,6 +1,8 @@
 //! Machines that are short of CPU may slow distant objects, but near ones must not pause for over 5 s.
 
+use meridian_access::Grant;
 use meridian_checker::{Excuse, Scope};
+use meridian_world::Layer;
 use rayon::prelude::*;
 
 use super::*;
@@ -91,6 +93,21 @@ fn near_objects_keep_moving_when_a_server_fails_while_all_have_a_fifth_of_their_
     }
     let pause_ms = longest_pause_ms(cities);
     assert!(pause_ms <= 5000.0, "known issue D3: near objects paused for {pause_ms} ms");
+}
+
+/// A lease then takes longer to come than it lasts. Frames that waited for one would pause for over 10 s in each city.
+#[test]
+fn players_with_a_private_layer_get_frames_while_all_servers_have_a_quarter_of_their_cpu() {
+    let mut cities = throttled_cities(&[0, 1, 2, 3], 25);
+    for role in cities.iter_mut().flat_map(|city| city.roles.iter_mut().step_by(5)) {
+        role.grant = role.avatar.map(|(id, _)| {
+            let grant = Grant::new(format!("p{id}"), meridian_access::Role::Player);
+            Grant { avatar: Some(id), layers: vec![Layer(7)].into(), ..grant }
+        });
+    }
+    let pauses_ms = Vec::from_par_iter(cities.into_par_iter().map(pause_ms));
+    let mean_ms = pauses_ms.iter().sum::<f64>() / pauses_ms.len() as f64;
+    assert!(mean_ms <= 5000.0, "near objects paused for {pauses_ms:?} ms");
 }
 
 /// It once dropped entries for all of 10 s, and catching up on those then prolonged its rest.
