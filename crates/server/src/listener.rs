@@ -47,6 +47,11 @@ impl Listener {
         self.state == State::Ready
     }
 
+    /// Whether none is waiting, not even for a file.
+    pub fn is_drained(&self) -> bool {
+        self.state == State::Drained
+    }
+
     pub fn accept(&mut self) -> Option<TcpStream> {
         if self.state == State::Drained {
             return None;

@@ -382,7 +382,9 @@ impl Peers {
 
     /// Takes the next link that another server has dialled, if there is one.
     fn take_link(&mut self, now: Moment) -> Option<io::Result<()>> {
-        let has_room = self.make_room(now);
+        // In a large cluster, looking for room takes a pass over hundreds of links.
+        let is_called = matches!(&self.inlet, Inlet::Listener(it, _) if !it.is_drained());
+        let has_room = is_called && self.make_room(now);
         match &mut self.inlet {
             Inlet::Listener(..) if !has_room => None,
             Inlet::Listener(listener, _) => listener.accept().map(|tcp| self.accept(now, tcp)),
