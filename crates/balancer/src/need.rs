@@ -36,7 +36,7 @@ pub(crate) struct Peers {
     typical_weight: u64,
     total_weight: u64,
     own_weight: u64,
-    /// About how much the typical weight has risen in the last few seconds.
+    /// About how much the typical weight has risen in the last second.
     typical_growth: u64,
     /// Until then views may be coming from a server that has failed, or back to this one.
     recovers_until: Moment,
@@ -91,18 +91,18 @@ impl Peers {
     fn note_typical(&mut self, now: Moment, weight: u64) {
         let before = std::mem::replace(&mut self.typical_weight, weight);
         let forgotten =
-            self.reviewed_at.map_or(1.0, |then| (now - then).div_duration_f32(timing::RECOVERY));
+            self.reviewed_at.map_or(1.0, |then| (now - then).div_duration_f32(timing::SETTLING_IN));
         let growth = self.typical_growth.saturating_add(weight).saturating_sub(before);
         self.typical_growth = (growth as f32 * (1.0 - forgotten)) as u64;
     }
 
     /// Whether a region whose views have this `weight` is a crowd. In a small cluster it need only outweigh
     /// all the rest. A rush is about to make one, and its views have `new_weight`. While the whole
-    /// world fills, every region has many new views, so a rush must stand out from those.
+    /// world fills, every region has many new views, so a rush must bring twice as many as a typical server gains.
     pub fn is_crowd(&self, now: Moment, weight: u64, new_weight: u64) -> bool {
         let least_rush = LEAST_RUSH.max(self.typical_weight / TYPICAL_OVER_RUSH);
-        let is_rush =
-            new_weight >= least_rush.max(self.typical_growth) && now >= self.recovers_until;
+        let is_rush = new_weight >= least_rush.max(self.typical_growth.saturating_mul(2))
+            && now >= self.recovers_until;
         weight / CROWD_OVER_TYPICAL > self.typical_weight || weight > self.total_weight || is_rush
     }
 
