@@ -106,6 +106,7 @@ impl Grant {
         if change.edit.extras_patch().is_some_and(|patch| patch.access.is_some())
             || (is_camera && !self.camera)
             || change.edit.area().is_some()
+            || matches!(change.edit, Edit::DeleteInArea(_))
             || change.edit.sets_rules()
             || (layer.is_some_and(Layer::is_private) && avatar.is_none())
         {

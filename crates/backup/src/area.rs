@@ -5,11 +5,10 @@ use std::{
     iter::successors,
 };
 
-use futures_util::{StreamExt, stream};
-use meridian_client::{Client, Error};
+use meridian_client::Client;
 use meridian_world::{
     Area, Change, Edit, HashMap, HashSet, MAX_GROUP_DEPTH, MAX_GROUP_RADIUS_MM, Object, ObjectId,
-    Place, Refusal, Ruling, SavedRule, Version,
+    Place, Ruling, SavedRule, Version,
 };
 
 use crate::{
@@ -18,10 +17,6 @@ use crate::{
     pipeline::Pipeline,
     sorter::Sorter,
 };
-
-const READS_AT_ONCE: usize = 128;
-/// An object that changes faster than it can be read and deleted, but stays in the area, is then deleted at any version.
-const CAREFUL_ATTEMPTS: usize = 5;
 
 /// What a [`Replacement`] did.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -193,60 +188,34 @@ impl Replacement {
         Ok(Replaced { imported, deleted, taken, ridden })
     }
 
-    /// Deletes the doomed objects, and judges again any that has changed meanwhile. Returns those that have got away.
+    /// Deletes the doomed objects, and returns those that have got away.
     async fn delete(&self, client: &Client) -> Result<HashSet<ObjectId>, ImportError> {
         // Being carried off takes no version, so a part that won't be created again goes only with its parent.
         let goes_with_parent = |id: &ObjectId, it: &Doomed| {
             !self.wanted.contains_key(id)
                 && it.parent.is_some_and(|it| self.doomed.contains_key(&it))
         };
-        let tops = self.doomed.iter().filter(|(id, it)| !goes_with_parent(id, it));
-        let mut due =
-            Vec::from_iter(tops.map(|(&id, it)| deletion(id, Some(it.version), it.is_inside)));
+        // Children go first, since they would take a version and stand alone once their parent has gone.
+        let mut levels = BTreeMap::<_, Vec<_>>::new();
+        for (&id, doomed) in self.doomed.iter().filter(|(id, it)| !goes_with_parent(id, it)) {
+            // What hangs from an object outside the area stays.
+            let (edit, expected) = match doomed.is_inside {
+                true => (Edit::DeleteInArea(self.area), None),
+                false => (Edit::Delete, Some(doomed.version)),
+            };
+            let depth = successors(Some(doomed), |it| self.doomed.get(&it.parent?)).count();
+            levels.entry(depth).or_default().push(Change { id, edit, expected });
+        }
         let mut escaped = HashSet::default();
-        for attempt in 1.. {
+        for level in levels.into_values().rev() {
             let mut pipeline = Pipeline::new(client);
-            for change in due.drain(..) {
+            for change in level {
                 pipeline.push(change, None).await?;
             }
-            let read = async |id| (id, client.read(id).await);
-            let mut readings =
-                stream::iter(pipeline.outdated().await?).map(read).buffered(READS_AT_ONCE);
-            while let Some((id, reading)) = readings.next().await {
-                let object = match reading {
-                    Err(Error::Refused(Refusal::UnknownId)) => continue,
-                    reading => reading.map_err(|error| ImportError::Interrupted(id, error))?,
-                };
-                let is_inside = self.has_stayed(&object);
-                if is_inside || self.wanted.get(&id).is_some_and(|it| is_alike(&it.object, &object))
-                {
-                    let expected = (attempt < CAREFUL_ATTEMPTS).then_some(object.version);
-                    due.push(deletion(id, expected, is_inside));
-                } else {
-                    escaped.insert(id);
-                }
-            }
-            if due.is_empty() {
-                break;
-            }
+            escaped.extend(pipeline.outdated().await?);
         }
         Ok(escaped)
     }
-
-    /// Whether a doomed object that has changed since the world was read is in the area.
-    fn has_stayed(&self, object: &Object) -> bool {
-        let Doomed { parent, is_inside, .. } = self.doomed[&object.id];
-        match object.data.parent() {
-            _ if object.data.extras().is_avatar => false,
-            None => self.area.contains(object.pose.place),
-            now => is_inside && now == parent,
-        }
-    }
-}
-
-/// What hangs from an object outside the area stays.
-fn deletion(id: ObjectId, expected: Option<Version>, is_inside: bool) -> Change {
-    Change { id, edit: Edit::deletion(is_inside, None), expected }
 }
 
 /// A file may have a cycle.

@@ -161,9 +161,12 @@ impl wire::Change {
             Edit::DeleteWithChildren | Edit::DeleteInTerm { .. } => {
                 (Verb::DeleteWithChildren, None)
             }
+            Edit::DeleteInArea(_) => (Verb::DeleteInArea, None),
             Edit::Emit(_) => (Verb::Emit, None),
         };
         let Attachment { parent, offset } = change.edit.attachment();
+        let area =
+            if let Edit::DeleteInArea(it) = change.edit { Some(it) } else { change.edit.area() };
         Self {
             sequence,
             id: change.id.0,
@@ -176,7 +179,7 @@ impl wire::Change {
             offset: offset.map(Into::into),
             expected_version: change.expected.map(|version| version.0),
             properties: change.edit.properties().map(list).unwrap_or_default(),
-            area: change.edit.area().map(Into::into),
+            area: area.map(Into::into),
             radius_mm: if let Edit::Emit(it) = &change.edit { it.radius_mm } else { None },
             ..Self::default()
         }
@@ -231,6 +234,9 @@ impl TryFrom<wire::Change> for Change {
             Verb::Login => whole(patch, Edit::Login)?,
             Verb::Delete => Edit::deletion(false, change.tenure()?),
             Verb::DeleteWithChildren => Edit::deletion(true, change.tenure()?),
+            Verb::DeleteInArea => {
+                Edit::DeleteInArea(change.area.ok_or("a DELETE_IN_AREA needs an area")?.into())
+            }
             Verb::Emit => {
                 let payload = patch.data.unwrap_or_default();
                 Edit::Emit(

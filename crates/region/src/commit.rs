@@ -14,13 +14,13 @@ use crate::{
     format::Rules,
     handoff::{Handoff, Visit},
     horizon::Horizon,
+    passage,
     permit::{Permit, Site},
     receipts::Receipt,
     recent_events::RecentEvents,
     record::Record,
     request::Attempt,
     rulebook::Rulebook,
-    trespass,
 };
 
 /// A region, as one entry may alter it, and whoever hears of that.
@@ -171,8 +171,8 @@ impl<E: Effects> Commit<'_, E> {
 
     /// Makes a change or refuses it, and keeps its receipt. The caller must publish it.
     pub fn make(&mut self, attempt: Attempt, permit: Result<Permit, Refusal>) -> Outcome {
-        let outcome =
-            permit.map(|it| it.carry_out(self.forest, &self.land, self.uptime, self.rules));
+        let (now, (forest, site)) = (self.uptime, self.site());
+        let outcome = permit.map(|it| it.carry_out(forest, site, now));
         self.keep_receipt(attempt, outcome)
     }
 
@@ -183,8 +183,9 @@ impl<E: Effects> Commit<'_, E> {
         permit: Result<Permit, Refusal>,
         tops: &[ObjectId],
     ) -> Outcome {
-        let outcome = absence::with_stand_ins(self.forest, tops, |forest| {
-            permit.map(|permit| permit.carry_out(forest, &self.land, self.uptime, self.rules))
+        let (now, (forest, site)) = (self.uptime, self.site());
+        let outcome = absence::with_stand_ins(forest, tops, |forest| {
+            permit.map(|permit| permit.carry_out(forest, site, now))
         });
         self.keep_receipt(attempt, outcome)
     }
@@ -261,12 +262,13 @@ impl<E: Effects> Commit<'_, E> {
         let roots = before.0.keys().copied().filter(|&id| self.forest[id].parent().is_none());
         for root in Vec::from_iter(roots) {
             let (forest, site) = self.site();
-            if trespass::settle(root, forest, site)
-                && forest[root].version == before.0[&root].version
-            {
+            let fallen = passage::settle(root, forest, site);
+            if fallen.is_some() && forest[root].version == before.0[&root].version {
                 forest[root].take_version();
             }
-            self.publish_group(root, &before, self.residence(root), None);
+            for root in [root].into_iter().chain(fallen.into_iter().flatten()) {
+                self.publish_group(root, &before, self.residence(root), None);
+            }
         }
     }
 

@@ -89,7 +89,7 @@ fn come_back(
     ticket: Ticket,
     before: &mut Before,
 ) {
-    let (forest, child) = (&mut *commit.forest, ticket.child);
+    let ((forest, site), child) = (commit.site(), ticket.child);
     if forest.get(parent).is_some_and(|it| it.has_load()) {
         before.note(forest, parent);
     }
@@ -97,14 +97,14 @@ fn come_back(
     let absence = absence.filter(|it| it.stands_for(forest.downward(child).map(|it| it.id)));
     let Some(absence) = absence else {
         // A forced recovery has lost the parent, or its memory of the child.
-        return forest.let_off(child, &commit.land);
+        return forest.let_off(child, site.ground());
     };
     let hangs_from = absence.is_hanging().then_some(parent);
     absence.replay(forest);
     forest[child].links_mut().anchor = None;
     forest.relink(child, None, hangs_from);
     if !is_within_limits(forest, child) {
-        forest.let_off(child, &commit.land);
+        forest.let_off(child, site.ground());
     }
 }
 

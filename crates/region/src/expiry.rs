@@ -175,9 +175,8 @@ pub(crate) fn expire(commit: &mut Commit<impl Effects>, id: ObjectId) {
     let record = &mut commit.forest[id];
     if record.is_in_group() {
         let before = Before::of(commit.forest, id);
-        absence::with_stand_ins(commit.forest, &[id], |it| {
-            it.delete(id, &|_, _| false, &commit.land)
-        });
+        let (forest, site) = commit.site();
+        absence::with_stand_ins(forest, &[id], |it| it.delete(id, &|_, _| false, site.ground()));
         commit.publish_groups(before);
     } else {
         let deletion = Unpublished::of(id, record);

@@ -7,7 +7,7 @@
 use std::ops::{Index, IndexMut};
 
 use meridian_world::{
-    Land, Layer, Layers, MAX_GROUP_DEPTH, MAX_GROUP_OBJECTS, ObjectId, Place, Pose, RegionId,
+    Area, Land, Layer, Layers, MAX_GROUP_DEPTH, MAX_GROUP_OBJECTS, ObjectId, Place, Pose, RegionId,
     Stamp, Transform, Version,
 };
 use serde::Deserialize;
@@ -21,6 +21,7 @@ use crate::{
     horizon::Horizon,
     record::{Body, Record},
     record_table::{RecordTable, Records},
+    trespass::Ground,
 };
 
 /// Each level's rounding can put an object this much farther out than its offset is long.
@@ -174,6 +175,12 @@ impl Forest {
         }
         let transform = self.transform(id)?;
         Some(Pose { place: transform.place(land), rotation: transform.rotation(), ..pose })
+    }
+
+    /// Whether the object's root stands in `area`, with no avatar from the one up to the other.
+    pub fn stands_in(&self, id: ObjectId, area: Area) -> bool {
+        self.upward(id).all(|it| !it.record.is_avatar())
+            && self.root_of(id).record.pose().is_some_and(|it| area.contains(it.place))
     }
 
     /// The answer to a read of any id.
@@ -388,24 +395,39 @@ impl Forest {
     }
 
     /// Takes an object off its parent, if it has one, and leaves it where it is.
-    pub fn detach(&mut self, id: ObjectId, land: &Land) {
-        if let Some((parent, pose)) = self[id].parent().zip(self.world_pose(id, land)) {
-            if self.transform(id).is_some_and(|it| !it.is_on(land)) {
-                self.let_off_capped_riders(id, land);
+    pub fn detach(&mut self, id: ObjectId, ground: Ground) {
+        if let Some(transform) = self[id].parent().and_then(|_| self.transform(id)) {
+            if !transform.is_on(ground.land) {
+                self.let_off_capped_riders(id, ground);
             }
-            if let Some(passage) = self.passage_of(id, land) {
-                self[id].links_mut().passage = Some(Box::new(passage));
-            }
-            let layer = self.layer_once_detached(id, None, None);
-            self[id].put_down(pose.place, pose.rotation, layer);
-            self.relink(id, Some(parent), None);
+            self.detach_at(id, &transform, ground);
+        }
+    }
+
+    fn detach_at(&mut self, id: ObjectId, at: &Transform, ground: Ground) {
+        self.let_off_before_shift(id, at, ground);
+        if let Some(passage) = self.passage_of(id, ground) {
+            self[id].links_mut().passage = Some(passage);
+        }
+        let (parent, layer) = (self[id].parent(), self.layer_once_detached(id, None, None));
+        self[id].put_down(at.place(ground.land), at.rotation(), layer);
+        self.relink(id, parent, None);
+    }
+
+    /// An object is about to be put down `at` some place. If that is off the land it is put at the edge instead,
+    /// which must shift nothing onto a parcel. So such children are first put down by themselves.
+    pub fn let_off_before_shift(&mut self, id: ObjectId, at: &Transform, ground: Ground) {
+        for child in ground.shifted_onto_parcels(id, at, self) {
+            let pose = self[child].pose().expect("a child is a live object");
+            self.detach_at(child, &at.of_child(&pose), ground);
+            self[child].take_version();
         }
     }
 
     /// Detaches an object that nobody has sent a change, so it takes a version of its own.
-    pub fn let_off(&mut self, id: ObjectId, land: &Land) {
+    pub fn let_off(&mut self, id: ObjectId, ground: Ground) {
         if self[id].parent().is_some() {
-            self.detach(id, land);
+            self.detach(id, ground);
             self[id].take_version();
         }
     }
@@ -416,20 +438,20 @@ impl Forest {
         &mut self,
         id: ObjectId,
         is_doomed: &dyn Fn(ObjectId, &Record) -> bool,
-        land: &Land,
+        ground: Ground,
     ) -> Version {
         for child in self[id].children().to_vec() {
             if is_doomed(child, &self[child]) && !self[child].is_avatar() {
-                self.delete(child, is_doomed, land);
+                self.delete(child, is_doomed, ground);
             }
         }
-        self.cut_loose(id, land);
+        self.cut_loose(id, ground);
         self[id].delete()
     }
 
     /// An object that is detached while it is off the land is put at the land's edge, and takes along
     /// whatever hangs from it. For a rider with a cap on its speed, that would be an uncounted teleport.
-    fn let_off_capped_riders(&mut self, id: ObjectId, land: &Land) {
+    fn let_off_capped_riders(&mut self, id: ObjectId, ground: Ground) {
         let is_capped = |it: &Member| {
             it.record.is_avatar()
                 && (it.record.gait.is_some() || !it.record.rules().movement.may_teleport())
@@ -437,18 +459,18 @@ impl Forest {
         let riders = Vec::from_iter(self.downward(id).skip(1).filter(is_capped).map(|it| it.id));
         // The lowest first, since a rider may be off the land too, and carry another.
         for rider in riders.into_iter().rev() {
-            self.detach(rider, land);
+            self.detach(rider, ground);
             self[rider].take_version();
         }
     }
 
     /// Detaches an object's children, which take a version each, and then the object.
-    fn cut_loose(&mut self, id: ObjectId, land: &Land) {
+    fn cut_loose(&mut self, id: ObjectId, ground: Ground) {
         for child in self[id].children().to_vec() {
-            self.detach(child, land);
+            self.detach(child, ground);
             self[child].take_version();
         }
-        self.detach(id, land);
+        self.detach(id, ground);
     }
 
     /// Works out afresh the bounds of a root's group. They leave room for children that are away.
@@ -512,7 +534,7 @@ impl Forest {
         }
         let mut forest = Self::from_iter(group.0);
         let take = |id| {
-            forest.cut_loose(id, land);
+            forest.cut_loose(id, Ground::bare(land));
             (id, forest.take(id))
         };
         let taken = ids.into_iter().map(take).collect();

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Departure, InGroup, MAX_PLAYER_RECEIPTS, Transition, anchor::Anchor, forest::Forest,
-    format::Rules, receipts::FEW_RECEIPTS, record::Record,
+    format::Rules, receipts::FEW_RECEIPTS, record::Record, trespass::Ground,
 };
 
 /// A root, and all that hangs from it. Each object is followed at once by its own descendants.
@@ -39,7 +39,7 @@ impl Group {
     /// If it is on an excursion: its first object, detached where it was.
     pub fn top_put_down(&self, land: &Land) -> Option<Object> {
         let mut forest = Forest::from_iter(self.anchor().map(|_| self.0.clone())?);
-        forest.detach(self.root(), land);
+        forest.detach(self.root(), Ground::bare(land));
         forest[self.root()].object(self.root())
     }
 

@@ -79,7 +79,8 @@ impl HolderCheck {
             } else if is_held && !stranding::delays_fall(commit, id) {
                 let before = Before::of(commit.forest, id);
                 if commit.forest.comes_off_for(id, None) {
-                    absence::with_stand_ins(commit.forest, &[id], |it| it.detach(id, &commit.land));
+                    let (forest, site) = commit.site();
+                    absence::with_stand_ins(forest, &[id], |it| it.detach(id, site.ground()));
                 }
                 commit.forest[id].end_tenure(tenure);
                 commit.publish_groups(before);

@@ -66,6 +66,7 @@ mod outbox;
 mod packing;
 mod paged_list;
 mod pages;
+mod passage;
 mod permit;
 mod placement;
 mod plan;

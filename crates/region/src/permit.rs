@@ -50,7 +50,7 @@ impl<'a> Permit<'a> {
         let charges = match (rights, &mut plan) {
             (Some(rights), Plan::Put(state)) => rights.check_effects(state)?,
             (None, Plan::Put(state)) => {
-                trespass::note_gift(attempt, state, forest, site);
+                trespass::follow_service(attempt, state, forest, site);
                 Charges::new()
             }
             _ => Charges::new(),
@@ -147,13 +147,13 @@ impl<'a> Permit<'a> {
     /// Makes the change, and returns the object's version. Nothing may have altered `forest` since
     /// the permit was granted.
     #[inline]
-    pub fn carry_out(self, forest: &mut Forest, land: &Land, now: Uptime, rules: Rules) -> Version {
+    pub fn carry_out(self, forest: &mut Forest, site: Site, now: Uptime) -> Version {
         let Self { attempt, plan, charges } = self;
         for (payer, gait) in charges {
             **forest[payer].gait.get_or_insert_default() = gait;
         }
         if let Plan::Put(state) = &plan {
-            state.left_behind.iter().for_each(|&rider| forest.let_off(rider, land));
+            state.left_behind.iter().for_each(|&rider| forest.let_off(rider, site.ground()));
         }
         let (id, record) = (attempt.id(), &mut forest[attempt.id()]);
         record.is_unused = false;
@@ -168,12 +168,12 @@ impl<'a> Permit<'a> {
                     attempt.edit().deletes_children()
                         && attempt.player().is_none_or(|it| rights::may_delete(it, id, record))
                 };
-                forest.delete(id, &is_doomed, land)
+                forest.delete(id, &is_doomed, site.ground())
             }
             Plan::Put(mut state) => {
                 let passage = state.passage.take();
                 let (version, old_parent, parent) = (state.version, record.parent(), state.parent);
-                if record.body.is_none() && rules.are_since_8() {
+                if record.body.is_none() && site.rules.are_since_8() {
                     record.created = version;
                 }
                 put(record, state, attempt, now);

@@ -8,11 +8,11 @@ use meridian_world::{
 use crate::{
     forest::Forest,
     format::Rules,
+    passage::Passage,
     placement::Placement,
     record::{Body, Record},
     request::Attempt,
     saved::Saved,
-    trespass::Passage,
 };
 
 pub(crate) enum Plan {
@@ -56,7 +56,16 @@ impl Plan {
         let mut saved = access.map(|access| record.saved.after(access)).transpose()?;
         let (pose, data) = match (edit, &record.body) {
             (Edit::Emit(_), _) => return Ok(Self::Emit),
-            (Edit::Delete | Edit::DeleteWithChildren | Edit::DeleteInTerm { .. }, _) => {
+            (&Edit::DeleteInArea(area), _) if !forest.stands_in(attempt.id(), area) => {
+                return Err(Refusal::WrongVersion);
+            }
+            (
+                Edit::Delete
+                | Edit::DeleteWithChildren
+                | Edit::DeleteInTerm { .. }
+                | Edit::DeleteInArea(_),
+                _,
+            ) => {
                 return Ok(Self::Delete);
             }
             (Edit::Update(patch), None) if SavedAvatar::takes(patch) => {
@@ -79,6 +88,10 @@ impl Plan {
                     extras.settings.layers = record.saved.spare(&extras.settings.layers);
                 });
                 saved = record.saved.avatar().map(|_| record.saved.with_avatar(None));
+                if matches!(edit, Edit::Login(..)) && rules.are_since_11() {
+                    let account = attempt.player().and_then(|it| it.account.clone());
+                    saved = Some(record.saved.with_account(account));
+                }
                 (*pose, Some(data))
             }
         };

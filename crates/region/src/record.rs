@@ -23,10 +23,10 @@ use crate::{
     gait::Gait,
     hold::Lease,
     horizon::Retention,
+    passage::Passage,
     receipts::Receipts,
     recent_events::RecentEvents,
     saved::Saved,
-    trespass::Passage,
 };
 
 /// An id's object, or what remains of it after a deletion.
@@ -120,7 +120,7 @@ pub(crate) struct Links {
     /// Word of any of these might have done as well.
     #[serde(with = "since_8")]
     pub other_obstacles: Box<[Absentee]>,
-    /// Present while a player holds or drives it, in a world that has parcels.
+    /// Present while a player holds it, or drives it in a world that has parcels.
     #[serde(with = "since_10")]
     pub passage: Option<Box<Passage>>,
     #[serde(skip)]
@@ -200,6 +200,10 @@ impl Record {
     #[inline]
     pub fn anchor(&self) -> Option<&Anchor> {
         self.links.as_ref()?.anchor.as_deref()
+    }
+
+    pub fn passage(&self) -> Option<&Passage> {
+        self.links.as_ref()?.passage.as_deref()
     }
 
     pub fn absences(&self) -> impl Iterator<Item = (&Ticket, &Absence)> {
@@ -297,7 +301,7 @@ impl Record {
                 && links.anchor.iter().all(|it| self.parent().is_some() && it.fits(land))
                 && links.obstacle.iter().all(|it| land.has(it.1.region))
                 && links.other_obstacles.iter().all(|it| land.has(it.region))
-                && links.passage.iter().all(|it| land.contains(it.place))
+                && links.passage.iter().all(|it| it.fits(land))
                 && links.absences.values().all(|it| it.fits(land))
         };
         self.body.iter().all(|body| body.pose.fits_with(&body.data, land))
@@ -333,8 +337,9 @@ impl Record {
 
     /// Deletes an object that has neither parent nor children, and returns the deletion's version.
     pub fn delete(&mut self) -> Version {
-        if let Some(avatar) = self.body.as_ref().and_then(|it| SavedAvatar::of(it.pose, &it.data)) {
-            self.saved = self.saved.with_avatar(Some(avatar));
+        let avatar = self.body.as_ref().and_then(|it| SavedAvatar::of(it.pose, &it.data));
+        if avatar.is_some() || self.saved.account().is_some() {
+            self.saved = self.saved.with_avatar(avatar);
         }
         if let (Some(gait), Some(body)) = (&mut self.gait, self.body.take()) {
             gait.last_place = Some(body.pose.place);

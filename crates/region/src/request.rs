@@ -2,12 +2,13 @@
 
 use meridian_world::{
     Account, Change, CutRequest, Edit, Land, Layers, ObjectId, Patch, Refusal, RegionId, Stamp,
+    Threshold,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Cursor, Pace, Replaced,
-    format::{Rules, since_10},
+    format::{Rules, since_10, since_11},
     receipts::Author,
     record::Record,
 };
@@ -251,6 +252,9 @@ pub struct Player {
     /// Its account, unless no rule could name that.
     #[serde(with = "since_10")]
     pub account: Option<Account>,
+    /// The world's threshold, if the change is a boarding. The region judges by it what no view was asked about.
+    #[serde(with = "since_11")]
+    pub threshold: Option<Threshold>,
 }
 
 impl Player {

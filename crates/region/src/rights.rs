@@ -15,11 +15,12 @@
 
 use std::borrow::Cow;
 
-use meridian_world::{ControlChange, Edit, Layer, Layers, ObjectId, Refusal};
+use meridian_world::{ControlChange, Edit, Layer, Layers, ObjectId, Refusal, Viewpoint};
 
 use crate::{
     Player,
     forest::{Forest, Member},
+    format::Rules,
     permit::Site,
     plan::State,
     record::Record,
@@ -28,12 +29,33 @@ use crate::{
     trespass,
 };
 
-/// Whether it is a player's change to an id that is not its own.
+/// Whether it is a player's change to an id that is not its own, or that is a part of another's object.
 #[inline]
-pub(crate) fn is_stranger(attempt: Attempt, forest: &Forest) -> bool {
+pub(crate) fn is_stranger(attempt: Attempt, forest: &Forest, rules: Rules) -> bool {
     let id = attempt.id();
-    let player = attempt.player().filter(|_| !attempt.submission.as_avatar);
-    player.is_some_and(|it| !forest.get(id).map_or(it.has_id(id), |record| it.owns(id, record)))
+    let player = attempt.player().filter(|_| !attempt.submission.as_avatar && rules.are_since_10());
+    player.is_some_and(|player| match forest.get(id) {
+        Some(record) => !player.owns(id, record) || is_part_of_anothers(player, id, forest, rules),
+        None => !player.has_id(id),
+    })
+}
+
+/// Whether an object hangs from a thing that another account owns, or from one that the player hung it on and has
+/// since lost. Nearly any change to it would show where that thing is.
+fn is_part_of_anothers(player: &Player, id: ObjectId, forest: &Forest, rules: Rules) -> bool {
+    let things = || forest.upward(id).take_while(|it| !it.record.is_avatar());
+    let has_hung = |Member { id, record, .. }: Member| {
+        let holder = record.control().holder;
+        record.is_hung_by_player()
+            && if holder.is_some() { holder == player.avatar } else { player.owns(id, record) }
+    };
+    // A service that lends out a turret has chosen to, whoever owns the ship.
+    let is_lent = || forest[id].tenure().is_some();
+    rules.are_since_11()
+        && things().zip(things().skip(1)).any(|(child, parent)| {
+            !player.owns(parent.id, parent.record)
+                && (has_hung(child) || parent.record.rules().owner.is_some() && !is_lent())
+        })
 }
 
 /// Whether a player's deletion of an ancestor may take this object along.
@@ -93,10 +115,23 @@ impl Rights<'_> {
         {
             return Err(Refusal::Reserved);
         }
+        let is_anothers = |id| is_part_of_anothers(self.player, id, self.forest, self.site.rules);
+        if matches!(edit.control(), Some(ControlChange::Use(_))) && is_anothers(self.attempt.id()) {
+            return Err(Refusal::Forbidden);
+        }
         let Some(parent) = edit.parent() else { return Ok(()) };
-        let is_own = self.player.owns(parent, &self.forest[parent]);
-        if !self.sees(self.forest.seen_layer(parent)) {
-            return Err(if is_own { Refusal::Forbidden } else { Refusal::UnknownParent });
+        let owns = self.player.owns(parent, &self.forest[parent]);
+        let is_own = owns && !is_anothers(parent);
+        // The session has asked its view only about ids that the token lacks.
+        let needs_sight = !is_own && self.player.has_id(parent) && self.site.rules.are_since_11();
+        if needs_sight && !self.is_in_sight(parent) {
+            return Err(Refusal::Forbidden);
+        } else if !self.sees(self.forest.seen_layer(parent)) {
+            return Err(if owns || needs_sight {
+                Refusal::Forbidden
+            } else {
+                Refusal::UnknownParent
+            });
         }
         // Its avatar may ride whatever it sees. Its objects may not be hung on other people's.
         if !is_own && !self.is_rider() && self.site.rules.are_since_10() {
@@ -130,6 +165,18 @@ impl Rights<'_> {
         let Self { player, attempt, forest, site } = *self;
         trespass::check(player, attempt, state, forest, site)?;
         Toll { attempt, forest, site }.charge(state)
+    }
+
+    /// Whether the change is a boarding from where the rule shows `parent`, or something that hangs from it.
+    fn is_in_sight(&self, parent: ObjectId) -> bool {
+        let (id, forest, land) = (self.attempt.id(), self.forest, self.site.land);
+        let eye = || {
+            let (avatar, place) = (forest[id].object(id)?, forest.world_place(id, land)?);
+            Some(Viewpoint::of(&avatar, place, self.player.threshold?))
+        };
+        let mut poses = forest.downward(parent).filter_map(|it| forest.world_pose(it.id, land));
+        matches!(self.attempt.edit(), Edit::Update(_))
+            && eye().is_some_and(|eye| poses.any(|pose| eye.reaches(&pose)))
     }
 
     fn sees(&self, layer: Layer) -> bool {

@@ -1,25 +1,32 @@
-//! What belongs to an avatar's record and not to its object, and so outlives a logout: the layers that it may
-//! not see whatever its token says, and the game's rules for it while it is logged out.
+//! What belongs to an avatar's record and not to its object, and so is sent to no viewer: the layers that it may
+//! not see whatever its token says, its player's account, and the game's rules for it while it is logged out.
 
-use meridian_world::{Access, Layers, MAX_REVOCATIONS, Refusal, SavedAvatar};
+use meridian_world::{Access, Account, Layers, MAX_REVOCATIONS, Refusal, SavedAvatar};
 use serde::{Deserialize, Serialize};
 
 /// Nearly every record has nothing saved, and then pays for one pointer.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(from = "Stored", into = "Stored")]
-pub(crate) struct Saved(Option<Box<(Layers, Option<Box<SavedAvatar>>)>>);
+pub(crate) struct Saved(Option<Box<(Layers, Option<Presence>)>>);
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+enum Presence {
+    LoggedIn(Account),
+    LoggedOut(Box<SavedAvatar>),
+}
 
 /// Before format 10 this was an optional set of layers, which is stored just as the first two kinds are.
 #[derive(Serialize, Deserialize)]
 enum Stored {
     Nothing,
     Revocations(Layers),
-    Both(Layers, Box<SavedAvatar>),
+    LoggedOut(Layers, Box<SavedAvatar>),
+    LoggedIn(Layers, Account),
 }
 
 impl Saved {
-    fn new(revoked: Layers, avatar: Option<Box<SavedAvatar>>) -> Self {
-        Self((!revoked.is_empty() || avatar.is_some()).then(|| Box::new((revoked, avatar))))
+    fn new(revoked: Layers, presence: Option<Presence>) -> Self {
+        Self((!revoked.is_empty() || presence.is_some()).then(|| Box::new((revoked, presence))))
     }
 
     pub fn is_empty(&self) -> bool {
@@ -32,20 +39,33 @@ impl Saved {
     }
 
     pub fn avatar(&self) -> Option<&SavedAvatar> {
-        self.0.as_ref()?.1.as_deref()
+        if let Some(Presence::LoggedOut(it)) = &self.0.as_ref()?.1 { Some(it) } else { None }
+    }
+
+    /// That of the player who is logged in as the avatar.
+    pub fn account(&self) -> Option<&Account> {
+        if let Some(Presence::LoggedIn(it)) = &self.0.as_ref()?.1 { Some(it) } else { None }
+    }
+
+    /// The same revocations, once this `account` has logged in.
+    pub fn with_account(&self, account: Option<Account>) -> Self {
+        Self::new(self.layers().cloned().unwrap_or_default(), account.map(Presence::LoggedIn))
     }
 
     /// The same revocations, with this `avatar` in place of any other.
     pub fn with_avatar(&self, avatar: Option<SavedAvatar>) -> Self {
-        Self::new(self.layers().cloned().unwrap_or_default(), avatar.map(Box::new))
+        Self::new(
+            self.layers().cloned().unwrap_or_default(),
+            avatar.map(Box::new).map(Presence::LoggedOut),
+        )
     }
 
     /// What is saved after `access`.
     pub fn after(&self, access: Access) -> Result<Self, Refusal> {
-        let (mut layers, avatar) = self.0.as_deref().cloned().unwrap_or_default();
+        let (mut layers, presence) = self.0.as_deref().cloned().unwrap_or_default();
         layers.set(access.layer(), matches!(access, Access::Revoke(_)));
         layers.validate(MAX_REVOCATIONS)?;
-        Ok(Self::new(layers, avatar))
+        Ok(Self::new(layers, presence))
     }
 
     /// Those of a token's layers that are not revoked.
@@ -62,7 +82,8 @@ impl From<Stored> for Saved {
         match stored {
             Stored::Nothing => Self::default(),
             Stored::Revocations(revoked) => Self::new(revoked, None),
-            Stored::Both(revoked, avatar) => Self::new(revoked, Some(avatar)),
+            Stored::LoggedOut(revoked, it) => Self::new(revoked, Some(Presence::LoggedOut(it))),
+            Stored::LoggedIn(revoked, it) => Self::new(revoked, Some(Presence::LoggedIn(it))),
         }
     }
 }
@@ -73,7 +94,8 @@ impl From<Saved> for Stored {
         match saved.0.map(|it| *it) {
             None => Self::Nothing,
             Some((revoked, None)) => Self::Revocations(revoked),
-            Some((revoked, Some(avatar))) => Self::Both(revoked, avatar),
+            Some((revoked, Some(Presence::LoggedOut(it)))) => Self::LoggedOut(revoked, it),
+            Some((revoked, Some(Presence::LoggedIn(it)))) => Self::LoggedIn(revoked, it),
         }
     }
 }

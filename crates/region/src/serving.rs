@@ -257,8 +257,7 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
     /// not show whether the id is in use.
     fn fence(&mut self, attempt: Attempt) -> Option<Outcome> {
         let Some(change) = attempt.edit().control() else {
-            let is_stranger = self.commit.rules.are_since_10()
-                && rights::is_stranger(attempt, self.commit.forest);
+            let is_stranger = rights::is_stranger(attempt, self.commit.forest, self.commit.rules);
             return is_stranger.then(|| self.turn_away(attempt, Refusal::NotOwner));
         };
         #[cfg(feature = "planted-bugs")]

@@ -3,33 +3,64 @@
 //! A region knows every parcel that its groups can reach. A change that puts an object farther away takes it
 //! on a [visit](crate::attaching) to the region there, which makes the change or refuses it.
 //!
-//! Anyone may walk or drive through a parcel, with whatever it holds. But a logout or an expiry can't be refused, and
-//! would leave those things there. So an object that a player holds or drives has a [`Passage`], and if it is left on
-//! such a parcel, it is put back. All that hangs from it goes along, so a change to a part is judged at that place too.
+//! What a player holds or drives may pass through a parcel, and [goes back](crate::passage) if it is left there. So a
+//! change to a part of it is judged at that place too.
 
 use meridian_world::{
     Account, Area, Edit, Land, MAX_GROUP_RADIUS_MM, ObjectId, Parcel, Place, Pose, Refusal,
-    RegionId, Rotation, Transform,
+    RegionId, Transform,
 };
-use serde::{Deserialize, Serialize};
 
 use crate::{
-    Player, absence,
+    Player,
     forest::Forest,
+    passage::{Passage, Spot, is_aboard},
     permit::Site,
     placement::Placement,
     plan::{self, State},
     request::Attempt,
 };
 
-/// Says that a player is taking an object along.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct Passage {
-    account: Option<Account>,
-    avatar: Option<ObjectId>,
-    /// Where in the world the player found the object, or last had it clear of others' parcels.
-    pub place: Place,
-    rotation: Rotation,
+/// What an object is put down on.
+#[derive(Clone, Copy)]
+pub(crate) struct Ground<'a> {
+    pub land: &'a Land,
+    /// Absent if its parcels are not heeded.
+    site: Option<Site<'a>>,
+}
+
+impl<'a> Site<'a> {
+    pub fn ground(self) -> Ground<'a> {
+        Ground { land: self.land, site: self.rules.are_since_11().then_some(self) }
+    }
+}
+
+impl<'a> Ground<'a> {
+    /// For a group that is in no region.
+    pub fn bare(land: &'a Land) -> Self {
+        Self { land, site: None }
+    }
+
+    pub fn overhang_mm(self, transform: &Transform) -> [i32; 2] {
+        self.site.map_or([0; 2], |_| transform.overhang_mm(self.land))
+    }
+
+    /// The children that might be shifted onto a parcel, if an object that is `at` a place off the land were put at the edge.
+    pub fn shifted_onto_parcels(
+        self,
+        id: ObjectId,
+        at: &Transform,
+        forest: &Forest,
+    ) -> Vec<ObjectId> {
+        let is_shifted = |it: &Site| it.parcels.are_in_use() && at.overhang_mm(self.land) != [0; 2];
+        let Some(site) = self.site.filter(is_shifted) else { return Vec::new() };
+        let (place, rotation) = (at.place(self.land), at.rotation());
+        let edge = Transform::of_root(&Pose { place, rotation, size_mm: 0 });
+        let may_be_closed = |area| !knows(site, area) || site.parcels.are_closed_to(None, area);
+        let lands_on_one =
+            |&child: &ObjectId| any_part(child, &edge, &may_be_closed, forest, self.land);
+        forest[id].children().iter().copied().filter(lands_on_one).collect()
+    }
 }
 
 /// The region that must judge a player's change, if this one doesn't know all the parcels that it may reach.
@@ -58,15 +89,21 @@ pub(crate) fn check(
     let Pose { place, rotation, .. } = state.pose;
     let is_a_wheel = state.parent.is_some() && !record.has_load();
     let stays = |old: Pose| old.place == place && (old.rotation == rotation || is_a_wheel);
-    if !site.parcels.are_in_use()
-        || record.is_avatar()
+    // The world's first parcel may come while a thing is held, and being carried is no change to it.
+    let is_handled = || {
+        site.rules.are_since_11()
+            && (record.passage().is_some() || state.parent.is_some_and(|it| forest[it].is_avatar()))
+    };
+    if record.is_avatar()
         || matches!(attempt.edit(), Edit::Login(..))
+        || !(site.parcels.are_in_use() || is_handled())
         || (state.parent == record.parent() && record.pose().is_some_and(stays))
     {
         return Ok(());
     }
     let after = Placement { parent: state.parent, place, rotation }.transform(forest);
     let is_known = state.parent.is_some()
+        || !site.parcels.are_in_use()
         || attempt.edit().place().is_none()
         || knows(site, reach(id, place, forest));
     let account = player.account.as_ref();
@@ -83,17 +120,10 @@ pub(crate) fn check(
             Some(parent) => new_origin(player, (id, state.pose), parent, forest, site)?,
             None => None,
         },
-        (true, true) => Some((after.place(site.land), after.rotation())),
-        (true, false) => {
-            let found = || forest.world_pose(id, site.land).map(|it| (it.place, it.rotation));
-            let earlier = forest.passage_of(id, site.land).map(|it| (it.place, it.rotation));
-            Some(earlier.or_else(found).ok_or(Refusal::OnParcel)?)
-        }
+        (true, true) => Some(Spot::of(&after, site.ground())),
+        (true, false) => Some(forest.last_clear_spot(id, site.ground()).ok_or(Refusal::OnParcel)?),
     };
-    let (account, avatar) = (player.account.clone(), player.avatar);
-    state.passage = Some(
-        origin.map(|(place, rotation)| Box::new(Passage { account, avatar, place, rotation })),
-    );
+    state.passage = Some(origin.map(|origin| Passage::new(account, player.avatar, origin)));
     Ok(())
 }
 
@@ -104,7 +134,7 @@ fn new_origin(
     parent: ObjectId,
     forest: &Forest,
     site: Site,
-) -> Result<Option<(Place, Rotation)>, Refusal> {
+) -> Result<Option<Spot>, Refusal> {
     let (account, whole) = (player.account.as_ref(), forest.whole_of(parent));
     let fits = match forest.transform_if_put_back(parent) {
         Some(above) => {
@@ -118,93 +148,65 @@ fn new_origin(
         return Ok(None);
     }
     let here = forest.transform(whole).filter(|it| !trespasses(whole, it, account, forest, site));
-    here.map(|it| Some((it.place(site.land), it.rotation()))).ok_or(Refusal::OnParcel)
+    here.map(|it| Some(Spot::of(&it, site.ground()))).ok_or(Refusal::OnParcel)
 }
 
-/// Gives a passage to an account's object that a service puts in a hand, as if its owner had picked it up there.
-pub(crate) fn note_gift(attempt: Attempt, state: &mut State, forest: &Forest, site: Site) {
-    let Some(hand) = attempt.edit().parent().filter(|&it| forest[it].is_avatar()) else { return };
-    let rules = state.data.as_ref().map_or(forest[attempt.id()].rules(), |it| &it.extras().rules);
-    if site.parcels.are_in_use() && rules.owner.is_some() {
-        let Pose { place, rotation, .. } = state.pose;
-        let after = Placement { parent: Some(hand), place, rotation }.transform(forest);
-        let (place, rotation) = (after.place(site.land), after.rotation());
-        let (account, avatar) = (rules.owner.clone(), Some(hand));
-        state.passage = Some(Some(Box::new(Passage { account, avatar, place, rotation })));
+/// Gives a service's change its passage. What it puts in a player's hand is as if that player had picked it up, and
+/// a part that falls off by a change of control keeps its share.
+pub(crate) fn follow_service(attempt: Attempt, state: &mut State, forest: &Forest, site: Site) {
+    let (id, edit, record) = (attempt.id(), attempt.edit(), &forest[attempt.id()]);
+    let is_placed = edit.is_a_move() || matches!(edit, Edit::Create(..));
+    if !is_placed && state.parent != record.parent() && site.rules.are_since_11() {
+        state.passage = Some(forest.passage_of(id, site.ground()));
     }
-}
-
-/// Ends the passage of a root that its player has left, and returns whether it had to be put back.
-pub(crate) fn settle(root: ObjectId, forest: &mut Forest, site: Site) -> bool {
-    let Some(passage) =
-        forest.passage_of(root, site.land).filter(|it| !is_aboard(it.avatar, root, forest))
-    else {
-        return false;
-    };
-    forest[root].links_mut().passage = None;
-    let account = passage.account.as_ref();
-    let is_astray =
-        forest.transform(root).is_some_and(|it| trespasses(root, &it, account, forest, site));
-    if is_astray {
-        let record = &mut forest[root];
-        record.put_down(passage.place, passage.rotation, record.layer());
-    }
-    is_astray
-}
-
-impl Forest {
-    /// That of the object, or else its share in that of its nearest ancestor that has one. What a rider holds has its own or none.
-    pub fn passage_of(&self, id: ObjectId, land: &Land) -> Option<Passage> {
-        let mut things = self.upward(id).take_while(|it| !it.record.is_avatar());
-        let passage = things.find_map(|it| it.record.links.as_ref()?.passage.as_deref())?;
-        if self[id].links.as_ref().is_some_and(|it| it.passage.is_some()) {
-            return Some(passage.clone());
+    let Some(hand) = state.parent.filter(|&it| is_placed && forest[it].is_avatar()) else { return };
+    let Pose { place, rotation, .. } = state.pose;
+    let after = Placement { parent: Some(hand), place, rotation }.transform(forest);
+    let here = Spot::of(&after, site.ground());
+    let owner = state.data.as_ref().map_or(record.rules(), |it| &it.extras().rules).owner.as_ref();
+    if !site.rules.are_since_11() {
+        if site.parcels.are_in_use() && owner.is_some() && edit.parent().is_some() {
+            state.passage = Some(Some(Passage::new(owner, Some(hand), here)));
         }
-        let back = self.transform_if_put_back(id)?;
-        Some(Passage { place: back.place(land), rotation: back.rotation(), ..passage.clone() })
-    }
-
-    /// Ends the object's own passage, and gives any new one to the thing that it is a part of.
-    pub fn set_passage(&mut self, id: ObjectId, passage: Option<Box<Passage>>) {
-        self[id].links.iter_mut().for_each(|links| links.passage = None);
-        if passage.is_some() {
-            let whole = self.whole_of(id);
-            self[whole].links_mut().passage = passage;
-        }
-    }
-
-    /// The object or its highest ancestor, short of any avatar.
-    fn whole_of(&self, id: ObjectId) -> ObjectId {
-        self.upward(id).take_while(|it| !it.record.is_avatar()).last().map_or(id, |it| it.id)
-    }
-
-    fn transform_if_put_back(&self, id: ObjectId) -> Option<Transform> {
-        let record = &self[id];
-        let pose = record.pose().filter(|_| !record.is_avatar())?;
-        Some(match record.links.as_ref().and_then(|it| it.passage.as_deref()) {
-            Some(&Passage { place, rotation, .. }) => {
-                Transform::of_root(&Pose { place, rotation, ..pose })
-            }
-            None => self.transform_if_put_back(record.parent_here()?)?.of_child(&pose),
-        })
+    } else if !record.is_avatar() && forest[hand].login().is_some_and(|it| it.is_player) {
+        // A login from before format 11 has left no account.
+        let account = forest[hand].saved.account().or(owner);
+        let is_clear = !trespasses(id, &after, account, forest, site);
+        let earlier = forest.last_clear_spot(id, site.ground()).filter(|_| !is_clear);
+        state.passage = Some(Some(Passage::new(account, Some(hand), earlier.unwrap_or(here))));
     }
 }
 
 /// Whether an object with this `transform`, or anything that it carries but for riders, is on a parcel of others.
-fn trespasses(
+pub(crate) fn trespasses(
     id: ObjectId,
     transform: &Transform,
     account: Option<&Account>,
     forest: &Forest,
     site: Site,
 ) -> bool {
-    let (record, place) = (&forest[id], transform.place(site.land));
-    let child_trespasses = |&child: &ObjectId| {
-        let pose = forest[child].pose().filter(|_| !forest[child].is_avatar());
-        pose.is_some_and(|it| trespasses(child, &transform.of_child(&it), account, forest, site))
-    };
-    site.parcels.are_closed_to(account, Area::under(place))
-        || record.children().iter().any(child_trespasses)
+    let is_closed = |area| site.parcels.are_closed_to(account, area);
+    is_closed(Area::under(transform.place(site.land)))
+        || forest[id]
+            .children()
+            .iter()
+            .any(|&it| any_part(it, transform, &is_closed, forest, site.land))
+}
+
+/// Whether `test` holds under a child, or under anything that it carries, with its parent `above`. Riders don't count.
+fn any_part(
+    id: ObjectId,
+    above: &Transform,
+    test: &impl Fn(Area) -> bool,
+    forest: &Forest,
+    land: &Land,
+) -> bool {
+    let record = &forest[id];
+    record.pose().filter(|_| !record.is_avatar()).is_some_and(|pose| {
+        let own = above.of_child(&pose);
+        test(Area::under(own.place(land)))
+            || record.children().iter().any(|&it| any_part(it, &own, test, forest, land))
+    })
 }
 
 /// Where an object's descendants can be, if it is at `place`.
@@ -220,14 +222,4 @@ fn reach(id: ObjectId, place: Place, forest: &Forest) -> Area {
 fn knows(site: Site, area: Area) -> bool {
     let known = site.land.area_of(site.here).widened(Parcel::KNOWN_WITHIN_MM);
     [area.min, area.max].into_iter().all(|[x, y]| known.contains(Place::new(x, y, 0)))
-}
-
-/// A driver that has set out for another parent counts, since it may come back.
-fn is_aboard(avatar: Option<ObjectId>, vehicle: ObjectId, forest: &Forest) -> bool {
-    avatar.is_some_and(|avatar| match forest.has(avatar) {
-        true => forest.upward(avatar).any(|it| it.id == vehicle),
-        false => absence::under(forest, &[vehicle]).into_iter().any(|(parent, ticket)| {
-            forest[parent].absence(ticket).is_some_and(|it| it.includes(avatar))
-        }),
-    })
 }

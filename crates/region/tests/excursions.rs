@@ -427,6 +427,7 @@ impl Writers {
             avatar: Some(ObjectId(avatar)),
             objects,
             most_carried: Some(4),
+            threshold: None,
             layers: [ROOM].into_iter().collect(),
             pace: None,
         };

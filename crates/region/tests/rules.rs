@@ -50,6 +50,7 @@ impl Town {
             objects: Some((ObjectId(avatar + 1), ObjectId(avatar + 20))),
             account: Some(if avatar == ADA { "ada" } else { "bob" }.into()),
             pace: Some(pace),
+            threshold: "0.02".parse().ok(),
             ..Player::default()
         });
         let outcome = self.edit(id, edit);
@@ -243,6 +244,59 @@ fn nor_can_it_delete_that_along_with_a_parent() {
     town.service(ADA + 2, sell_to(Some("bob")));
     town.by(ADA, ADA + 1, Edit::DeleteWithChildren).unwrap();
     assert_eq!(town.x_m(ADA + 2), 102);
+}
+
+#[test]
+fn nor_board_it_unless_it_is_in_sight() {
+    let (town, cart) = (&mut Town::new(), ADA + 1);
+    town.by(ADA, cart, create(100)).unwrap();
+    town.service(cart, sell_to(Some("bob")));
+    let seat = Pose { place: Offset::default().into(), ..pose(0) };
+    let login_aboard = Edit::Login(seat, Data::default().with_parent(Some(ObjectId(cart))));
+    // It is seen from 5 m.
+    for x_m in [105, 2500] {
+        town.by(BOB, cart, go(x_m)).unwrap();
+        for edit in [hang(cart, 0), login_aboard.clone()] {
+            assert_eq!(town.by(ADA, ADA, edit), Err(Refusal::Forbidden));
+        }
+    }
+    town.by(BOB, cart, go(104)).and(town.by(ADA, ADA, hang(cart, 0))).unwrap();
+}
+
+#[test]
+fn nor_find_it_by_a_part_that_it_has_left_on_it() {
+    for is_hung_by_a_service in [false, true] {
+        let (town, [cart, tag, bell, hook]) = (&mut Town::new(), [1, 2, 3, 4].map(|it| ADA + it));
+        [cart, tag, bell, hook].into_iter().for_each(|id| town.by(ADA, id, create(100)).unwrap());
+        town.by(ADA, tag, hang(cart, 0)).and(town.by(ADA, bell, hang(tag, 0))).unwrap();
+        if is_hung_by_a_service {
+            town.service(tag, hang(cart, 0));
+        }
+        town.service(cart, sell_to(Some("bob")));
+        town.by(BOB, cart, go(140)).unwrap();
+        for id in [tag, bell] {
+            for edit in [Edit::Update(Patch::detach()), hang(ADA, 0), Edit::Delete] {
+                assert_eq!(town.by(ADA, id, edit), Err(Refusal::NotOwner));
+            }
+            for other in [ADA, hook] {
+                assert_eq!(town.by(ADA, other, hang(id, 0)), Err(Refusal::Forbidden));
+            }
+        }
+        town.service(tag, Edit::Update(Patch { place: to(100).place, ..Patch::detach() }));
+        town.by(ADA, tag, Edit::DeleteWithChildren).unwrap();
+    }
+}
+
+#[test]
+fn the_same_holds_for_what_has_gone_back_to_the_game_and_for_a_part_that_is_only_held() {
+    let (town, tag, cup) = (&mut Town::new(), ADA + 1, GEM + 1);
+    town.service(GEM, sell_to(Some("ada")));
+    [create(100), lend_to(ADA)].into_iter().for_each(|edit| town.service(cup, edit));
+    town.by(ADA, tag, create(100)).and(town.by(ADA, tag, hang(GEM, 0))).unwrap();
+    town.as_holder(cup, Patch::attach(ObjectId(GEM))).unwrap();
+    town.service(GEM, sell_to(None));
+    assert_eq!(town.by(ADA, tag, Edit::Update(Patch::detach())), Err(Refusal::NotOwner));
+    assert_eq!(town.as_holder(cup, Patch::attach(ObjectId(ADA))), Err(Refusal::Forbidden));
 }
 
 #[test]
@@ -490,24 +544,78 @@ fn a_part_that_comes_off_on_a_parcel_goes_back_to_its_own_place() {
 }
 
 #[test]
-fn a_purchase_that_a_service_put_in_a_hand_is_not_left_on_a_parcel() {
-    let town = &mut Town::new();
+fn what_a_service_put_in_a_hand_is_left_only_where_that_player_may_build() {
+    for owner in [Some("ada"), Some("bob"), None] {
+        for (player, x_m) in [(ADA, 100), (BOB, 120)] {
+            let town = &mut Town::new();
+            town.give_bob(110);
+            [sell_to(owner), hang(player, 0)].into_iter().for_each(|edit| town.service(GEM, edit));
+            town.by(player, player, go(120)).unwrap();
+            town.service(GEM, Edit::Update(Patch::move_to_offset(Offset::new(0, 0, 500))));
+            town.by(player, player, Edit::Delete).unwrap();
+            assert_eq!(town.x_m(GEM), x_m, "{owner:?}");
+        }
+    }
+}
+
+#[test]
+fn what_was_picked_up_before_the_first_parcel_is_not_left_on_it() {
+    let (town, bag) = (&mut Town::new(), ADA + 1);
+    town.by(ADA, bag, create(100)).and(town.by(ADA, bag, hang(ADA, 0))).unwrap();
     town.give_bob(110);
-    [sell_to(Some("ada")), hang(ADA, 0)].into_iter().for_each(|edit| town.service(GEM, edit));
     town.by(ADA, ADA, go(120)).and(town.by(ADA, ADA, Edit::Delete)).unwrap();
+    assert_eq!(town.x_m(bag), 100);
+}
+
+#[test]
+fn nor_is_a_part_that_falls_off_when_a_service_takes_its_control_back() {
+    let (town, bag) = (&mut Town::new(), ADA + 1);
+    town.give_bob(110);
+    town.service(GEM, lend_to(ADA));
+    town.by(ADA, bag, create(100)).and(town.as_holder(GEM, Patch::attach(ObjectId(bag)))).unwrap();
+    town.by(ADA, bag, hang(ADA, 0)).and(town.by(ADA, ADA, go(120))).unwrap();
+    town.service(GEM, lend_to(BOB));
     assert_eq!(town.x_m(GEM), 100);
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_part_that_is_brought_back_onto_the_land_takes_no_child_onto_a_parcel() {
-    let (town, [handle, pole, sign]) = (&mut Town::new(), [1, 2, 3].map(|it| ADA + it));
-    town.give_bob(110);
-    [handle, pole, sign].into_iter().for_each(|id| town.by(ADA, id, create(10)).unwrap());
-    town.by(ADA, pole, hang(handle, -40)).unwrap();
-    // The sign is at 90 m, and at 120 m once the handle is deleted.
-    let outcome = town.by(ADA, sign, hang(pole, 120)).and(town.by(ADA, handle, Edit::Delete));
-    assert_eq!(outcome, Err(Refusal::OnParcel), "known issue: a part off the land");
+    for way in ["a deletion", "a deletion on a parcel", "a logout", "a logout on a parcel"] {
+        for (sign_m, stays_on) in [(120, false), (105, true)] {
+            let (town, [handle, pole, sign]) = (&mut Town::new(), [1, 2, 3].map(|it| ADA + it));
+            town.by(ADA, ADA, go(10)).unwrap();
+            [handle, pole, sign].into_iter().for_each(|id| town.by(ADA, id, create(10)).unwrap());
+            // The pole is 30 m off the land.
+            let top = if way.contains("logout") { ADA } else { handle };
+            town.by(ADA, pole, hang(top, -40)).and(town.by(ADA, sign, hang(pole, sign_m))).unwrap();
+            town.give_bob(110);
+            if way.contains("parcel") {
+                town.by(ADA, handle, hang(ADA, 0)).and(town.by(ADA, ADA, go(160))).unwrap();
+            }
+            town.by(ADA, top, Edit::Delete).unwrap();
+            let expected = if stays_on { (pole, [105_000, 0]) } else { (0, [90_000, 50_000]) };
+            let (_, parent, place) = town.stage.at(sign).unwrap();
+            assert_eq!((town.x_m(pole), (parent, place)), (0, expected), "{way}");
+        }
+    }
+}
+
+#[test]
+fn a_deletion_in_an_area_spares_what_has_left_and_what_an_avatar_carries() {
+    let (town, [cart, wheel]) = (&mut Town::new(), [GEM + 1, GEM + 2]);
+    let clear = Edit::DeleteInArea(Area { min: [90_000, 0], max: [110_000, 60_000] });
+    [cart, wheel].into_iter().for_each(|id| town.service(id, create(100)));
+    town.service(wheel, hang(cart, -15));
+    town.service(GEM, hang(ADA, 0));
+    for x_m in [111, 2500] {
+        town.service(cart, go(x_m));
+        for id in [cart, wheel, GEM, ADA] {
+            assert_eq!(town.edit(id, clear.clone()), Err(Refusal::WrongVersion));
+        }
+    }
+    town.service(cart, go(90));
+    town.service(cart, clear.clone());
+    assert_eq!(town.edit(wheel, clear), Err(Refusal::UnknownId));
 }
 
 #[test]

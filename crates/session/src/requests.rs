@@ -212,7 +212,9 @@ impl Requests {
             let layers = if as_avatar { Layers::NONE } else { layers.clone() };
             let account =
                 who.name().filter(|_| !(as_avatar && change.plain_move().is_some())).cloned();
-            Player { avatar, objects, layers, most_carried: caps.carried, pace, account }
+            let is_boarding = as_avatar && change.edit.parent().is_some();
+            let threshold = is_boarding.then_some(cx.map.world.threshold);
+            Player { avatar, objects, layers, most_carried: caps.carried, pace, account, threshold }
         });
         let is_seen = |it| matches!(it, ControlChange::Claim(_)) && veto.is_none();
         if !who.grant().may_read(change.id) && !change.edit.control().is_some_and(is_seen) {

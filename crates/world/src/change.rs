@@ -3,9 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Access, Blob, Control, ControlChange, Data, Emission, ExtrasPatch, Land, Layer, MAX_DATA_BYTES,
-    MAX_SIZE_MM, ObjectId, Outfit, Place, Pose, Properties, Rotation, RulesPatch, Tenure,
-    Threshold, Version,
+    Access, Area, Blob, Control, ControlChange, Data, Emission, ExtrasPatch, Land, Layer,
+    MAX_DATA_BYTES, MAX_SIZE_MM, ObjectId, Outfit, Place, Pose, Properties, Rotation, RulesPatch,
+    Tenure, Threshold, Version,
 };
 
 /// One request to alter one object.
@@ -41,6 +41,9 @@ pub enum Edit {
         /// Whether it is like [`Edit::DeleteWithChildren`], or else like [`Edit::Delete`].
         with_children: bool,
     },
+    /// A service's [`Edit::DeleteWithChildren`], which is made only if the object's root stands in this area, and
+    /// the object is no avatar and is carried by none. Otherwise it is refused as [`Refusal::WrongVersion`].
+    DeleteInArea(Area),
 }
 
 /// The fields that an update sets.
@@ -100,7 +103,13 @@ impl Edit {
     /// Whether it deletes its object.
     #[inline]
     pub fn is_deletion(&self) -> bool {
-        matches!(self, Self::Delete | Self::DeleteWithChildren | Self::DeleteInTerm { .. })
+        matches!(
+            self,
+            Self::Delete
+                | Self::DeleteWithChildren
+                | Self::DeleteInTerm { .. }
+                | Self::DeleteInArea(_)
+        )
     }
 
     /// A deletion, which depends on a `tenure` if it is given one.
@@ -114,7 +123,12 @@ impl Edit {
 
     /// Whether it deletes what hangs from its object too.
     pub fn deletes_children(&self) -> bool {
-        matches!(self, Self::DeleteWithChildren | Self::DeleteInTerm { with_children: true, .. })
+        matches!(
+            self,
+            Self::DeleteWithChildren
+                | Self::DeleteInTerm { with_children: true, .. }
+                | Self::DeleteInArea(_)
+        )
     }
 
     /// The place in the world that this edit sets, if it sets one.
@@ -125,9 +139,11 @@ impl Edit {
                 data.parent().is_none().then_some(pose.place)
             }
             Self::Update(patch) => patch.place,
-            Self::Delete | Self::DeleteWithChildren | Self::DeleteInTerm { .. } | Self::Emit(_) => {
-                None
-            }
+            Self::Delete
+            | Self::DeleteWithChildren
+            | Self::DeleteInTerm { .. }
+            | Self::DeleteInArea(_)
+            | Self::Emit(_) => None,
         }
     }
 
@@ -137,9 +153,11 @@ impl Edit {
         match self {
             Self::Create(pose, _) | Self::Login(pose, _) => Some(pose.size_mm),
             Self::Update(patch) => patch.size_mm,
-            Self::Delete | Self::DeleteWithChildren | Self::DeleteInTerm { .. } | Self::Emit(_) => {
-                None
-            }
+            Self::Delete
+            | Self::DeleteWithChildren
+            | Self::DeleteInTerm { .. }
+            | Self::DeleteInArea(_)
+            | Self::Emit(_) => None,
         }
     }
 
@@ -150,7 +168,10 @@ impl Edit {
             Self::Create(_, data) | Self::Login(_, data) => Some(data.bytes()),
             Self::Update(patch) => patch.data.as_ref(),
             Self::Emit(emission) => Some(&emission.payload),
-            Self::Delete | Self::DeleteWithChildren | Self::DeleteInTerm { .. } => None,
+            Self::Delete
+            | Self::DeleteWithChildren
+            | Self::DeleteInTerm { .. }
+            | Self::DeleteInArea(_) => None,
         }
     }
 
@@ -219,7 +240,11 @@ impl Edit {
         let properties = match self {
             Self::Create(_, data) | Self::Login(_, data) => &data.extras().properties,
             Self::Update(patch) => &patch.extras.as_ref()?.properties,
-            Self::Delete | Self::DeleteWithChildren | Self::DeleteInTerm { .. } | Self::Emit(_) => {
+            Self::Delete
+            | Self::DeleteWithChildren
+            | Self::DeleteInTerm { .. }
+            | Self::DeleteInArea(_)
+            | Self::Emit(_) => {
                 return None;
             }
         };
@@ -267,7 +292,7 @@ impl Edit {
             Self::Create(_, data) => data.extras().validate_kind(false),
             Self::Login(_, data) => data.extras().validate_kind(true),
             Self::Update(Patch { extras: Some(patch), .. }) => patch.validate(),
-            Self::Emit(_) | Self::DeleteInTerm { .. } => {
+            Self::Emit(_) | Self::DeleteInTerm { .. } | Self::DeleteInArea(_) => {
                 self.control().map_or(Ok(()), ControlChange::validate)
             }
             Self::Update(_) | Self::Delete | Self::DeleteWithChildren => Ok(()),

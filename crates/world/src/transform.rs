@@ -91,6 +91,20 @@ impl Transform {
         self.origin == [x, y, z].map(i64::from)
     }
 
+    /// How far the object is beyond the land's sides, along x and y.
+    pub fn overhang_mm(&self, land: &Land) -> [i32; 2] {
+        let place = coordinates(self.place(land));
+        [0, 1].map(|axis| (self.origin[axis] - place[axis]) as i32)
+    }
+
+    /// The same, moved so far along x and y.
+    pub fn shifted(self, [x, y]: [i32; 2]) -> Self {
+        Self {
+            origin: array::from_fn(|axis| self.origin[axis] + i64::from([x, y, 0][axis])),
+            ..self
+        }
+    }
+
     /// How far apart the two are, even if either is off the land.
     pub fn distance_mm(&self, other: &Self) -> u64 {
         let gaps = (0..3).map(|axis| u128::from(self.origin[axis].abs_diff(other.origin[axis])));

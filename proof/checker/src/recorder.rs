@@ -190,7 +190,10 @@ impl ChangeLog {
             Edit::Create(pose, _) => ("create", Some(pose.rotation)),
             Edit::Login(pose, _) => ("login", Some(pose.rotation)),
             Edit::Update(patch) => ("update", patch.rotation),
-            Edit::Delete | Edit::DeleteWithChildren | Edit::DeleteInTerm { .. } => ("delete", None),
+            Edit::Delete
+            | Edit::DeleteWithChildren
+            | Edit::DeleteInTerm { .. }
+            | Edit::DeleteInArea(_) => ("delete", None),
             Edit::Emit(_) => ("emit", None),
         };
         let data = change.edit.data();
@@ -429,6 +432,9 @@ impl Text {
         }
         if edit.deletes_children() {
             self.word(" with-children");
+        }
+        if let Edit::DeleteInArea(area) = edit {
+            self.word(" within").optional(Some(area.min)).optional(Some(area.max));
         }
     }
 

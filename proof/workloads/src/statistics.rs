@@ -89,7 +89,10 @@ impl Script {
                 pose = match timed.change.edit {
                     Edit::Create(pose, _) | Edit::Login(pose, _) => Some(pose),
                     Edit::Update(patch) => pose.map(|pose| patch.applied_to(pose)),
-                    Edit::Delete | Edit::DeleteWithChildren | Edit::DeleteInTerm { .. } => None,
+                    Edit::Delete
+                    | Edit::DeleteWithChildren
+                    | Edit::DeleteInTerm { .. }
+                    | Edit::DeleteInArea(_) => None,
                     Edit::Emit(_) => pose,
                 };
                 let crosses = before.zip(pose).is_some_and(|(a, b)| region(a) != region(b));

@@ -68,9 +68,10 @@ fn check_legal(script: &Script) {
             Edit::Create(..) => alive.insert(id),
             Edit::Login(..) => alive.replace(id).is_none() || script.world.name == "churn",
             Edit::Update(_) | Edit::Emit(_) => alive.contains(&id),
-            Edit::Delete | Edit::DeleteWithChildren | Edit::DeleteInTerm { .. } => {
-                alive.remove(&id)
-            }
+            Edit::Delete
+            | Edit::DeleteWithChildren
+            | Edit::DeleteInTerm { .. }
+            | Edit::DeleteInArea(_) => alive.remove(&id),
         };
         assert!(is_in_turn && timed.change.validate(&script.world.land).is_ok(), "{timed:?}");
     }

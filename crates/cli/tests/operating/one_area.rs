@@ -1,5 +1,7 @@
 //! Putting one area back from a backup, while the world runs.
 
+use std::time::Duration;
+
 use meridian_backup::{Export, Replacement};
 use meridian_client::Client;
 use meridian_world::{Area, Data, ObjectId, Offset, Patch, Place, Pose, Version};
@@ -99,5 +101,41 @@ fn what_passes_through_or_leaves_meanwhile_is_not_deleted() {
         let done = replacement.carry_out(&client, |_| ()).await.unwrap();
         assert_eq!(states(&client).await, expected);
         assert_eq!((done.deleted, done.taken, done.ridden), (2, vec![vase], vec![bus]));
+    });
+}
+
+#[test]
+fn nor_is_what_never_stands_still_and_leaves_at_any_moment() {
+    const STEPS: u64 = 150;
+    let area = Area { min: [10_000; 2], max: [30_000; 2] };
+    let stage = Stage::new(1);
+    let client = stage.connect();
+    stage.runtime.block_on(async {
+        let export = Export::take(&client, |_| ()).await.unwrap();
+        let carts = (1..=STEPS).map(ObjectId);
+        for created in Vec::from_iter(carts.clone().map(|id| client.create(id, at(20), b""))) {
+            created.await.unwrap();
+        }
+        let replacement = Replacement::plan(&client, &export, area).await.unwrap();
+
+        // One leaves at each step, and all that remain are shaken.
+        let drive = async {
+            let mut departures = Vec::new();
+            for leaver in carts.clone() {
+                departures.push((leaver.0, client.move_to(leaver, at(40).place)));
+                for id in carts.clone().filter(|&id| id > leaver) {
+                    drop(client.move_to(id, at(21).place));
+                }
+                tokio::time::sleep(Duration::from_millis(5)).await;
+            }
+            departures
+        };
+        let (departures, done) = tokio::join!(drive, replacement.carry_out(&client, |_| ()));
+        done.unwrap();
+        let mut escaped = Vec::new();
+        for (id, answer) in departures {
+            escaped.extend(answer.await.ok().map(|_| id));
+        }
+        assert_eq!(Vec::from_iter(states(&client).await.into_iter().map(|it| it.0)), escaped);
     });
 }

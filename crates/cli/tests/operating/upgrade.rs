@@ -142,6 +142,13 @@ fn a_world_in_format_9_opens_with_nothing_lost_and_goes_on() {
 }
 
 #[test]
+fn a_world_in_format_10_that_has_rules_opens_with_nothing_lost_and_goes_on() {
+    let old = Fixture::new(10, "plain").open(4);
+    old.check_control();
+    old.check();
+}
+
+#[test]
 fn one_upgraded_server_changes_neither_its_folder_nor_the_ledger() {
     let fixture = Fixture::new(7, "plain");
     let (folder, untouched) = (fixture.unpack(), fixture.unpack());

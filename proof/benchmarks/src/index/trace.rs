@@ -77,7 +77,10 @@ impl Player {
             *pose = match timed.change.edit {
                 Edit::Create(pose, _) | Edit::Login(pose, _) => Some(pose),
                 Edit::Update(patch) => pose.map(|pose| patch.applied_to(pose)),
-                Edit::Delete | Edit::DeleteWithChildren | Edit::DeleteInTerm { .. } => None,
+                Edit::Delete
+                | Edit::DeleteWithChildren
+                | Edit::DeleteInTerm { .. }
+                | Edit::DeleteInArea(_) => None,
                 Edit::Emit(_) => *pose,
             };
             changed.push(key);

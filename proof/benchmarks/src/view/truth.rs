@@ -96,7 +96,10 @@ impl Truth {
                 patch.apply_to_data(&mut object.data).ok()?;
             }
             Edit::Emit(_) => {}
-            Edit::Delete | Edit::DeleteWithChildren | Edit::DeleteInTerm { .. } => self.delete(id),
+            Edit::Delete
+            | Edit::DeleteWithChildren
+            | Edit::DeleteInTerm { .. }
+            | Edit::DeleteInArea(_) => self.delete(id),
         }
         None
     }

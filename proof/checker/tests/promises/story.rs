@@ -154,7 +154,10 @@ impl Story {
                 let pose = Pose { place: new_place.unwrap_or(pose.place), ..pose };
                 Object { version, pose, data: old.data.with_parent(parent), id }
             }),
-            Edit::Delete | Edit::DeleteWithChildren | Edit::DeleteInTerm { .. } => None,
+            Edit::Delete
+            | Edit::DeleteWithChildren
+            | Edit::DeleteInTerm { .. }
+            | Edit::DeleteInArea(_) => None,
             Edit::Emit(_) => return Version(versions.len() as u64),
         };
         versions.push((at_ms, object));
