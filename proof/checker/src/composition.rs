@@ -41,6 +41,11 @@ impl Composed {
         Place::new(x as u32, y as u32, z as u32)
     }
 
+    pub fn is_beyond_a_side(&self, land: &Land) -> bool {
+        let Place { x, y, .. } = self.place(land);
+        self.origin[..2] != [x, y].map(i64::from)
+    }
+
     /// The place and rotation that keep this object where it is, under `parent` or none.
     pub fn kept_under(&self, parent: Option<&Self>, land: &Land) -> (Place, Rotation) {
         let place = self.place(land);

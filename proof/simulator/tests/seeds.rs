@@ -177,6 +177,7 @@ fn the_first_seeds_with_quick_changes_of_parent_keep_every_promise_and_so_do_tho
 #[test]
 fn no_hostile_player_gets_round_a_games_rules_in_the_first_seeds() {
     check_first(30, "0 --rules");
+    check_first(10, "1000000 --rules");
 }
 
 #[test]

@@ -536,7 +536,7 @@ impl Chain<'_> {
             track.losses.insert(version, distinct(losses));
         }
         guesses.iter().filter_map(|it| it.player).for_each(|it| track.note_session(it, version));
-        if self.others.is_parent(track.id) {
+        if self.others.is_parent(track.id) || self.others.rulings.has_parcels() {
             let asked = guesses.iter().filter(|it| !it.is_unasked);
             track.authors.extend(asked.filter_map(|it| Some((version, it.author?))));
         }

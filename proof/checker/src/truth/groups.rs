@@ -1,6 +1,7 @@
 //! Objects that hang from others: what a change asks of a parent, and how an object stands under one.
 
 mod in_world;
+mod leaving;
 mod pairing;
 mod placements;
 mod steps;
@@ -9,6 +10,7 @@ use meridian_world::{Land, ObjectId, Place, Refusal, Rotation};
 
 pub(super) use self::{
     in_world::place_groups,
+    leaving::check_parking,
     steps::{Cause, Loss, Step, check_steps, date_orphans},
 };
 pub(crate) use self::{
@@ -18,6 +20,7 @@ pub(crate) use self::{
 use super::{
     State,
     ledger::{Submission, Verb},
+    rights::Area,
 };
 use crate::{
     composition::{Composed, length_mm},
@@ -36,6 +39,8 @@ pub(super) struct Hanging {
     /// It has the bits of signed numbers.
     pub offset: Option<Place>,
     pub with_children: bool,
+    /// For a deletion: the object must stand there.
+    pub within: Option<Area>,
 }
 
 impl Hanging {
@@ -46,6 +51,7 @@ impl Hanging {
             b"offset" => {
                 self.offset = Some(Place::new(line.signed()?, line.signed()?, line.signed()?))
             }
+            b"within" => self.within = line.optional()?.map(Area),
             _ => self.with_children = true,
         }
         Ok(())

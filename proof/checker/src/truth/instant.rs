@@ -149,6 +149,11 @@ impl<'a> Instant<'a> {
         chain
     }
 
+    /// The same, short of any avatar.
+    pub fn things_upward(&mut self, id: ObjectId) -> Vec<ObjectId> {
+        self.upward(id).into_iter().take_while(|&it| !self.is_avatar(it)).collect()
+    }
+
     /// Whether a census has lost or restored `ancestor`, and has yet to restore `id`. It does that region
     /// by region, and meanwhile the last version of `id` is in no table, and hangs from nothing.
     pub fn is_restored_after(&mut self, id: ObjectId, ancestor: ObjectId) -> bool {

@@ -503,7 +503,7 @@ fn read_ending(line: &mut Line) -> Result<Ending, Problem> {
                 more.get_or_insert_default().properties.0.push(property);
             }
             b"radius" => more.get_or_insert_default().radius_mm = Some(line.number()?),
-            word @ (b"parent" | b"offset" | b"with-children") => {
+            word @ (b"parent" | b"offset" | b"with-children" | b"within") => {
                 more.get_or_insert_default().hanging.read(word, line)?
             }
             word if rights.get_or_insert_default().read(word, line)? => {}

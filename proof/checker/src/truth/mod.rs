@@ -204,6 +204,7 @@ impl Truth {
         let judge_one = |mut findings, (id, changes): Changes| {
             let track = self.track(id).expect("it has been traced");
             groups::check_steps(self, track, &mut findings);
+            groups::check_parking(self, track, &mut findings);
             answers::check(track, &changes, self, evidence, &mut findings);
             findings
         };

@@ -53,6 +53,13 @@ pub(super) const OF_GROUPS: &[Rule] = &[
     (Refusal::Cycle, "it made a cycle", |it, at| {
         it.named().is_some_and(|to| at.upward(to).contains(&it.id))
     }),
+    (Refusal::WrongVersion, "the object didn't stand in the area", |it, at| {
+        it.change.more().hanging.within.is_some_and(|area| {
+            let root = at.root(it.id);
+            at.things_upward(it.id).last() != Some(&root)
+                || at.place(root).is_some_and(|place| !area.shows(place, PUBLIC))
+        })
+    }),
     (Refusal::GroupTooLarge, "its group became too large", |it, at| it.is_too_large(at)),
 ];
 
@@ -66,7 +73,7 @@ pub(super) const OF_PLAYERS: &[Rule] = &[
     }),
     (Refusal::UnknownParent, "it boarded what it didn't see", |it, at| {
         it.named().is_some_and(|to| {
-            !it.has_id(to) && it.misses(to) || !it.owns(at, to) && it.lacks_layer_of(at, to)
+            !it.has_id(to) && (it.misses(to) || !it.owns(at, to) && it.lacks_layer_of(at, to))
         })
     }),
     (Refusal::Forbidden, "the parent was on a layer that it may not see", |it, at| {

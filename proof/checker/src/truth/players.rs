@@ -88,6 +88,7 @@ impl Player {
             ),
             (asked.rules.is_for_services(), "only a service sets rules"),
             (asked.has_access() || asked.has_area(), "only a service grants layers or subscribes"),
+            (change.more().hanging.within.is_some(), "only a service clears an area"),
             (asked.sets_featured(), "only a service says what is featured"),
             (asked.is_camera() && !self.may_be_camera, "its token allows no camera"),
             (is_under_control && asked.actor() != Some(self.avatar), "it acts as someone else"),

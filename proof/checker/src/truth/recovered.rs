@@ -16,6 +16,7 @@ use super::{
     groups::place_groups,
     ledger::{Answer, Ledger, Submission, Verb},
     reports::Reports,
+    rulings::Certainty,
     stored::Stored,
 };
 use crate::{
@@ -45,6 +46,9 @@ pub fn check_recovered(
     let Ledger { objects: changed, sessions, .. } = Ledger::read(&logs, |_| true)?;
     truth.note_rules(&changed, &sessions, &terms);
     for (id, changes) in &changed {
+        truth.note_parents(*id, changes);
+    }
+    for (id, changes) in &changed {
         findings.changes += changes.len() as u64;
         check_answers(*id, changes, &truth, forced.end, &history.run, &mut findings);
         check_changes(*id, changes, &truth, forced.end, objects.get(id), &mut findings);
@@ -54,7 +58,6 @@ pub fn check_recovered(
                 format!("{id} is stored as it was never committed")
             });
         }
-        truth.note_parents(*id, changes);
         truth.add(track);
     }
     truth.is_recovered = true;
@@ -154,9 +157,8 @@ fn check_changes(
                 && last.verb != Verb::Delete
                 && last.place.is_none_or(|place| place == object.pose.place);
             let is_free = changes.iter().any(Submission::is_open);
-            let may_be_put_back =
-                (last.player.is_some() || !last.is_a_move()) && truth.rulings.has_parcels();
-            object.version.0 > version && (is_release || may_be_put_back || is_free || is_attached)
+            let is_put_back = is_put_back(object, &accepted, truth);
+            object.version.0 > version && (is_release || is_put_back || is_free || is_attached)
         }
     };
     if !is_kept {
@@ -164,4 +166,27 @@ fn check_changes(
         let describe = || format!("{last} made version {version} of {id}, which ends as {found:?}");
         findings.broke(Promise::Lost, NEVER, describe);
     }
+}
+
+/// Whether a player made the last of the `accepted` moves, perhaps onto a parcel, and the `stored` object has since
+/// gone back to an earlier place. That takes one version, and the end of its driver's control may take another.
+fn is_put_back(stored: &Object, accepted: &[(u64, &Submission)], truth: &Truth) -> bool {
+    let changes = || accepted.iter().map(|it| it.1);
+    let Some(&(version, _)) = accepted.last() else { return false };
+    let drive =
+        changes().rfind(|it| it.place.is_some() || it.rotation.is_some() && it.player.is_some());
+    let Some((drive, player)) = drive.and_then(|it| Some((it, it.player.as_ref()?))) else {
+        return false;
+    };
+    let since = drive.scheduled..NEVER;
+    let is_closed = |place| {
+        truth.rulings.is_closed(place, Some(player.account_crc()), &since, Certainty::Perhaps)
+    };
+    let is_a_thing = |id| !truth.players.contains_key(id);
+    let may_reach_in =
+        truth.rulings.has_parcels() && truth.children_ever(stored.id).iter().any(is_a_thing);
+    let most_versions = 1 + u32::from(changes().any(Submission::has_control));
+    (1..=most_versions).contains(&(stored.version.0 as u32).wrapping_sub(version as u32))
+        && (may_reach_in || changes().rev().find_map(|it| it.place).is_some_and(is_closed))
+        && changes().any(|it| it.place == Some(stored.pose.place))
 }

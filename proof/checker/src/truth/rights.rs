@@ -125,6 +125,10 @@ impl Asked {
         if let Some(Control::InTerm { avatar, .. }) = self.control { Some(avatar) } else { None }
     }
 
+    pub fn is_use(&self) -> bool {
+        matches!(self.control, Some(Control::InTerm { act: Act::Use, .. }))
+    }
+
     pub fn is_release(&self) -> bool {
         matches!(self.control, Some(Control::InTerm { act: Act::Release, .. }))
     }

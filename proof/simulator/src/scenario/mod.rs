@@ -46,6 +46,8 @@ pub const FIRST_SEED_WITH_REVOCATION: u64 = 50_000_000;
 pub const FIRST_SEED_WITH_DOCKS: u64 = 200_000_000;
 /// From this one on, the world has little else, and some feed is late for much of the time.
 pub const FIRST_SEED_WITH_BUSY_DOCKS: u64 = 5_000_000_000;
+/// From this seed with rules on, players set out to leave things on parcels and to find what they have sold.
+pub const FIRST_SEED_WITH_SCHEMERS: u64 = 1_000_000;
 
 /// One run's world, clients and faults.
 #[derive(Debug)]

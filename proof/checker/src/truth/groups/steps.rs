@@ -9,7 +9,10 @@ use std::sync::Arc;
 
 use meridian_world::{ObjectId, Place, Rotation};
 
-use super::{MAX_DEPTH, MAX_RADIUS_MM, Stance};
+use super::{
+    MAX_DEPTH, MAX_RADIUS_MM, Stance,
+    leaving::{Rest, may_be_astray},
+};
 use crate::{
     Promise,
     composition::length_mm,
@@ -20,7 +23,6 @@ use crate::{
         oracle::{is_worn, may_change_seen_layer},
         players::Player,
         rights::{CAMERA, PUBLIC},
-        rulings::Certainty,
     },
 };
 
@@ -199,7 +201,7 @@ impl Version<'_> {
             (Step::Deleted, None) => {
                 losses_above(before, id).iter().any(|loss| takes_along(before, loss, id))
             }
-            (Step::PutBack, Some(_)) => may_be_astray(before, id),
+            (Step::PutBack, Some(after)) => self.rest(before, after).may_go_back(before),
             (Step::StayedOn, Some(after)) => !self.must_come_off(before, after),
             (Step::LoggedInAgain(player), Some(after)) => {
                 let below = before.below(id);
@@ -214,12 +216,17 @@ impl Version<'_> {
                         losses_above(before, id).iter().any(|loss| !takes_along(before, loss, id))
                             || is_left_behind(before, id)
                             || is_let_off(before, id)
+                            || is_spared_a_shift(before, id)
                     }
                 };
                 has_cause && was.is_none_or(|was| self.is_kept(before, after, kept, was))
             }
             _ => false,
         }
+    }
+
+    fn rest<'a>(&'a self, before: &mut Instant, after: &'a State) -> Rest<'a> {
+        Rest { track: self.track, version: before.ask(self.track.id, |it, _| it + 1), after }
     }
 
     fn is_under_a_players_deletion(&self, before: &mut Instant) -> bool {
@@ -250,11 +257,14 @@ impl Version<'_> {
         let new = before.stance(ObjectId(after.parent)).map(|it| it.composed);
         let (place, rotation) = own.composed.kept_under(new.as_ref(), before.land());
         let unknown = after.unreported;
-        (!kept.place || unknown.place || after.place == place || may_be_astray(before, id))
-            && (!kept.rotation
-                || unknown.rotation
-                || after.rotation == rotation
-                || may_be_astray(before, id))
+        let stays = (!kept.place || unknown.place || after.place == place)
+            && (!kept.rotation || unknown.rotation || after.rotation == rotation);
+        let is_in_place = match self.step {
+            Step::Rehung { cause: Cause::Asked(_), .. } => stays,
+            _ if stays => self.rest(before, after).may_stay(before),
+            _ => self.rest(before, after).may_go_back(before),
+        };
+        is_in_place
             && (!kept.layer
                 || unknown.layer
                 || after.layer == self.layer_alone(before, after, own.layer))
@@ -292,16 +302,17 @@ impl Version<'_> {
     }
 }
 
-/// Whether `id`, or anything that hangs from it, stands where there ever is a parcel.
-fn may_be_astray(before: &mut Instant, id: ObjectId) -> bool {
-    let rulings = &before.truth.rulings;
-    let is_closed = |place| rulings.is_closed(place, None, &(-NEVER..NEVER), Certainty::Perhaps);
-    rulings.has_parcels()
+/// Whether an ancestor of `id` is put at the land's side, in a world where that might have shifted `id` onto a parcel.
+fn is_spared_a_shift(before: &mut Instant, id: ObjectId) -> bool {
+    let [most_x, most_y] = before.land().area().max;
+    let is_at_a_side = |Place { x, y, .. }| [0, most_x].contains(&x) || [0, most_y].contains(&y);
+    before.truth.rulings.has_parcels()
         && !before.is_avatar(id)
-        && [id]
-            .into_iter()
-            .chain(before.below(id))
-            .any(|it| before.place(it).is_some_and(is_closed))
+        && before.upward(id).split_off(1).into_iter().any(|above| {
+            let next = before.ask(above, |version, _| version + 1);
+            let after = before.truth.track(above).map_or(&[][..], |it| it.possible(next));
+            after.iter().any(|it| it.parent == 0 && is_at_a_side(it.place))
+        })
 }
 
 /// How the parent of `id` may be deleted by its next version. One that goes with its own parent
@@ -359,7 +370,8 @@ fn is_let_off(before: &mut Instant, id: ObjectId) -> bool {
             };
             before.parent(above).is_some()
                 && after.iter().any(|it| {
-                    it.parent == 0 && (is_at_an_edge(it.place) || may_be_astray(before, above))
+                    it.parent == 0
+                        && (is_at_an_edge(it.place) || may_be_astray(before, above, -NEVER..NEVER))
                 })
         })
 }

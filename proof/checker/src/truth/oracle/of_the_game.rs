@@ -14,7 +14,16 @@ pub(in crate::truth) const OF_THE_GAME: &[Rule] = &[
     }),
     (Refusal::Forbidden, "the parent was not its own, or not in sight", |it, at| {
         let parent = it.named().filter(|_| !it.is_avatar());
-        parent.is_some_and(|to| !it.owns(at, to) || !it.has_id(to) && it.misses(to))
+        parent.is_some_and(|to| !it.has_say(at, to) || !it.has_id(to) && it.misses(to))
+    }),
+    (Refusal::Forbidden, "it boarded what it had sold, and didn't see", |it, at| {
+        let parent = it.named().filter(|&to| it.has_id(to) && !it.has_say(at, to));
+        parent.is_some_and(|to| {
+            it.change.verb == Verb::Login || it.misses(to) || it.lacks_layer_of(at, to)
+        })
+    }),
+    (Refusal::Forbidden, "it had hung the object on what is now another's", |it, at| {
+        it.change.asked().is_use() && it.is_part_of_anothers(at, it.id)
     }),
     (Refusal::Reserved, "it set a reserved field", |it, at| {
         it.change.verb == Verb::Update && at.ties(it.id).rules.reserved.is_named_by(it.change)
@@ -29,7 +38,24 @@ pub(in crate::truth) const OF_THE_GAME: &[Rule] = &[
 
 impl Case<'_> {
     fn is_stranger(&self, at: &mut Instant) -> bool {
-        !self.change.has_control() && !self.owns(at, self.id)
+        !self.change.has_control() && !self.has_say(at, self.id)
+    }
+
+    fn has_say(&self, at: &mut Instant, id: ObjectId) -> bool {
+        self.owns(at, id) && !self.is_part_of_anothers(at, id)
+    }
+
+    /// Whether `id` hangs from a thing that another account owns, unless it is lent out, or from one that the player
+    /// hung it on and has since lost.
+    fn is_part_of_anothers(&self, at: &mut Instant, id: ObjectId) -> bool {
+        let Some((player, _)) = &self.player else { return false };
+        at.things_upward(id).windows(2).any(|link| {
+            let (child, parent) = (link[0], link[1]);
+            at.truth.has_rules(parent)
+                && !self.owns(at, parent)
+                && (at.ties(child).hung_by == Some(player.avatar)
+                    || at.ties(parent).rules.owner.is_some() && at.ties(id).tenure.holder.is_none())
+        })
     }
 
     /// A history doesn't show how much walking was saved up. So any rule is a cause for a refusal, and only a
@@ -134,8 +160,7 @@ impl Case<'_> {
 
 /// All the parts of the thing that `id` is a part of, if that is in a hand or has a rider.
 fn parts_taken_along(at: &mut Instant, id: ObjectId) -> Vec<ObjectId> {
-    let whole_of =
-        |at: &mut Instant, id| at.upward(id).into_iter().take_while(|&it| !at.is_avatar(it)).last();
+    let whole_of = |at: &mut Instant, id| at.things_upward(id).pop();
     let Some(whole) = whole_of(at, id) else { return Vec::new() };
     let below = at.below(whole);
     if at.parent(whole).is_none() && !below.iter().any(|&it| at.is_avatar(it)) {

@@ -1,6 +1,7 @@
 //! What a hostile player, or the service beside it, does at one turn.
 
 mod rules;
+mod schemes;
 
 use meridian_access::Grant;
 use meridian_world::{
@@ -43,6 +44,9 @@ impl Improviser<'_> {
         let avatar = self.grant.and_then(|it| it.avatar);
         (0..count)
             .map(|_| match avatar {
+                _ if self.stage.has_schemers && self.dice.chance(45) => {
+                    avatar.map(|it| self.of_schemer(it)).unwrap_or_else(|| self.of_shopkeeper())
+                }
                 Some(avatar) if self.stage.has_rules && self.dice.chance(30) => {
                     Deed::Submit(self.of_player_under_rules(avatar))
                 }

@@ -20,7 +20,8 @@ pub(crate) use self::improviser::{Deed, Improviser};
 pub(crate) use self::long_stop::LongStop;
 use super::{
     FIRST_SEED_WITH_BUSY_DOCKS, FIRST_SEED_WITH_DOCKS, FIRST_SEED_WITH_GROUPS,
-    FIRST_SEED_WITH_LARGE_FEEDS, FIRST_SEED_WITH_REVOCATION, OPENING, Scenario,
+    FIRST_SEED_WITH_LARGE_FEEDS, FIRST_SEED_WITH_REVOCATION, FIRST_SEED_WITH_SCHEMERS, OPENING,
+    Scenario,
     workload::{Cue, Role},
 };
 use crate::dice::Dice;
@@ -71,7 +72,12 @@ impl Scenario {
         let mut scenario = Self::draw(dice.any(), FIRST_SEED_WITH_GROUPS, long_stop);
         (scenario.caps, scenario.time_of_a_view, scenario.has_outfits) =
             (caps(&mut dice), None, true);
-        let stage = Stage { has_rules: true, ..Stage::draw(&mut dice, &scenario.world) };
+        let has_schemers = seed >= FIRST_SEED_WITH_SCHEMERS;
+        let mut stage =
+            Stage { has_rules: true, has_schemers, ..Stage::draw(&mut dice, &scenario.world) };
+        if has_schemers && dice.chance(40) {
+            stage.middle[0] = stage.radius_mm / 4;
+        }
         let mut cast = Cast { dice, world: &scenario.world, stage, span: OPENING..scenario.quiet };
         let mut roles = vec![cast.service(), cast.service()];
         AVATARS.into_iter().for_each(|avatar| cast.player(avatar, &mut roles));
@@ -106,6 +112,8 @@ pub(crate) struct Stage {
     radius_mm: u32,
     /// Whether outfits and a game's rules are in use there.
     has_rules: bool,
+    /// Whether some of the deeds there are aimed at parcels and at sold objects.
+    has_schemers: bool,
 }
 
 impl Stage {
@@ -120,6 +128,7 @@ impl Stage {
             middle,
             radius_mm: (side_mm / dice.pick(&[1, 3, 10])).min(sight_mm / 4).min(60_000),
             has_rules: false,
+            has_schemers: false,
         }
     }
 

@@ -51,12 +51,16 @@ impl Improviser<'_> {
         Deed::Submit(self.change(id, Edit::Update(Patch { extras: extras.boxed(), ..patch })))
     }
 
-    fn parcel(&mut self) -> Ruling {
+    pub(super) fn plot(&mut self) -> Area {
         let mut plot = Dice::new(self.dice.roll(1..=PLOTS).into());
         let Area { min, max } =
             Area::under(self.stage.place(&mut plot, self.world)).widened(self.stage.radius_mm / 2);
         let edge = self.world.land.area().max;
-        let area = Area { min, max: [0, 1].map(|axis| max[axis].min(edge[axis])) };
+        Area { min, max: [0, 1].map(|axis| max[axis].min(edge[axis])) }
+    }
+
+    fn parcel(&mut self) -> Ruling {
+        let area = self.plot();
         let accounts = AVATARS.into_iter().filter(|_| self.dice.chance(30)).map(account).collect();
         Ruling::Parcel(Parcel { area, accounts: self.dice.chance(80).then_some(accounts) })
     }
@@ -97,7 +101,7 @@ pub(super) fn is_sold_to(avatar: ObjectId, object: &Object) -> bool {
     object.data.extras().rules.owner.as_ref().is_some_and(|it| *it == account(avatar))
 }
 
-fn account(avatar: ObjectId) -> Account {
+pub(super) fn account(avatar: ObjectId) -> Account {
     avatar.to_string().as_str().into()
 }
 

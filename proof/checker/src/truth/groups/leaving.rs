@@ -1,0 +1,268 @@
+//! Where a thing is left, once a player that held it or drove it has let go.
+//!
+//! It stays where it is, unless that is on a parcel which is closed to the player. Then it goes back to where the
+//! player found it, or last had it clear. Either way, bringing it onto the land shifts nothing onto a parcel.
+
+use meridian_world::{ObjectId, Place};
+
+use super::{MAX_DEPTH, Stance, Step};
+use crate::{
+    Promise,
+    findings::Findings,
+    spans::{Span, Time},
+    truth::{Instant, State, Track, Truth, rulings::Certainty},
+};
+
+/// A remembered rotation is rounded, which swings a part that is 500 m out.
+const SWING_MM: u32 = 200;
+
+/// The version at which an object comes to rest, though no change has said where.
+pub(super) struct Rest<'a> {
+    pub track: &'a Track,
+    pub version: u64,
+    pub after: &'a State,
+}
+
+impl Rest<'_> {
+    /// Whether it may stay where it stood `before`.
+    pub fn may_stay(&self, before: &mut Instant) -> bool {
+        let (truth, id) = (before.truth, self.track.id);
+        if !truth.rulings.has_parcels() || author(self.track, self.version).is_some() {
+            return true;
+        }
+        let Some(stance) = before.stance(id) else { return true };
+        let hand = before.upward(id).into_iter().find(|&it| before.is_avatar(it));
+        let hand = hand.filter(|&it| it != id && before.ties(it).is_players_avatar);
+        let put_down = Stance::new(self.after.place, self.after.rotation, 0, None);
+        let is_astray = hand.is_some_and(|hand| {
+            let closed = Closed::surely(truth, hand, self.commit(truth));
+            closed.has(before, id, stance)
+                && (self.after.unreported.any() || closed.has(before, id, put_down))
+        });
+        !is_astray && !self.shifts_onto_a_parcel(truth, &stance) || self.may_go_back(before)
+    }
+
+    /// Whether the thing that it is a part of may have been on a parcel, and it is now where that came from.
+    pub fn may_go_back(&self, before: &mut Instant) -> bool {
+        let (truth, after) = (before.truth, self.after);
+        let is_it = |origin: &Stance| {
+            let Place { x, y, z } = origin.composed.place(&truth.land);
+            let gaps =
+                [x.abs_diff(after.place.x), y.abs_diff(after.place.y), z.abs_diff(after.place.z)];
+            (after.unreported.place || gaps.iter().all(|&it| it <= SWING_MM))
+                && !self.shifts_onto_a_parcel(truth, origin)
+        };
+        let search = Search { truth, until: self.commit(truth).end, hops_left: 4 * MAX_DEPTH };
+        may_be_astray(before, self.track.id, self.commit(truth))
+            && search.of_part(before, self.track.id, &is_it)
+    }
+
+    fn commit(&self, truth: &Truth) -> Span {
+        self.track.commit(self.version, truth.clock_error)
+    }
+
+    /// Whether it was brought onto the land `from` there, with a descendant that is now on a parcel.
+    fn shifts_onto_a_parcel(&self, truth: &Truth, from: &Stance) -> bool {
+        let (id, span) = (self.track.id, self.commit(truth));
+        let closed =
+            Closed { truth, account: None, span: span.clone(), certainty: Certainty::Surely };
+        from.composed.is_beyond_a_side(&truth.land)
+            && !truth.at_some_instant(&span, |at| {
+                at.limit(id, self.version..self.version + 1);
+                at.stance(id).is_none_or(|stance| !closed.has_a_part(at, id, stance))
+            })
+    }
+}
+
+/// Whether any of the thing that `id` is a part of stands where there may be a parcel during `span`.
+pub(super) fn may_be_astray(at: &mut Instant, id: ObjectId, span: Span) -> bool {
+    let closed = Closed { truth: at.truth, account: None, span, certainty: Certainty::Perhaps };
+    at.truth.rulings.has_parcels()
+        && at
+            .things_upward(id)
+            .pop()
+            .is_some_and(|whole| at.stance(whole).is_some_and(|it| closed.has(at, whole, it)))
+}
+
+/// A vehicle that a player has driven onto a parcel of others keeps that driver until it is put back.
+pub(in crate::truth) fn check_parking(truth: &Truth, track: &Track, findings: &mut Findings) {
+    let (id, error) = (track.id, truth.clock_error);
+    for &(version, driver) in track.authors.iter().filter(|_| truth.rulings.has_parcels()) {
+        let ([old], [new]) = (track.possible(version - 1), track.possible(version)) else {
+            continue;
+        };
+        let era = track.era(version, error);
+        let is_put_back =
+            track.steps.get(&(version + 1)).is_some_and(|it| it.contains(&Some(Step::PutBack)));
+        let is_driven_in = !new.is_avatar
+            && (old.parent, new.parent) == (0, 0)
+            && !old.unreported.place
+            && old.place != new.place
+            && Closed::surely(truth, driver, era.clone()).covers(new.place);
+        let end = track.era(version + 1, error).start.min(era.end - 1)..era.end;
+        if is_driven_in
+            && !is_put_back
+            && !truth.at_some_instant(&end, |at| at.upward(driver).contains(&id))
+        {
+            findings.broke(Promise::Exceeded, era.start, || {
+                format!("object {id} was left on a parcel by {driver}: version {version} ({new})")
+            });
+        }
+    }
+}
+
+/// The avatar of the player whose change made `version`.
+fn author(track: &Track, version: u64) -> Option<ObjectId> {
+    track.authors.range((version, ObjectId(0))..(version + 1, ObjectId(0))).next().map(|it| it.1)
+}
+
+/// The parcels that are closed to an account during a span. With no account, all are.
+struct Closed<'a> {
+    truth: &'a Truth,
+    account: Option<u32>,
+    span: Span,
+    certainty: Certainty,
+}
+
+impl<'a> Closed<'a> {
+    fn surely(truth: &'a Truth, avatar: ObjectId, span: Span) -> Self {
+        let account = truth.players.get(&avatar).map(|it| it.account_crc());
+        Self { truth, account, span, certainty: Certainty::Surely }
+    }
+
+    fn covers(&self, place: Place) -> bool {
+        self.truth.rulings.is_closed(place, self.account, &self.span, self.certainty)
+    }
+
+    /// Whether an object with this `stance` is on one, or anything that it carries but for riders.
+    fn has(&self, at: &mut Instant, id: ObjectId, stance: Stance) -> bool {
+        self.covers(stance.composed.place(at.land())) || self.has_a_part(at, id, stance)
+    }
+
+    fn has_a_part(&self, at: &mut Instant, id: ObjectId, stance: Stance) -> bool {
+        at.below(id).into_iter().any(|child| {
+            let pose = at.state(child, |it| {
+                (it.parent == id.0 && !it.is_avatar).then_some((it.place, it.rotation))
+            });
+            pose.flatten().is_some_and(|(place, rotation)| {
+                // This tells the instant if the offset was never reported.
+                at.offset_mm(child);
+                self.has(at, child, Stance::new(place, rotation, 0, Some(&stance)))
+            })
+        })
+    }
+}
+
+/// Looks through all the ways in which a thing may stand once it has been put back.
+#[derive(Clone, Copy)]
+struct Search<'a> {
+    truth: &'a Truth,
+    /// When it is put back.
+    until: Time,
+    /// Objects that were parts of each other within one commit could lead it round for ever.
+    hops_left: usize,
+}
+
+impl Search<'_> {
+    /// A part goes back with the whole thing.
+    fn of_part(self, at: &mut Instant, id: ObjectId, is_it: &dyn Fn(&Stance) -> bool) -> bool {
+        let mut way = at.things_upward(id);
+        let Some((whole, hops_left)) = way.pop().zip(self.hops_left.checked_sub(1)) else {
+            return false;
+        };
+        let poses = Vec::from_iter(
+            way.into_iter().filter_map(|id| at.state(id, |it| (it.place, it.rotation))),
+        );
+        let descend = |above, &(place, rotation): &_| Stance::new(place, rotation, 0, Some(&above));
+        let version = at.ask(whole, |version, _| version);
+        self.truth.track(whole).is_some_and(|track| {
+            Self { hops_left, ..self }
+                .of_whole(track, version, &|top| is_it(&poses.iter().rfold(*top, descend)))
+        })
+    }
+
+    /// Goes back from its `last` version to the move that surely left it clear.
+    fn of_whole(self, track: &Track, last: u64, is_it: &dyn Fn(&Stance) -> bool) -> bool {
+        let (truth, id, mut since) = (self.truth, track.id, self.until);
+        for version in (1..=last).rev() {
+            let (old, [new]) = (track.possible(version - 1).first(), track.possible(version))
+            else {
+                return true;
+            };
+            let commit = track.commit(version, truth.clock_error);
+            since = commit.start;
+            let holds_at = |version, test: &dyn Fn(&mut Instant) -> bool| {
+                truth.at_some_instant(&commit, |at| {
+                    at.limit(id, version..version + 1);
+                    test(at)
+                })
+            };
+            let is_a_move = old.is_none_or(|it| {
+                (it.parent, it.place, it.rotation) != (new.parent, new.place, new.rotation)
+            });
+            if (is_a_move || author(track, version).is_none())
+                && self.was_clear(id, (track, version), is_it)
+            {
+                return true;
+            } else if !is_a_move {
+                continue;
+            }
+            // A long drive may have gone beyond the parcels that its region knew.
+            let is_a_leap = |old: &State| {
+                new.parent == 0
+                    && (old.parent != 0
+                        || truth.land.region_at(old.place) != truth.land.region_at(new.place))
+            };
+            let may_be_closed = |at: &mut Instant| may_be_astray(at, id, commit.clone());
+            if !old.is_some_and(|old| is_a_leap(old) || holds_at(version, &may_be_closed)) {
+                break;
+            }
+            let was_found_on_another = |at: &mut Instant| {
+                at.parent(id).is_some_and(|parent| {
+                    !at.ties(parent).is_players_avatar && at.stance(id).is_some_and(|it| is_it(&it))
+                        || !at.is_avatar(parent) && self.of_part(at, id, is_it)
+                })
+            };
+            if holds_at(version - 1, &was_found_on_another) {
+                return true;
+            }
+        }
+        self.truth.descendants_ever(id).any(|part| {
+            let mut versions = part.versions_in(&(since..self.until), truth.clock_error);
+            versions.any(|it| author(part, it).is_some() && self.was_clear(id, (part, it), is_it))
+        })
+    }
+
+    /// Whether `whole` stood so at this version of one of its parts or of itself, unless the player who made that was
+    /// surely trespassing.
+    fn was_clear(
+        self,
+        whole: ObjectId,
+        (part, version): (&Track, u64),
+        is_it: &dyn Fn(&Stance) -> bool,
+    ) -> bool {
+        let commit = part.commit(version, self.truth.clock_error);
+        let closed = author(part, version)
+            .map(|it| Closed::surely(self.truth, it, commit.start..self.until));
+        self.truth.at_some_instant(&commit, |at| {
+            at.limit(part.id, version..version + 1);
+            at.upward(part.id).contains(&whole)
+                && at.stance(whole).is_some_and(|stance| {
+                    is_it(&stance) && closed.as_ref().is_none_or(|it| !it.has(at, whole, stance))
+                })
+        })
+    }
+}
+
+impl Truth {
+    fn descendants_ever(&self, id: ObjectId) -> impl Iterator<Item = &Track> {
+        let (mut found, mut next) = (vec![id], 0);
+        while let Some(&parent) = found.get(next) {
+            next += 1;
+            let new =
+                Vec::from_iter(self.children_ever(parent).iter().filter(|it| !found.contains(it)));
+            found.extend(new);
+        }
+        found.into_iter().skip(1).filter_map(|it| self.track(it))
+    }
+}
