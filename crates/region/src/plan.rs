@@ -36,8 +36,8 @@ pub(crate) struct State {
     pub data: Option<Data>,
     pub saved: Option<Saved>,
     pub passage: Option<Option<Box<Passage>>>,
-    /// Other players' avatars that come off the object first, since they would stand in the way of
-    /// the change. One may be named several times.
+    /// What comes off the object first, since it would stand in the way of the change: other players' avatars,
+    /// and parts that would be shifted onto a parcel. One may be named several times.
     pub left_behind: Vec<ObjectId>,
 }
 

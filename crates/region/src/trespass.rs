@@ -123,6 +123,7 @@ pub(crate) fn check(
         (true, true) => Some(Spot::of(&after, site.ground())),
         (true, false) => Some(forest.last_clear_spot(id, site.ground()).ok_or(Refusal::OnParcel)?),
     };
+    let account = state.parent.and_then(|hand| forest[hand].saved.account()).or(account);
     state.passage = Some(origin.map(|origin| Passage::new(account, player.avatar, origin)));
     Ok(())
 }
@@ -152,12 +153,14 @@ fn new_origin(
 }
 
 /// Gives a service's change its passage. What it puts in a player's hand is as if that player had picked it up, and
-/// a part that falls off by a change of control keeps its share.
+/// a part that falls off by a change of control is as if its parent had been deleted.
 pub(crate) fn follow_service(attempt: Attempt, state: &mut State, forest: &Forest, site: Site) {
     let (id, edit, record) = (attempt.id(), attempt.edit(), &forest[attempt.id()]);
-    let is_placed = edit.is_a_move() || matches!(edit, Edit::Create(..));
+    let is_placed = edit.is_a_move() || !matches!(edit, Edit::Update(_));
     if !is_placed && state.parent != record.parent() && site.rules.are_since_11() {
         state.passage = Some(forest.passage_of(id, site.ground()));
+        let at = forest.transform(id).expect("it is a live object");
+        state.left_behind.extend(site.ground().shifted_onto_parcels(id, &at, forest));
     }
     let Some(hand) = state.parent.filter(|&it| is_placed && forest[it].is_avatar()) else { return };
     let Pose { place, rotation, .. } = state.pose;
@@ -168,7 +171,10 @@ pub(crate) fn follow_service(attempt: Attempt, state: &mut State, forest: &Fores
         if site.parcels.are_in_use() && owner.is_some() && edit.parent().is_some() {
             state.passage = Some(Some(Passage::new(owner, Some(hand), here)));
         }
-    } else if !record.is_avatar() && forest[hand].login().is_some_and(|it| it.is_player) {
+    } else if !record.is_avatar()
+        && !matches!(edit, Edit::Login(..))
+        && forest[hand].login().is_some_and(|it| it.is_player)
+    {
         // A login from before format 11 has left no account.
         let account = forest[hand].saved.account().or(owner);
         let is_clear = !trespasses(id, &after, account, forest, site);

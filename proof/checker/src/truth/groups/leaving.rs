@@ -46,9 +46,8 @@ impl Rest<'_> {
     pub fn may_go_back(&self, before: &mut Instant) -> bool {
         let (truth, after) = (before.truth, self.after);
         let is_it = |origin: &Stance| {
-            let Place { x, y, z } = origin.composed.place(&truth.land);
-            let gaps =
-                [x.abs_diff(after.place.x), y.abs_diff(after.place.y), z.abs_diff(after.place.z)];
+            let Place { x, y, .. } = origin.composed.place(&truth.land);
+            let gaps = [x.abs_diff(after.place.x), y.abs_diff(after.place.y)];
             (after.unreported.place || gaps.iter().all(|&it| it <= SWING_MM))
                 && !self.shifts_onto_a_parcel(truth, origin)
         };
@@ -102,6 +101,7 @@ pub(in crate::truth) fn check_parking(truth: &Truth, track: &Track, findings: &m
         let end = track.era(version + 1, error).start.min(era.end - 1)..era.end;
         if is_driven_in
             && !is_put_back
+            && !may_be_merged(truth, track, version)
             && !truth.at_some_instant(&end, |at| at.upward(driver).contains(&id))
         {
             findings.broke(Promise::Exceeded, era.start, || {
@@ -109,6 +109,11 @@ pub(in crate::truth) fn check_parking(truth: &Truth, track: &Track, findings: &m
             });
         }
     }
+}
+
+/// Whether `version` may have been judged together with the next, as that one.
+fn may_be_merged(truth: &Truth, track: &Track, version: u64) -> bool {
+    track.era(version + 1, truth.clock_error).start < track.commit(version, truth.clock_error).end
 }
 
 /// The avatar of the player whose change made `version`.
@@ -214,7 +219,12 @@ impl Search<'_> {
                         || truth.land.region_at(old.place) != truth.land.region_at(new.place))
             };
             let may_be_closed = |at: &mut Instant| may_be_astray(at, id, commit.clone());
-            if !old.is_some_and(|old| is_a_leap(old) || holds_at(version, &may_be_closed)) {
+            let may_not_count = may_be_merged(truth, track, version)
+                || track.restorations.iter().any(|&it| (version..=last).contains(&it))
+                || old.is_some_and(|it| (it.parent, it.place) == (new.parent, new.place));
+            if !may_not_count
+                && !old.is_some_and(|old| is_a_leap(old) || holds_at(version, &may_be_closed))
+            {
                 break;
             }
             let was_found_on_another = |at: &mut Instant| {

@@ -261,7 +261,9 @@ impl Version<'_> {
             && (!kept.rotation || unknown.rotation || after.rotation == rotation);
         let is_in_place = match self.step {
             Step::Rehung { cause: Cause::Asked(_), .. } => stays,
-            _ if stays => self.rest(before, after).may_stay(before),
+            _ if stays => {
+                !(kept.place && kept.rotation) || self.rest(before, after).may_stay(before)
+            }
             _ => self.rest(before, after).may_go_back(before),
         };
         is_in_place
@@ -311,7 +313,9 @@ fn is_spared_a_shift(before: &mut Instant, id: ObjectId) -> bool {
         && before.upward(id).split_off(1).into_iter().any(|above| {
             let next = before.ask(above, |version, _| version + 1);
             let after = before.truth.track(above).map_or(&[][..], |it| it.possible(next));
-            after.iter().any(|it| it.parent == 0 && is_at_a_side(it.place))
+            let is_beyond =
+                before.stance(above).is_some_and(|it| it.composed.is_beyond_a_side(before.land()));
+            after.iter().any(|it| it.parent == 0 && (is_beyond || is_at_a_side(it.place)))
         })
 }
 
