@@ -110,6 +110,10 @@ impl Rules {
         self >= Self::Current
     }
 
+    pub fn max_group_objects(self) -> usize {
+        if self.are_since_11() { meridian_world::MAX_GROUP_OBJECTS } else { 256 }
+    }
+
     /// Runs `convert`, which reads or writes bytes of these rules' format, and no others.
     pub fn read<T>(self, convert: impl FnOnce() -> T) -> T {
         let outer = CONVERTING.replace(self);

@@ -160,7 +160,7 @@ impl State {
         let old = forest[id].body.as_ref().map(|body| &body.data);
         let mut data = self.data.take().or_else(|| old.cloned()).unwrap_or_default();
         let mut placement = Placement::of(&attempt.submission.change, forest, land)?;
-        self.left_behind = placement.check(id, forest, attempt.driver(rules))?;
+        self.left_behind = placement.check(id, forest, attempt.driver(rules), rules)?;
         let Control { holder, .. } = data.extras().control;
         if edit.attachment().parent.is_none() && forest.comes_off_for(id, holder) {
             placement = placement.detached(forest, land);

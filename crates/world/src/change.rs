@@ -364,7 +364,7 @@ pub enum Refusal {
     WrongParent,
     #[error("an object can't hang from itself, or from anything that hangs from it")]
     Cycle,
-    #[error("a group has at most 256 objects, 8 levels and 500 m of offsets below its root")]
+    #[error("a group has at most 384 objects, 8 levels and 500 m of offsets below its root")]
     GroupTooLarge,
     #[error("layer 0 can't be granted or revoked, and layer 2^32 - 1 is only for a camera's login")]
     BadLayer,

@@ -7,7 +7,7 @@ use crate::{
 };
 
 /// The most objects in a group, its root included.
-pub const MAX_GROUP_OBJECTS: usize = 256;
+pub const MAX_GROUP_OBJECTS: usize = 384;
 /// The most ancestors that an object may have.
 pub const MAX_GROUP_DEPTH: usize = 8;
 /// The most that the offsets from a root down to any object may add up to. No rotation changes that.

@@ -23,7 +23,7 @@ const REFUSALS = {
   CYCLE: [15, "an object can't hang from itself, or from anything that hangs from it"],
   GROUP_TOO_LARGE: [
     16,
-    "a group has at most 256 objects, 8 levels and 500 m of offsets below its root",
+    "a group has at most 384 objects, 8 levels and 500 m of offsets below its root",
   ],
   BAD_LAYER: [18, "layers run from 0, which can't be granted or revoked, to 2^32 - 2"],
   TOO_MANY_LAYERS: [

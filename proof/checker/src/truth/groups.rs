@@ -28,7 +28,7 @@ use crate::{
 };
 
 pub(crate) const MAX_DEPTH: usize = 8;
-pub(super) const MAX_OBJECTS: usize = 256;
+pub(super) const MAX_OBJECTS: usize = 384;
 pub(super) const MAX_RADIUS_MM: u64 = 500_000;
 
 /// What one change says of a parent. Most changes say nothing.
