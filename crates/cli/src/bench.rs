@@ -95,6 +95,9 @@ pub struct Args {
     /// Have every viewer ask for less detail at a distance, and hold it to those limits.
     #[arg(long)]
     less_detail: bool,
+    /// Have every player call the game once a second. Four services answer, and one freezes half way through.
+    #[arg(long)]
+    calls: bool,
     /// Keep the bots connected, and still, for this many seconds after the timed part.
     #[arg(long, value_name = "N", default_value_t = 0)]
     idle_seconds: u16,
@@ -233,6 +236,7 @@ pub fn run(args: Args) -> Result<()> {
         parcels: args.parcels,
         gives_up: args.give_up,
         less_detail: args.less_detail,
+        makes_calls: args.calls,
         wobble: Wobble { mm: args.wobble, seed },
         witnesses: args.witnesses,
         seed,

@@ -162,6 +162,7 @@ impl<'a> Assignment<'a> {
                 stays: false,
                 gives_up: false,
                 less_detail: false,
+                makes_calls: false,
                 wobble: Default::default(),
                 role,
             }));

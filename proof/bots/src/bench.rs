@@ -19,6 +19,7 @@ use crate::{
     Witnesses,
     assignment::busiest_region,
     attackers::Attackers,
+    calls::Pool,
     causes::Evidence,
     clock::{Clock, after},
     conductor::Conductor,
@@ -48,6 +49,8 @@ pub struct Bench {
     pub gives_up: bool,
     /// Whether viewers ask for less detail at a distance.
     pub less_detail: bool,
+    /// Whether every player calls the game once a second.
+    pub makes_calls: bool,
     /// How many parcels to spread over the land first.
     pub parcels: u32,
     /// The noise on every move.
@@ -115,9 +118,12 @@ impl Bench {
             injector.schedule(&local.faults, &timed, cluster);
         }
         let attackers = self.start_attackers(&conductor, &timed, has_subscribers)?;
+        let service = conductor.credentials.service(&urls, &world)?;
+        let pool = self.makes_calls.then(|| Pool::start(&service, clock.now(), &timed));
         conductor.play(start, timed_ms)?;
         let (attacks, attackers_excuse) = attackers.map(Attackers::finish).transpose()?.unzip();
         let (end, unsettled_changes) = conductor.settle(timed.end + self.idle)?;
+        pool.map_or(Ok(()), Pool::finish)?;
 
         let _proxy = conductor.injector.as_mut().and_then(FaultInjector::take_proxy);
         let Conductor {
@@ -204,6 +210,7 @@ impl Bench {
             stays: self.stays,
             gives_up: self.gives_up,
             less_detail: self.less_detail,
+            makes_calls: self.makes_calls,
             wobble: self.wobble,
             ..Conductor::new(clock, Crew::new(clock, Some(&self.history)), watcher)
         })

@@ -99,6 +99,7 @@ pub struct Conductor<'a> {
     pub gives_up: bool,
     /// Whether viewers ask for less detail at a distance.
     pub less_detail: bool,
+    pub makes_calls: bool,
     pub wobble: Wobble,
 }
 
@@ -122,6 +123,7 @@ impl<'a> Conductor<'a> {
             stays: false,
             gives_up: false,
             less_detail: false,
+            makes_calls: false,
             wobble: Wobble::default(),
         }
     }
@@ -164,6 +166,7 @@ impl<'a> Conductor<'a> {
             share.stays = self.stays;
             share.gives_up = self.gives_up;
             share.less_detail = self.less_detail;
+            share.makes_calls = self.makes_calls;
             share.wobble = self.wobble;
         }
         self.crew.deal(shares)?;

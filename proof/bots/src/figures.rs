@@ -13,6 +13,7 @@ pub use self::{bots::BotFigures, network::NetworkFigures};
 use crate::{
     Bench, Cause, FaultCosts, LoadSample, MirrorSizes, ServerCores, Tally, Usage, Verdict,
     attackers::AttackTallies,
+    calls::CallFigures,
     causes::Evidence,
     link::Totals,
     metrics::Summary,
@@ -99,6 +100,7 @@ pub struct Figures {
     pub fault_costs: Option<FaultCosts>,
     pub unsettled_changes: u64,
     pub attacks: AttackTallies,
+    pub calls: Option<CallFigures>,
     pub misses: Vec<Cause>,
     pub server_loads: Vec<Vec<LoadSample>>,
     #[serde(flatten)]
@@ -173,6 +175,7 @@ impl Figures {
             fault_costs: observed.fault_costs,
             unsettled_changes: observed.unsettled_changes,
             attacks: observed.attacks.clone(),
+            calls: bench.makes_calls.then(|| CallFigures::new(totals.iter().map(|it| &it.calls))),
             misses: report.worst_misses.iter().map(|it| observed.evidence.explain(it)).collect(),
             server_loads: observed.loads.clone(),
             report,
@@ -208,6 +211,7 @@ impl Figures {
                 )
             }),
             self.report.overload.complaint(),
+            self.calls.and_then(CallFigures::failure),
             (!self.broken_sessions.is_empty()).then(|| "sessions ended unasked".to_owned()),
         ];
         let flaws = self.bots.flaws().chain(self.network.flaw());
@@ -343,6 +347,7 @@ impl fmt::Display for Figures {
             writeln!(f, "  hiccups  {} times a server was stopped for 20 ms", self.hiccups)?;
         }
         self.fault_costs.iter().try_for_each(|costs| costs.fmt(f))?;
+        self.calls.iter().try_for_each(|calls| calls.fmt(f))?;
         for (attack, tally) in &self.attacks {
             writeln!(f, "  attack   {attack}: {tally}")?;
         }

@@ -7,6 +7,7 @@
 mod assignment;
 mod attackers;
 mod bench;
+mod calls;
 mod causes;
 mod clock;
 mod conductor;
@@ -35,6 +36,7 @@ mod worker;
 
 pub use attackers::{Attack, AttackTally, Cheat, Verdict};
 pub use bench::{Bench, play};
+pub use calls::CallFigures;
 pub use causes::{Cause, Servers, Stages};
 pub use conductor::{Progress, Stage, Watcher};
 pub use cores::ServerCores;

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
     Distances, Usage,
+    calls::CallLog,
     causes::Whereabouts,
     machines::{MachineLog, MonitorPlan},
     passes::Passes,
@@ -98,6 +99,8 @@ pub struct Share {
     pub gives_up: bool,
     /// Whether viewers ask for less detail at a distance.
     pub less_detail: bool,
+    /// Whether every player calls the game once a second.
+    pub makes_calls: bool,
     pub wobble: Wobble,
 }
 
@@ -119,6 +122,7 @@ impl Share {
             stays: false,
             gives_up: false,
             less_detail: false,
+            makes_calls: false,
             wobble: Wobble::default(),
         }
     }
@@ -188,6 +192,7 @@ pub(crate) struct Totals {
     /// How many changes left how many microseconds behind their schedule.
     pub lateness_us: Vec<(u64, u64)>,
     pub backlog: Backlog,
+    pub calls: CallLog,
     /// Why sessions ended that the script did not end, each with its count. Over the whole run.
     pub broken_sessions: BTreeMap<String, u64>,
     /// How many of those were avatars' sessions.

@@ -10,7 +10,11 @@ use meridian_world::{
 };
 
 use super::{eyes::Eyes, lines::News};
-use crate::{link::Share, tally::Tally};
+use crate::{
+    calls::{self, CallLog},
+    link::Share,
+    tally::Tally,
+};
 
 /// Longer than any outage that a fault plan would sit through.
 const PATIENCE: Duration = Duration::from_secs(600);
@@ -23,6 +27,7 @@ pub struct Books {
     /// What bots have read back. It is made when first needed.
     pub states: Option<StateLog>,
     pub tally: Tally,
+    pub calls: CallLog,
     pub is_timed: bool,
     pub broken_sessions: BTreeMap<String, u64>,
     pub avatars_lost: u64,
@@ -137,6 +142,17 @@ impl<E: Eyes> Bot<E> {
         self.is_leaving |= change.edit.is_deletion() && self.avatar == Some(change.id);
     }
 
+    /// Calls the game, if it is a viewer that is in the world.
+    pub fn call(&mut self, now: Moment, books: &mut Books) {
+        if self.avatar.is_some()
+            && !self.is_leaving
+            && !self.servers.is_empty()
+            && let Ok(request) = self.session.call(&calls::payload(now))
+        {
+            books.calls.note_call((self.number, request), now);
+        }
+    }
+
     /// Asks for all that the next region stores, to go in the history.
     pub fn scan_next(&mut self, books: &mut Books) {
         if let Some(region) = books.unscanned.pop() {
@@ -198,6 +214,9 @@ impl<E: Eyes> Bot<E> {
                     if self.gives_up && reason == CloseReason::Busy && self.servers.is_empty() {
                         self.session.stop();
                     }
+                }
+                Event::Talked { request, result } => {
+                    books.calls.note_outcome((self.number, request), self.avatar, now, result);
                 }
                 Event::Ended(error) => self.note_end(now, &error, books),
                 _ => {}

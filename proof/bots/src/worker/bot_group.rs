@@ -72,6 +72,7 @@ pub struct BotGroup<E> {
     shared: HashMap<(usize, usize), usize>,
     /// The service that grants and revokes these avatars' layers, if the script has it do so.
     doorman: Option<usize>,
+    next_caller: usize,
     network: Network,
     books: Books,
     /// The bot and the scheduled time of each change that has not yet been put on its socket.
@@ -111,6 +112,7 @@ impl<E: Eyes> BotGroup<E> {
             viewers: Default::default(),
             shared: HashMap::default(),
             doorman: None,
+            next_caller: 0,
             network: Network::new(share.passes.trusted_pem.as_deref(), clock)?,
             books: Books { recorder, changes, newest, ..Books::default() },
             unsent: Vec::new(),
@@ -148,6 +150,9 @@ impl<E: Eyes> BotGroup<E> {
             None => self.set_up(now),
             Some(start) => self.play(start, now),
         }
+        if self.share.makes_calls && self.books.is_timed {
+            self.make_calls(now);
+        }
         let mut unsent = mem::take(&mut self.unsent);
         for &(bot, _) in &unsent {
             if self.bots[bot].last_unsent.is_some() {
@@ -184,6 +189,16 @@ impl<E: Eyes> BotGroup<E> {
             self.submit(track, after(start, timed.t_ms), timed.change);
         }
         self.due = due;
+    }
+
+    /// The bots take turns, evenly through each second.
+    fn make_calls(&mut self, now: Moment) {
+        let end = (now.0 % 1_000_000) as usize * self.bots.len() / 1_000_000;
+        while self.next_caller != end {
+            self.bots[self.next_caller].call(now, &mut self.books);
+            self.listen_to(self.next_caller, now);
+            self.next_caller = (self.next_caller + 1) % self.bots.len();
+        }
     }
 
     fn set_up(&mut self, now: Moment) {
@@ -437,6 +452,7 @@ impl<E: Eyes> Work for BotGroup<E> {
         Totals {
             whereabouts: Whereabouts { routes, ..Whereabouts::default() },
             tally: self.timed,
+            calls: self.books.calls,
             cpu: self.timed_cpu.end.saturating_sub(self.timed_cpu.start),
             busiest_viewer_bytes: self.bots.iter().map(|bot| bot.timed_bytes).max().unwrap_or(0),
             lateness_us: lateness.map(|it| (it.value_iterated_to(), it.count_at_value())).collect(),

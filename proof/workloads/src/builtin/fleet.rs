@@ -3,6 +3,7 @@
 use meridian_world::{ObjectId, Offset};
 
 use super::{
+    REGION_M,
     city::standing,
     path::{Body, Gait, MAX_PHASE_MS, Path},
     site::{Fence, Site, Spot},
@@ -12,6 +13,8 @@ use crate::{Act, Action, Kind, Step};
 pub const SEATS: u8 = 4;
 const VEHICLES_A_REGION: f64 = 2000.0 / 16.0;
 const PARTS: usize = 50;
+const FERRY_PARTS: usize = 200;
+const FERRY_RIDERS: usize = 100;
 /// So many of the parts are large. Each has one of the small ones hanging from it.
 const PANELS: usize = 8;
 const CHASSIS_M: f64 = 4.0;
@@ -57,13 +60,31 @@ pub fn add(site: &mut Site, most_riders: u8, joints: Joints) {
     }
 }
 
+/// Its riders stay aboard, and it crosses the border every three seconds.
+pub fn add_ferry(site: &mut Site) {
+    let quays = [-0.5, 0.5].map(|side| [REGION_M + side * SPEED_M_S, REGION_M / 2.0]);
+    let ferry = Vehicle::add_between(site, &quays, SPEED_M_S, Joints::Attached);
+    ferry.add_parts(site, FERRY_PARTS);
+    for _ in 0..FERRY_RIDERS {
+        let (seat, size_m) = (any_offset(site, 5000), standing(site, [0.0; 2]).size_m);
+        let act = Act::Attach { parent: ferry.id, at: Some((seat, 0)) };
+        let board = Action { t_ms: site.between(1..ASSEMBLY_MS), act };
+        site.add_acting(Kind::Avatar, ferry.carry(seat, size_m), vec![board]);
+    }
+}
+
 impl Vehicle {
     /// Adds a bare chassis, whose stops lie in a square that is a region and a half wide.
     pub fn add(site: &mut Site, speed_m_s: f64, joints: Joints) -> Self {
         let beat = Fence { centre: site.scatter(0.2, 90.0), reach_m: 192.0 };
         let inland = Fence { reach_m: site.land.reach_m - 2.0 * CHASSIS_M, ..site.land };
-        let stop_count = site.between(2..5);
+        let stop_count: usize = site.between(2..5);
         let stops = Vec::from_iter((0..stop_count).map(|_| inland.reflect(site.within(beat))));
+        Self::add_between(site, &stops, speed_m_s, joints)
+    }
+
+    fn add_between(site: &mut Site, stops: &[Spot], speed_m_s: f64, joints: Joints) -> Self {
+        let stop_count = stops.len();
         let until_ms = ASSEMBLY_MS + site.between(MAX_PHASE_MS..STOP_MS);
         let mut stays = vec![Stay { spot: stops[0], heading: 0.0, from_ms: 0, until_ms }];
         while let Some(&last) = stays.last().filter(|it| it.until_ms < site.duration_ms) {

@@ -48,6 +48,8 @@ pub enum Workload {
     Fleet,
     /// The fleet with nothing attached: every part and rider is moved by changes of its own.
     FleetLoose,
+    /// The city, and a ferry of 200 parts that shuttles 100 riders over a border.
+    Ferry,
     /// The concert, with all 70,000 moving ten times a second.
     Stampede,
     /// A city that becomes a storm with twice the avatars, and then calms down.
@@ -83,7 +85,10 @@ pub enum Motion {
 impl Workload {
     fn has_fans(self) -> bool {
         use Workload::*;
-        !matches!(self, City | Quiet | Storm | Border | Giants | Churn | Fleet | FleetLoose | Surge)
+        !matches!(
+            self,
+            City | Quiet | Storm | Border | Giants | Churn | Fleet | FleetLoose | Ferry | Surge
+        )
     }
 }
 
@@ -230,6 +235,7 @@ impl Recipe {
             Workload::Churn => churn::add(site),
             Workload::Fleet => fleet::add(site, self.riders, Joints::Attached),
             Workload::FleetLoose => fleet::add(site, self.riders, Joints::Loose),
+            Workload::Ferry => fleet::add_ferry(site),
             Workload::Concert => crowd::add_concert(site, fans, |gait| gait),
             Workload::Stampede => crowd::add_concert(site, fans, path::Gait::hectic),
             Workload::CrowdSudden => crowd::add_sudden(site, fans),
