@@ -65,18 +65,45 @@ After that fix, 6 of 2,000 fresh seeds failed, all by two more gaps in the check
 
 ## Attacks
 
-A player's program on a real cluster left objects on another's parcel in several ways, which thousands of seeds had not found. The checker lets a thing be put back anywhere, and doesn't ask where it is left.
+A player's program on a real cluster left objects on another's parcel in several ways, which thousands of seeds had not found. The checker then let a thing be put back anywhere, and didn't ask where it was left.
 
 | the way | the fix |
 | --- | --- |
 | Pick up a pole beside the parcel, hang a sign far out on it elsewhere, and have it put back | A part is judged at the remembered place too. If it doesn't fit there, the present place is remembered instead, or else the part is refused. Taking the group apart afterwards would have broken honest cars |
 | Delete the top of a held group. Each part went back to the top's place, with its children shifted | A part goes back to its own place |
 | Log out with the held thing outside the parcel, and its child inside. A shortcut trusted the radius of a root that had only just come off, which was 0 | Only a change takes that shortcut |
-| Carry in what a shop has put in one's hand | That has a passage too, if it has an owner. A region knows no account for any other |
-| Delete the parent of a part that is off the land, which brings that to the edge with its children | None yet. Each such part, and each series of them, would have to be judged as if put down |
+| Carry in what a shop has put in one's hand, or what was picked up before the first parcel | A passage was made by a player's change, since only a change named an account. An avatar's record now has its account, so whatever is put in a hand gets one, by anyone and at any time |
+| Delete the parent of a part that is off the land, which brings that to the edge with its children | All the rules assumed that coming off moves nothing. Now that is true near parcels: a child that would be shifted onto one comes off first, as a capped rider already did. A passage keeps how far off the land it began |
+
+For the last, refusing such a part in advance was worked out first. It has to try each series of deletions, which is up to 256 for one object, and misses all that was built before the parcel.
 
 A server that was paused between stamping a ruling's copy and sending it on could outwait the receipt, and undo a newer ruling. Now dropping a receipt raises the rulebook's horizon, and a receipt lasts one more retry limit, since the copy's stamp may be the later.
 A signed timestamp in `SetRule` was written first, and dropped: a server that wakes reads no backlog anyway, and a wrong clock could have refused good rulings.
+
+### Finding what one has sold
+
+A session asks its view only about ids that the token lacks, so a maker could board a sold object from anywhere.
+
+| option | verdict |
+| --- | --- |
+| Ask the view before every boarding | Delays each step into one's own car, and fails it while there is no view |
+| The region sends the change back for the view's word | Later changes would overtake it |
+| **The region applies the rule itself** | It has both objects at that commit, and the change brings the threshold |
+
+A seller could also leave a part on the object, detach it later, and read where it fell.
+
+| option | verdict |
+| --- | --- |
+| Refuse only a detachment that names no place | A new parent, a deletion under a grandchild, `ON_PARCEL` and the cap on speed each tell the place too |
+| The seller's parts come off at the sale | A house would fall apart unless its root were sold last |
+| The sale takes the parts along | A game would give away what it had not named |
+| **A part of another's object is out of its player's reach** | One more condition in the check of ownership. It also stops a seller from stripping a sold house, or hanging more on it |
+
+### A checker that asks where things are left
+
+The checker now searches a thing's history for the place that it may go back to, and objects if it went elsewhere, or stayed on a closed parcel. From seed 1,000,000 the players scheme at this.
+Of the first 600 such seeds, 21 failed. Three showed two more faults. A player that moved its object in another's hand made its own account count for it, and a part that fell by a change of control shifted its children.
+The rest were gaps in the new check: merged moves, restored versions, and heights below the ground.
 
 ## Measured
 

@@ -7,8 +7,11 @@ A car that was only passing through was deleted under its driver.
 | --- | --- |
 | Delete each object at the version that was read | Not enough. A wheel keeps its version when its car drives off, and junk that keeps changing would never go |
 | Read the whole world again until nothing differs | Each round takes 0.7 s at that size, and has the same gap |
-| A region deletes "if still in this area" | Exact, but a new kind of change in the protocol and the log, for one command |
-| **Delete the top of each group at its version, with its children. Read and judge again any that has changed** | Chosen. It costs nothing while the area is still |
+| Delete the top of each group at its version, with its children. Read and judge again any that has changed | Built first. The fifth retry named no version, so that a griefer couldn't keep junk by shaking it. Such an object was lost if it left in that one round trip |
+| **A region deletes "if still in this area"** | Chosen. It is exact, and takes one round trip however the object moves |
 
-The fifth retry names no version, so that a griefer can't keep junk by shaking it. Such an object is lost if it leaves in that one round trip.
-A group that the file lacks and somebody rides is left alone, and named. A griefer can save one group so, until it is banned.
+The last had been turned down as a new kind of change for one command. It took one verb and one check in the region, and the command lost its reads and retries.
+It is a verb and not a field, since a server that didn't know the field would delete without the condition.
+
+One of the file's own objects that is outside the area is deleted at the version that was read, to be created again. If it has changed since, it is left and named. Children go before their parents, since a parent's deletion would change their versions.
+A group that the file lacks and somebody rides is left alone, and named too. A griefer can keep things in these two ways until it is banned.

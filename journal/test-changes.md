@@ -990,3 +990,8 @@ Neither is fixed: [the one fix that we tried](feed-leases.md#a-first-lease) made
 
 In `view/tests/view/hidden_motion.rs`, every plot now has hidden data, where only those with prompt viewers did. Each also compares what a moving view hands on, and the answer to a claimed version.
 The starved plots now have a neighbour who sees the layer. Nothing was loosened.
+
+## A part off the land
+
+`a_part_that_is_brought_back_onto_the_land_takes_no_child_onto_a_parcel` was an expected failure that asked for a refusal. A logout can't be refused, so the fix leaves the child where it is.
+The test now asserts the child's very place, after two kinds of deletion and two of logout, with the parcel made after the building. It failed before the fix. A second reading is still due.
