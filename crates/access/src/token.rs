@@ -56,6 +56,10 @@ pub enum KeyError {
     Short,
     #[error("a key in PEM must be a public key for RSA, P-256 or Ed25519")]
     NotPublic,
+    #[error(
+        "it is a key as JWK, DER, OpenSSH or bare base64; give its public key in PEM, with the BEGIN line"
+    )]
+    NotPem,
     #[error("a public key can't sign; tokens for it come from whoever holds the private key")]
     CannotSign,
 }
@@ -73,17 +77,17 @@ impl TokenKey {
     pub fn parse(file: &[u8]) -> Result<Self, KeyError> {
         signature::install();
         let file = file.trim_ascii();
-        // Whatever looks like PEM may be public, and must never be taken for a secret.
-        let text = String::from_utf8_lossy(file);
+        // That drops a byte order mark, and makes ASCII of UTF-16.
+        let text = String::from_iter(
+            file.iter().filter(|it| (1..0x80).contains(*it)).map(|&it| char::from(it)),
+        );
+        // Whatever may be public must never be taken for a secret, or anyone could sign with it.
         if text.contains("-----BEGIN") {
-            let (algorithm, verifying) = DecodingKey::from_ed_pem(file)
-                .map(|key| (Algorithm::EdDSA, key))
-                .or_else(|_| DecodingKey::from_ec_pem(file).map(|key| (Algorithm::ES256, key)))
-                .or_else(|_| DecodingKey::from_rsa_pem(file).map(|key| (Algorithm::RS256, key)))
-                .ok()
-                .filter(|_| text.contains("PUBLIC KEY-----"))
-                .ok_or(KeyError::NotPublic)?;
+            let key = public_key(&text).filter(|_| text.contains("PUBLIC KEY-----"));
+            let (algorithm, verifying) = key.ok_or(KeyError::NotPublic)?;
             return Ok(Self { algorithm, verifying, signing: None });
+        } else if is_key_in_another_form(file, &text) {
+            return Err(KeyError::NotPem);
         }
         match (DecodingKey::from_secret(file), EncodingKey::from_secret(file)) {
             (Ok(verifying), Ok(signing)) if file.len() >= MIN_SECRET_BYTES => {
@@ -152,4 +156,27 @@ impl Claims {
             Ok(claims)
         }
     }
+}
+
+fn public_key(pem: &str) -> Option<(Algorithm, DecodingKey)> {
+    let pem = pem.as_bytes();
+    (DecodingKey::from_ed_pem(pem).map(|key| (Algorithm::EdDSA, key)))
+        .or_else(|_| DecodingKey::from_ec_pem(pem).map(|key| (Algorithm::ES256, key)))
+        .or_else(|_| DecodingKey::from_rsa_pem(pem).map(|key| (Algorithm::RS256, key)))
+        .ok()
+}
+
+fn is_key_in_another_form(file: &[u8], text: &str) -> bool {
+    /// How DER names RSA, elliptic curves and Ed25519.
+    const ALGORITHMS: [&[u8]; 3] = [
+        b"\x2a\x86\x48\x86\xf7\x0d\x01\x01",
+        b"\x2a\x86\x48\xce\x3d\x02\x01",
+        b"\x30\x05\x06\x03\x2b\x65\x70",
+    ];
+    ["\"kty\"", "ssh-rsa ", "ssh-ed25519 ", "ecdsa-sha2-", "PUBLIC KEY"]
+        .iter()
+        .any(|it| text.contains(it))
+        || ALGORITHMS.iter().any(|&name| file.windows(name.len()).any(|it| it == name))
+        || public_key(&format!("-----BEGIN PUBLIC KEY-----\n{text}\n-----END PUBLIC KEY-----"))
+            .is_some()
 }

@@ -116,6 +116,23 @@ fn a_weak_secret_or_a_private_key_is_no_key() {
 }
 
 #[test]
+fn a_public_key_is_taken_for_no_secret_however_it_was_saved() {
+    let pem = include_str!("rs256.pem");
+    let marked = format!("\u{feff}{}", pem.replace('\n', "\r\n"));
+    let utf16 = Vec::from_iter(marked.encode_utf16().flat_map(u16::to_le_bytes));
+    for file in [marked.as_bytes(), &utf16] {
+        assert_eq!(verify(include_str!("rs256.jwt"), &[file]), Ok(ada()));
+    }
+    let bare = String::from_iter(pem.lines().filter(|line| !line.starts_with('-')));
+    let der = base64::prelude::BASE64_STANDARD.decode(&bare).unwrap();
+    let jwk = br#"{"kty":"OKP","crv":"Ed25519","x":"11qYAYKxCrfVS_7TyWQHOg7hcvPapiMlrwIaaPcHURo"}"#;
+    let ssh = b"ssh-ed25519 AAAAC3NzaC1lZDI1NTE5AAAAINdamAGCsQq31Uv+08lkBzoO4XLz2qYjJa8CGmj3B1Ea";
+    for file in [bare.as_bytes(), &der, jwk, ssh] {
+        assert!(TokenKey::parse(file).is_err_and(|it| it.to_string().contains("in PEM")));
+    }
+}
+
+#[test]
 fn times_may_have_fractions_as_the_standard_allows() {
     let with = |times| verify(&hs256(SECRET, &ADA.replace(r#""exp":2000"#, times)), &[SECRET]);
     assert_eq!(with(r#""exp":2000.5,"nbf":0.5,"iat":0.5"#), Ok(ada()));
