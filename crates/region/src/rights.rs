@@ -126,12 +126,9 @@ impl Rights<'_> {
         let needs_sight = !is_own && self.player.has_id(parent) && self.site.rules.are_since_11();
         if needs_sight && !self.is_in_sight(parent) {
             return Err(Refusal::Forbidden);
-        } else if !self.sees(self.forest.seen_layer(parent)) {
-            return Err(if owns || needs_sight {
-                Refusal::Forbidden
-            } else {
-                Refusal::UnknownParent
-            });
+        }
+        if !self.sees(self.forest.seen_layer(parent)) {
+            return Err(if owns { Refusal::Forbidden } else { Refusal::UnknownParent });
         }
         // Its avatar may ride whatever it sees. Its objects may not be hung on other people's.
         if !is_own && !self.is_rider() && self.site.rules.are_since_10() {
@@ -176,6 +173,7 @@ impl Rights<'_> {
         };
         let mut poses = forest.downward(parent).filter_map(|it| forest.world_pose(it.id, land));
         matches!(self.attempt.edit(), Edit::Update(_))
+            && self.sees(forest.seen_layer(parent))
             && eye().is_some_and(|eye| poses.any(|pose| eye.reaches(&pose)))
     }
 

@@ -137,14 +137,8 @@ impl Bench {
         // A server that never came back would otherwise go unnoticed behind the other two copies.
         cluster.as_mut().map_or(Ok(()), LocalCluster::wait_until_ready)?;
 
-        let run = Run {
-            clock_error_us,
-            faults,
-            excuses,
-            splits,
-            caps: crate::passes::caps(),
-            ..Run::new(world, timed.start, end)
-        };
+        let (caps, run) = (crate::passes::caps(), Run::new(world, timed.start, end));
+        let run = Run { clock_error_us, faults, excuses, splits, caps, ..run };
         let usage =
             totals.iter().filter_map(|it| it.usage).chain(meter.usage()).reduce(|a, b| a.and(b));
         let ((metrics, traces), idle) =
