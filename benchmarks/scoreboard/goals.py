@@ -27,6 +27,7 @@ class Goal:
     runs: list[str] = field(default_factory=list)
     at_most: dict[str, float] = field(default_factory=dict)
     of_baseline: dict[str, float] = field(default_factory=dict)
+    compared_with: str = ""
     # More figures for the page.
     shown: list[str] = field(default_factory=list)
     unmeasured: str = ""
@@ -48,7 +49,12 @@ class Goal:
         ('UNMEASURED', 'MISSED', 'MISSED')
         >>> {verdict(Result(good), **gap) for gap in ({"runs": "ab"}, {"unmeasured": "some"}, {"baseline": {}})}
         {'PARTLY'}
+        >>> goal = Goal("", ["a"], of_baseline={"cores": 1.03}, compared_with="b")
+        >>> [goal.verdict({"a": [Result(good)], "b": [Result({"cores": it})]}, {}).name for it in (5, 6)]
+        ['MISSED', 'MET']
         """
+        if self.compared_with:
+            baseline = dict.fromkeys(self.runs, results.get(self.compared_with, []))
         verdicts = {self.verdict_on(it, baseline.get(run)) for run in self.runs for it in results.get(run, [])}
         if not verdicts:
             return Verdict.UNMEASURED

@@ -22,6 +22,8 @@ WORDING = {
     "sight": "sight lag {:,.0f} ms at p99.9",
     "answer": "answers in {:,.0f} ms at p99",
     "login": "the slowest login {:,.0f} ms",
+    "call": "calls answered in {:,.0f} ms at p99",
+    "failed_call": "failed calls told within {:,.0f} ms",
     "bytes": "{:.1f} bytes an update",
     "viewer_bytes": "{:,.0f} bytes a second for each viewer",
     "peer_packets": "{:,.0f} packets a second",
@@ -73,6 +75,8 @@ def judge(bench: dict[str, Any]) -> Result:
     """The result that the JSON of `meridian bench` stands for."""
     violations = bench["violations"]
     others = ["sessions ended unasked"] * bool(bench["broken_sessions"]) + ["invalid"] * (not bench["valid"])
+    if (calls := bench.get("calls")) and calls["wrong_replies"] + calls["unanswered"]:
+        others.append("calls got a wrong reply, or no outcome")
     is_excusable = (
         not others
         and 0 < sum(violations.values()) == sum(violations[promise] for promise in ("late", "leaked", "stale"))
@@ -85,7 +89,7 @@ def judge(bench: dict[str, Any]) -> Result:
 
 
 def figures_of(bench: dict[str, Any]) -> dict[str, float | None]:
-    threads, costs = bench["busy_shares"], bench["fault_costs"]
+    threads, costs, calls = bench["busy_shares"], bench["fault_costs"], bench.get("calls")
     hosts, disks = (list(threads.get(name, {}).values()) for name in ("host", "disk"))
     shares = [(bench["uneven"] and int(it) % 3 == 2, share) for of in threads.values() for it, share in of.items()]
     return {
@@ -100,6 +104,8 @@ def figures_of(bench: dict[str, Any]) -> dict[str, float | None]:
         "sight": bench["sight_lag_ms"]["p999"],
         "answer": bench["ack_ms"]["p99"],
         "login": bench["login_ms"]["max"],
+        "call": calls and calls["answered_ms"]["p99"],
+        "failed_call": calls and calls["failed_ms"]["max"],
         "bytes": bench["bytes_per_update"],
         "viewer_bytes": bench["viewer_bytes_per_s"],
         "peer_packets": bench["peer_packets_per_s"],
