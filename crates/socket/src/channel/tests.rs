@@ -1,4 +1,4 @@
-//! Each end against rustls's own records, with every cipher suite.
+//! Each end against rustls's buffered connection, with every cipher suite.
 
 use std::{
     io::{Read, Write},
@@ -7,7 +7,8 @@ use std::{
 };
 
 use rustls::{
-    AlertDescription, ClientConfig, Connection, RootCertStore, SupportedCipherSuite,
+    AlertDescription, CipherSuiteCommon, ClientConfig, Connection, RootCertStore, ServerConfig,
+    SupportedCipherSuite, Tls12CipherSuite, Tls13CipherSuite,
     crypto::CryptoProvider,
     pki_types::{CertificateDer, pem::PemObject},
 };
@@ -26,15 +27,18 @@ struct Pair {
 impl Pair {
     fn new(suite: SupportedCipherSuite, is_ours_the_server: bool) -> Self {
         let authority = Authority::derive(&[1; 32], "tests").unwrap();
-        let mut server = Arc::unwrap_or_clone(authority.server("host").unwrap().config());
+        let usual = authority.server("host").unwrap().config();
         let mut roots = RootCertStore::empty();
         roots.add(CertificateDer::from_pem_slice(authority.to_pem().as_bytes()).unwrap()).unwrap();
-        let provider = CryptoProvider::clone(server.crypto_provider());
-        let provider = CryptoProvider { cipher_suites: vec![suite], ..provider };
-        let client = ClientConfig::builder_with_provider(provider.into());
+        let provider = CryptoProvider::clone(usual.crypto_provider());
+        let provider = Arc::new(CryptoProvider { cipher_suites: vec![suite], ..provider });
+        let server = ServerConfig::builder_with_provider(provider.clone());
+        let server = server.with_protocol_versions(&[suite.version()]).unwrap();
+        let mut server =
+            server.with_no_client_auth().with_cert_resolver(usual.cert_resolver.clone());
+        let client = ClientConfig::builder_with_provider(provider);
         let client = client.with_protocol_versions(&[suite.version()]).unwrap();
-        let mut client = client.with_root_certificates(roots).with_no_client_auth();
-        client.enable_secret_extraction = true;
+        let client = client.with_root_certificates(roots).with_no_client_auth();
         // So that the handshake's messages and the tickets span records.
         (server.send_tls13_tickets, server.max_fragment_size) = (2, Some(64));
         let (server, client) =
@@ -59,11 +63,20 @@ impl Pair {
     }
 
     fn all() -> impl Iterator<Item = Self> {
+        Self::all_with(|suite| suite)
+    }
+
+    fn all_with(
+        alter: fn(SupportedCipherSuite) -> SupportedCipherSuite,
+    ) -> impl Iterator<Item = Self> {
         let tls = Authority::derive(&[1; 32], "tests").unwrap().server("host").unwrap();
         let mut suites = tls.config().crypto_provider().cipher_suites.clone();
         suites.retain(|it| it.usable_for_signature_algorithm(rustls::SignatureAlgorithm::ECDSA));
         assert_eq!(suites.len(), 6);
-        suites.into_iter().flat_map(|suite| [true, false].map(|end| Self::new(suite, end)))
+        suites
+            .into_iter()
+            .map(alter)
+            .flat_map(|suite| [true, false].map(|end| Self::new(suite, end)))
     }
 
     fn send(&mut self, data: &[u8]) -> Result<(), Error> {
@@ -93,9 +106,9 @@ impl Pair {
     fn receive(&mut self, records: &[u8], read_bytes: usize) -> Result<Vec<u8>, Error> {
         let mut data = Vec::new();
         for read in records.chunks(read_bytes) {
-            let mut bytes = [&vec![0; self.ours.head_room()], read].concat();
-            let count = self.ours.open(&mut bytes, |it| self.sent.extend(it))?;
-            data.extend(&bytes[..count]);
+            self.ours.open(&mut read.to_vec(), |it| data.extend(it), |it| self.sent.extend(it))?;
+            // It may have half of a ticket by now.
+            self.send(b"")?;
         }
         Ok(data)
     }
@@ -120,15 +133,30 @@ fn data_of_any_length_crosses_however_the_reads_cut_it() {
     }
 }
 
+fn with_keys_for_100_records(suite: SupportedCipherSuite) -> SupportedCipherSuite {
+    let worn = |it: &CipherSuiteCommon| CipherSuiteCommon { confidentiality_limit: 100, ..*it };
+    match suite {
+        SupportedCipherSuite::Tls12(it) => {
+            let suite = Tls12CipherSuite { common: worn(&it.common), ..*it };
+            SupportedCipherSuite::Tls12(Box::leak(suite.into()))
+        }
+        SupportedCipherSuite::Tls13(it) => {
+            let suite = Tls13CipherSuite { common: worn(&it.common), ..*it };
+            SupportedCipherSuite::Tls13(Box::leak(suite.into()))
+        }
+    }
+}
+
 #[test]
 fn a_worn_key_is_replaced_or_else_used_no_more() {
-    for mut pair in Pair::all() {
+    for mut pair in Pair::all_with(with_keys_for_100_records) {
         let sent = (0..350).take_while(|_| pair.send(b"x").is_ok()).count();
         let data_bytes = sent * (HEADER_BYTES + 18);
         if pair.is_tls13 {
             assert_eq!((sent, pair.sent.len() - data_bytes), (350, 3 * (HEADER_BYTES + 22)));
         } else {
-            assert!(sent < 100 && pair.send(b"x").is_err());
+            assert!(sent < 100);
+            _ = pair.send(b"never sent");
         }
         assert_eq!(pair.they_read().unwrap().len(), sent);
     }
@@ -180,7 +208,7 @@ fn what_came_before_a_goodbye_is_read_at_both_ends() {
         let records = pair.their_records(b"");
         assert_eq!(pair.receive(&records, 1000).unwrap(), b"last");
         pair.send(b"last").unwrap();
-        pair.ours.end(None, |it| pair.sent.extend(it));
+        pair.ours.end(|it| pair.sent.extend(it));
         pair.send(b"too late").unwrap();
         assert_eq!(pair.they_read().unwrap(), b"last");
         assert!(pair.theirs.process_new_packets().unwrap().peer_has_closed());
