@@ -170,7 +170,7 @@ impl<O: Outlet> Sessions<O> {
     /// Attends to strangers and unplaced viewers, and reviews one in every `of` sessions: a
     /// different share for each `turn`. So many steps were `missed` before this one.
     pub fn make_rounds(&mut self, cx: &mut Context, (turn, of): (usize, usize), missed: usize) {
-        self.shared.spare_redirects = limits::REDIRECTS_PER_STEP;
+        self.shared.spare_redirects = limits::REDIRECTS_PER_STEP * of.min(1 + missed);
         self.shared.poll_bans(cx);
         for id in self.strangers.clone() {
             self.act(cx, id, |connection, cx, shared| connection.await_hello(cx, shared));
