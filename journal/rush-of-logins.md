@@ -8,7 +8,7 @@ that had given up while they waited in the kernel.
 
 ## The design
 
-- **Handshakes take a step's spare time.** A front accepts as many connections at a time as it can serve in 4 ms, from 1 to 32. The rest wait in the kernel.
+- **Handshakes take a step's spare time.** A front accepts as many connections at a time as it can serve in 4 ms, from 1 to 32. The rest wait in line.
   If its steps are slow anyway it may take half a step, so that an overloaded server still lets in the clients of one that has failed.
 - **That time is no load.** Only the steps' own work can get logins refused.
 - **A caller that has hung up gets no handshake.**
@@ -18,7 +18,6 @@ that had given up while they waited in the kernel.
 | option | why not |
 | --- | --- |
 | A thread of low priority for handshakes | It would starve in an overload, just when players must change server. Not built. |
-| Serve the newest caller first | It needs a file for every waiting caller, and is unfair. Not built. |
 | Slower redials in the SDKs alone | It was tried, and mended nothing: the refusals were the cause. An attempt that has been dropped now costs next to nothing. |
 | Never answer `BUSY` after a handshake | Only the Hello tells a new login from a player who is changing server, and a full cluster must refuse the first. |
 
@@ -28,3 +27,12 @@ The same 1,500 players in 2 s all got in, the last after 21.0 s. At an even pace
 The three changes were not measured apart.
 
 They made 12,801 connections, since an SDK still adds an attempt every second while none is answered. Those took the server's CPU from 18 s to 20 s.
+
+## A line that nobody gets through
+
+Six servers and 120 players shared one core. The players made 13,274 attempts for 648 connections, and two of them got no Greeting for 40 s, so their avatars expired.
+A starved front accepts about one caller a step, and the kernel serves the oldest first. Once that line is 4 s long, whoever reaches its head is just hanging up.
+
+- **A front now takes its callers from the kernel at once, and serves the newest first once the oldest has waited a second.** We had turned that down as unfair. It costs a file for each caller, and those who have waited 5 s make room if need be.
+- **The grace begins again whenever most servers have such a line, or steps of 100 ms.** Getting in is then still a lottery. One such server isn't enough, since a client tries the others, and a flood on one port would keep every ghost in the world.
+  Taking only that time off would be more exact, but the server that knows when a client left may have died.

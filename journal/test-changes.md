@@ -995,3 +995,11 @@ Neither is fixed: [the one fix that we tried](feed-leases.md#a-first-lease) made
 
 In `view/tests/view/hidden_motion.rs`, every plot now has hidden data, where only those with prompt viewers did. Each also compares what a moving view hands on, and the answer to a claimed version.
 The starved plots now have a neighbour who sees the layer. Nothing was loosened.
+
+## TLS records are rustls's again
+
+| test | as strict? |
+| --- | --- |
+| The fuzzer `tls_records` no longer seals alerts and handshake messages of its own | No. The parser that those were for is gone, and rustls lends no keys. It still cuts and damages records |
+| `a_worn_key_is_replaced_or_else_used_no_more` lowers the limit in the cipher suite | Yes. A second send after the failure must now send nothing, where it had to fail |
+| `slow_handshakes_are_taken_one_at_a_time_unless_steps_are_slow_too` fills a line first | Yes. Its figures are the same |

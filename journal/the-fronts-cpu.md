@@ -39,11 +39,21 @@ Eight clusters ran **at the same moment** on one machine of 32 cores, six times,
 
 ## Choice
 
-**Records in place**, which save 8 to 10% of all the servers' CPU, since links between servers gain too. rustls allocates for each record, copies it several times, and keeps its keys behind pointers that we can't fetch ahead.
+At first we took **records in place**, which saved 8 to 10% of this small city's CPU against rustls's buffered connection. The price was 290 lines of protocol that we had to keep secure: framing, nonces, new keys and alerts.
 
-The price is 250 lines of protocol that we must keep secure. rustls still does the handshake and derives every key, through its interface for kernel TLS, and ring does the ciphers.
-We frame records, number them, change a key after 8 million, and handle alerts. The tests play both ends against rustls with all three ciphers, in TLS 1.2 and 1.3.
-A TLS 1.2 connection ends when its key is worn out, or if it asks to renegotiate.
+**rustls now does all of that again, through its unbuffered interface** (322d05cd; f43861c4 has our own). It still allocates once for each record, and keeps its keys behind pointers. But it reads into the thread's buffer, and a connection holds none.
+The two ran in turn, under the same bots, on seeds 771200 to 771202:
+
+    meridian bench city --servers 16 --wobble 20 --tls --seconds 10 --server-binary ...
+
+| | cores | in fronts | memory, MB | stolen, s |
+| --- | --- | --- | --- | --- |
+| our records | 11.84 (invalid), 10.25, 9.95 | 4.62, 4.52, 4.50 | 2,889, 2,769, 2,841 | 216, 70, 46 |
+| rustls, unbuffered | 11.57 (4 misses), 10.61, 10.38 | 4.98, 4.79, 4.78 | 2,916, 2,837, 2,977 | 148, 76, 56 |
+
+So the library costs 3.5 to 4.3% of the servers' CPU, which we pay. rustls 0.24 allocates nothing for a record, but it is not released, and the SDK and the etcd client would keep 0.23 beside it. It wasn't built.
+
+Our tests found that rustls accepts a TLS 1.3 record whose header has another kind or version. The content is still genuine. We refuse it all the same, while counting short records.
 
 The rest were left out. Fat LTO saves 1% for a much longer build. **jemalloc deserves another look**: it saves 12% of the memory, or 4% of the CPU if that goes on huge pages. It wasn't tried on a crowd, or on a world that empties, and it needs `make` to build.
 

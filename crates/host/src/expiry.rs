@@ -11,11 +11,10 @@
 //! A server that is out of reach is not waited for. It has either failed or is cut off, and in both
 //! cases its clients go to the others. But it may have had a session until then, as may one that has
 //! restarted, so a roll call says how far back the answers go.
+//!
+//! A client may also be away because it can't get in. So only the time since most servers last kept callers waiting counts.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use meridian_region::{Attendance, Command, Region, Roll, WriterId};
 use meridian_world::{HashMap, Moment, ObjectId, RegionId, ServerId, timing};
@@ -47,6 +46,8 @@ pub struct RollCallAnswer {
     known: Vec<(WriterId, Duration)>,
     /// It remembers nothing from before it started.
     uptime: Duration,
+    /// For so long it has kept no caller waiting.
+    prompt_for: Duration,
 }
 
 impl RollCall {
@@ -54,10 +55,11 @@ impl RollCall {
     pub fn answer(
         self,
         uptime: Duration,
+        prompt_for: Duration,
         gone_for: impl Fn(WriterId) -> Option<Duration>,
     ) -> RollCallAnswer {
         let known = self.sessions.into_iter().filter_map(|it| Some((it, gone_for(it)?))).collect();
-        RollCallAnswer { region: self.region, began: self.began, known, uptime }
+        RollCallAnswer { region: self.region, began: self.began, known, uptime, prompt_for }
     }
 }
 
@@ -95,7 +97,8 @@ pub(crate) struct Expiry {
 struct Round {
     began: Moment,
     silent: Vec<(ObjectId, WriterId)>,
-    answered: BTreeSet<ServerId>,
+    /// Each with the time for which it has kept no caller waiting.
+    answered: BTreeMap<ServerId, Duration>,
     /// The shortest uptime of those.
     witnessed: Duration,
     ask_at: Moment,
@@ -136,7 +139,7 @@ impl Expiry {
             *held_at = Moment(now.0.saturating_sub(gone_for.as_micros() as u64)).max(*held_at);
         }
         if let Some(round) = self.current.as_mut().filter(|round| round.began == answer.began) {
-            round.answered.insert(from);
+            round.answered.insert(from, answer.prompt_for);
             round.witnessed = round.witnessed.min(answer.uptime.saturating_sub(now - round.began));
         }
     }
@@ -157,7 +160,7 @@ impl Expiry {
             self.current = Some(Round {
                 began: now,
                 silent: region.silent_avatars(millis(self.interval())),
-                answered: BTreeSet::new(),
+                answered: BTreeMap::new(),
                 witnessed: Duration::MAX,
                 ask_at: now,
             });
@@ -181,10 +184,15 @@ impl Expiry {
         let lost = round.unanswered(reach).map(|(_, then)| round.began - then);
         let witnessed_ms = millis(lost.fold(round.witnessed, Duration::min));
         let held_at = std::mem::take(&mut self.held_at);
+        let mut prompt_for = Vec::from_iter(round.answered.into_values());
+        prompt_for.sort_unstable();
+        let most = prompt_for.get(prompt_for.len() / 2).copied().unwrap_or(Duration::MAX);
+        let away =
+            |time: Duration| Attendance::Away { for_ms: millis(time.min(most)), witnessed_ms };
         let attendance = |session| match held_at.get(&session) {
             Some(&then) if then >= round.began => Attendance::Present,
-            Some(&then) => Attendance::Away { for_ms: millis(round.began - then), witnessed_ms },
-            None => Attendance::Away { for_ms: u32::MAX, witnessed_ms },
+            Some(&then) => away(round.began - then),
+            None => away(Duration::MAX),
         };
         self.command(round.silent.into_iter().map(|(id, it)| (id, attendance(it))).collect())
     }
@@ -217,7 +225,7 @@ impl Round {
     /// The servers that have yet to answer, each with when it was last in reach.
     fn unanswered(&self, reach: &Reach) -> impl Iterator<Item = (ServerId, Moment)> {
         let running = reach.running_at.iter().map(|(server, then)| (*server, *then));
-        running.filter(|(server, _)| !self.answered.contains(server))
+        running.filter(|(server, _)| !self.answered.contains_key(server))
     }
 }
 

@@ -40,9 +40,13 @@ const MAX_HELLO_BYTES: usize = 16 << 10;
 const VANISHED_AFTER: Duration = Duration::from_secs(20);
 /// For TLS and the upgrade together, and again for a goodbye.
 const DOORWAY_TIME: Duration = Duration::from_secs(5);
-/// With this many in the doorway, newcomers wait in the kernel and idlers get less time.
+/// With this many in the doorway, newcomers wait in line and idlers get less time.
 const DOORWAY_ROOM: usize = 4096;
 const CROWDED_DOORWAY_TIME: Duration = Duration::from_secs(1);
+/// Taking so many callers from the kernel takes about a millisecond.
+const ACCEPTED_AT_A_TIME: usize = 256;
+/// Beyond this many in line, callers wait in the kernel.
+const LINE_ROOM: usize = 4 * DOORWAY_ROOM;
 const READS_A_TURN: usize = 8;
 const LOOKAHEAD: usize = 32;
 
@@ -102,7 +106,7 @@ pub struct Clients {
     prompt_events: Events,
     batched_events: Events,
     listener: Listener,
-    intake: Intake,
+    intake: Intake<TcpStream>,
     turns_away: bool,
     tls: Option<ServerTls>,
     origins: Origins,
@@ -169,12 +173,12 @@ impl Clients {
         let keys = note_events(&self.prompt_events, &mut self.sockets);
         let (served, began) = (keys.len(), Instant::now());
         pool.uncounted(|| self.read(now, front, keys, pool));
-        let allowed = self.intake.allowance(began.elapsed()).min(MOST_AT_A_TIME - served);
-        let room = self.room();
-        let arrivals =
-            Vec::from_iter(iter::from_fn(|| self.listener.accept()).take(allowed.min(room)));
-        self.intake.note_accepted(arrivals.len());
-        for tcp in arrivals {
+        let took = began.elapsed();
+        let most = self.line_room().min(ACCEPTED_AT_A_TIME);
+        iter::from_fn(|| self.listener.accept())
+            .take(most)
+            .for_each(|it| self.intake.push(now, it));
+        for tcp in self.intake.admit(now, took, self.doorway_room().min(MOST_AT_A_TIME - served)) {
             if !self.turns_away
                 && let Err(error) = self.accept(now, tcp)
             {
@@ -200,6 +204,9 @@ impl Clients {
         front: &mut Front<Client>,
         pool: &Pool,
     ) -> io::Result<()> {
+        if self.intake.is_long(now) {
+            front.handle_waiting_callers();
+        }
         self.clear_doorway(now, front);
         wait(&mut self.batched, &mut self.batched_events, Duration::ZERO)?;
         mem::take(&mut self.backed_up).into_iter().for_each(|key| self.report_backlog(front, key));
@@ -249,12 +256,16 @@ impl Clients {
     }
 
     fn may_accept(&self) -> bool {
-        self.listener.is_ready() && self.room() > 0
+        self.listener.is_ready() && self.line_room() > 0
+            || self.intake.waiting() > 0 && self.doorway_room() > 0
     }
 
-    /// How many more connections may be accepted now.
-    fn room(&self) -> usize {
-        DOORWAY_ROOM.saturating_sub(self.doorway.len()).min(self.max_slots - self.slots.len())
+    fn line_room(&self) -> usize {
+        LINE_ROOM.min(self.max_slots - self.slots.len()) - self.intake.waiting()
+    }
+
+    fn doorway_room(&self) -> usize {
+        DOORWAY_ROOM.saturating_sub(self.doorway.len())
     }
 
     fn accept(&mut self, now: Moment, tcp: TcpStream) -> io::Result<()> {
@@ -408,7 +419,10 @@ impl Clients {
     /// Frees the slots of those who have idled in the doorway. While there is room, the wait for a
     /// Hello is left to the front, whose timeouts stretch in an overload.
     fn clear_doorway(&mut self, now: Moment, front: &mut Front<Client>) {
-        let is_full = self.room() == 0;
+        let is_full = self.line_room().min(self.doorway_room()) == 0;
+        if self.line_room() == 0 {
+            self.intake.make_room(now);
+        }
         let allowed = if is_full { CROWDED_DOORWAY_TIME } else { DOORWAY_TIME };
         let idlers = self.doorway.iter().take_while(|(since, _)| now - *since > allowed);
         for key in Vec::from_iter(idlers.map(|&(_, key)| key)) {

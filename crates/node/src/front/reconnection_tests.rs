@@ -1,10 +1,16 @@
-//! How soon a viewer that reconnects drops what has gone, and that the moment tells nothing hidden.
+//! How soon a viewer that reconnects drops what has gone, and that the moment tells nothing hidden. And that
+//! its avatar waits for it.
+
+use std::time::Duration;
 
 use meridian_access::Grant;
-use meridian_world::{Access, Data, Edit, ExtrasPatch, Layer, ObjectId, Patch};
+use meridian_world::{Access, Data, Edit, ExtrasPatch, Layer, ObjectId, Patch, timing};
 
 use super::script::{SERVICE, grant_of, move_to, on_layer};
-use crate::town::{Town, pose};
+use crate::{
+    Front,
+    town::{Town, pose},
+};
 
 const EVE: ObjectId = ObjectId(500);
 const GEM: ObjectId = ObjectId(50);
@@ -13,6 +19,7 @@ const VAULT: Layer = Layer(3);
 const SECRET: Layer = Layer(7);
 /// A reconnection and a move of the view take no longer. A fixed wait would add eight steps.
 const SOON: usize = 7;
+const GRACE_STEPS: usize = 1500;
 
 /// What becomes of the viewer while it is away.
 #[derive(Clone, Copy, Debug)]
@@ -82,4 +89,44 @@ fn a_hidden_object_is_dropped_just_when_a_deleted_one_is_however_long_the_viewer
             assert_eq!(hidden, deleted, "{meanwhile:?}, {later} steps later");
         }
     }
+}
+
+/// Whether an avatar outlasts three graces without its player, if the servers have this `trouble` at every step.
+/// It must go once they are well again.
+fn outlasts_its_grace(trouble: fn(&mut Town)) -> bool {
+    let mut town = Town::quiet();
+    let [witness, guest] = [ObjectId(400), EVE].map(|avatar| {
+        let guest = town.invite(grant_of(avatar));
+        town.submit(guest, avatar, Edit::Login(pose(11, 10, 1800), Data::default()));
+        guest
+    });
+    let is_there = |town: &Town| town.guests[witness].session.set().get(EVE).is_some();
+    town.run(100);
+    town.guests[guest].is_asleep = true;
+    town.hang_up(guest);
+    for _ in 0..3 * GRACE_STEPS {
+        trouble(&mut town);
+        town.step();
+    }
+    let has_stayed = is_there(&town);
+    for _ in 0..GRACE_STEPS * 5 / 4 {
+        take_steps_of(timing::HOP, &mut town);
+        town.step();
+    }
+    assert!(!is_there(&town));
+    has_stayed
+}
+
+fn take_steps_of(length: Duration, town: &mut Town) {
+    town.fronts.iter_mut().for_each(|front| front.handle_step_time(town.now, length, length));
+}
+
+#[test]
+fn an_avatar_stays_while_most_servers_could_not_let_its_player_back_in() {
+    assert!(outlasts_its_grace(|town| take_steps_of(timing::TICK + timing::STEP, town)));
+    assert!(outlasts_its_grace(|town| town
+        .fronts
+        .iter_mut()
+        .for_each(Front::handle_waiting_callers)));
+    assert!(!outlasts_its_grace(|town| town.fronts[0].handle_waiting_callers()));
 }
