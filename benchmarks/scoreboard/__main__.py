@@ -127,7 +127,7 @@ def score(chosen: list[Run], options: argparse.Namespace) -> bool:
             took_s = time.monotonic() - began
             print(f"{run.name}, in {took_s:.0f} s: {page.describe(repeats, keys_of(run))}", flush=True)
             verdicts = {it.verdict({run.name: repeats}, columns["baseline"]) for it in goals_of(run)}
-            verdicts |= {it.verdict(made, columns["baseline"]) for it in goals_of(run) if it.of_run}
+            verdicts |= {it.verdict(made, columns["baseline"]) for it in goals_of(run) if it.compared_with}
             is_any_missed |= bool(verdicts & {Verdict.MISSED, Verdict.STALLED})
     finally:
         old_page = options.page.read_text() if options.page.exists() else ""
