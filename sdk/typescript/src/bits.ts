@@ -5,6 +5,8 @@ import { signed } from "./reader.js";
 
 /** A code has at most so many zeros. No number of 32 bits needs as many. */
 const MOST_ZEROS = 36;
+/** Each of its first so many zeros adds `2 ** order`, and each later one doubles the range. */
+const RICE_STEPS = 3;
 /** A peek has at least so many bits. */
 const PEEKED = 24;
 
@@ -56,18 +58,14 @@ export class BitReader {
     return zeros;
   }
 
-  rice(order: number, steps: number): number {
+  number(order: number): number {
     const word = this.#peek();
     const zeros = trailingZeros(word | (1 << PEEKED));
-    const taken = Math.min(zeros, steps);
+    const taken = Math.min(zeros, RICE_STEPS);
     const count = order + zeros - taken;
-    if (zeros + count >= PEEKED) return this.#longRice(order, steps);
+    if (zeros + count >= PEEKED) return this.#longNumber(order);
     this.#at += zeros + 1 + count;
     return ((word >>> (zeros + 1)) & ((1 << count) - 1)) + (1 << count) + ((taken - 1) << order);
-  }
-
-  number(order: number): number {
-    return this.rice(order, 1);
   }
 
   signed(order: number): number {
@@ -79,9 +77,9 @@ export class BitReader {
     return this.bits(least + 4 * this.unary((64 - least) >> 2));
   }
 
-  #longRice(order: number, steps: number): number {
+  #longNumber(order: number): number {
     const zeros = this.unary(MOST_ZEROS);
-    const taken = Math.min(zeros, steps);
+    const taken = Math.min(zeros, RICE_STEPS);
     const count = order + zeros - taken;
     const value = this.bits(count) + 2 ** count + (taken - 1) * 2 ** order;
     if (value < 2 ** 32) return value;

@@ -19,14 +19,19 @@ export type Data = Omit<WorldObject, "id" | "version" | "place" | "sizeMm" | "ro
 
 export function readData(frame: Reader): Data {
   const head = frame.varint();
-  const mask = head >>> LENGTH_BITS;
-  if (mask & ~KNOWN) throw new MalformedError("an object has extras of an unknown kind");
+  return readDataAfter(frame, head % 2 ** LENGTH_BITS, head >>> LENGTH_BITS);
+}
+
+/** Reads what follows the length and the mask. */
+export function readDataAfter(frame: Reader, length: number, mask: number): Data {
+  if (mask > KNOWN) throw new MalformedError("an object has extras of an unknown kind");
   const plain = {
-    data: frame.bytes(head % 2 ** LENGTH_BITS),
+    data: frame.bytes(length),
     isAvatar: !!(mask & AVATAR),
     parent: mask & PARENT ? frame.varint() : undefined,
     properties: NO_PROPERTIES,
   };
+  if (mask < PROPERTIES) return plain;
   return {
     ...(mask & PROPERTIES ? applied(plain, readValues(frame)) : plain),
     ...(mask & LAYER ? { layer: frame.varint() } : {}),

@@ -6,15 +6,15 @@ import { Motion, MOTION_NUMBERS } from "./motion.js";
 import { nearest } from "./reader.js";
 import type { Place, Rotation, WorldObject } from "./world.js";
 
-// A turn's head has its list's number, and these flags.
-const [RESETS_LIST, RESETS_ALL] = [0x40, 0x80];
+// A turn's head has its list's number, and this flag.
+const RESETS_LIST = 0x40;
 // The kinds of symbol.
 const [UNCHANGED, ABRUPT_CHANGE, REMARKED_CHANGE, INSERTION, REMOVAL, END] = [1, 2, 3, 4, 5, 6];
 // The forms of a remark.
 const [NEW_STRIDE, WAKING, ANYTHING] = [0, 1, 2];
 // In place of an insertion's count of low bits: the number is sent whole.
 const [WHOLE_VERSION, WHOLE_COORDINATE] = [7, 15];
-export const [HANDLE_ORDER, VERSION_BITS, SIZE_ORDER] = [16, 4, 10];
+export const [HANDLE_ORDER, VERSION_BITS, SIZE_ORDER] = [15, 4, 10];
 
 /** What the set keeps for an object. */
 export interface Held {
@@ -176,9 +176,8 @@ export class Lists<H extends Held> {
   /** Applies the content of the extension. */
   applyTurns(turns: Uint8Array): void {
     for (const from = new BitReader(turns); from.hasByte;) {
-      const head = from.bits(8);
+      const head = from.bits(7);
       const number = head % RESETS_LIST;
-      if (head & RESETS_ALL) this.clear();
       if (head & RESETS_LIST || !this.#lists.has(number)) {
         this.#lists.set(number, new List(this.#holder));
       }

@@ -32,7 +32,7 @@ const ALL_PARTS = 31;
 /** Each field's bit in a mask. The fields x and y rest and move together. */
 const PARTS = [1, 1, 2, 4, 8, 16];
 const FIRST_SCALES = [40, 40, 40, 78, 78, 78];
-const SPEED_ORDERS = [9, 9, 4, 6, 6, 6];
+const SPEED_ORDERS = [8, 8, 3, 6, 6, 6];
 // By a line's age from 1.
 const NOISE_GAINS = [3, 5, 6, 8, 9, 9, 10, 10, 11, 11, 12, 12];
 const SPEED_GAINS = [32, 19, 13, 9, 7, 5, 4, 4, 3, 2, 2, 2];
@@ -40,6 +40,12 @@ const SPEED_GAINS = [32, 19, 13, 9, 7, 5, 4, 4, 3, 2, 2, 2];
 const short = (value: number) => Math.max(-32_768, Math.min(value, 32_767));
 const wrap16 = (value: number) => (value << 16) >> 16;
 const whole = (quarters: number) => (quarters + 2) >> 2;
+
+/** About 4,096 times the sine of an angle. */
+function sine(angle: number): number {
+  const parabola = (wrap16(angle) * (32_768 - Math.abs(wrap16(angle)))) >> 16;
+  return (parabola * (3200 + ((7 * Math.abs(parabola)) >> 5))) >> 12;
+}
 
 /**
  * A place and a rotation, and how they have been changing.
@@ -101,7 +107,7 @@ export class Motion {
 
   /** Reads all that the server's copy has learnt. */
   readWhole(from: BitReader): void {
-    this.stride = from.number(1) + 1;
+    this.stride = from.number(2) + 1;
     this.#set(AGE, from.bits(4));
     if (this.#get(AGE) > NOISE_GAINS.length && this.#get(AGE) !== STEERED) {
       throw new MalformedError("an insertion has a line of an impossible age");
@@ -115,10 +121,11 @@ export class Motion {
     }
     for (let field = X; field <= ROLL; field++) {
       if (this.#get(QUIET) & PARTS[field]!) continue;
-      this.#set(SCALE + field, from.bits(7));
+      const likely = this.#get(SCALE + (field === Y ? X : field));
+      this.#set(SCALE + field, (likely + from.signed(3)) & 127);
       this.#set(SPEED + field, wrap16(from.signed(SPEED_ORDERS[field]!)));
-      if (this.#get(AGE) === STEERED) continue;
-      this.#set(LAG + field, wrap16(from.signed(this.#order(field) + 2)));
+      if (this.isSteered || (field <= Y && this.#get(AGE) <= 1)) continue;
+      this.#set(LAG + field, wrap16(from.signed(this.#order(field))));
     }
   }
 
@@ -187,6 +194,8 @@ export class Motion {
   #goStraight(from: BitReader, coded: number, jolts: boolean): void {
     const age = this.#get(AGE);
     const startsLine = (coded & 1) !== 0 && jolts;
+    const speedX = this.#get(SPEED + X);
+    const speedY = this.#get(SPEED + Y);
     if (startsLine) {
       this.#startLine(from);
     } else if (coded & 1) {
@@ -197,12 +206,22 @@ export class Motion {
     for (let field = Z; field <= ROLL; field++) {
       if (!(coded & PARTS[field]!)) continue;
       if (field === YAW && startsLine && from.flag()) {
-        this.#move(YAW, whole(this.#expected(YAW)), from.bits(16));
+        const leap = from.bits(16);
+        this.#move(YAW, whole(this.#expected(YAW)), leap);
         this.#restart(YAW, 0);
+        if (age !== UNSEEN && this.stride > 1) this.#turnCorner(speedX, speedY, signed(leap));
       } else {
         this.#followLine(from, field, 9, 1);
       }
     }
+  }
+
+  /** Takes the old course, turned as the yaw was. */
+  #turnCorner(x: number, y: number, angle: number): void {
+    const sin = sine(angle);
+    const cos = sine(angle + 16_384);
+    this.#set(SPEED + X, wrap16((x * cos - y * sin + 2048) >> 12));
+    this.#set(SPEED + Y, wrap16((x * sin + y * cos + 2048) >> 12));
   }
 
   /** Reads x and y at a jolt. */
@@ -221,7 +240,7 @@ export class Motion {
   #followLine(from: BitReader, field: number, noiseGain: number, speedGain: number): void {
     const expected = this.#expected(field);
     const order = this.#order(field);
-    const miss = from.rice(order, 3);
+    const miss = from.number(order);
     const delta = this.#move(field, whole(expected), miss);
     if (width(miss) > order + SURPRISE_BITS) {
       this.#restart(field, field >= YAW && this.#get(AGE) === 1 ? 0 : 4 * delta);
@@ -253,7 +272,7 @@ export class Motion {
   }
 
   #readSteered(from: BitReader, field: number, scale: number, pace: number): number {
-    const miss = from.rice(this.#order(scale), 2);
+    const miss = from.number(this.#order(scale));
     const guess = Math.floor((this.#get(SPEED + field) * pace + 2048) / 4096);
     const delta = this.#move(field, guess, miss);
     this.#rescale(scale, width(miss), 7);

@@ -2,7 +2,7 @@
 
 import { BitReader, width } from "./bits.js";
 import { MalformedError } from "./errors.js";
-import { applied, type Data, readData, readValues } from "./extras.js";
+import { applied, type Data, readData, readDataAfter, readValues } from "./extras.js";
 import { HANDLE_ORDER, type Held, Lists, SIZE_ORDER, VERSION_BITS } from "./lists.js";
 import { nearest, type Reader, signed } from "./reader.js";
 import { areSame, NO_SETTINGS, readSettings, type ViewSettings } from "./rights.js";
@@ -84,7 +84,7 @@ export class ObjectSet {
       // Its count of updates is for clients that don't read them.
       frame.u16();
     }
-    section(() => this.#leave(take(this.#byPosition, frame.varint())));
+    section(() => this.#drop(frame.varint(), isPacked ? frame.varint() : 1));
     section(() => this.#leave(take(this.#byHandle, frame.varint())));
     section(() => this.#rebind(frame));
     if (isPacked) this.#packedEnters(frame);
@@ -112,6 +112,10 @@ export class ObjectSet {
       version,
       parent,
     }));
+  }
+
+  #drop(first: number, count: number): void {
+    for (let later = 0; later < count; later++) this.#leave(take(this.#byPosition, first + later));
   }
 
   #leave(member: Member): void {
@@ -144,17 +148,19 @@ export class ObjectSet {
   }
 
   #packedEnters(frame: Reader): void {
-    let count = frame.varint();
-    if (count === 0) return;
-    const coordinate = () => frame.varint() * ORIGIN_UNIT_MM;
-    const origin = { x: coordinate(), y: coordinate(), z: coordinate() };
-    for (; count > 0; count--) {
-      const data = readData(frame);
+    let origin: Place | undefined;
+    // Those of the last enter. The items are its mask without the avatar's bit.
+    let [length, items] = [0, 0];
+    for (let count = frame.varint(); count > 0; count--) {
       const from = new BitReader(frame.ahead());
+      origin ??= readOrigin(from);
+      const avatar = from.bits(1);
+      if (from.flag()) [length, items] = [from.number(5), from.number(0)];
       const handle = from.number(HANDLE_ORDER);
-      const object = readPackedState(from, origin, data);
+      const { id, version, place, sizeMm, rotation } = readPackedState(from, origin, items % 2 > 0);
       frame.skip(from.check());
-      this.#enter(handle, object);
+      const data = readDataAfter(frame, length, 2 * items + avatar);
+      this.#enter(handle, assemble(id, version, place, sizeMm, rotation, data));
     }
   }
 
@@ -239,13 +245,18 @@ function readState(frame: Reader, id: number, keptData?: Data): WorldObject {
   return assemble(id, version, place, sizeMm, rotation, data);
 }
 
-function readPackedState(from: BitReader, origin: Place, data: Data): WorldObject {
+function readOrigin(from: BitReader): Place {
+  const coordinate = (order: number) => from.number(order) * ORIGIN_UNIT_MM;
+  return { x: coordinate(8), y: coordinate(8), z: coordinate(0) };
+}
+
+function readPackedState(from: BitReader, origin: Place, hasParent: boolean) {
   const id = from.long(20);
   const version = from.long(VERSION_BITS);
   const sizeMm = from.number(SIZE_ORDER);
   const across = Math.min(Math.max(width(sizeMm), 8), 18) + 5;
   const coordinate = (originMm: number, order: number) =>
-    data.parent ? from.signed(10) : (originMm + from.signed(order)) | 0;
+    hasParent ? from.signed(10) : (originMm + from.signed(order)) | 0;
   const place = {
     x: coordinate(origin.x, across),
     y: coordinate(origin.y, across),
@@ -254,7 +265,7 @@ function readPackedState(from: BitReader, origin: Place, data: Data): WorldObjec
   const turns = from.flag() ? 16 : 0;
   const tilts = from.flag() ? 16 : 0;
   const rotation = { yaw: from.bits(turns), pitch: from.bits(tilts), roll: from.bits(tilts) };
-  return assemble(id, version, place, sizeMm, rotation, data);
+  return { id, version, place, sizeMm, rotation };
 }
 
 /** It names each field, since spreading one object into another took most of an update's time. */

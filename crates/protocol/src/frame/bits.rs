@@ -26,12 +26,6 @@ impl Piece {
     pub fn bit_count(self) -> u32 {
         u32::from(self.0 as u8)
     }
-
-    /// Itself if bit `lane` of `mask` is set, and otherwise [`Self::NONE`].
-    #[inline(always)]
-    pub(super) fn if_in(self, mask: u64, lane: u32) -> Self {
-        Self(self.0 & (mask >> (lane % 64) & 1).wrapping_neg())
-    }
 }
 
 /// One end of the wire. Logic that is written against it both encodes and decodes.
@@ -51,15 +45,9 @@ pub(super) trait Channel {
         self.bits(value.into(), 1) == 1
     }
 
-    /// A number in a Rice code for its first `steps` multiples of `2^order`, and past those in an
-    /// exponential Golomb code. So a number that is far too large for its order costs little more.
-    fn rice(&mut self, value: u32, order: u32, steps: u32) -> u32;
-
-    /// A number that is usually below `2^order`.
-    #[inline(always)]
-    fn number(&mut self, value: u32, order: u32) -> u32 {
-        self.rice(value, order, 1)
-    }
+    /// A number that is usually below `2^order`. It has a Rice code for its first few multiples of that, and
+    /// past those an exponential Golomb code. So one that is far too large for its order costs little more.
+    fn number(&mut self, value: u32, order: u32) -> u32;
 
     /// A number with a sign, whose [`zigzag`] is usually below `2^order`.
     #[inline(always)]
@@ -81,6 +69,8 @@ pub(super) trait Channel {
 
 /// A code has at most so many zeros. No number of 32 bits needs as many.
 const MOST_ZEROS: u32 = 36;
+/// Each of its first so many zeros adds `2^order`, and each later one doubles the range.
+const RICE_STEPS: u32 = 3;
 
 /// How many bits a number has, without its leading zeros.
 #[inline(always)]
@@ -105,50 +95,104 @@ pub(super) fn unzigzag(value: u32) -> i32 {
     (value >> 1 ^ (value & 1).wrapping_neg()).cast_signed()
 }
 
-/// Cuts what is sent into pieces, and gives those to a sink.
-pub(super) struct Sender<S> {
-    sink: S,
+/// The end that encodes.
+pub(super) struct Sender<O>(O);
+
+/// Where a sender's bits go.
+pub(super) trait Output {
+    /// Takes up to 56 bits, with nothing above them.
+    fn put(&mut self, bits: u64, count: u32);
+}
+
+/// Cuts bits into pieces.
+pub(super) struct Cutter<'a> {
+    pieces: &'a mut Vec<Piece>,
     bits: u64,
     count: u32,
 }
 
-impl<S: FnMut(Piece)> Sender<S> {
+impl<'a> Sender<Cutter<'a>> {
     #[inline(always)]
-    pub fn new(sink: S) -> Self {
-        Self { sink, bits: 0, count: 0 }
+    pub fn new(pieces: &'a mut Vec<Piece>) -> Self {
+        Self(Cutter { pieces, bits: 0, count: 0 })
     }
 
-    /// Gives the sink the last piece.
+    /// Appends the last piece.
     #[inline(always)]
-    pub fn finish(mut self) {
-        (self.sink)(Piece::new(self.bits, self.count));
+    pub fn finish(self) {
+        self.0.pieces.push(Piece::new(self.0.bits, self.0.count));
     }
 }
 
-impl<S: FnMut(Piece)> Channel for Sender<S> {
+impl Output for Cutter<'_> {
+    #[inline(always)]
+    fn put(&mut self, bits: u64, count: u32) {
+        if self.count + count > Piece::MOST_BITS {
+            std::hint::cold_path();
+            self.pieces.push(Piece::new(self.bits, self.count));
+            (self.bits, self.count) = (0, 0);
+        }
+        self.bits |= bits << self.count;
+        self.count += count;
+    }
+}
+
+/// Writes bits where they are to go, with no branch.
+pub(super) struct InPlace<'a> {
+    room: &'a mut [u8; IN_PLACE_BYTES + 8],
+    length: usize,
+    /// Those that don't yet fill a byte.
+    bits: u64,
+    count: u32,
+}
+
+/// The bits of the longest enter take under 110.
+const IN_PLACE_BYTES: usize = 128;
+
+impl Sender<InPlace<'_>> {
+    /// Appends what `send` does to `frame`, and zeros up to the end of the byte.
+    #[inline(always)]
+    pub fn append_to(frame: &mut Vec<u8>, send: impl FnOnce(&mut Sender<InPlace>)) {
+        let start = frame.len();
+        frame.extend_from_slice(&[0; IN_PLACE_BYTES + 8]);
+        let room = frame.last_chunk_mut().expect("it has just grown by so much");
+        let mut sender = Sender(InPlace { room, length: 0, bits: 0, count: 0 });
+        send(&mut sender);
+        let end = start + sender.0.length + usize::from(sender.0.count > 0);
+        frame.truncate(end);
+    }
+}
+
+impl Output for InPlace<'_> {
+    #[inline(always)]
+    fn put(&mut self, bits: u64, count: u32) {
+        self.bits |= bits << self.count;
+        self.count += count;
+        self.room[self.length % IN_PLACE_BYTES..][..8].copy_from_slice(&self.bits.to_le_bytes());
+        self.length += self.count as usize / 8;
+        self.bits >>= self.count & 56;
+        self.count %= 8;
+    }
+}
+
+impl<O: Output> Channel for Sender<O> {
     const SENDS: bool = true;
 
     #[inline(always)]
     fn bits(&mut self, value: u64, count: u32) -> u64 {
         let value = low_bits(value, count);
-        if self.count + count > Piece::MOST_BITS {
-            std::hint::cold_path();
-            (self.sink)(Piece::new(self.bits, self.count));
-            (self.bits, self.count) = (0, 0);
-        }
-        self.bits |= value << self.count;
-        self.count += count;
+        self.0.put(value, count);
         value
     }
 
     #[inline(always)]
-    fn rice(&mut self, value: u32, order: u32, steps: u32) -> u32 {
+    fn number(&mut self, value: u32, order: u32) -> u32 {
         let quotient = value >> order;
-        if steps > 1 && quotient <= steps {
+        if quotient <= RICE_STEPS {
             self.bits((u64::from(value) << 1 | 1) << quotient, quotient + 1 + order);
             return value;
         }
-        let taken = quotient.min(steps);
+        let taken = quotient.min(RICE_STEPS);
         let rest = u64::from(value - (taken << order)) + (1 << order);
         let count = (rest | 1).ilog2();
         let zeros = taken + count - order;
@@ -184,7 +228,7 @@ impl<'a> Joiner<'a> {
     }
 
     #[inline(always)]
-    pub fn extend(&mut self, mut pieces: impl ExactSizeIterator<Item = Piece>) {
+    fn extend(&mut self, mut pieces: impl ExactSizeIterator<Item = Piece>) {
         // A batch is joined on the stack, where no bound need be checked and nothing is cleared twice.
         const BATCH: usize = 64;
         const SPAN: usize = 8 * BATCH;
@@ -285,12 +329,12 @@ impl<'a> Receiver<'a> {
         }
     }
 
-    /// The same as `rice`, for a code of any length.
+    /// The same as `number`, for a code of any length.
     #[cold]
-    fn long_rice(mut self, order: u32, steps: u32) -> (Self, u32) {
+    fn long_number(mut self, order: u32) -> (Self, u32) {
         let zeros = self.unary(0, MOST_ZEROS);
-        let count = (order + zeros.saturating_sub(steps)).min(MOST_ZEROS);
-        let value = rice_value(self.bits(0, count), count, zeros.min(steps), order);
+        let count = (order + zeros.saturating_sub(RICE_STEPS)).min(MOST_ZEROS);
+        let value = rice_value(self.bits(0, count), count, zeros.min(RICE_STEPS), order);
         self.has_bad_code |= value > u32::MAX.into();
         (self, value as u32)
     }
@@ -318,14 +362,14 @@ impl Channel for Receiver<'_> {
     }
 
     #[inline(always)]
-    fn rice(&mut self, _: u32, order: u32, steps: u32) -> u32 {
+    fn number(&mut self, _: u32, order: u32) -> u32 {
         let word = self.peek();
         let zeros = word.trailing_zeros();
-        let taken = zeros.min(steps);
+        let taken = zeros.min(RICE_STEPS);
         let count = order + zeros - taken;
         if count > 24 {
             let value;
-            (*self, value) = self.long_rice(order, steps);
+            (*self, value) = self.long_number(order);
             return value;
         }
         self.position += (zeros + 1 + count) as usize;

@@ -1,18 +1,17 @@
-//! An enter in a packed frame: the object's data, and then its names and its state in bits.
+//! An enter in a packed frame: the object's names and its state in bits, and then its data.
 
 use meridian_world::{Object, ObjectId, Place, Pose, Rotation, Version};
-use prost::encoding::encode_varint;
 
 use super::{
     Handle, Values,
-    bits::{Channel, Joiner, Receiver, Sender, width},
+    bits::{Channel, Receiver, Sender, width},
     bytes::{Problem, Reader, written_place},
-    extras::{self, Incoming},
+    extras::{Incoming, Shape},
     members::Move,
 };
 
 /// The order of a handle's code.
-pub(super) const HANDLE_ORDER: u32 = 16;
+pub(super) const HANDLE_ORDER: u32 = 15;
 /// The fewest bits of a version that is sent whole.
 pub(super) const VERSION_BITS: u32 = 4;
 const ID_BITS: u32 = 20;
@@ -23,25 +22,21 @@ const HEIGHT_ORDER: u32 = 12;
 
 /// A point near the viewer, from which the places of a frame's enters are measured.
 #[derive(Clone, Copy)]
-pub(super) struct Origin([u32; 3]);
+struct Origin([u32; 3]);
 
 impl Origin {
     /// Its unit is `2^UNIT_BITS` mm.
     const UNIT_BITS: u32 = 12;
 
     #[inline]
-    pub fn near(Place { x, y, z }: Place) -> Self {
+    fn near(Place { x, y, z }: Place) -> Self {
         Self([x, y, z].map(|mm| mm.wrapping_add(1 << (Self::UNIT_BITS - 1)) >> Self::UNIT_BITS))
     }
 
-    #[inline]
-    pub fn append(self, frame: &mut Vec<u8>) {
-        self.0.into_iter().for_each(|units| encode_varint(units.into(), frame));
-    }
-
-    #[inline]
-    pub fn read(reader: &mut Reader) -> Result<Self, Problem> {
-        Ok(Self([reader.varint32()?, reader.varint32()?, reader.varint32()?]))
+    #[inline(always)]
+    fn cross(self, channel: &mut impl Channel) -> Self {
+        let [x, y, z] = self.0;
+        Self([channel.number(x, 8), channel.number(y, 8), channel.number(z, 0)])
     }
 }
 
@@ -81,30 +76,64 @@ impl Fields {
     }
 }
 
-#[inline]
-pub(super) fn append(
-    handle: Handle,
-    object: &Object,
+/// Writes or reads the enters of one frame.
+pub(super) struct Enters {
     origin: Origin,
-    viewer: ObjectId,
-    frame: &mut Vec<u8>,
-) {
-    extras::append_data(&object.data, viewer, Values::All, frame, |_| {});
-    let pose = Pose { place: written_place(object), ..object.pose };
-    let fields = Fields { handle, id: object.id, version: object.version, pose };
-    let mut joiner = Joiner::new(frame);
-    let mut sender = Sender::new(|piece| joiner.push(piece));
-    fields.cross(&mut sender, origin, object.data.parent().is_some());
-    sender.finish();
-    joiner.finish();
+    /// The shape of the last one's data. The first begins with the origin.
+    last: Option<Shape>,
 }
 
-#[inline(always)]
-pub(super) fn read<'a>(reader: &mut Reader<'a>, origin: Origin) -> Result<Move<'a>, Problem> {
-    let data = Incoming::read(reader)?;
-    let mut receiver = Receiver::new(reader.0);
-    let Fields { handle, id, version, pose } =
-        Fields::default().cross(&mut receiver, origin, data.parent().is_some());
-    reader.0 = receiver.finish()?;
-    Ok(Move::Enter { handle, id, state: (version, pose), data })
+impl Enters {
+    /// A reader may name any place.
+    #[inline]
+    pub fn seen_from(place: Place) -> Self {
+        Self { origin: Origin::near(place), last: None }
+    }
+
+    #[inline(always)]
+    fn cross(
+        &mut self,
+        channel: &mut impl Channel,
+        shape: Shape,
+        fields: Fields,
+    ) -> (Shape, Fields) {
+        if self.last.is_none() {
+            self.origin = self.origin.cross(channel);
+        }
+        let shape = *self.last.insert(shape.cross(channel, self.last.unwrap_or_default()));
+        (shape, fields.cross(channel, self.origin, shape.has_parent()))
+    }
+
+    #[inline]
+    pub fn append(
+        &mut self,
+        handle: Handle,
+        object: &Object,
+        viewer: ObjectId,
+        frame: &mut Vec<u8>,
+    ) {
+        let shape = Shape::of(&object.data, Values::All);
+        let pose = Pose { place: written_place(object), ..object.pose };
+        let fields = Fields { handle, id: object.id, version: object.version, pose };
+        Sender::append_to(
+            frame,
+            #[inline(always)]
+            |sender| _ = self.cross(sender, shape, fields),
+        );
+        shape.append_rest(&object.data, viewer, Values::All, frame);
+    }
+
+    #[inline(always)]
+    pub fn read<'a>(&mut self, reader: &mut Reader<'a>) -> Result<Move<'a>, Problem> {
+        let mut receiver = Receiver::new(reader.0);
+        let (shape, Fields { handle, id, version, pose }) =
+            self.cross(&mut receiver, Shape::default(), Fields::default());
+        reader.0 = receiver.finish()?;
+        Ok(Move::Enter {
+            handle,
+            id,
+            state: (version, pose),
+            data: Incoming::read_rest(reader, shape)?,
+        })
+    }
 }

@@ -4,8 +4,9 @@ use meridian_world::{Control, Data, Extras, Layer, MAX_DATA_BYTES, ObjectId, Ver
 use prost::encoding::encode_varint;
 
 use super::{
-    bytes::{Pack, Packer, Problem, Reader},
-    properties::{self, Values},
+    bits::Channel,
+    bytes::{Problem, Reader},
+    properties::{Listed, Values},
 };
 
 /// The mask is above the length, in the same number.
@@ -22,34 +23,55 @@ const KNOWN: u32 = AVATAR | PARENT | PROPERTIES | LAYER | CONTROL;
 const IS_CLAIMABLE: u32 = 1;
 const HAS_HOLDER: u32 = 2;
 
-/// Appends the `start` of a record, and then data as one client is to have it: the mask and the length,
-/// the bytes, and the extras.
-#[inline(always)]
-pub(super) fn append_data(
-    data: &Data,
-    viewer: ObjectId,
-    values: Values,
-    frame: &mut Vec<u8>,
-    start: impl FnOnce(&mut Packer),
-) {
-    let extras = data.extras();
-    let bit = |bit: u32, is_set: bool| if is_set { bit } else { 0 };
-    let mask = bit(AVATAR, extras.is_avatar)
-        | bit(PARENT, extras.parent.is_some())
-        | bit(PROPERTIES, values.are_in(extras))
-        | bit(LAYER, extras.layer != Layer::PUBLIC)
-        | bit(CONTROL, extras.control != Control::NONE);
-    Packer::append(
-        frame,
-        #[inline(always)]
-        |packer| {
-            start(packer);
-            packer.varint(mask << LENGTH_BITS | data.len() as u32);
-        },
-    );
-    frame.extend_from_slice(data);
-    if mask > AVATAR {
-        append_items(extras, (mask, viewer), values, frame);
+/// How a `data` begins: the length of its bytes, and the mask of its extras.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) struct Shape {
+    length: u32,
+    mask: u32,
+}
+
+impl Shape {
+    #[inline(always)]
+    pub fn of(data: &Data, values: Values) -> Self {
+        let extras = data.extras();
+        let bit = |bit: u32, is_set: bool| if is_set { bit } else { 0 };
+        let mask = bit(AVATAR, extras.is_avatar)
+            | bit(PARENT, extras.parent.is_some())
+            | bit(PROPERTIES, values.are_in(extras))
+            | bit(LAYER, extras.layer != Layer::PUBLIC)
+            | bit(CONTROL, extras.control != Control::NONE);
+        Self { length: data.len() as u32, mask }
+    }
+
+    /// As one varint has it.
+    #[inline(always)]
+    pub fn number(self) -> u32 {
+        self.mask << LENGTH_BITS | self.length
+    }
+
+    #[inline(always)]
+    pub fn has_parent(self) -> bool {
+        self.mask & PARENT != 0
+    }
+
+    /// Codes it for a packed enter, after one whose shape was `last`.
+    #[inline(always)]
+    pub fn cross(self, channel: &mut impl Channel, last: Self) -> Self {
+        let is_avatar = channel.flag(self.mask & AVATAR != 0);
+        let (mut length, mut items) = (last.length, last.mask >> 1);
+        if channel.flag((self.length, self.mask >> 1) != (length, items)) {
+            (length, items) = (channel.number(self.length, 5), channel.number(self.mask >> 1, 0));
+        }
+        Self { length, mask: items.saturating_mul(2) | u32::from(is_avatar) }
+    }
+
+    /// Appends the bytes and the extras of `data`, as this viewer is to have them.
+    #[inline(always)]
+    pub fn append_rest(self, data: &Data, viewer: ObjectId, values: Values, frame: &mut Vec<u8>) {
+        frame.extend_from_slice(data);
+        if self.mask > AVATAR {
+            append_items(data.extras(), (self.mask, viewer), values, frame);
+        }
     }
 }
 
@@ -83,46 +105,72 @@ fn read_control(reader: &mut Reader) -> Result<Control, Problem> {
     Ok(Control { holder, is_claimable: flags & IS_CLAIMABLE != 0, term })
 }
 
-/// Data as it was read. Nothing is allocated for a plain object or a plain avatar.
+/// Data that has been checked, and is still in its frame. A skimmer builds nothing from it.
 pub(super) struct Incoming<'a> {
     bytes: &'a [u8],
-    extras: Extras,
+    is_avatar: bool,
+    items: Option<Items<'a>>,
+}
+
+struct Items<'a> {
+    parent: Option<ObjectId>,
+    values: Option<Listed<'a>>,
+    layer: Layer,
+    control: Control,
+}
+
+impl<'a> Items<'a> {
+    fn read(reader: &mut Reader<'a>, mask: u32) -> Result<Self, Problem> {
+        if mask & !KNOWN != 0 {
+            return Err("an object in a frame has extras of an unknown kind");
+        }
+        Ok(Self {
+            parent: (mask & PARENT != 0).then(|| reader.varint().map(ObjectId)).transpose()?,
+            values: (mask & PROPERTIES != 0).then(|| Listed::read(reader)).transpose()?,
+            layer: if mask & LAYER != 0 { Layer(reader.varint32()?) } else { Layer::PUBLIC },
+            control: if mask & CONTROL != 0 { read_control(reader)? } else { Control::NONE },
+        })
+    }
 }
 
 impl<'a> Incoming<'a> {
     #[inline]
     pub fn read(reader: &mut Reader<'a>) -> Result<Self, Problem> {
-        let head = reader.varint32()?;
-        let (mask, length) = (head >> LENGTH_BITS, head as usize % (1 << LENGTH_BITS));
-        if length > MAX_DATA_BYTES {
-            return Err("an object in a frame has over 1,024 bytes of data");
-        } else if mask & !KNOWN != 0 {
-            return Err("an object in a frame has extras of an unknown kind");
-        }
-        let bytes = reader.take(length)?;
-        let mut extras = Extras::NONE;
-        extras.is_avatar = mask & AVATAR != 0;
-        extras.parent = (mask & PARENT != 0).then(|| reader.varint().map(ObjectId)).transpose()?;
-        if mask & PROPERTIES != 0 {
-            properties::read(reader)?.apply_to(&mut extras);
-        }
-        if mask & LAYER != 0 {
-            extras.layer = Layer(reader.varint32()?);
-        }
-        if mask & CONTROL != 0 {
-            extras.control = read_control(reader)?;
-        }
-        Ok(Self { bytes, extras })
+        let number = reader.varint32()?;
+        Self::read_rest(
+            reader,
+            Shape { length: number % (1 << LENGTH_BITS), mask: number >> LENGTH_BITS },
+        )
     }
 
-    #[inline]
+    #[inline(always)]
+    pub fn read_rest(
+        reader: &mut Reader<'a>,
+        Shape { length, mask }: Shape,
+    ) -> Result<Self, Problem> {
+        if length as usize > MAX_DATA_BYTES {
+            return Err("an object in a frame has over 1,024 bytes of data");
+        }
+        let bytes = reader.take(length as usize)?;
+        let items = if mask > AVATAR { Some(Items::read(reader, mask)?) } else { None };
+        Ok(Self { bytes, is_avatar: mask & AVATAR != 0, items })
+    }
+
+    #[inline(always)]
     pub fn parent(&self) -> Option<ObjectId> {
-        self.extras.parent
+        self.items.as_ref()?.parent
     }
 }
 
 impl From<Incoming<'_>> for Data {
-    fn from(Incoming { bytes, extras }: Incoming) -> Self {
+    fn from(Incoming { bytes, is_avatar, items }: Incoming) -> Self {
+        let mut extras = Extras { is_avatar, ..Extras::NONE };
+        if let Some(Items { parent, values, layer, control }) = items {
+            (extras.parent, extras.layer, extras.control) = (parent, layer, control);
+            if let Some(values) = values {
+                values.apply_to(&mut extras);
+            }
+        }
         Self::from(bytes).with_extras(extras)
     }
 }

@@ -9,7 +9,7 @@ use super::{
     bytes::Problem,
     enter::HANDLE_ORDER,
     symbol::Kind,
-    turns::{RESETS_ALL, RESETS_LIST},
+    turns::{HEAD_BITS, RESETS_LIST},
 };
 
 pub(super) const NOT_HELD: Problem = "a symbol names a handle that is not in the set";
@@ -59,11 +59,8 @@ impl Lists {
         held_count: usize,
         held: impl Fn(Handle) -> Option<(Slot, &'a Object)>,
     ) -> Result<(&mut [Entry], &[u32]), Problem> {
-        let head = receiver.bits(0, u8::BITS) as u8;
-        if head & RESETS_ALL != 0 {
-            self.clear();
-        }
-        let number = usize::from(head & !(RESETS_ALL | RESETS_LIST));
+        let head = receiver.bits(0, HEAD_BITS) as u8;
+        let number = usize::from(head & !RESETS_LIST);
         self.lists.resize_with(self.lists.len().max(number + 1), Vec::new);
         let list = &mut self.lists[number];
         if head & RESETS_LIST != 0 {

@@ -1,11 +1,11 @@
 //! Which objects a client holds: the part of decoding that a set and a skimmer share.
 
-use meridian_world::{ObjectId, Pose, Version};
+use meridian_world::{ObjectId, Place, Pose, Version};
 
 use super::{
     Carry, Handle,
     bytes::{Problem, Reader},
-    enter::{self, Origin},
+    enter::Enters,
     extras::Incoming,
 };
 
@@ -67,14 +67,18 @@ pub(super) enum Move<'a> {
 }
 
 /// Reads a frame up to its updates. Returns its head, and how many updates follow.
-#[inline]
+#[inline(always)]
 pub(super) fn read_moves<'a>(
     reader: &mut Reader<'a>,
     mut on_move: impl FnMut(Move<'a>) -> Result<(), Problem>,
 ) -> Result<(Head, u32), Problem> {
     let head = Head::read(reader)?;
+    let is_packed = head.elapsed_ms.is_some();
     for _ in 0..reader.varint32()? {
-        on_move(Move::Drop { position: reader.varint32()? })?;
+        let (first, count) = (reader.varint32()?, if is_packed { reader.varint32()? } else { 1 });
+        for later in 0..count {
+            on_move(Move::Drop { position: first.saturating_add(later) })?;
+        }
     }
     for _ in 0..reader.varint32()? {
         on_move(Move::Leave { handle: reader.varint32()? })?;
@@ -94,12 +98,10 @@ pub(super) fn read_moves<'a>(
             (carry == Carry::StateAndData as u32).then(|| Incoming::read(reader)).transpose()?;
         on_move(Move::Rebind { position, handle, state, data })?;
     }
-    let enters = reader.varint32()?;
-    let is_packed = head.elapsed_ms.is_some();
-    let origin = (is_packed && enters > 0).then(|| Origin::read(reader)).transpose()?;
-    for _ in 0..enters {
-        on_move(match origin {
-            Some(origin) => enter::read(reader, origin)?,
+    let mut packed = is_packed.then(|| Enters::seen_from(Place::default()));
+    for _ in 0..reader.varint32()? {
+        on_move(match &mut packed {
+            Some(packed) => packed.read(reader)?,
             None => {
                 let (handle, id) = (reader.varint32()?, ObjectId(reader.varint()?));
                 Move::Enter { handle, id, state: reader.state()?, data: Incoming::read(reader)? }

@@ -115,7 +115,7 @@ impl Predictor {
         self.motion.prepare(remark);
         remark.jolts = self.motion.is_jolted_by(&deltas);
         *self = Self { motion: self.motion, judge: self.judge, ..Self::new(version, pose) };
-        let mut sender = Sender::new(|piece| pieces.push(piece));
+        let mut sender = Sender::new(pieces);
         if remark.kind(&before).cross(&mut sender) == Kind::RemarkedChange {
             remark.cross(&mut sender, &before);
         }

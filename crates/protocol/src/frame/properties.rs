@@ -3,14 +3,13 @@
 //! The numbers below 64 are its properties. A client that takes packed frames is also sent its garments and any
 //! unacknowledged move, under higher numbers.
 
-use std::borrow::Cow;
+use meridian_world::{Extras, Garment, MAX_GARMENTS, MAX_PROPERTIES, Offset, Rotation, Version};
+use prost::encoding::encoded_len_varint;
 
-use meridian_world::{
-    Extras, Garment, MAX_GARMENTS, MAX_PROPERTIES, Offset, Outfit, Properties, Rotation, Version,
+use super::{
+    bits::{unzigzag, zigzag},
+    bytes::{Pack, Packer, Problem, Reader},
 };
-use prost::encoding::encode_varint;
-
-use super::bytes::{Problem, Reader};
 
 /// In place of an update's first byte, this says that changed values come before it.
 pub(super) const PREFIX: u8 = 0x83;
@@ -44,10 +43,23 @@ impl Values {
     }
 
     pub(super) fn append_all(self, extras: &Extras, frame: &mut Vec<u8>) {
-        let properties = extras.properties.iter().map(|(number, _)| number);
-        let garments = extras.outfit.iter().map(|(slot, _)| FIRST_GARMENT + slot);
-        let moved = extras.rules.unacknowledged_move.map(|_| UNACKNOWLEDGED_MOVE);
-        self.append(extras, properties.chain(garments).chain(moved), frame);
+        let count_at = frame.len();
+        frame.push(0);
+        for (number, value) in extras.properties.iter() {
+            append_value(number, &[], value, frame);
+            frame[count_at] += 1;
+        }
+        if self == Self::OnlyProperties {
+            return;
+        }
+        for (slot, garment) in extras.outfit.iter() {
+            append_garment(slot, garment, frame);
+            frame[count_at] += 1;
+        }
+        if let Some(version) = extras.rules.unacknowledged_move {
+            append_value(UNACKNOWLEDGED_MOVE, &[version.0], &[], frame);
+            frame[count_at] += 1;
+        }
     }
 
     /// A value that `extras` lacks is empty, which clears it.
@@ -60,79 +72,95 @@ impl Values {
         let numbers = numbers.filter(|&number| self == Self::All || number < MAX_PROPERTIES);
         frame.push(numbers.clone().count() as u8);
         for number in numbers {
-            let value = value(extras, number);
-            frame.push(number);
-            encode_varint(value.len() as u64, frame);
-            frame.extend_from_slice(&value);
+            if number < FIRST_GARMENT {
+                append_value(number, &[], extras.properties.get(number), frame);
+            } else if let Some(garment) = extras.outfit.get(number - FIRST_GARMENT) {
+                append_garment(number - FIRST_GARMENT, garment, frame);
+            } else {
+                let moved =
+                    extras.rules.unacknowledged_move.filter(|_| number == UNACKNOWLEDGED_MOVE);
+                append_value(number, moved.map(|version| version.0).as_slice(), &[], frame);
+            }
         }
     }
 }
 
-fn value(extras: &Extras, number: u8) -> Cow<'_, [u8]> {
-    let mut bytes = Vec::new();
-    if number < FIRST_GARMENT {
-        return extras.properties.get(number).into();
-    } else if let Some(garment) = extras.outfit.get(number - FIRST_GARMENT) {
-        let (Offset { x, y, z }, Rotation { yaw, pitch, roll }) =
-            (garment.offset, garment.rotation);
-        let offset = [x, y, z].map(|mm| (mm << 1 ^ mm >> 31).cast_unsigned());
-        bytes.reserve(20 + garment.data.len());
-        for number in
-            [garment.size_mm].into_iter().chain(offset).chain([yaw, pitch, roll].map(u32::from))
-        {
-            encode_varint(number.into(), &mut bytes);
-        }
-        bytes.extend_from_slice(&garment.data);
-    } else if let (UNACKNOWLEDGED_MOVE, Some(version)) = (number, extras.rules.unacknowledged_move)
-    {
-        encode_varint(version.0, &mut bytes);
+fn append_garment(slot: u8, garment: &Garment, frame: &mut Vec<u8>) {
+    let (Offset { x, y, z }, Rotation { yaw, pitch, roll }) = (garment.offset, garment.rotation);
+    let numbers =
+        [garment.size_mm, zigzag(x), zigzag(y), zigzag(z), yaw.into(), pitch.into(), roll.into()];
+    append_value(FIRST_GARMENT + slot, &numbers.map(u64::from), &garment.data, frame);
+}
+
+/// Appends a value that is some `varints`, and then some `bytes`.
+#[inline(always)]
+fn append_value(number: u8, varints: &[u64], bytes: &[u8], frame: &mut Vec<u8>) {
+    let length = varints.iter().copied().map(encoded_len_varint).sum::<usize>() + bytes.len();
+    Packer::append(frame, |packer| {
+        packer.fixed(number, 1);
+        packer.varint(length as u64);
+        varints.iter().for_each(|&varint| packer.varint(varint));
+    });
+    frame.extend_from_slice(bytes);
+}
+
+/// A list that has been checked, and is still in its frame.
+#[derive(Clone, Copy)]
+pub(super) struct Listed<'a>(&'a [u8]);
+
+enum Value<'a> {
+    Property(u8, &'a [u8]),
+    /// Its slot, its seven numbers and its data.
+    Garment(u8, [u32; 7], &'a [u8]),
+    UnacknowledgedMove(Option<Version>),
+}
+
+impl<'a> Listed<'a> {
+    pub fn read(reader: &mut Reader<'a>) -> Result<Self, Problem> {
+        let listed = Self(reader.0);
+        read_each(reader, |_| {}).map(|()| listed)
     }
-    bytes.into()
-}
 
-/// A list as it was read.
-pub(super) struct Listed {
-    properties: Properties,
-    outfit: Outfit,
-    unacknowledged_move: Option<Option<Version>>,
-}
-
-impl Listed {
-    pub fn apply_to(&self, extras: &mut Extras) {
-        extras.properties.apply(&self.properties);
-        extras.outfit.apply(&self.outfit);
-        if let Some(version) = self.unacknowledged_move {
-            extras.rules.edit(|rules| rules.unacknowledged_move = version);
-        }
+    pub fn apply_to(self, extras: &mut Extras) {
+        let (mut properties, mut garments) = (Vec::new(), Vec::new());
+        let take = |value| match value {
+            Value::Property(number, bytes) => properties.push((number, bytes)),
+            Value::Garment(slot, numbers, data) => garments.push((slot, garment(numbers, data))),
+            Value::UnacknowledgedMove(version) => {
+                extras.rules.edit(|rules| rules.unacknowledged_move = version);
+            }
+        };
+        read_each(&mut Reader(self.0), take).expect("the list has been read once");
+        extras.properties.apply(&properties.into_iter().collect());
+        extras.outfit.apply(&garments.into_iter().collect());
     }
 }
 
-pub(super) fn read(reader: &mut Reader) -> Result<Listed, Problem> {
-    let (mut properties, mut garments, mut unacknowledged_move) = (Vec::new(), Vec::new(), None);
+fn read_each<'a>(reader: &mut Reader<'a>, mut take: impl FnMut(Value<'a>)) -> Result<(), Problem> {
     for _ in 0..reader.u8()? {
         let (number, length) = (reader.u8()?, reader.varint32()?);
-        match (number, reader.take(length as usize)?) {
-            (..FIRST_GARMENT, value) => properties.push((number, value)),
-            (..=LAST_GARMENT, value) => garments.push((number - FIRST_GARMENT, garment(value)?)),
-            (UNACKNOWLEDGED_MOVE, []) => unacknowledged_move = Some(None),
-            (UNACKNOWLEDGED_MOVE, value) => {
-                unacknowledged_move = Some(Some(Version(Reader(value).varint()?)));
+        let mut value = Reader(reader.take(length as usize)?);
+        take(match number {
+            ..FIRST_GARMENT => Value::Property(number, value.0),
+            FIRST_GARMENT..=LAST_GARMENT => {
+                let mut numbers = [0; 7];
+                for number in numbers.iter_mut().filter(|_| length > 0) {
+                    *number = value.varint32()?;
+                }
+                Value::Garment(number - FIRST_GARMENT, numbers, value.0)
             }
+            UNACKNOWLEDGED_MOVE => Value::UnacknowledgedMove(
+                (length > 0).then(|| value.varint()).transpose()?.map(Version),
+            ),
             _ => return Err("a value in a frame has an unknown number"),
-        }
+        });
     }
-    let (properties, outfit) = (properties.into_iter().collect(), garments.into_iter().collect());
-    Ok(Listed { properties, outfit, unacknowledged_move })
+    Ok(())
 }
 
-fn garment(value: &[u8]) -> Result<Garment, Problem> {
-    let (mut reader, mut numbers) = (Reader(value), [0; 7]);
-    for number in numbers.iter_mut().filter(|_| !value.is_empty()) {
-        *number = reader.varint32()?;
-    }
-    let [size_mm, x, y, z, yaw, pitch, roll] = numbers;
-    let [x, y, z] = [x, y, z].map(|it| (it >> 1).cast_signed() ^ -(it & 1).cast_signed());
+fn garment([size_mm, x, y, z, yaw, pitch, roll]: [u32; 7], data: &[u8]) -> Garment {
+    let [x, y, z] = [x, y, z].map(unzigzag);
     let [yaw, pitch, roll] = [yaw, pitch, roll].map(|angle| angle as u16);
     let (offset, rotation) = (Offset { x, y, z }, Rotation { yaw, pitch, roll });
-    Ok(Garment { offset, rotation, size_mm, data: reader.0.into() })
+    Garment { offset, rotation, size_mm, data: data.into() }
 }

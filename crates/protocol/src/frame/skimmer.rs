@@ -74,8 +74,11 @@ impl Skimmer {
     /// Applies one frame's enters and leaves. After an error the skimmer must not be used again.
     pub fn apply(&mut self, frame: &[u8]) -> Result<Skimmed, Malformed> {
         let mut skimmed = Skimmed::default();
-        let (Head { avatar_version, news, .. }, updates) =
-            read_moves(&mut Reader(frame), |moved| self.apply_move(moved, &mut skimmed))?;
+        let (Head { avatar_version, news, .. }, updates) = read_moves(
+            &mut Reader(frame),
+            #[inline(always)]
+            |moved| self.apply_move(moved, &mut skimmed),
+        )?;
         let len = (self.len + skimmed.enters as usize).checked_sub(skimmed.leaves as usize);
         self.len = len.ok_or(NO_SUCH_HANDLE)?;
         if self.bound.len() == self.len + self.left.len() {
@@ -89,7 +92,7 @@ impl Skimmer {
         Ok(Skimmed { avatar_version, updates, ..skimmed })
     }
 
-    #[inline]
+    #[inline(always)]
     fn apply_move(&mut self, moved: Move, skimmed: &mut Skimmed) -> Result<(), Problem> {
         let number = |parent: Option<ObjectId>| parent.map_or(0, |it| it.0);
         match moved {

@@ -13,9 +13,9 @@ pub(super) const KIND: u32 = 8;
 /// How many lists a client keeps.
 pub const LISTS: usize = 64;
 
-// A turn's head has the list's number, and these flags.
+/// A turn's head has the list's number, and this flag.
 pub(super) const RESETS_LIST: u8 = 0x40;
-pub(super) const RESETS_ALL: u8 = 0x80;
+pub(super) const HEAD_BITS: u32 = 7;
 
 /// Appends turns to a frame whose five sections are written. It must be [finished](Self::finish).
 #[must_use]
@@ -25,7 +25,6 @@ pub struct Turns<'a> {
     news_at: usize,
     /// Where the extension begins.
     start: usize,
-    resets_all: bool,
 }
 
 /// An extension's kind, and room for the usual length.
@@ -35,34 +34,21 @@ impl<'a> Turns<'a> {
     pub(super) fn new(frame: &'a mut Vec<u8>, news_at: usize) -> Self {
         let start = frame.len();
         frame.extend_from_slice(&HEAD);
-        Self { joiner: Joiner::new(frame), news_at, start, resets_all: false }
-    }
-
-    /// Empties all the client's lists, before the next turn.
-    pub fn clear_lists(&mut self) {
-        self.resets_all = true;
+        Self { joiner: Joiner::new(frame), news_at, start }
     }
 
     /// Starts a turn of a list, which is emptied first if `is_reset`.
     #[inline]
     pub fn begin(&mut self, list: u8, is_reset: bool) {
         assert!(usize::from(list) < LISTS, "a client has no list {list}");
-        let resets_all = std::mem::take(&mut self.resets_all);
-        let head = list + u8::from(is_reset) * RESETS_LIST + u8::from(resets_all) * RESETS_ALL;
-        self.joiner.push(Piece::new(head.into(), u8::BITS));
+        let head = list + u8::from(is_reset) * RESETS_LIST;
+        self.joiner.push(Piece::new(head.into(), HEAD_BITS));
     }
 
     /// Adds symbols to the turn. In all it needs one for each entry, besides its insertions.
     #[inline]
     pub fn extend(&mut self, pieces: &[Piece]) {
         self.joiner.extend_from_slice(pieces);
-    }
-
-    /// Adds each of `pieces` whose mask has the bit `lane`.
-    #[inline]
-    pub fn extend_for(&mut self, lane: u32, masks: &[u64], pieces: &[Piece]) {
-        assert_eq!(masks.len(), pieces.len(), "each piece has a mask");
-        self.joiner.extend(pieces.iter().zip(masks).map(|(piece, &mask)| piece.if_in(mask, lane)));
     }
 
     /// Ends the turn.
@@ -73,11 +59,7 @@ impl<'a> Turns<'a> {
 
     /// Ends the turns, of whose symbols at least `news` are sure to be updates.
     /// Only other extensions may be written after them.
-    pub fn finish(mut self, news: usize) -> Writer<'a> {
-        if self.resets_all {
-            self.begin(0, false);
-            self.end();
-        }
+    pub fn finish(self, news: usize) -> Writer<'a> {
         let Self { joiner, news_at, start, .. } = self;
         let frame = joiner.finish();
         let news = u16::try_from(news).unwrap_or(u16::MAX);

@@ -197,7 +197,7 @@ pub(super) fn unpack<'a>(
 ) -> Result<(&'a Object, bool), Problem> {
     let (mut flags, mut changed) = (reader.u8()?, None);
     if flags == properties::PREFIX {
-        changed = Some(properties::read(reader)?);
+        changed = Some(properties::Listed::read(reader)?);
         flags = reader.u8()?;
     }
     let form = flags & FORM;

@@ -5,8 +5,8 @@ use meridian_world::{Object, ObjectId, Place, Version, ViewSettings};
 use super::{
     Drift, Handle, Record, Turns, Values,
     bytes::{Pack, Packer},
-    enter::{self, Origin},
-    extras,
+    enter::Enters,
+    extras::Shape,
     members::{PACKED, RESTATEMENT},
     properties, settings, update,
 };
@@ -44,21 +44,6 @@ pub struct Packing {
     pub origin: Place,
 }
 
-impl Packing {
-    /// Encodes one enter for [`Writer::shared_enters`]. It serves every packed frame with this origin,
-    /// unless someone holds control of the object: then it is for `viewer` alone.
-    #[inline]
-    pub fn append_enter(
-        &self,
-        handle: Handle,
-        object: &Object,
-        viewer: ObjectId,
-        out: &mut Vec<u8>,
-    ) {
-        enter::append(handle, object, Origin::near(self.origin), viewer, out);
-    }
-}
-
 /// Appends a frame to a buffer. Write all five sections, in the order of their methods.
 pub struct Writer<'a> {
     out: &'a mut Vec<u8>,
@@ -71,7 +56,7 @@ pub struct Writer<'a> {
 struct Packed {
     /// Where the frame counts the updates that its turns bring.
     news_at: usize,
-    origin: Origin,
+    origin: Place,
 }
 
 impl<'a> Writer<'a> {
@@ -89,7 +74,7 @@ impl<'a> Writer<'a> {
         writer.varint(packing.elapsed_ms);
         let news_at = writer.out.len();
         writer.out.extend_from_slice(&[0; 2]);
-        let packed = Some(Packed { news_at, origin: Origin::near(packing.origin) });
+        let packed = Some(Packed { news_at, origin: packing.origin });
         Self { packed, values: Values::All, ..writer }
     }
 
@@ -113,8 +98,17 @@ impl<'a> Writer<'a> {
     }
 
     /// Objects that leave without having been rebound, by their position.
-    pub fn drops(self, positions: &[u32]) -> Self {
-        self.leaves(positions)
+    pub fn drops(mut self, positions: &[u32]) -> Self {
+        if self.packed.is_none() {
+            return self.leaves(positions);
+        }
+        let runs = || positions.chunk_by(|&one, &next| one.checked_add(1) == Some(next));
+        self.varint(runs().count() as u64);
+        for run in runs() {
+            self.varint(run[0].into());
+            self.varint(run.len() as u64);
+        }
+        self
     }
 
     /// Objects that leave.
@@ -166,32 +160,14 @@ impl<'a> Writer<'a> {
         mut self,
         enters: impl ExactSizeIterator<Item = (Handle, &'o Object)>,
     ) -> Self {
-        self.count_enters(enters.len());
+        self.varint(enters.len() as u64);
+        let mut packed = self.packed.map(|it| Enters::seen_from(it.origin));
         for (handle, object) in enters {
-            match self.packed {
-                Some(Packed { origin, .. }) => {
-                    enter::append(handle, object, origin, self.viewer, self.out)
-                }
+            match &mut packed {
+                Some(packed) => packed.append(handle, object, self.viewer, self.out),
                 None => self.whole(handle, object),
             }
         }
-        self
-    }
-
-    #[inline]
-    fn count_enters(&mut self, count: usize) {
-        self.varint(count as u64);
-        if let Some(packed) = self.packed.filter(|_| count > 0) {
-            packed.origin.append(self.out);
-        }
-    }
-
-    /// The same section of a packed frame, from what [`Packing::append_enter`] has encoded.
-    #[inline]
-    pub fn shared_enters<'e>(mut self, enters: impl ExactSizeIterator<Item = &'e [u8]>) -> Self {
-        debug_assert!(self.packed.is_some(), "a plain frame has enters of another form");
-        self.count_enters(enters.len());
-        enters.for_each(|enter| self.out.extend_from_slice(enter));
         self
     }
 
@@ -260,7 +236,16 @@ impl<'a> Writer<'a> {
     /// Appends the `start` of a record, and ends the record with its object's data.
     #[inline(always)]
     fn with_data(&mut self, object: &Object, start: impl FnOnce(&mut Packer)) {
-        extras::append_data(&object.data, self.viewer, self.values, self.out, start);
+        let shape = Shape::of(&object.data, self.values);
+        Packer::append(
+            self.out,
+            #[inline(always)]
+            |packer| {
+                start(packer);
+                packer.varint(shape.number());
+            },
+        );
+        shape.append_rest(&object.data, self.viewer, self.values, self.out);
     }
 
     #[inline]

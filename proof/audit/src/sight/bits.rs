@@ -55,7 +55,7 @@ impl<'a> Bits<'a> {
     }
 
     pub fn number(&mut self, k: i64) -> Result<i64> {
-        self.rice(k, 1)
+        self.rice(k, 3)
     }
 
     pub fn signed(&mut self, k: i64) -> Result<i64> {

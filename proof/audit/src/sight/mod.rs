@@ -105,8 +105,11 @@ impl Sight {
         self.time_ms = self.time_ms.saturating_add(head.map_or(0, |head| head.elapsed_ms));
         ensure!(self.time_ms < 1 << 53, "a time of {} ms", self.time_ms);
         for _ in 0..reader.varint()? {
-            let id = self.take_position(reader.varint()?)?;
-            tell(Event::Drop, id, &self.set.remove(&id).context("a drop out of the set")?);
+            let first = reader.varint()?;
+            for later in 0..if head.is_some() { reader.varint()? } else { 1 } {
+                let id = self.take_position(first + later)?;
+                tell(Event::Drop, id, &self.set.remove(&id).context("a drop out of the set")?);
+            }
         }
         for _ in 0..reader.varint()? {
             let id = self.handles.remove(&reader.varint()?).context("a leave out of the set")?;
@@ -117,11 +120,10 @@ impl Sight {
                 tell(event, id, &self.set[&id]);
             }
         }
-        let enters = reader.varint()?;
-        let origin = (head.is_some() && enters > 0).then(|| reader.origin()).transpose()?;
-        for _ in 0..enters {
-            let (handle, id, state) = match origin {
-                Some(origin) => reader.packed_enter(origin)?,
+        let mut last = None;
+        for _ in 0..reader.varint()? {
+            let (handle, id, state) = match head {
+                Some(_) => reader.packed_enter(&mut last)?,
                 None => (reader.varint()?, reader.varint()?, reader.state_and_data()?),
             };
             self.bind(handle, id)?;
@@ -271,7 +273,10 @@ impl<'a> Reader<'a> {
 
     fn data(&mut self, state: &mut State) -> Result<()> {
         let head = self.varint()? as usize;
-        let (length, mask) = (head % 2048, head / 2048);
+        self.content(state, head % 2048, head / 2048)
+    }
+
+    fn content(&mut self, state: &mut State, length: usize, mask: usize) -> Result<()> {
         ensure!(length <= MAX_DATA_BYTES && mask < 0x20, "{length} bytes of data, and mask {mask}");
         state.data = Bytes::copy_from_slice(self.take(length)?);
         state.is_avatar = mask & 0x01 != 0;

@@ -33,20 +33,28 @@ impl Reader<'_> {
         Ok((eye, Some(Head { elapsed_ms: self.varint()?, least_updates: self.fixed(2)? })))
     }
 
-    pub(super) fn origin(&mut self) -> Result<[i64; 3]> {
-        Ok([self.small()?, self.small()?, self.small()?].map(|units| 4096 * i64::from(units)))
-    }
-
     /// Gives the handle, the id and the state.
-    pub(super) fn packed_enter(&mut self, origin: [i64; 3]) -> Result<(u64, u64, State)> {
-        let mut state = State::default();
-        self.data(&mut state)?;
-        let mut bits = Bits::new(self.0);
-        let (handle, id) = (bits.number(16)? as u64, bits.long(20)?);
+    pub(super) fn packed_enter(
+        &mut self,
+        last: &mut Option<([i64; 3], [i64; 2])>,
+    ) -> Result<(u64, u64, State)> {
+        let (mut state, mut bits) = (State::default(), Bits::new(self.0));
+        let (origin, mut shape) = match *last {
+            Some(last) => last,
+            None => {
+                ([bits.number(8)?, bits.number(8)?, bits.number(0)?].map(|it| 4096 * it), [0; 2])
+            }
+        };
+        let avatar = bits.bits(1)?;
+        if bits.flag()? {
+            shape = [bits.number(5)?, bits.number(0)?];
+        }
+        *last = Some((origin, shape));
+        let (handle, id) = (bits.number(15)? as u64, bits.long(20)?);
         (state.version, state.size_mm) = (bits.long(4)?, bits.number(10)? as u32);
         let k = width(state.size_mm.into()).clamp(8, 18) + 5;
         let (base, orders) =
-            if state.parent == 0 { (origin, [k, k, 12]) } else { ([0; 3], [10; 3]) };
+            if shape[1] % 2 == 0 { (origin, [k, k, 12]) } else { ([0; 3], [10; 3]) };
         let mut axis = |axis: usize| anyhow::Ok((base[axis] + bits.signed(orders[axis])?) as u32);
         state.place = Place { x: axis(0)?, y: axis(1)?, z: axis(2)? };
         let (has_yaw, has_tilt) = (bits.flag()?, bits.flag()?);
@@ -54,6 +62,7 @@ impl Reader<'_> {
         state.rotation =
             Rotation { yaw: angle(has_yaw)?, pitch: angle(has_tilt)?, roll: angle(has_tilt)? };
         self.0 = bits.finish()?;
+        self.content(&mut state, shape[0] as usize, (2 * shape[1] + avatar) as usize)?;
         Ok((handle, id, state))
     }
 }
@@ -67,8 +76,8 @@ impl Sight {
     ) -> Result<u64> {
         let (mut bits, mut updates) = (Bits::new(turns), 0);
         while bits.count_left() >= 8 {
-            let (number, empties_it, empties_all) = (bits.bits(6)?, bits.flag()?, bits.flag()?);
-            self.lists.retain(|&other, _| !(empties_all || empties_it && other == number));
+            let (number, empties_it) = (bits.bits(6)?, bits.flag()?);
+            self.lists.retain(|&other, _| !(empties_it && other == number));
             let before = self.lists.remove(&number).unwrap_or_default();
             let (list, touched) = self.walk(before.into(), &mut bits)?;
             ensure!(list.len() <= self.set.len(), "list {number} is longer than the set");

@@ -130,7 +130,7 @@ impl Entry {
     }
 
     fn read_predictor(&mut self, bits: &mut Bits) -> Result<()> {
-        self.set_stride(bits.number(1)? + 1)?;
+        self.set_stride(bits.number(2)? + 1)?;
         self.age = bits.bits(4)? as usize;
         ensure!(!matches!(self.age, 13 | 14), "an age of {}", self.age);
         for rest in &mut self.rests {
@@ -138,11 +138,12 @@ impl Entry {
         }
         let moving = PARTS.into_iter().zip(self.rests).filter(|&(_, rest)| rest < 2);
         for index in moving.flat_map(|(part, _)| part) {
+            let likely = self.fields[if index == Y { X } else { index }].scale;
             let field = &mut self.fields[index];
-            field.scale = bits.bits(7)?;
-            field.speed = bits.signed([9, 9, 4, 6, 6, 6][index])?;
-            if self.age != STEERED {
-                field.lag = bits.signed(field.order() + 2)?;
+            field.scale = (likely + bits.signed(3)?).rem_euclid(128);
+            field.speed = bits.signed([8, 8, 3, 6, 6, 6][index])?;
+            if self.age != STEERED && (index > Y || self.age > 1) {
+                field.lag = bits.signed(field.order())?;
             }
         }
         Ok(())
@@ -198,7 +199,7 @@ impl Entry {
     }
 
     fn steer(&mut self, index: usize, by: usize, pace: i64, bits: &mut Bits) -> Result<()> {
-        let miss = bits.rice(self.fields[by].order(), 2)?;
+        let miss = bits.rice(self.fields[by].order(), 3)?;
         self.fields[by].rescale(width(miss), 7);
         let field = &mut self.fields[index];
         field.advance((field.speed * pace + 2048) >> 12, miss);
@@ -210,6 +211,7 @@ impl Entry {
         let (age, stride) = (self.age, self.stride);
         let starts = coded[X] && (jolts || age == 0);
         let [x, y, ..] = &mut self.fields;
+        let (old_x, old_y) = (x.speed, y.speed);
         if starts {
             let most = x.expected(stride).abs().max(y.expected(stride).abs());
             let k = if age == 0 { 6 + width(stride) } else { width(most >> 3).max(9) };
@@ -227,8 +229,14 @@ impl Entry {
         for index in (Z..=ROLL).filter(|&index| coded[index]) {
             if index == YAW && starts && bits.flag()? {
                 let field = &mut self.fields[YAW];
-                field.advance_along_line(bits.bits(16)?, stride);
+                let leap = bits.bits(16)?;
+                field.advance_along_line(leap, stride);
                 (field.speed, field.lag) = (0, 0);
+                if age > 0 && stride > 1 {
+                    let [s, c] = [0, 16384].map(|more| sine(unzigzag(leap) + more));
+                    self.fields[X].speed = (((old_x * c - old_y * s + 2048) >> 12) as i16).into();
+                    self.fields[Y].speed = (((old_x * s + old_y * c + 2048) >> 12) as i16).into();
+                }
             } else {
                 self.follow(index, 9, 1, bits)?;
             }
@@ -298,6 +306,12 @@ impl Field {
     fn rescale(&mut self, width: i64, rate: i64) {
         self.scale += ((8 * width.min(15) - self.scale) * rate + 8) >> 4;
     }
+}
+
+fn sine(angle: i64) -> i64 {
+    let a = i64::from(angle as i16);
+    let p = (a * (32768 - a.abs())) >> 16;
+    (p * (3200 + ((7 * p.abs()) >> 5))) >> 12
 }
 
 fn short(number: i64) -> i64 {

@@ -239,7 +239,12 @@ fn report(tally: &Tally, servers: &[Server], seconds: f64) {
         busiest as f64 / seconds / 1e3,
     );
     if let Some(each) = tally.first_frames_time.checked_div(tally.first_frames) {
-        println!("{} views' first frames took {} µs each", tally.first_frames, each.as_micros());
+        let (count, bytes) = (tally.first_frames as usize, tally.first_frames_bytes);
+        println!(
+            "{count} views' first frames took {} µs and {} bytes each",
+            each.as_micros(),
+            bytes / count
+        );
     }
     tally.moves.report();
     println!("{} sets checked; no state was over {} versions old", tally.checks, tally.most_behind);

@@ -55,6 +55,7 @@ pub struct Tally {
     pub frames: usize,
     pub first_frames: u32,
     pub first_frames_time: Duration,
+    pub first_frames_bytes: usize,
     pub moves: Moves,
     pub bytes: usize,
     pub enters: usize,
@@ -231,6 +232,7 @@ impl Server {
             tally.frames += 1;
             tally.first_frames += u32::from(first_time.is_some());
             tally.first_frames_time += first_time.unwrap_or_default();
+            tally.first_frames_bytes += first_time.map_or(0, |_| written.bytes);
             tally.bytes += written.bytes;
             tally.enters += written.enters;
             tally.updates += written.updates;

@@ -24,7 +24,7 @@ const EXTRA_BITS: u32 = 3;
 impl Predictor {
     /// Appends the symbol that gives a copy to viewers whose state of the object `drift` covers.
     pub fn insertion(&self, handle: Handle, drift: Drift, pieces: &mut Vec<Piece>) {
-        let mut sender = Sender::new(|piece| pieces.push(piece));
+        let mut sender = Sender::new(pieces);
         Kind::Insertion.cross(&mut sender);
         sender.number(handle, HANDLE_ORDER);
         let mut copy = *self;
@@ -45,6 +45,7 @@ impl Predictor {
     }
 
     /// A receiver starts from the object as it is held.
+    #[inline(always)]
     fn cross_state(&mut self, channel: &mut impl Channel, drift: Drift) {
         let count = drift.versions().map_or(WHOLE_VERSION, |it| width(it).min(WHOLE_VERSION));
         let held = self.version.0;
@@ -79,6 +80,7 @@ impl Predictor {
         }
     }
 
+    #[inline(always)]
     fn cross_motion(&mut self, channel: &mut impl Channel) -> Result<(), Problem> {
         match channel.flag(self.motion != Motion::UNKNOWN) {
             true => self.motion.cross_whole(channel),

@@ -124,9 +124,17 @@ impl<C: Channel> Change<'_, C> {
 }
 
 #[inline(always)]
-fn rice<C: Channel>(order: u32, steps: u32) -> impl FnOnce(&mut C, u32) -> u32 {
+fn number<C: Channel>(order: u32) -> impl FnOnce(&mut C, u32) -> u32 {
     #[inline(always)]
-    move |channel, miss| channel.rice(miss, order, steps)
+    move |channel, miss| channel.number(miss, order)
+}
+
+/// 4,096 times the sine of an angle, within 8. It is a parabola, bent once more.
+#[inline(always)]
+fn sine(angle: i32) -> i32 {
+    let angle = wrap(YAW, angle);
+    let parabola = (angle * (32_768 - angle.abs())) >> 16;
+    (parabola * (3200 + ((7 * parabola.abs()) >> 5))) >> 12
 }
 
 #[inline(always)]
@@ -257,6 +265,7 @@ impl Motion {
     #[inline(always)]
     fn go_straight(&mut self, change: &mut Change<impl Channel>, jolts: bool) {
         let moves = change.coded & PARTS[X] != 0;
+        let course = (self.age != UNSEEN).then_some([self.speeds[X], self.speeds[Y]]);
         if moves && jolts {
             self.start_line(change);
         } else if moves {
@@ -266,7 +275,7 @@ impl Motion {
             self.follow_line::<Y>(change, gains);
         }
         self.follow_line::<Z>(change, LEVEL_GAINS);
-        if !(moves && jolts && self.cross_new_heading(change)) {
+        if !(moves && jolts && self.cross_new_heading(change, course)) {
             self.follow_line::<YAW>(change, LEVEL_GAINS);
         }
         self.follow_line::<PITCH>(change, LEVEL_GAINS);
@@ -284,8 +293,8 @@ impl Motion {
         };
         // One jolt after another may be noise that is wider than was thought.
         let widening = if self.age == 1 { 4 } else { 0 };
-        change.miss(X, whole(expected[X]), rice(order, 1));
-        change.miss(Y, whole(expected[Y]), rice(order, 1));
+        change.miss(X, whole(expected[X]), number(order));
+        change.miss(Y, whole(expected[Y]), number(order));
         for field in [X, Y] {
             (self.speeds[field], self.lags[field]) = (change.speed(field, 4), 0);
             self.scales[field] = (self.scales[field] + widening).min(8 * MOST_ORDER as u8);
@@ -295,20 +304,35 @@ impl Motion {
 
     /// At a jolt: codes whether the yaw leaps, and then that leap. To face along a new line is not to spin.
     #[inline(always)]
-    fn cross_new_heading(&mut self, change: &mut Change<impl Channel>) -> bool {
+    fn cross_new_heading(
+        &mut self,
+        change: &mut Change<impl Channel>,
+        course: Option<[i16; 2]>,
+    ) -> bool {
         let guess = whole(self.expected(YAW));
         let leaps = self.is_surprise(YAW, change.own_miss(YAW, guess));
         let leaps = change.coded & PARTS[YAW] != 0 && change.channel.flag(leaps);
         if leaps {
-            change.miss(
+            let leap = change.miss(
                 YAW,
                 guess,
                 #[inline(always)]
                 |channel, miss| channel.bits(miss.into(), u16::BITS) as u32,
             );
             (self.speeds[YAW], self.lags[YAW]) = (0, 0);
+            if let Some(course) = course.filter(|_| self.stride > 1) {
+                self.turn_corner(course, unzigzag(leap));
+            }
         }
         leaps
+    }
+
+    /// A change that spans a corner has some of each line in it. The old course, turned as the yaw was, is a better guess.
+    #[inline(always)]
+    fn turn_corner(&mut self, course: [i16; 2], angle: i32) {
+        let (sin, cos, [x, y]) = (sine(angle), sine(angle + 16_384), course.map(i32::from));
+        self.speeds[X] = ((x * cos - y * sin + 2048) >> 12) as i16;
+        self.speeds[Y] = ((x * sin + y * cos + 2048) >> 12) as i16;
     }
 
     /// Codes a field if it is among those coded, and moves its line toward the new value.
@@ -323,7 +347,7 @@ impl Motion {
         }
         let (expected, order) = (self.expected(FIELD), self.order(FIELD));
         let guess = whole(expected);
-        let miss = change.miss(FIELD, guess, rice(order, 3));
+        let miss = change.miss(FIELD, guess, number(order));
         if self.is_surprise(FIELD, miss) {
             std::hint::cold_path();
             let speed = if FIELD >= YAW && self.age == 1 { 0 } else { change.speed(FIELD, 4) };
@@ -382,7 +406,7 @@ impl Motion {
         }
         let speed = i32::from(self.speeds[FIELD]);
         let guess = pace.map_or(whole(speed * change.stride), |pace| (speed * pace + 2048) >> 12);
-        let miss = change.miss(FIELD, guess, rice(self.order(SCALE), 2));
+        let miss = change.miss(FIELD, guess, number(self.order(SCALE)));
         self.rescale(SCALE, width(miss), 7);
         // A turn tends to die away.
         self.speeds[FIELD] = change.speed(FIELD, if FIELD >= YAW { 2 } else { 4 });
@@ -390,8 +414,9 @@ impl Motion {
     }
 
     /// Codes all that it has learnt. A receiver starts from [`Self::UNKNOWN`].
+    #[inline(always)]
     pub fn cross_whole(&mut self, channel: &mut impl Channel) -> Result<(), Problem> {
-        let stride = channel.number((self.stride - 1).into(), 1).saturating_add(1);
+        let stride = channel.number((self.stride - 1).into(), 2).saturating_add(1);
         self.stride = u8::try_from(stride).map_err(|_| super::BAD_STRIDE)?;
         self.age = channel.bits(self.age.into(), 4) as u8;
         if usize::from(self.age) > LINE_GAINS.len() && !self.is_steered() {
@@ -403,16 +428,31 @@ impl Motion {
             self.resting = self.resting & !part | (u8::from(stillness > 0) * part);
             self.quiet = self.quiet & !part | (u8::from(stillness > 1) * part);
         }
-        for (field, order) in [9, 9, 4, 6, 6, 6].into_iter().enumerate() {
-            if self.quiet & PARTS[field] == 0 {
-                self.scales[field] = channel.bits(self.scales[field].into(), 7) as u8;
-                self.speeds[field] = channel.signed(self.speeds[field].into(), order) as i16;
-                if !self.is_steered() {
-                    let order = self.order(field) + 2;
-                    self.lags[field] = channel.signed(self.lags[field].into(), order) as i16;
-                }
-            }
-        }
+        self.cross_learnt::<X>(channel, FIRST_SCALES[X], 8);
+        self.cross_learnt::<Y>(channel, self.scales[X], 8);
+        self.cross_learnt::<Z>(channel, FIRST_SCALES[Z], 3);
+        self.cross_learnt::<YAW>(channel, FIRST_SCALES[YAW], 6);
+        self.cross_learnt::<PITCH>(channel, FIRST_SCALES[PITCH], 6);
+        self.cross_learnt::<ROLL>(channel, FIRST_SCALES[ROLL], 6);
         Ok(())
+    }
+
+    #[inline(always)]
+    fn cross_learnt<const FIELD: usize>(
+        &mut self,
+        channel: &mut impl Channel,
+        likely_scale: u8,
+        speed_order: u32,
+    ) {
+        if self.quiet & PARTS[FIELD] != 0 {
+            return;
+        }
+        let wider_by = channel.signed(i32::from(self.scales[FIELD]) - i32::from(likely_scale), 3);
+        self.scales[FIELD] = likely_scale.wrapping_add(wider_by as u8) % 128;
+        self.speeds[FIELD] = channel.signed(self.speeds[FIELD].into(), speed_order) as i16;
+        // A new line goes through its last value.
+        if !self.is_steered() && (FIELD > Y || self.age > 1) {
+            self.lags[FIELD] = channel.signed(self.lags[FIELD].into(), self.order(FIELD)) as i16;
+        }
     }
 }

@@ -62,10 +62,8 @@ fn the_documented_example_is_what_is_written() {
     predictor.insertion(5, Drift::default(), &mut pieces);
     let mut frames = vec![Vec::new()];
     let packing = Packing { elapsed_ms: 100, origin: Place::new(128_000, 128_000, 1000) };
-    let mut enter = Vec::new();
-    packing.append_enter(5, &object, object.id, &mut enter);
     let writer = Writer::packed(&mut frames[0], Version(7), packing).drops(&[]).leaves(&[]);
-    let writer = writer.rebinds([].into_iter()).shared_enters([&enter[..]].into_iter());
+    let writer = writer.rebinds([].into_iter()).enters([(5, &object)].into_iter());
     let mut turns = writer.updates(0).turns();
     turns.begin(0, false);
     turns.extend(&pieces);
@@ -78,7 +76,7 @@ fn the_documented_example_is_what_is_written() {
         frames.push(turn(0, 1, &pieces));
         bit_counts.push(pieces[0].bit_count());
     }
-    assert_eq!([0, 1, 29].map(|at| bit_counts[at]), [22, 13, 3]);
+    assert_eq!([0, 1, 29].map(|at| bit_counts[at]), [21, 13, 3]);
     frames[..3].iter().for_each(|frame| super::assert_documented(frame));
 }
 
@@ -110,7 +108,6 @@ fn a_reset_and_a_renumbering_empty_lists() {
     });
     assert_eq!(after(&|_| {}), [true, true]);
     assert_eq!(after(&|set| _ = updates(set, &reset)), [true, false]);
-    assert_eq!(after(&|set| _ = updates(set, &frame(0, |it| it.clear_lists()))), [false, false]);
     assert_eq!(after(&|set| _ = set.renumber()), [false, false]);
 }
 
@@ -136,25 +133,32 @@ fn a_turn_that_does_not_fit_its_list_is_malformed() {
 }
 
 #[test]
-fn turns_of_any_length_are_joined_for_each_lane() {
+fn turns_of_any_length_are_joined() {
     for count in [1, 3, 70, 3000] {
         let objects = Vec::from_iter((1..=count).map(cup));
         let enters = Vec::from_iter((0u32..).zip(&objects));
-        let (mut pieces, mut masks, mut expected) = (Vec::new(), Vec::new(), Vec::new());
-        for &(handle, object) in &enters {
+        let (mut pieces, mut expected) = (Vec::new(), Vec::new());
+        for &(handle, object) in enters.iter().filter(|it| it.0 % 3 != 1) {
             let newer = moved(object, 1, [handle.cast_signed(); 7]);
             pieces.extend(insertion(handle, &newer));
-            masks.resize(pieces.len(), if handle % 3 == 1 { !(1 << 63) } else { 1 << 63 });
-            expected.extend((handle % 3 != 1).then_some(newer));
+            expected.push(newer);
         }
-        let frame = frame(expected.len(), |turns| {
-            turns.begin(63, false);
-            turns.extend_for(63, &masks, &pieces);
-            turns.end();
-        });
+        let frame = turn(63, expected.len(), &pieces);
         assert_eq!(updates(&mut holding(&enters), &frame), expected);
         assert_eq!(Skimmer::default().apply(&frame).unwrap().updates as usize, expected.len());
     }
+}
+
+#[test]
+fn a_teleport_drops_its_whole_set_in_a_few_bytes() {
+    let objects = Vec::from_iter((1..=1000).map(cup));
+    let mut set = holding(&Vec::from_iter((0u32..).zip(&objects)));
+    set.renumber();
+    let (mut frame, drops) = (Vec::new(), Vec::from_iter((0..1000).filter(|&it| it != 500)));
+    let writer = Writer::packed(&mut frame, Version(7), Packing::default()).drops(&drops);
+    writer.leaves(&[]).rebinds([].into_iter()).enters([].into_iter()).updates(0);
+    set.apply(&frame, |_| {}).unwrap();
+    assert!(frame.len() < 20 && set.iter().eq([&cup(501)]));
 }
 
 /// From steady motion to the largest leaps.
