@@ -990,3 +990,8 @@ Neither is fixed: [the one fix that we tried](feed-leases.md#a-first-lease) made
 
 In `view/tests/view/hidden_motion.rs`, every plot now has hidden data, where only those with prompt viewers did. Each also compares what a moving view hands on, and the answer to a claimed version.
 The starved plots now have a neighbour who sees the layer. Nothing was loosened.
+## Three keepers of bans
+
+| test | as strict? |
+| --- | --- |
+| `bans_hold_through_an_outage_and_are_fetched_afresh_after_a_long_one` names the keepers that run | Yes. It now also asks that bans hold between the pages of a fresh fetch |
