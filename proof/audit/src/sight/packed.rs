@@ -113,7 +113,7 @@ impl Sight {
                 }
                 UNCHANGED => passed.push(next()?),
                 INSERTION => {
-                    let handle = bits.number(16)? as u64;
+                    let handle = bits.number(15)? as u64;
                     let held =
                         self.set.get(&self.id_of(handle)?).context("an insertion too late")?;
                     touched.push(passed.len());
