@@ -8,11 +8,11 @@ use meridian_world::{
 use crate::{
     forest::Forest,
     format::Rules,
+    passage::Passage,
     placement::Placement,
     record::{Body, Record},
     request::Attempt,
     saved::Saved,
-    trespass::Passage,
 };
 
 pub(crate) enum Plan {
@@ -36,8 +36,8 @@ pub(crate) struct State {
     pub data: Option<Data>,
     pub saved: Option<Saved>,
     pub passage: Option<Option<Box<Passage>>>,
-    /// Other players' avatars that come off the object first, since they would stand in the way of
-    /// the change. One may be named several times.
+    /// What comes off the object first, since it would stand in the way of the change: other players' avatars,
+    /// and parts that would be shifted onto a parcel. One may be named several times.
     pub left_behind: Vec<ObjectId>,
 }
 
@@ -56,7 +56,16 @@ impl Plan {
         let mut saved = access.map(|access| record.saved.after(access)).transpose()?;
         let (pose, data) = match (edit, &record.body) {
             (Edit::Emit(_), _) => return Ok(Self::Emit),
-            (Edit::Delete | Edit::DeleteWithChildren | Edit::DeleteInTerm { .. }, _) => {
+            (&Edit::DeleteInArea(area), _) if !forest.stands_in(attempt.id(), area) => {
+                return Err(Refusal::WrongVersion);
+            }
+            (
+                Edit::Delete
+                | Edit::DeleteWithChildren
+                | Edit::DeleteInTerm { .. }
+                | Edit::DeleteInArea(_),
+                _,
+            ) => {
                 return Ok(Self::Delete);
             }
             (Edit::Update(patch), None) if SavedAvatar::takes(patch) => {
@@ -79,6 +88,10 @@ impl Plan {
                     extras.settings.layers = record.saved.spare(&extras.settings.layers);
                 });
                 saved = record.saved.avatar().map(|_| record.saved.with_avatar(None));
+                if matches!(edit, Edit::Login(..)) && rules.are_since_11() {
+                    let account = attempt.player().and_then(|it| it.account.clone());
+                    saved = Some(record.saved.with_account(account));
+                }
                 (*pose, Some(data))
             }
         };
@@ -147,7 +160,7 @@ impl State {
         let old = forest[id].body.as_ref().map(|body| &body.data);
         let mut data = self.data.take().or_else(|| old.cloned()).unwrap_or_default();
         let mut placement = Placement::of(&attempt.submission.change, forest, land)?;
-        self.left_behind = placement.check(id, forest, attempt.driver(rules))?;
+        self.left_behind = placement.check(id, forest, attempt.driver(rules), rules)?;
         let Control { holder, .. } = data.extras().control;
         if edit.attachment().parent.is_none() && forest.comes_off_for(id, holder) {
             placement = placement.detached(forest, land);
