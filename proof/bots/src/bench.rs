@@ -126,9 +126,11 @@ impl Bench {
             crew, map, injector, meter, scraper, usage: usage_log, server_cores, ..
         } = conductor;
         watcher(Progress::at(Stage::Collecting))?;
+        // Other machines may stop their servers as soon as their workers have finished.
+        let ends = scraper.ends();
         let Returns { mut totals, machines, clock_error_us } = crew.finish()?;
         let injected = self.injected(injector, &clock, start)?;
-        let crashes = injected.crashes(self.target.names(), &scraper.ends());
+        let crashes = injected.crashes(self.target.names(), &ends);
         let Injected { faults, mut excuses, splits, hiccups } = injected;
         excuses.extend(attackers_excuse);
         // A server that never came back would otherwise go unnoticed behind the other two copies.
