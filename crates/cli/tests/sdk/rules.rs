@@ -1,6 +1,10 @@
 //! Outfits and a game's own rules, for players with tokens, across servers, their failures and a backup.
 
-use std::{fs, process::Command, time::SystemTime};
+use std::{
+    fs,
+    process::Command,
+    time::{Duration, SystemTime},
+};
 
 use meridian_client::{
     Area, Client, CloseReason, Config, Data, Error, Extras, ExtrasPatch, Garment, Layer, Movement,
@@ -133,6 +137,65 @@ async fn rules_outlast_a_logout_every_servers_death_and_a_backup() {
     })
     .await;
     soon(restored.check_rules()).await;
+}
+
+#[tokio::test]
+async fn no_abuse_gets_through_or_is_shown_while_a_server_fails() {
+    let (mut game, [tag, brick]) = (Game::start(3), [12, 13].map(ObjectId));
+    let (service, ada) = (game.service().await, game.log_in(ADA, Extras::NONE).await.unwrap());
+    let bob = game.log_in(BOB, Extras::NONE).await.unwrap();
+    ada.create(SWORD, person(HERE), b"")
+        .await
+        .and(ada.create(brick, person(HERE), b"").await)
+        .unwrap();
+    ada.create_child(tag, SWORD, person(Offset::default().into()), b"").await.unwrap();
+    let sale = RulesPatch { owner: Some(Some("bob".into())), ..RulesPatch::default() };
+    let rules = RulesPatch {
+        reserved: Some(Reserved { properties: 1 << HEALTH, ..Reserved::NONE }),
+        movement: Some(Movement { forbids_teleports: true, ..Movement::NONE }),
+        ..RulesPatch::default()
+    };
+    service.set_rules(SWORD, sale).await.and(service.set_rules(ADA, rules).await).unwrap();
+    service.set_parcel(Area::under(FAR).widened(10_000), &["bob"]).await.unwrap();
+    let mut listener = bob.listen();
+    until_version(&mut listener, BOB, bob.move_to(BOB, FAR).await.unwrap().0).await;
+    until_version(&mut listener, SWORD, service.move_to(SWORD, FAR).await.unwrap().0).await;
+    let states = async || {
+        let mut states = Vec::new();
+        for id in [ADA, SWORD, SIGN, tag, brick] {
+            states.push(soon(service.read(id)).await);
+        }
+        states
+    };
+    let (before, mut listener) = (states().await, bob.listen());
+
+    for server in 0..3 {
+        let mut answers = Vec::new();
+        for round in 0..6 {
+            answers.extend([
+                (tokio::spawn(ada.create(SIGN, person(FAR), b"")), Refusal::OnParcel),
+                (tokio::spawn(ada.move_to(brick, FAR)), Refusal::OnParcel),
+                (tokio::spawn(ada.delete(SWORD)), Refusal::NotOwner),
+                (tokio::spawn(ada.update(tag, Patch::detach())), Refusal::NotOwner),
+                (tokio::spawn(ada.update(ADA, Patch::attach(SWORD))), Refusal::Forbidden),
+                (tokio::spawn(ada.set_properties(ADA, &[(HEALTH, b"full")])), Refusal::Reserved),
+                (tokio::spawn(ada.move_to(ADA, FAR)), Refusal::TooFast),
+            ]);
+            tokio::time::sleep(Duration::from_millis(15)).await;
+            if round == 2 {
+                game.cluster.kill(server);
+            }
+        }
+        for (answer, refusal) in answers {
+            assert_eq!(soon(answer).await.unwrap(), Err(refusal.into()));
+        }
+        game.cluster.restart(server).unwrap();
+        game.cluster.wait_until_ready().unwrap();
+    }
+    assert_eq!(states().await, before);
+    let heard = until_version(&mut listener, BOB, bob.move_to(BOB, FAR).await.unwrap().0).await;
+    let is_hers = |it: &News| matches!(it, News::Enter(it) if [ADA, SIGN, brick].contains(&it.id));
+    assert!(!heard.iter().any(is_hers), "{heard:?}");
 }
 
 #[tokio::test]
