@@ -130,7 +130,7 @@ impl Transition<'_> {
 
     /// The layer on which it is seen after the step.
     pub fn layer(&self) -> Layer {
-        let own = || self.after.map_or(Layer::PUBLIC, |(_, data)| data.extras_but_owner().layer);
+        let own = || self.after.map_or(Layer::PUBLIC, |(_, data)| data.extras().layer);
         self.group.map_or_else(own, |group| group.layer)
     }
 

@@ -239,9 +239,7 @@ pub(crate) fn admits(record: &Record, attempt: Attempt) -> Result<(), Refusal> {
             return Err(Refusal::Moved);
         }
         // A camera that has an area moves only with it, and no other is given one.
-        if edit.place().is_some()
-            && edit.area().is_some() != body.data.extras_but_owner().area.is_some()
-        {
+        if edit.place().is_some() && edit.area().is_some() != body.data.extras().area.is_some() {
             return Err(Refusal::BadArea);
         }
     }

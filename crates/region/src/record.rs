@@ -163,11 +163,11 @@ impl Record {
 
     /// Its own layer, which counts only while it has no parent.
     pub fn layer(&self) -> Layer {
-        self.body.as_ref().map_or(Layer::PUBLIC, |body| body.data.extras_but_owner().layer)
+        self.body.as_ref().map_or(Layer::PUBLIC, |body| body.data.extras().layer)
     }
 
     pub fn control(&self) -> Control {
-        self.body.as_ref().map_or(Control::NONE, |body| body.data.extras_but_owner().control)
+        self.body.as_ref().map_or(Control::NONE, |body| body.data.extras().control)
     }
 
     #[inline]

@@ -1,11 +1,15 @@
 //! The part of an object that seldom changes, and that is passed on whole when it does.
 
-use std::{fmt, ops::Deref};
+use std::{
+    fmt,
+    ops::Deref,
+    sync::{Arc, LazyLock},
+};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Visitor};
 use triomphe::ThinArc;
 
-use crate::{Extras, ObjectId, extras::SharedExtras};
+use crate::{Extras, ObjectId};
 
 /// The most opaque data that one object may carry.
 pub const MAX_DATA_BYTES: usize = 1024;
@@ -80,7 +84,7 @@ impl Visitor<'_> for BlobVisitor {
 pub struct Data {
     bytes: Blob,
     #[serde(deserialize_with = "deserialize_shared")]
-    extras: Option<SharedExtras>,
+    extras: Option<Arc<Extras>>,
 }
 
 impl Data {
@@ -98,20 +102,13 @@ impl Data {
     /// Its extras. For most objects this reads nothing that isn't in the cache.
     #[inline]
     pub fn extras(&self) -> &Extras {
-        self.extras.as_ref().map_or(const { &Extras::NONE }, SharedExtras::get)
-    }
-
-    /// The same, for a caller that won't ask for the owner. That may be missing, which spares a read of memory.
-    #[inline]
-    pub fn extras_but_owner(&self) -> &Extras {
-        let extras = self.extras.as_ref().filter(|it| !it.is_only_an_owner());
-        extras.map_or(const { &Extras::NONE }, SharedExtras::get)
+        self.extras.as_deref().unwrap_or(const { &Extras::NONE })
     }
 
     /// The object that its object hangs from.
     #[inline]
     pub fn parent(&self) -> Option<ObjectId> {
-        self.extras.as_ref().filter(|it| !it.is_only_an_owner())?.get().parent
+        self.extras.as_ref()?.parent
     }
 
     /// About what its bytes, its properties and its outfit take on the wire.
@@ -128,14 +125,14 @@ impl Data {
 
     /// The same bytes with other extras.
     pub fn with_extras(self, extras: Extras) -> Self {
-        Self { extras: SharedExtras::new(extras), ..self }
+        Self { extras: share(extras), ..self }
     }
 
     /// Alters its own copy of the extras.
     pub fn edit_extras<T>(&mut self, edit: impl FnOnce(&mut Extras) -> T) -> T {
         let mut extras = self.extras().clone();
         let result = edit(&mut extras);
-        self.extras = SharedExtras::new(extras);
+        self.extras = share(extras);
         result
     }
 
@@ -145,10 +142,22 @@ impl Data {
     }
 }
 
-fn deserialize_shared<'de, D: Deserializer<'de>>(
-    from: D,
-) -> Result<Option<SharedExtras>, D::Error> {
-    Ok(Option::deserialize(from)?.and_then(SharedExtras::new))
+/// Most avatars have no other extras. They share one copy, which is therefore always in the cache.
+fn share(extras: Extras) -> Option<Arc<Extras>> {
+    static AVATARS: LazyLock<[Arc<Extras>; 2]> = LazyLock::new(|| {
+        [false, true]
+            .map(|it| Arc::new(Extras { is_avatar: true, acknowledges_moves: it, ..Extras::NONE }))
+    });
+    let avatar = &AVATARS[usize::from(extras.acknowledges_moves)];
+    match extras {
+        _ if extras == Extras::NONE => None,
+        _ if extras == **avatar => Some(avatar.clone()),
+        _ => Some(Arc::new(extras)),
+    }
+}
+
+fn deserialize_shared<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Arc<Extras>>, D::Error> {
+    Ok(Option::deserialize(from)?.and_then(share))
 }
 
 impl From<Blob> for Data {

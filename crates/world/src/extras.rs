@@ -1,9 +1,7 @@
 //! State that most objects lack. It travels with their [`Data`](crate::Data).
 
-mod shared;
 mod stored;
 
-pub(crate) use self::shared::SharedExtras;
 use crate::{
     Access, Account, Area, Attachment, Control, ControlChange, Layer, MAX_LAYERS, ObjectId, Outfit,
     Properties, Refusal, RulesPatch, SharedRules, Threshold, Version, ViewSettings,

@@ -33,7 +33,7 @@ pub(super) struct Shape {
 impl Shape {
     #[inline(always)]
     pub fn of(data: &Data, values: Values) -> Self {
-        let extras = data.extras_but_owner();
+        let extras = data.extras();
         let bit = |bit: u32, is_set: bool| if is_set { bit } else { 0 };
         let mask = bit(AVATAR, extras.is_avatar)
             | bit(PARENT, extras.parent.is_some())
