@@ -10,6 +10,7 @@ mod authenticator;
 mod cap;
 mod caps;
 mod denial;
+mod disguise;
 #[cfg(test)]
 mod fuzz;
 mod grant;

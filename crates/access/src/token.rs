@@ -5,7 +5,7 @@ use std::{fmt, time::Duration};
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation, errors::ErrorKind};
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::{Grant, signature};
+use crate::{Grant, disguise, signature};
 
 /// A login service whose clock is this far ahead still makes tokens that work at once.
 const SKEW_S: u64 = 60;
@@ -57,7 +57,7 @@ pub enum KeyError {
     #[error("a key in PEM must be a public key for RSA, P-256 or Ed25519")]
     NotPublic,
     #[error(
-        "it is a key as JWK, DER, OpenSSH or bare base64; give its public key in PEM, with the BEGIN line"
+        "it holds a key in some other form, and is no shared secret; give the public key in PEM"
     )]
     NotPem,
     #[error("a public key can't sign; tokens for it come from whoever holds the private key")]
@@ -77,16 +77,13 @@ impl TokenKey {
     pub fn parse(file: &[u8]) -> Result<Self, KeyError> {
         signature::install();
         let file = file.trim_ascii();
-        // That drops a byte order mark, and makes ASCII of UTF-16.
-        let text = String::from_iter(
-            file.iter().filter(|it| (1..0x80).contains(*it)).map(|&it| char::from(it)),
-        );
+        let text = disguise::ascii_of(file);
         // Whatever may be public must never be taken for a secret, or anyone could sign with it.
         if text.contains("-----BEGIN") {
             let key = public_key(&text).filter(|_| text.contains("PUBLIC KEY-----"));
             let (algorithm, verifying) = key.ok_or(KeyError::NotPublic)?;
             return Ok(Self { algorithm, verifying, signing: None });
-        } else if is_key_in_another_form(file, &text) {
+        } else if disguise::hides_a_key(file) {
             return Err(KeyError::NotPem);
         }
         match (DecodingKey::from_secret(file), EncodingKey::from_secret(file)) {
@@ -164,19 +161,4 @@ fn public_key(pem: &str) -> Option<(Algorithm, DecodingKey)> {
         .or_else(|_| DecodingKey::from_ec_pem(pem).map(|key| (Algorithm::ES256, key)))
         .or_else(|_| DecodingKey::from_rsa_pem(pem).map(|key| (Algorithm::RS256, key)))
         .ok()
-}
-
-fn is_key_in_another_form(file: &[u8], text: &str) -> bool {
-    /// How DER names RSA, elliptic curves and Ed25519.
-    const ALGORITHMS: [&[u8]; 3] = [
-        b"\x2a\x86\x48\x86\xf7\x0d\x01\x01",
-        b"\x2a\x86\x48\xce\x3d\x02\x01",
-        b"\x30\x05\x06\x03\x2b\x65\x70",
-    ];
-    ["\"kty\"", "ssh-rsa ", "ssh-ed25519 ", "ecdsa-sha2-", "PUBLIC KEY"]
-        .iter()
-        .any(|it| text.contains(it))
-        || ALGORITHMS.iter().any(|&name| file.windows(name.len()).any(|it| it == name))
-        || public_key(&format!("-----BEGIN PUBLIC KEY-----\n{text}\n-----END PUBLIC KEY-----"))
-            .is_some()
 }

@@ -127,7 +127,18 @@ fn a_public_key_is_taken_for_no_secret_however_it_was_saved() {
     let der = base64::prelude::BASE64_STANDARD.decode(&bare).unwrap();
     let jwk = br#"{"kty":"OKP","crv":"Ed25519","x":"11qYAYKxCrfVS_7TyWQHOg7hcvPapiMlrwIaaPcHURo"}"#;
     let ssh = b"ssh-ed25519 AAAAC3NzaC1lZDI1NTE5AAAAINdamAGCsQq31Uv+08lkBzoO4XLz2qYjJa8CGmj3B1Ea";
-    for file in [bare.as_bytes(), &der, jwk, ssh] {
+    let pkcs1 = &der[24..];
+    let wrapped = [
+        format!(r#"{{"realm":"town","public_key":"{bare}"}}"#),
+        format!("<RSAKeyValue><Modulus>{}</Modulus></RSAKeyValue>", &bare[50..150]),
+        BASE64_URL_SAFE_NO_PAD.encode(pem),
+        BASE64_URL_SAFE_NO_PAD.encode(pkcs1),
+        der.iter().map(|byte| format!("{byte:02x}")).collect(),
+    ];
+    for file in [bare.as_bytes(), &der, pkcs1, jwk, ssh]
+        .into_iter()
+        .chain(wrapped.iter().map(String::as_bytes))
+    {
         assert!(TokenKey::parse(file).is_err_and(|it| it.to_string().contains("in PEM")));
     }
 }
