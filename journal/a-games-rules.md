@@ -117,6 +117,7 @@ A seller could also leave a part on the object, detach it later, and read where 
 The checker now searches a thing's history for the place that it may go back to, and objects if it went elsewhere, or stayed on a closed parcel. From seed 1,000,000 the players scheme at this.
 Of the first 600 such seeds, 21 failed. Three showed two more faults. A player that moved its object in another's hand made its own account count for it, and a part that fell by a change of control shifted its children.
 The rest were gaps in the new check: merged moves, restored versions, and heights below the ground.
+Seed 1,004,474 showed a third fault. A driver who sat on a guest was left behind with it, so the move was acknowledged and put back in one version. It is now refused.
 
 ## Measured
 

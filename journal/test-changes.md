@@ -994,7 +994,7 @@ The starved plots now have a neighbour who sees the layer. Nothing was loosened.
 ## A part off the land
 
 `a_part_that_is_brought_back_onto_the_land_takes_no_child_onto_a_parcel` was an expected failure that asked for a refusal. A logout can't be refused, so the fix leaves the child where it is.
-The test now asserts the child's very place, after two kinds of deletion and two of logout, with the parcel made after the building. It failed before the fix. A second reading is still due.
+The test now asserts the child's very place, after two kinds of deletion and two of logout, with the parcel made after the building. It failed before the fix. A second reading found it as strict.
 
 ## Three keepers of bans
 

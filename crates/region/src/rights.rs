@@ -161,7 +161,12 @@ impl Rights<'_> {
         }
         let Self { player, attempt, forest, site } = *self;
         trespass::check(player, attempt, state, forest, site)?;
-        Toll { attempt, forest, site }.charge(state)
+        let charges = Toll { attempt, forest, site }.charge(state)?;
+        if !state.left_behind.is_empty() {
+            // The toll may have left the driver behind.
+            trespass::check(player, attempt, state, forest, site)?;
+        }
+        Ok(charges)
     }
 
     /// Whether the change is a boarding from where the rule shows `parent`, or something that hangs from it.

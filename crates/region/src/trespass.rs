@@ -112,7 +112,10 @@ pub(crate) fn check(
     let is_clear = is_known && (is_far_from_all || !trespasses(id, &after, account, forest, site));
     let is_taken_along = match state.parent {
         Some(parent) => forest[parent].is_avatar(),
-        None => is_aboard(player.avatar, id, forest),
+        None => {
+            is_aboard(player.avatar, id, forest)
+                && !(site.rules.are_since_11() && is_left_behind(player, state, forest))
+        }
     };
     let origin = match (is_taken_along, is_clear) {
         (false, false) => return Err(Refusal::OnParcel),
@@ -126,6 +129,12 @@ pub(crate) fn check(
     let account = state.parent.and_then(|hand| forest[hand].saved.account()).or(account);
     state.passage = Some(origin.map(|origin| Passage::new(account, player.avatar, origin)));
     Ok(())
+}
+
+/// A service may have seated the player's avatar on a guest.
+fn is_left_behind(player: &Player, state: &State, forest: &Forest) -> bool {
+    let avatar = player.avatar.filter(|&it| forest.has(it));
+    avatar.is_some_and(|it| forest.upward(it).any(|above| state.left_behind.contains(&above.id)))
 }
 
 /// Where the thing that `parent` is a part of must go back to, if the old place won't do with this child on it.

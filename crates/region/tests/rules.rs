@@ -516,6 +516,17 @@ fn so_does_a_vehicle_whose_driver_steps_off() {
 }
 
 #[test]
+fn a_driver_that_would_be_left_behind_with_a_guest_drives_onto_no_parcel() {
+    let (town, car) = (&mut Town::new(), ADA + 1);
+    town.give_bob(110);
+    town.by(ADA, car, create(100)).and(town.by(BOB, BOB, hang(car, 1))).unwrap();
+    town.service(ADA, hang(BOB, 0));
+    town.service(BOB, limit(HALTED));
+    let swerve = Edit::Update(Patch { rotation: Some(NORTH), ..to(115) });
+    assert_eq!(town.by(ADA, car, swerve), Err(Refusal::OnParcel));
+}
+
+#[test]
 fn a_thing_that_is_put_back_brings_no_newer_part_onto_a_parcel() {
     let (town, pole, sign) = (&mut Town::new(), ADA + 1, ADA + 2);
     town.give_bob(110);
