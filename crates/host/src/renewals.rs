@@ -9,6 +9,8 @@ use meridian_world::{Moment, RegionId, ServerId, timing};
 pub(crate) struct Renewals {
     /// Oldest first.
     waiting: BTreeMap<RegionId, VecDeque<Renewal>>,
+    /// When each mirror last asked about each region, if the lease that it got then may still hold.
+    holders: BTreeMap<(RegionId, ServerId), Moment>,
 }
 
 struct Renewal {
@@ -20,6 +22,16 @@ struct Renewal {
 }
 
 impl Renewals {
+    /// Notes a request, and returns whether its mirror has no lease left, so that a viewer may be waiting.
+    pub fn is_first(&mut self, now: Moment, region: RegionId, mirror: ServerId) -> bool {
+        let has_ended = |then: &Moment| now - *then > timing::FEED_LEASE;
+        let is_first = self.holders.insert((region, mirror), now).as_ref().is_none_or(has_ended);
+        if is_first {
+            self.holders.retain(|_, then| !has_ended(then));
+        }
+        is_first
+    }
+
     /// Takes a request for a region that this server owns.
     pub fn add(
         &mut self,

@@ -411,6 +411,13 @@ impl Replicas {
         Some(self.replicas.get_mut(&region)?.probe(&mut self.context))
     }
 
+    /// Sends the region's newest probe now, and not at the next tick.
+    pub fn send_probe(&mut self, region: RegionId) {
+        if let Some(replica) = self.replicas.get_mut(&region).filter(|_| !self.has_vacated) {
+            replica.send_probe(&mut self.context);
+        }
+    }
+
     /// Whether this server leads the region, and no later leader had been elected when it drew `probe`.
     pub fn is_confirmed(&self, region: RegionId, probe: Probe) -> bool {
         // A caller that has yet to hear of an interruption lacks what was committed during it.

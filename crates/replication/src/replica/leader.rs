@@ -297,11 +297,7 @@ impl Replica {
         let Some(leader_state) =
             self.leader_state.as_mut().filter(|leader_state| cx.now >= leader_state.next_beat)
         else {
-            if self.leader_state.as_ref().is_some_and(|leader_state| leader_state.has_probe) {
-                self.ping(cx);
-                self.advance(cx);
-            }
-            return;
+            return self.send_probe(cx);
         };
         // All groups beat together, so that one packet to each server carries them all.
         let beat_us = cx.config.heartbeat.as_micros() as u64;
@@ -321,6 +317,14 @@ impl Replica {
             self.step_down(cx);
         }
         self.advance(cx);
+    }
+
+    /// Sends a heartbeat out of turn, if a probe is waiting for one.
+    pub fn send_probe(&mut self, cx: &mut Context) {
+        if self.leader_state.as_ref().is_some_and(|leader_state| leader_state.has_probe) {
+            self.ping(cx);
+            self.advance(cx);
+        }
     }
 
     fn ping(&mut self, cx: &mut Context) {
