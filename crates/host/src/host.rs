@@ -754,7 +754,7 @@ impl Host {
                 for region in regions {
                     if self.owned.get(&region).is_some_and(|owned| owned.is_open) {
                         self.renewals.add(self.now, region, (server, asked_at), &mut self.replicas);
-                        if meridian_replication::trial("first") && self.renewals.is_first(self.now, region, server) {
+                        if self.renewals.is_first(self.now, region, server) {
                             // A heartbeat and its answer each wait for a packet, which an entry provides.
                             self.replicas.send_probe(region);
                             self.enqueue_in_a_hurry(region, &[]);

@@ -88,11 +88,6 @@ impl Context {
         self.health.slow.contains(&server) || self.slow_together.has(server)
     }
 
-    /// Whether `server` is one of several slow ones, and doesn't say that it keeps up again.
-    pub fn is_still_slow(&self, trial: &str, server: ServerId) -> bool {
-        self.slow_together.has(server) && !(crate::trial(trial) && self.health.keeping_up.contains(&server))
-    }
-
     /// Whether a follower stops waiting for a leader on `server`, whatever that says. A slow leader hands
     /// its regions over, but may be too slow even for that.
     pub fn gives_up_on(&self, server: ServerId) -> bool {

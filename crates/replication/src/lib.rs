@@ -52,11 +52,3 @@ pub use record::{MemoryDisk, Saved, Stored, Write};
 pub use replica::{Fork, Probe, Seat};
 pub use replicas::{Event, ProposeError, Replicas};
 pub use status::{ForceError, Obstacle, Risk, Role, Status};
-
-/// Whether a trial is switched on.
-#[allow(clippy::disallowed_methods)]
-pub fn trial(name: &str) -> bool {
-    static ON: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("TRIAL").unwrap_or_default());
-    ON.split(',').any(|it| it == name)
-}

@@ -88,8 +88,7 @@ impl Replica {
 
     /// Whether proposals wait, so as not to come before the changes that replace a slow voter.
     pub(super) fn is_replacing_slow_voter(&self, cx: &Context) -> bool {
-        let slow = self.voters().iter().filter(|voter| cx.is_still_slow("propose", voter.server()));
-        cx.slow_together.is_relieved(cx.now) && self.is_held_up(cx) && slow.count() > 1
+        cx.slow_together.is_relieved(cx.now) && self.is_held_up(cx)
     }
 
     /// Whether the region has a placement that would free it from slow voters, and has yet to get there.
@@ -117,7 +116,9 @@ impl Replica {
 
     /// How long to wait for an election, if with quick voters it would be `usual`.
     pub(super) fn time_to_elect(&self, cx: &Context, usual: Duration) -> Duration {
-        let fast = self.voters().iter().filter(|voter| !cx.is_still_slow("elect", voter.server()));
+        // A server rests for long after it has recovered, and votes as quickly as any meanwhile.
+        let is_fast = |it| !cx.slow_together.has(it) || cx.health.keeping_up.contains(&it);
+        let fast = self.voters().iter().filter(|voter| is_fast(voter.server()));
         if is_majority(fast.count(), self.voters().len()) { usual } else { usual * EXTRA_PATIENCE }
     }
 

@@ -153,8 +153,12 @@ impl Replica {
             choices.find_map(|server| fit().map(|peer| peer.id).find(|id| id.server() == *server))
         };
         // A busy server's answers wait behind all else that it sends, so a slow voter's may always come first.
-        let answers =
-            |peer: &Peer| cx.health.slow.contains(&cx.config.me) && self.is_present(cx, peer.id);
+        // A new leader counts every voter as present, even one that has died.
+        let answers = |peer: &Peer| {
+            cx.health.slow.contains(&cx.config.me)
+                && self.is_present(cx, peer.id)
+                && self.matched(peer.id) > 0
+        };
         first_that(&keeps_up).or_else(|| first_that(&answers))
     }
 

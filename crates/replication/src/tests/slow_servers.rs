@@ -55,6 +55,25 @@ fn but_they_do_in_the_end_if_it_is_dead() {
     assert!(cluster.run_until(6_000, |it| it.totals()["leaderships"] == 2));
 }
 
+#[test]
+fn and_as_soon_as_any_others_would_if_they_only_rest() {
+    let mut cluster = slowed(&[HEALTHY, 0, 1], 0);
+    for server in SLOW {
+        cluster.replicas(server).set_health(Health { keeping_up: ids(&SLOW), ..two_slow() });
+    }
+    cluster.kill(HEALTHY);
+    assert!(cluster.run_until(1_000, |it| it.totals()["leaderships"] == 2));
+}
+
+#[test]
+fn a_slow_server_that_has_just_been_elected_offers_no_dead_voter_the_lead() {
+    let mut cluster = slowed(&[HEALTHY, 0, 1], 0);
+    cluster.kill(HEALTHY);
+    cluster.run(8_000);
+    let totals = cluster.totals();
+    assert_eq!((totals["leaderships"], totals["transfers"]), (2, 0));
+}
+
 /// For how long the slow servers are relieved, if some region is held up for so long.
 fn relief_s(held_up_s: u64) -> u64 {
     let mut cluster = slowed(&[HEALTHY, 3, 0], 0);

@@ -176,6 +176,8 @@ pub(crate) struct Track {
     pub settings: SettingsTable,
     /// All the different ties that it has had, but for the default.
     ties: Vec<Ties>,
+    /// For each version that has steps: when its earliest possible cause was scheduled, other than a parent's deletion.
+    pub other_causes: BTreeMap<u64, Time>,
     /// By version, the layers that may be revoked for it. Versions that have none are left out.
     pub revoked: BTreeMap<u64, Vec<BTreeSet<u32>>>,
     /// The last version that it is known to have reached. Unanswered changes may have made more.
@@ -239,6 +241,7 @@ impl Track {
             answered_logins: Vec::new(),
             settings: SettingsTable::default(),
             ties: Vec::new(),
+            other_causes: BTreeMap::new(),
             revoked: BTreeMap::new(),
             last_known: 0,
             untraced_from: u64::MAX,

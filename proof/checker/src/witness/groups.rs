@@ -1,6 +1,6 @@
 //! The groups in one witness's set. Are they whole, and where does the set put their objects?
 
-use meridian_world::{HashMap, Land, ObjectId};
+use meridian_world::{HashMap, HashSet, Land, ObjectId};
 
 use crate::{
     spans::{NEVER, Span, Spans, Time},
@@ -23,6 +23,8 @@ pub(crate) struct HeldGroups {
     held: HashMap<ObjectId, Held>,
     /// What the set had of each object that the frame that is being judged has named.
     before: HashMap<ObjectId, Option<Held>>,
+    /// Those that it has had leave. A new life may have entered since.
+    left: HashSet<ObjectId>,
     /// For each parent, how many of its children are in the set, and from when until when any were.
     children: HashMap<ObjectId, (u32, Vec<[Time; 2]>)>,
     /// The ancestors of the viewer's own avatar, from each time at which they changed.
@@ -34,6 +36,7 @@ impl HeldGroups {
     /// has left without their parents, and the parents that it has taken from their children.
     pub fn take_frame(&mut self, at: Time, events: Vec<(ObjectId, Option<Held>)>) -> Vec<ObjectId> {
         self.before.clear();
+        self.left = events.iter().filter(|(_, new)| new.is_none()).map(|(id, _)| *id).collect();
         for &(id, new) in &events {
             let old = match new {
                 Some(new) => self.held.insert(id, new),
@@ -123,11 +126,10 @@ impl HeldGroups {
         before.or(self.held.get(&id)).map_or(0, |it| it.version)
     }
 
-    /// The parent that `id` had in the set, if both have left in the last frame.
+    /// The parent that `id` had in the set, if both have left in the last frame, and `id` is still out.
     pub fn parent_that_left_with(&self, id: ObjectId) -> Option<ObjectId> {
-        let left =
-            |id| self.before.get(&id).copied().flatten().filter(|_| !self.held.contains_key(&id));
-        let parent = ObjectId(left(id)?.parent);
+        let left = |id| self.before.get(&id).copied().flatten().filter(|_| self.left.contains(&id));
+        let parent = ObjectId(left(id).filter(|_| !self.held.contains_key(&id))?.parent);
         left(parent).and(Some(parent))
     }
 

@@ -46,6 +46,24 @@ fn a_child_in_a_stopped_region_may_leave_with_a_parent_that_is_deleted_or_hidden
 }
 
 #[test]
+fn so_it_may_if_a_new_life_of_that_parent_enters_in_the_same_frame() {
+    let story = || {
+        let mut story = street();
+        story.write(3000, LAMP, attach(POST));
+        story.write(3040, CART, Edit::Delete);
+        story.write(3045, CART, create(110_000));
+        let mut story = story.serve();
+        let (lamp, cart) = (story.version(LAMP, 2), story.version(CART, 3));
+        story.frame(3100).events =
+            vec![Event::Leave(lamp.id), Event::Leave(cart.id), Event::Enter(cart)];
+        story.frame(4000).events.push(Event::Enter(lamp));
+        story
+    };
+    stop(story()).check(&[]);
+    excuse(story(), 500, Scope::Overload).check(&[Flicker]);
+}
+
+#[test]
 fn but_for_no_other_fault_and_not_while_the_stop_may_be_a_failover() {
     let story = || lose_the_lamp(Edit::Delete, 3100);
     excuse(story(), 700, Scope::Regions(vec![RegionId(0)])).check(&[Flicker]);
