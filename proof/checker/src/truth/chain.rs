@@ -530,9 +530,6 @@ impl Chain<'_> {
         let (track, guesses) = (&mut self.track, &self.guesses);
         if guesses.iter().any(|it| it.step.is_some()) {
             track.steps.insert(version, distinct(guesses.iter().map(|it| &it.step)));
-            let others =
-                guesses.iter().filter(|it| !it.step.as_ref().is_some_and(|it| it.is_orphaning()));
-            track.other_causes.extend(others.map(|it| it.scheduled).min().map(|at| (version, at)));
         }
         if !guesses.iter().all(Guess::is_present) {
             let losses = guesses.iter().filter(|it| !it.is_present()).map(|it| &it.loss);

@@ -176,8 +176,6 @@ pub(crate) struct Track {
     pub settings: SettingsTable,
     /// All the different ties that it has had, but for the default.
     ties: Vec<Ties>,
-    /// For each version that has steps: when its earliest possible cause was scheduled, other than a parent's deletion.
-    pub other_causes: BTreeMap<u64, Time>,
     /// By version, the layers that may be revoked for it. Versions that have none are left out.
     pub revoked: BTreeMap<u64, Vec<BTreeSet<u32>>>,
     /// The last version that it is known to have reached. Unanswered changes may have made more.
@@ -241,7 +239,6 @@ impl Track {
             answered_logins: Vec::new(),
             settings: SettingsTable::default(),
             ties: Vec::new(),
-            other_causes: BTreeMap::new(),
             revoked: BTreeMap::new(),
             last_known: 0,
             untraced_from: u64::MAX,
@@ -418,6 +415,12 @@ impl Track {
 
     /// Gives a version that no change of its own made the time of the change that caused it.
     pub(super) fn date(&mut self, version: usize, from: Time, cause: Start) {
+        // A version in doubt has only its earliest time, and can't have come before this one.
+        if self.states.get(version + 1).is_some_and(|it| it.presence == Presence::Doubtful) {
+            let (own, start) = (self.states[version + 1].from, self.start(version + 1));
+            let later = Start { counted: start.counted.max(cause.counted), owed: start.owed.max(cause.owed) };
+            self.date(version + 1, own.max(from), later);
+        }
         let next = self.states.get(version + 1).map_or(NEVER, |it| it.from);
         let from = from.min(next).max(self.states[version - 1].from);
         self.states[version].from = from;

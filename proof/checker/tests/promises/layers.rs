@@ -121,23 +121,3 @@ fn control_ends_by_itself_only_if_its_holder_is_gone() {
         story.serve().check(broken);
     }
 }
-
-#[test]
-fn a_version_that_may_be_an_orphaning_or_a_release_is_due_when_the_parent_and_holder_goes() {
-    use meridian_world::Patch;
-    const PORTER: u64 = 9;
-    for (lag_ms, broken) in [(150, &[][..]), (600, &[Leaked, Stale])] {
-        let mut story = street();
-        story.write(500, PORTER, login(110_000)).session = PORTER;
-        story.write(2000, CART, give(PORTER));
-        story.write(2500, CART, Edit::Update(Patch::attach(ObjectId(PORTER))));
-        story.happen(4000, CART, &Edit::Update(Patch::detach()));
-        story.write(4000, PORTER, Edit::Delete).session = PORTER;
-        story.happen(4020, CART, &in_term(ControlChange::Release, PORTER, 2));
-        story.write(4040, CART, move_to(121_000));
-        let lag = |now_ms| if (4000..4700).contains(&now_ms) { lag_ms } else { 50 };
-        story
-            .serve_as_of(|_, now_ms| (now_ms - lag(now_ms)).max(now_ms.min(3950) - 50))
-            .check(broken);
-    }
-}

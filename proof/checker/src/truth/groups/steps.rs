@@ -62,14 +62,13 @@ pub(crate) enum Loss {
 }
 
 /// An object that loses its parent takes a version, which is scheduled when the parent's deletion is.
-/// If the version may have other causes too, the earliest counts.
 pub(in crate::truth) fn date_orphans(truth: &mut Truth) {
     // A parent may have been deleted with its own parent, and so get its date in an earlier round.
     for _level in 0..MAX_DEPTH {
         let mut dates = Vec::new();
         for (at, track) in truth.tracks.iter().enumerate() {
             for (&version, steps) in &track.steps {
-                if steps.iter().flatten().any(Step::is_orphaning) {
+                if steps.iter().all(|it| it.as_ref().is_some_and(Step::is_orphaning)) {
                     dates.extend(date(truth, track, version).map(|date| (at, version, date)));
                 }
             }
@@ -77,11 +76,8 @@ pub(in crate::truth) fn date_orphans(truth: &mut Truth) {
         for (at, version, (parent, deletion)) in dates {
             let parent = truth.track(parent).expect("it was deleted");
             let (state, start) = (parent.states[deletion], parent.start(deletion));
-            let other_cause = truth.tracks[at].other_causes.get(&version).copied();
-            if other_cause.is_none_or(|scheduled| scheduled >= state.from) {
-                truth.tracks[at].date(version as usize, state.from, start);
-            }
-            if other_cause.is_none() && state.presence == Presence::Absent {
+            truth.tracks[at].date(version as usize, state.from, start);
+            if state.presence == Presence::Absent {
                 truth.tracks[at].make_sure(version);
             }
         }
@@ -147,7 +143,7 @@ fn move_above<'a>(
 }
 
 impl Step {
-    pub(in crate::truth) fn is_orphaning(&self) -> bool {
+    fn is_orphaning(&self) -> bool {
         matches!(self, Self::Deleted | Self::Rehung { cause: Cause::ParentDeleted, .. })
     }
 }
