@@ -87,8 +87,9 @@ A request waited for the owner's next tick to send its probe. Since [heartbeats 
 In `400000895 --hostile --links internet` that cost a distant login a step, and its changes were 9 ms late.
 
 In 742f02e5 an owner probed at once for a mirror that had no lease left, and proposed an empty entry, whose packets carried the probe and the echo. That seed's last change committed 23 ms sooner.
-We took it out again, since two other seeds of `--hostile --links internet` then failed. In 263007097 one state was 0.4 ms late during a drain, and in 5400020546 changes went unanswered until 6.7 s after a storm with slow disks.
-We traced neither. The rule may only have changed their course, so their causes may well remain. 400000895 is listed as a known failure, and so is `5400052324 --hostile`, which that commit had hidden.
+We took it out for a while, since two other seeds of `--hostile --links internet` then failed. It had only changed their course, and is back.
+5400020546 showed [a slow election](bugs/d3-overload-freezes-near-objects.md#an-election-among-three-slow-servers).
+In 263007097 one state was 0.4 ms late during a drain. Its writer had just logged in again, and the change waited for that login and for a view that had to open twice. That is D1, and still open.
 
 ## A wrong guess
 

@@ -1013,3 +1013,14 @@ The starved plots now have a neighbour who sees the layer. Nothing was loosened.
 | The fuzzer `tls_records` no longer seals alerts and handshake messages of its own | No. The parser that those were for is gone, and rustls lends no keys. It still cuts and damages records |
 | `a_worn_key_is_replaced_or_else_used_no_more` lowers the limit in the cipher suite | Yes. A second send after the failure must now send nothing, where it had to fail |
 | `slow_handshakes_are_taken_one_at_a_time_unless_steps_are_slow_too` fills a line first | Yes. Its figures are the same |
+
+Both pass again, and are off that list.
+
+## Two false alarms of the checker, and one excuse fewer
+
+| seed | the alarm | the change | as strict? |
+| --- | --- | --- | --- |
+| `5400300385 --hostile` | `flicker`. A lost child left with its deleted parent, whose new life entered in the same frame. The checker took that parent for one that had not left. | A parent has left if the frame has a leave for it. The child must still be out after the frame. | The promise allows this leave, and the audit always did. The parent's deletion, the parting and the stopped region are all still asked for. |
+| `263100073 --hostile --links internet` | `stale`. An orphan's version was due 654 ms before its parent's deletion was submitted. The next version was a release of control, of which only the earliest time was known, and that capped the orphan's date. | A version in doubt is dated no earlier than the one before it. | The orphan is due 250 ms after the deletion, as any other is. |
+
+An overload no longer excuses showing an object on a layer that was long revoked, since [leases no longer stretch](feed-leases.md#a-lease-must-not-stretch).

@@ -202,4 +202,11 @@ At first the rule also held back a host whose *disk* stood out, though its follo
 ## An election among three slow servers
 
 At c6b4a079, `5400052324 --hostile` left a region without an owner until 5.1 s after all faults had ended. Three servers had just been found slow for their disks, and the region had lost its majority in a split.
-The longer wait for slow voters is the likely cause. Nothing has mended this, and the seed is a known failure.
+Slow servers wait six times as long before they elect one of themselves, which is up to 5.4 s. But a server counts as slow for 30 s after it has recovered, so one second of slow disks was enough.
+`5400020546 --hostile --links internet` at 742f02e5, and the fresh seed `5400300361 --hostile`, had the same cause. It was the commonest cause of a failing seed without `--overload`.
+
+Now a voter whose heartbeats say that it keeps up counts as quick. 7ef4e741 has that rule behind the switch `elect`. On the commits where the first two seeds failed, it mends both by itself.
+Its switch `propose` also lets such a region take changes while its voters are being replaced. That mended neither, and was left out.
+
+In 5400020546 the slow server that won then offered the lead to a voter that had died, and lost 0.5 s each time. A new leader counts every voter as present. It now offers the lead only to one that has acknowledged an entry.
+Both rules have tests in `replication/src/tests/slow_servers.rs`.

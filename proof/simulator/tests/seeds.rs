@@ -101,7 +101,7 @@ fn the_first_seeds_with_busy_docks_keep_every_promise() {
 fn and_so_do_those_that_failed_once() {
     let seeds: [u64; _] = [
         5400013236, 5400015105, 5400016204, 5400016740, 5400018894, 5400030036, 5400034612,
-        5400035266, 5400036223, 5400037329, 5400039103,
+        5400035266, 5400036223, 5400037329, 5400039103, 5400300385,
     ];
     let distant = [400000914, 5400017201_u64, 5400020612, 400040975, 5400031094];
     let distant = distant.map(|seed| format!("{seed} --hostile --links internet"));

@@ -418,7 +418,10 @@ impl Track {
         // A version in doubt has only its earliest time, and can't have come before this one.
         if self.states.get(version + 1).is_some_and(|it| it.presence == Presence::Doubtful) {
             let (own, start) = (self.states[version + 1].from, self.start(version + 1));
-            let later = Start { counted: start.counted.max(cause.counted), owed: start.owed.max(cause.owed) };
+            let later = Start {
+                counted: start.counted.max(cause.counted),
+                owed: start.owed.max(cause.owed),
+            };
             self.date(version + 1, own.max(from), later);
         }
         let next = self.states.get(version + 1).map_or(NEVER, |it| it.from);
