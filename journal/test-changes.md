@@ -1018,3 +1018,13 @@ The starved plots now have a neighbour who sees the layer. Nothing was loosened.
 
 In `1001032 --rules` and `1001265 --rules`, a rider was let off where it stood as its seat was put on the land, though its rule of movement had been lifted. A region knows of the cluster's cap only by the allowance in an avatar's record, and that outlasts a rule.
 So the checker now allows this for a rider that has ever had such a rule. It still asks for the very place. A second reading is still due.
+Both pass again, and are off that list.
+
+## Two false alarms of the checker, and one excuse fewer
+
+| seed | the alarm | the change | as strict? |
+| --- | --- | --- | --- |
+| `5400300385 --hostile` | `flicker`. A lost child left with its deleted parent, whose new life entered in the same frame. The checker took that parent for one that had not left. | A parent has left if the frame has a leave for it. The child must still be out after the frame. | The promise allows this leave, and the audit always did. The parent's deletion, the parting and the stopped region are all still asked for. |
+| `263100073 --hostile --links internet` | `stale`. An orphan's version was due 654 ms before its parent's deletion was submitted. The next version was a release of control, of which only the earliest time was known, and that capped the orphan's date. | A version in doubt is dated no earlier than the one before it. | The orphan is due 250 ms after the deletion, as any other is. |
+
+An overload no longer excuses showing an object on a layer that was long revoked, since [leases no longer stretch](feed-leases.md#a-lease-must-not-stretch).

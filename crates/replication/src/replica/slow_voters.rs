@@ -116,7 +116,9 @@ impl Replica {
 
     /// How long to wait for an election, if with quick voters it would be `usual`.
     pub(super) fn time_to_elect(&self, cx: &Context, usual: Duration) -> Duration {
-        let fast = self.voters().iter().filter(|voter| !cx.slow_together.has(voter.server()));
+        // A server rests for long after it has recovered, and votes as quickly as any meanwhile.
+        let is_fast = |it| !cx.slow_together.has(it) || cx.health.keeping_up.contains(&it);
+        let fast = self.voters().iter().filter(|voter| is_fast(voter.server()));
         if is_majority(fast.count(), self.voters().len()) { usual } else { usual * EXTRA_PATIENCE }
     }
 
