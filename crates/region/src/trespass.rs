@@ -167,7 +167,9 @@ pub(crate) fn follow_service(attempt: Attempt, state: &mut State, forest: &Fores
     let (id, edit, record) = (attempt.id(), attempt.edit(), &forest[attempt.id()]);
     let is_placed = edit.is_a_move() || !matches!(edit, Edit::Update(_));
     if !is_placed && state.parent != record.parent() && site.rules.are_since_11() {
-        state.passage = Some(forest.passage_of(id, site.ground()));
+        // Putting it back would undo a turn in the very version that acknowledges it.
+        let is_turned = matches!(edit, Edit::Update(patch) if patch.rotation.is_some());
+        state.passage = Some(forest.passage_of(id, site.ground()).filter(|_| !is_turned));
         let at = forest.transform(id).expect("it is a live object");
         state.left_behind.extend(site.ground().shifted_onto_parcels(id, &at, forest));
     }

@@ -590,6 +590,17 @@ fn nor_is_a_part_that_falls_off_when_a_service_takes_its_control_back() {
 }
 
 #[test]
+fn a_rotation_that_a_service_gives_a_falling_thing_is_not_undone_by_putting_it_back() {
+    let town = &mut Town::new();
+    town.give_bob(110);
+    town.service(GEM, hang(ADA, 0));
+    town.by(ADA, ADA, go(120)).unwrap();
+    let Edit::Update(loan) = lend_to(BOB) else { unreachable!() };
+    town.service(GEM, Edit::Update(Patch { rotation: Some(NORTH), ..loan }));
+    assert_eq!(town.read(GEM).pose.rotation, NORTH);
+}
+
+#[test]
 fn a_part_that_is_brought_back_onto_the_land_takes_no_child_onto_a_parcel() {
     for way in ["a deletion", "a deletion on a parcel", "a logout", "a logout on a parcel"] {
         for (sign_m, stays_on) in [(120, false), (105, true)] {
