@@ -994,7 +994,7 @@ The starved plots now have a neighbour who sees the layer. Nothing was loosened.
 ## A part off the land
 
 `a_part_that_is_brought_back_onto_the_land_takes_no_child_onto_a_parcel` was an expected failure that asked for a refusal. A logout can't be refused, so the fix leaves the child where it is.
-The test now asserts the child's very place, after two kinds of deletion and two of logout, with the parcel made after the building. It failed before the fix. A second reading is still due.
+The test now asserts the child's very place, after two kinds of deletion and two of logout, with the parcel made after the building. It failed before the fix. A second reading found it as strict.
 
 ## Three keepers of bans
 
@@ -1014,6 +1014,10 @@ The starved plots now have a neighbour who sees the layer. Nothing was loosened.
 | `a_worn_key_is_replaced_or_else_used_no_more` lowers the limit in the cipher suite | Yes. A second send after the failure must now send nothing, where it had to fail |
 | `slow_handshakes_are_taken_one_at_a_time_unless_steps_are_slow_too` fills a line first | Yes. Its figures are the same |
 
+## A rider whose speed was once capped
+
+In `1001032 --rules` and `1001265 --rules`, a rider was let off where it stood as its seat was put on the land, though its rule of movement had been lifted. A region knows of the cluster's cap only by the allowance in an avatar's record, and that outlasts a rule.
+So the checker now allows this for a rider that has ever had such a rule. It still asks for the very place. A second reading is still due.
 Both pass again, and are off that list.
 
 ## Two false alarms of the checker, and one excuse fewer
