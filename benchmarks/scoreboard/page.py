@@ -1,15 +1,14 @@
 """Writes the goals and their results as Markdown."""
 
-from .goals import Goal
+from .goals import Goal, Verdict
 from .results import WORDING, Result, Results
 
 HEADING = "## The scoreboard\n"
 OPENING = f"""{HEADING}
 `scripts/scoreboard` writes the rest of this page, and [the guide](benchmarking.md#the-scoreboard) explains it.
 A run is *clean* if it was valid and broke no promise. Each result is one run on a fresh seed, unless it says otherwise.
-A goal such as "60% of the cores" is a share of the first release's figure, so that release misses it.
-[runs.toml](../../benchmarks/scoreboard/runs.toml) has each run's command, and
-[the results' files](../../benchmarks/scoreboard/results) have every figure and seed.
+A goal such as "60% of the cores" is a share of the first release's figure.
+[Its folder](../../benchmarks/scoreboard) has each goal's runs, and their commands, figures and seeds.
 """
 
 
@@ -19,25 +18,36 @@ def describe(repeats: list[Result], keys: list[str]) -> str:
     >>> describe([Result({"pause": 2000, "cores": 2})], ["pause"])
     'clean; a pause of 2,000 ms'
     >>> describe([Result(), Result(flaws=["2 `stale`", "invalid"])], ["pause"])
-    '1 of 2 runs clean, and the last: 2 `stale`, invalid'
+    '1 of 2 runs clean, and the last: 2 misses, invalid'
     """
     last, clean = repeats[-1], sum(not it.flaws for it in repeats)
     count = f"{clean} of {len(repeats)} runs clean, and the last: " if len(repeats) > 1 else ""
     figures = [WORDING[key].format(last.figures[key]) for key in keys if key in last.figures]
-    return count + "; ".join(filter(None, [", ".join(last.flaws) or "clean", *figures, last.remark]))
+    return count + "; ".join(filter(None, [", ".join(add_up_deadlines(last.flaws)) or "clean", *figures, last.remark]))
 
 
-def cell(goal: Goal, results: Results, baseline: Results) -> str:
-    lines = [goal.verdict(results, baseline).value]
-    lines += [f"`{run}`: {describe(results[run], goal.limited() + goal.shown)}" for run in goal.runs if run in results]
-    if len(lines) > 1 and (missing := [f"`{run}`" for run in goal.runs if run not in results]):
-        lines.append(f"Not run: {', '.join(missing)}")
-    return "<br>".join(lines)
+def add_up_deadlines(flaws: list[str]) -> list[str]:
+    """
+    >>> add_up_deadlines(["2 `late`", "1,000 `stale`", "1 `lost`"])
+    ['1,002 misses', '1 `lost`']
+    """
+    late = [it for it in flaws if it.endswith(("`late`", "`leaked`", "`stale`")) and it[0].isdigit()]
+    count = sum(int(it.split()[0].replace(",", "")) for it in late)
+    return [f"{count:,} miss{'es' * (count > 1)}"] * bool(late) + [it for it in flaws if it not in late]
+
+
+def findings(goal: Goal, results: Results) -> list[str]:
+    runs = [run for run in goal.runs if run in results]
+    return [f"`{run}`: " * (len(goal.runs) > 1) + describe(results[run], goal.limited() + goal.shown) for run in runs]
 
 
 def row(goal: Goal, baseline: Results, newest: Results) -> str:
     says = goal.says + (f". *Not measured: {goal.unmeasured}*" if goal.unmeasured else "")
-    return f"| {says} | {cell(goal, baseline, baseline)} | {cell(goal, newest, baseline)} |"
+    verdict = goal.verdict(newest, baseline).value
+    if missing := sum(run not in newest for run in goal.runs):
+        verdict += f" ({len(goal.runs) - missing} of {len(goal.runs)} runs made)"
+    before = findings(goal, {run: baseline[run] for run in newest if run in baseline})
+    return f"| {says} | {'<br>'.join(before)} | {'<br>'.join([verdict, *findings(goal, newest)])} |"
 
 
 def render(old_page: str, sections: dict[str, list[Goal]], baseline: Results, newest: Results) -> str:
@@ -47,6 +57,10 @@ def render(old_page: str, sections: dict[str, list[Goal]], baseline: Results, ne
         conditions = sorted({result.conditions for repeats in results.values() for result in repeats})
         lines.append(f"- **{title}**: {'; '.join(conditions) or 'not run yet'}.")
     for heading, goals in sections.items():
-        lines += ["", f"### {heading}", "", "| goal | the first release | the newest |", "| --- | --- | --- |"]
-        lines += [row(goal, baseline, newest) for goal in goals]
+        rows = [row(goal, baseline, newest) for goal in goals if findings(goal, newest)]
+        lines += ["", f"### {heading}"]
+        if rows:
+            lines += ["", "| goal | the first release | the newest |", "| --- | --- | --- |", *rows]
+        if others := [f"- {goal.says}." for goal in goals if not findings(goal, newest)]:
+            lines += ["", f"{Verdict.UNMEASURED.value}:", "", *others]
     return "\n".join(lines) + "\n"
