@@ -118,6 +118,7 @@ The checker now searches a thing's history for the place that it may go back to,
 Of the first 600 such seeds, 21 failed. Three showed two more faults. A player that moved its object in another's hand made its own account count for it, and a part that fell by a change of control shifted its children.
 The rest were gaps in the new check: merged moves, restored versions, and heights below the ground.
 Seed 1,004,474 showed a third fault. A driver who sat on a guest was left behind with it, so the move was acknowledged and put back in one version. It is now refused.
+Seed 1,005,004 showed a fourth: the short path of a service's plain move didn't end a passage, so the vehicle was later put back from where the service had put it.
 
 ## Measured
 

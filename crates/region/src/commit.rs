@@ -194,7 +194,7 @@ impl<E: Effects> Commit<'_, E> {
     #[inline(always)]
     pub fn make_alone(&mut self, attempt: Attempt) -> Option<Outcome> {
         if let Some(outcome) =
-            Permit::move_plainly(attempt, &mut self.forest[attempt.id()], self.stamp)
+            Permit::move_plainly(attempt, &mut self.forest[attempt.id()], self.stamp, self.rules)
         {
             self.note_presence(attempt);
             return Some(self.keep_receipt(attempt, outcome));

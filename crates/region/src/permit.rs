@@ -70,12 +70,18 @@ impl<'a> Permit<'a> {
     /// Such a move alters only its own record, so a plan would have nothing more to say. Nearly every change
     /// is one. `tests/short_moves.rs` holds this to what [`Self::grant`] and [`Self::carry_out`] would do.
     #[inline(always)]
-    pub fn move_plainly(attempt: Attempt, record: &mut Record, now: Stamp) -> Option<Outcome> {
+    pub fn move_plainly(
+        attempt: Attempt,
+        record: &mut Record,
+        now: Stamp,
+        rules: Rules,
+    ) -> Option<Outcome> {
         let Edit::Update(patch @ Patch { data: None, extras: None, .. }) = attempt.edit() else {
             return None;
         };
         let limit = match attempt.submission.asker {
             _ if record.parent().is_some() => return None,
+            Asker::Service if record.passage().is_some() && rules.are_since_11() => return None,
             Asker::Service => None,
             Asker::Avatar(pace) if !record.has_load() || swings_nothing(record) => {
                 if record.rules().reserved.is_named_by(patch) {

@@ -516,6 +516,17 @@ fn so_does_a_vehicle_whose_driver_steps_off() {
 }
 
 #[test]
+fn unless_a_service_has_moved_it_there() {
+    let (town, car) = (&mut Town::new(), ADA + 1);
+    town.give_bob(110);
+    town.by(ADA, car, create(100)).and(town.by(ADA, ADA, hang(car, 0))).unwrap();
+    town.by(ADA, car, go(101)).unwrap();
+    town.service(car, go(115));
+    town.by(ADA, ADA, Edit::Update(Patch::detach())).unwrap();
+    assert_eq!(town.x_m(car), 115);
+}
+
+#[test]
 fn a_driver_that_would_be_left_behind_with_a_guest_drives_onto_no_parcel() {
     let (town, car) = (&mut Town::new(), ADA + 1);
     town.give_bob(110);
