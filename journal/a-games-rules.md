@@ -119,6 +119,7 @@ Of the first 600 such seeds, 21 failed. Three showed two more faults. A player t
 The rest were gaps in the new check: merged moves, restored versions, and heights below the ground.
 Seed 1,004,474 showed a third fault. A driver who sat on a guest was left behind with it, so the move was acknowledged and put back in one version. It is now refused.
 Seed 1,005,004 showed a fourth: the short path of a service's plain move didn't end a passage, so the vehicle was later put back from where the service had put it.
+In seed 1,006,844, a player that hung a part on a thing in another's hand again made its own account count.
 
 ## Measured
 

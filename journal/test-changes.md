@@ -1028,3 +1028,7 @@ Both pass again, and are off that list.
 | `263100073 --hostile --links internet` | `stale`. An orphan's version was due 654 ms before its parent's deletion was submitted. The next version was a release of control, of which only the earliest time was known, and that capped the orphan's date. | A version in doubt is dated no earlier than the one before it. | The orphan is due 250 ms after the deletion, as any other is. |
 
 An overload no longer excuses showing an object on a layer that was long revoked, since [leases no longer stretch](feed-leases.md#a-lease-must-not-stretch).
+
+## A restored orphan that is put back
+
+In `1006986 --rules`, a census restored a held part without its parent, and the same entry put it back from a parcel. Those are two versions, where the checker allowed one. It now allows two in a world that has parcels. A second reading is still due.

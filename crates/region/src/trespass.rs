@@ -126,8 +126,13 @@ pub(crate) fn check(
         (true, true) => Some(Spot::of(&after, site.ground())),
         (true, false) => Some(forest.last_clear_spot(id, site.ground()).ok_or(Refusal::OnParcel)?),
     };
-    let account = state.parent.and_then(|hand| forest[hand].saved.account()).or(account);
-    state.passage = Some(origin.map(|origin| Passage::new(account, player.avatar, origin)));
+    // What is in a hand goes by that player, whoever has changed it.
+    let mut above = state.parent.into_iter().flat_map(|parent| forest.upward(parent));
+    let hand =
+        above.find(|it| it.record.is_avatar()).filter(|it| it.record.saved.account().is_some());
+    let (account, avatar) =
+        hand.map_or((account, player.avatar), |it| (it.record.saved.account(), Some(it.id)));
+    state.passage = Some(origin.map(|origin| Passage::new(account, avatar, origin)));
     Ok(())
 }
 

@@ -422,7 +422,8 @@ impl Chain<'_> {
         let (count, mut next) = (self.track.skips.open(version) as u32, Vec::new());
         for (its, guess) in self.past.iter().filter(|it| !(is_alone && it.1.is_undone)) {
             next.extend((*its == count).then(|| guess.restored(at)));
-            if its + 1 == count {
+            // A census that detaches it takes one version, and putting it back from a parcel takes another.
+            if its + 1 == count || its + 2 == count && self.others.rulings.has_parcels() {
                 next.extend(guess.restored_as_orphan(at));
             }
         }
