@@ -368,7 +368,7 @@ impl Peers {
             Inlet::Handed(from_host) => from_host
                 .try_recv()
                 .ok()
-                .map(|(link, id)| self.insert(link).map(|key| self.open(key, id))),
+                .map(|(link, id)| self.insert(*link).map(|key| self.open(key, id))),
         }
     }
 

@@ -131,7 +131,7 @@ impl Peers {
             (link.stream.deregister(&self.registry), &self.inlet)
             && let Some((_, way)) = ways.iter().find(|(to, _)| *to == lane)
         {
-            _ = way.try_send((link, id));
+            _ = way.try_send((Box::new(link), id));
         }
     }
 

@@ -34,7 +34,7 @@ impl Lane {
 }
 
 /// A link that has just been welcomed, and its peer.
-pub type Handover = (Link, ServerId);
+pub type Handover = (Box<Link>, ServerId);
 
 pub enum Inlet {
     /// That of the hosts' lane, with the ways to the others.
