@@ -7,8 +7,8 @@ use std::ops::{Index, IndexMut, Range};
 
 use serde::{Serialize, Serializer};
 
-/// An ordinary region's records fit one page, and filling one takes about a millisecond.
-const PAGE: usize = if cfg!(test) { 8 } else { 8192 };
+/// A server has dozens of lists, and half of each one's last page is unused.
+const PAGE: usize = if cfg!(test) { 8 } else { 256 };
 
 #[derive(Clone, Debug)]
 pub(crate) struct PagedList<T> {
@@ -35,7 +35,11 @@ impl<T> PagedList<T> {
     pub fn push(&mut self, item: T) {
         match self.pages.last_mut().filter(|page| page.len() < PAGE) {
             Some(page) => page.push(item),
-            None => self.pages.push(vec![item]),
+            None => {
+                let mut page = Vec::with_capacity(if self.pages.is_empty() { 1 } else { PAGE });
+                page.push(item);
+                self.pages.push(page);
+            }
         }
     }
 
@@ -48,7 +52,10 @@ impl<T> PagedList<T> {
 
     /// Gives memory back, if most of the last page is unused.
     pub fn shrink(&mut self) {
-        self.pages.last_mut().into_iter().for_each(|page| page.shrink_to(2 * page.len()));
+        self.pages
+            .last_mut()
+            .into_iter()
+            .for_each(|page| page.shrink_to((2 * page.len()).next_power_of_two()));
     }
 
     pub fn iter(&self) -> impl ExactSizeIterator<Item = &T> {
