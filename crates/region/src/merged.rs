@@ -8,6 +8,7 @@ use std::num::NonZeroU32;
 
 use meridian_world::{Outcome, Patch, RegionId, Version};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::{Answer, Operation, Submission};
 
@@ -22,7 +23,7 @@ const STRIDE_MS: u64 = 100;
 pub struct Replaced {
     first: u64,
     /// From each to the next. A service's moves of one object are far apart among its changes.
-    gaps: Vec<NonZeroU32>,
+    gaps: SmallVec<[NonZeroU32; 4]>,
     last: u64,
 }
 
@@ -39,7 +40,7 @@ impl Replaced {
         match replaced {
             None => {
                 *replaced =
-                    Some(Box::new(Self { first: sequence, gaps: Vec::new(), last: sequence }))
+                    Some(Box::new(Self { first: sequence, gaps: SmallVec::new(), last: sequence }))
             }
             Some(replaced) => {
                 let gap = u32::try_from(sequence - replaced.last).ok().and_then(NonZeroU32::new);
@@ -77,7 +78,7 @@ impl Replaced {
         };
         Self::merge(replaced, queued, next)?;
         let all = replaced.as_mut().expect("a merge replaces a move");
-        all.gaps.extend([gap].iter().chain(&more.gaps));
+        all.gaps.extend([gap].iter().chain(&more.gaps).copied());
         all.last = more.last;
         Ok(())
     }
@@ -109,7 +110,7 @@ impl Replaced {
     /// All but the first `count` of them, if that leaves any.
     pub(crate) fn skip(&self, count: usize) -> Option<Box<Self>> {
         let first = self.sequences().nth(count)?;
-        Some(Box::new(Self { first, gaps: self.gaps[count..].to_vec(), last: self.last }))
+        Some(Box::new(Self { first, gaps: self.gaps[count..].into(), last: self.last }))
     }
 
     /// Whether these are few enough, and all below `sequence`.
@@ -145,7 +146,7 @@ fn plain_move(operation: &Operation) -> Option<(&Submission, &Patch)> {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Merged {
     /// One for each that it replaced, in their order.
-    pub earlier: Vec<Outcome>,
+    pub earlier: SmallVec<[Outcome; 2]>,
     /// Its own.
     pub outcome: Outcome,
     /// The region that has the object now.
@@ -164,7 +165,7 @@ impl Merged {
         let count = rest.map_or(0, |replaced| replaced.len() as u64);
         match answer {
             Answer::Changed(outcome, region) if count > 0 || !recalled.is_empty() => {
-                let mut earlier = recalled;
+                let mut earlier = SmallVec::from_vec(recalled);
                 let back = |by| outcome.map(|version| Version(version.0.saturating_sub(by)));
                 earlier.extend((1..=count).rev().map(back));
                 Answer::Merged(Box::new(Self { earlier, outcome, region }))

@@ -24,7 +24,7 @@ pub(crate) enum Item<'a> {
     OldMove(OldMove),
     Other(Box<Cow<'a, Operation>>),
     /// What the request before it stands for.
-    Replaced(Box<Cow<'a, Replaced>>),
+    Replaced(Cow<'a, Replaced>),
     Table(Mover, #[serde(borrow)] Packed<'a>),
     /// So many of a table's rows.
     Moves(Mover, usize),
@@ -111,7 +111,7 @@ pub fn serialize<S: Serializer>(requests: &[Request], serializer: S) -> Result<S
             (None, _) => items.push(Item::Other(Box::new(Cow::Borrowed(&request.operation)))),
         }
         if let Some(replaced) = &request.replaced {
-            items.push(Item::Replaced(Box::new(Cow::Borrowed(replaced))));
+            items.push(Item::Replaced(Cow::Borrowed(replaced)));
         }
     }
     serializer.collect_seq(&items)

@@ -186,9 +186,10 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
             recalled =
                 record.receipts.recall_each(attempt.author(self.commit.rules), replaced, born);
         }
-        let rest = replaced.skip(recalled.len());
-        let answer = self.change(Attempt { replaced: rest.as_deref(), ..attempt });
-        Merged::answer(recalled, rest.as_deref(), answer)
+        let fewer = if recalled.is_empty() { None } else { replaced.skip(recalled.len()) };
+        let rest = if recalled.is_empty() { Some(&**replaced) } else { fewer.as_deref() };
+        let answer = self.change(Attempt { replaced: rest, ..attempt });
+        if E::HEARD { Merged::answer(recalled, rest, answer) } else { answer }
     }
 
     #[inline(always)]

@@ -29,7 +29,7 @@ fn merge(operations: &[Operation]) -> Vec<Request> {
 
 fn outcomes(answers: Vec<Answer>) -> Vec<Outcome> {
     let all = |answer: Answer| {
-        let earlier = if let Answer::Merged(it) = &answer { it.earlier.clone() } else { vec![] };
+        let earlier = if let Answer::Merged(it) = &answer { it.earlier.to_vec() } else { vec![] };
         earlier.into_iter().chain([answer.outcome().unwrap().0])
     };
     answers.into_iter().flat_map(all).collect()
