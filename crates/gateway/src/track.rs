@@ -6,7 +6,6 @@
 
 use std::time::Duration;
 
-use meridian_index::prefetch;
 use meridian_region::{
     Absentee, Answer, Batch, Command, Lead, Operation, Replaced, Request, Trace,
 };
@@ -194,8 +193,7 @@ pub(crate) struct Track {
     /// For whichever object that state needs.
     pub locator: Locator,
     inquiry: Option<Box<Inquiry>>,
-    /// It is empty most of the time, and then has no room, so that tracks lie close together.
-    pub queue: Vec<Pending>,
+    pub queue: SmallVec<[Pending; 1]>,
     /// Answered changes that the client may still retry: the answer's ordinal, and the sequence.
     /// Both rise. An answer is left out once a later one is to an earlier change.
     unread: SmallVec<[(u64, u64); 2]>,
@@ -209,7 +207,7 @@ impl Track {
             state: State::Carrying,
             locator: Locator::new(guess),
             inquiry: None,
-            queue: Vec::new(),
+            queue: SmallVec::new(),
             unread: SmallVec::new(),
             used_at: now,
         }
@@ -230,18 +228,8 @@ impl Track {
     #[inline]
     pub fn rest(&mut self) {
         (self.state, self.inquiry) = (State::Carrying, None);
+        // Or one slow commit would cost this track an extra cache miss for ever.
         self.queue.shrink_to_fit();
-    }
-
-    /// A hint that it is about to be used, once it has itself been sent for.
-    #[inline]
-    pub fn prefetch_parts(&self) {
-        if let Some(first) = self.queue.first() {
-            prefetch(first);
-        }
-        if self.unread.spilled() {
-            self.unread.first().inspect(|&it| prefetch(it));
-        }
     }
 
     /// Panics unless it has what its state needs.
@@ -269,9 +257,6 @@ impl Track {
                 }
                 Err(operation) => pending.operation = operation,
             }
-        }
-        if self.queue.is_empty() {
-            self.queue.reserve_exact(1);
         }
         self.queue.push(pending);
         true
@@ -531,7 +516,7 @@ impl Track {
     pub fn give_up(&mut self) -> Vec<Pending> {
         if !self.seeks_another() {
             let (kept, refused) = self.queue.drain(..).partition(Pending::may_have_happened);
-            (self.queue, self.state) = (kept, State::Carrying);
+            (self.queue, self.state) = (Vec::into(kept), State::Carrying);
             return refused;
         }
         if let (State::SeekingChild { .. }, Some(inquiry)) = (self.state, &mut self.inquiry) {
