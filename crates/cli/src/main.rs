@@ -1,5 +1,6 @@
 //! The `meridian` command. Each subcommand is one module, with its `Args` and its `run`.
 
+mod allocator;
 mod ban;
 mod bench;
 mod bots;
@@ -13,6 +14,7 @@ mod demo;
 mod directory;
 mod drain;
 mod export;
+mod huge_pages;
 mod import;
 mod keys;
 mod object;
@@ -35,9 +37,6 @@ use std::{io::IsTerminal, process::ExitCode};
 use clap::{Parser, Subcommand, ValueEnum};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tracing_subscriber::EnvFilter;
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Tells every user of a shared 3D world what they can see, and streams its changes.
 #[derive(Parser)]

@@ -21,7 +21,6 @@ mod forks;
 mod front_thread;
 mod intake;
 mod listener;
-mod memory;
 mod open_files;
 mod pacemaker_thread;
 mod peers;

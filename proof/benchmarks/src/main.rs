@@ -9,7 +9,7 @@ use cap::Cap;
 use clap::Parser;
 use mimalloc::MiMalloc;
 
-/// The servers' allocator, counting the bytes in use.
+/// It counts the bytes in use.
 #[global_allocator]
 static ALLOCATOR: Cap<MiMalloc> = Cap::new(MiMalloc, usize::MAX);
 

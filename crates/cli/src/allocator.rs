@@ -1,0 +1,13 @@
+//! The program's allocator. `journal/the-fronts-cpu.md` has its rivals.
+
+use tikv_jemallocator::Jemalloc;
+
+#[global_allocator]
+static ALLOCATOR: Jemalloc = Jemalloc;
+
+/// A thread gives freed memory back, so that no step waits for that, and an idle server shrinks too.
+#[expect(unsafe_code, reason = "jemalloc reads its settings from this symbol, as a C string")]
+#[unsafe(export_name = "_rjem_malloc_conf")]
+static SETTINGS: &u8 =
+    &c"background_thread:true,max_background_threads:1,dirty_decay_ms:2000,cache_oblivious:false"
+        .to_bytes_with_nul()[0];
