@@ -36,3 +36,5 @@ A starved front accepts about one caller a step, and the kernel serves the oldes
 - **A front now takes its callers from the kernel at once, and serves the newest first once the oldest has waited a second.** We had turned that down as unfair. It costs a file for each caller, and those who have waited 5 s make room if need be.
 - **The grace begins again whenever most servers have such a line, or steps of 100 ms.** Getting in is then still a lottery. One such server isn't enough, since a client tries the others, and a flood on one port would keep every ghost in the world.
   Taking only that time off would be more exact, but the server that knows when a client left may have died.
+
+One more run of that seed then lost no avatar. A login took 5.5 s at p90, where it had taken 8.9. But the slowest still took over 30 s, and the clients stalled as long themselves, so the line may not have been the only cause.

@@ -55,14 +55,51 @@ So the library costs 3.5 to 4.3% of the servers' CPU, which we pay. rustls 0.24 
 
 Our tests found that rustls accepts a TLS 1.3 record whose header has another kind or version. The content is still genuine. We refuse it all the same, while counting short records.
 
-The rest were left out. Fat LTO saves 1% for a much longer build. **jemalloc deserves another look**: it saves 12% of the memory, or 4% of the CPU if that goes on huge pages. It wasn't tried on a crowd, or on a world that empties, and it needs `make` to build.
+Fat LTO saves 1% for a much longer build, and was left out.
+
+## Memory
+
+A sampling allocator counted what four servers of `city --side 4` had allocated. They were overloaded, so their logs were long. Of 514 MB:
+
+| MB | owner | what was done |
+| --- | --- | --- |
+| 97 | Records, of which 60 were in use | Pages of 256, where one list used to double up to 8,192 |
+| 77 | Log entries. A log grows to 5 to 8 times its snapshot | Nothing. A shorter log means more snapshots, which a crowd can't afford |
+| 52 | Predictors | |
+| 29 | Mirrored objects | |
+| 26 | Snapshots | |
+| 23 | Connections and their sockets | |
+| 18 | The gateways' tracks | See the wrong guesses |
+| 12 | Two empty queues, each with room for a thousand links | The links are boxed |
+
+Neither change was measured by itself. Over half of all allocations in that run were for merged moves, which cost about 30 each where a plain move costs none. So a hiccup made work.
+Their gaps and outcomes now lie inline, and a follower builds no answer. That leaves about a third as many, by reading the code. It wasn't timed.
+
+The allocators then ran side by side, three times, all clean. c3ce918c has the switches. The city is as above, and the concert is `concert --side 2 --scale 0.3 --fans 2500 --servers 2`.
+
+| allocator | city: cores | MB | concert: cores | MB |
+| --- | --- | --- | --- | --- |
+| mimalloc | 1.13, 1.28, 1.19 | 350, 349, 353 | 1.58, 1.77, 1.67 | 421, 436, 460 |
+| mimalloc, with huge pages | 1.06, 1.24, 1.13 | 573, 535, 557 | 1.50, 1.67, 1.59 | 652, 672, 650 |
+| glibc | 1.17, 1.34, 1.23 | 296, 297, 289 | | |
+| **jemalloc** | 1.13, 1.41, 1.19 | 302, 311, 296 | 1.58, 1.76, 1.73 | 311, 311, 311 |
+| jemalloc, with one arena | 1.14, 1.32, 1.21 | 296, 293, 289 | | |
+| that, with huge pages | 1.10, 1.26, 1.16 | 313, 318, 325 | 1.57, 1.71, 1.60 | 339, 347, 321 |
+| and never giving memory back | 1.08, 1.24, 1.14 | 315, 339, 321 | 1.50, 1.67, 1.62 | 428, 394, 428 |
+
+**We took jemalloc, with small pages.** It saves 14% of the city's memory and 29% of the concert's, and its own thread replaces our calls to give memory back. It needs `make` to build.
+mimalloc's older version saved nothing in one run, and nor did a build without its large pages.
+
+Huge pages would be worth their memory, but not their stalls. 02b198a5 makes them on another thread, wherever the heap is three quarters full. On a busy virtual machine that thread took 0.3 s of CPU for about 35 MB, which is some 10 ms a page,
+and covered only a third of the heap. We didn't time that variant any further. `cli/src/allocator.rs` says how to turn huge pages on.
 
 ## Wrong guesses
 
 - **That fetching ahead would save a tenth.** The functions that waited did leave the profile, and the loops that fetch took their place. It saves 2% of a front.
 - **That the allocator's cold free lists mattered.** A cache of each thread's freed blocks (`X_ALLOC=c`) changed nothing in one pair of runs, and nor did jemalloc's.
+- **That smaller tracks would be quicker.** With their operations kept apart they take 144 bytes and not 320 (55579c5e). Fronts took 2.4 to 3.7% more, and memory didn't fall. That cluster alone ran its own binary, and its hosts were slower too, so this shows only that there is no clear gain.
 
 ## Left
 
-The full city's fronts should now take about 4.4 cores, against a goal of 3.0. Over 60% of that is the kernel, so [the floor](socket-floor.md) of 2.7 stands unless there are fewer messages.
+The full city's fronts take 4.8 cores, against a goal of 3.0. Over half of that is the kernel, so [the floor](socket-floor.md) of 2.7 stands unless there are fewer messages. No part of our own code has over 4% of the servers' time, and that is the gateway, waiting for its tracks.
 Asking a still viewer for reports less often might save 2%, by estimate, but it would be paced half a second later.

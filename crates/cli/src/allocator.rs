@@ -6,6 +6,10 @@ use tikv_jemallocator::Jemalloc;
 static ALLOCATOR: Jemalloc = Jemalloc;
 
 /// A thread gives freed memory back, so that no step waits for that, and an idle server shrinks too.
+///
+/// Huge pages save about 3% of the CPU, for 8% more memory. They are off because a step must wait while the kernel
+/// makes one, which has taken 10 ms on a virtual machine. On a machine whose memory is its own, turn them on with
+/// `_RJEM_MALLOC_CONF=narenas:1,thp:always,metadata_thp:auto` in the environment.
 #[expect(unsafe_code, reason = "jemalloc reads its settings from this symbol, as a C string")]
 #[unsafe(export_name = "_rjem_malloc_conf")]
 static SETTINGS: &u8 =

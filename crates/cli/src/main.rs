@@ -14,7 +14,6 @@ mod demo;
 mod directory;
 mod drain;
 mod export;
-mod huge_pages;
 mod import;
 mod keys;
 mod object;

@@ -156,7 +156,6 @@ pub fn run(args: Args) -> Result<()> {
     config.peer_address = Some(peer_address);
     config.seats = membership.take_note().unwrap_or_default();
     let server = Server::start(config, map.clone())?;
-    crate::huge_pages::start();
     inspector.attach(id, map.world.clone(), server.probe().clone());
     door.open(&map.world.name);
     let reloader = Reloader { request, security: args.security, client_tls, door };
