@@ -37,7 +37,8 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tracing_subscriber::EnvFilter;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: trial::Either = trial::Either;
+mod trial;
 
 /// Tells every user of a shared 3D world what they can see, and streams its changes.
 #[derive(Parser)]
