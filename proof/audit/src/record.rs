@@ -48,6 +48,8 @@ pub(crate) struct Log {
     pub avatar: u64,
     /// For a player, the layers in its token. Any other session is a service's.
     pub token_layers: Option<Vec<u32>>,
+    /// For a player who is subject to the game's rules.
+    pub account: Option<String>,
     pub entries: Vec<(u64, Entry)>,
     pub ending: Ending,
     pub ended_us: u64,

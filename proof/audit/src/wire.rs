@@ -11,6 +11,8 @@ pub const FEATURES: u64 = 0x21;
 pub const PACKED: u64 = 0x80;
 pub const REPORTS: u64 = 0x200;
 pub const MERGES: u64 = 0x400;
+pub const RULES: u64 = 0x1000;
+pub const TALK: u64 = 0x10000;
 /// The window that holds until the Welcome, and the least that a Welcome may name.
 pub const MIN_WINDOW: u32 = 1024;
 
@@ -23,6 +25,11 @@ pub fn split(mut message: Bytes) -> Result<(Notice, Bytes), DecodeError> {
 /// A client's message.
 pub fn encode(kind: request::Kind) -> Bytes {
     Request { kind: Some(kind) }.encode_to_vec().into()
+}
+
+/// What the audit's services answer to a call.
+pub fn reply_to(payload: &[u8]) -> Bytes {
+    payload.iter().rev().copied().collect()
 }
 
 impl Change {

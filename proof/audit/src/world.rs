@@ -145,6 +145,11 @@ impl Properties {
     }
 }
 
+/// The `sub` of a player's token.
+pub fn account_of(player: u64) -> String {
+    format!("p{player}")
+}
+
 /// Reads an exact decimal. An empty one is `None`.
 pub fn parse_ratio(decimal: &str) -> Option<Ratio> {
     let (whole, fraction) = decimal.split_once('.').unwrap_or((decimal, ""));

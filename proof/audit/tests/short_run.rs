@@ -77,6 +77,10 @@ async fn check_faults(founders: Option<u8>, faults: Vec<Mishap>) -> Report {
         "events received",
         "states on private layers",
         "states of attached objects",
+        "changes allowed by rules",
+        "refusals by an owner",
+        "calls received",
+        "messages received",
     ] {
         assert!(report.count_of(what) > 0, "there were no {what}: {report}");
     }

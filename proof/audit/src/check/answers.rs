@@ -6,6 +6,7 @@ use foldhash::HashMap;
 
 use super::history::{Content, History, RETRY_LIMIT_US, Version};
 use super::report::{Promise, Report};
+use super::rules::Rulebook;
 use super::transcript::{Exchange, Submission, Transcript};
 use super::truth::Truth;
 use crate::eye::CAMERA_LAYER;
@@ -21,6 +22,7 @@ const CLOSE_US: u64 = 2 * SECOND;
 pub(super) struct Answers<'a> {
     pub transcript: &'a Transcript<'a>,
     pub truth: &'a Truth,
+    pub rulebook: &'a Rulebook<'a>,
     pub report: &'a Report,
     /// Its refusals on account of groups have been judged already.
     pub is_builder: bool,
@@ -33,6 +35,9 @@ impl Answers<'_> {
         self.check_reads();
         self.check_scans();
         self.check_close();
+        for ruling in self.transcript.rulings.values() {
+            self.check_service(ruling, ruling.answer);
+        }
         if log.ending == Ending::Stuck {
             let evidence = || format!("session {session} gave up waiting for answers");
             self.report.broken(Promise::Unrecovered, log.ended_us, evidence);
@@ -72,8 +77,16 @@ impl Answers<'_> {
             let history = &self.truth.histories[&change.id];
             let last = own_last.entry(change.id).or_insert(0);
             let floor = history.acknowledged_before(*scheduled_us).max(*last);
-            let is_forbidden =
-                log.token_layers.is_some() && change.id != log.avatar && !change.names_term();
+            let is_forbidden = log.token_layers.is_some()
+                && log.account.is_none()
+                && change.id != log.avatar
+                && !change.names_term();
+            let check_rules = |possible| {
+                log.account.as_deref().is_some_and(|account| {
+                    let player = (account, log.avatar);
+                    self.rulebook.check_answer(player, submission, possible, self.report)
+                })
+            };
             let flaw =
                 is_forbidden.then_some(Refusal::Forbidden).or(self.truth.world.flaw_in(change));
             let refusal = submission.answer.and_then(|it| Refusal::try_from(-it as i32).ok());
@@ -100,10 +113,14 @@ impl Answers<'_> {
                 }
                 (Some(version), _) => {
                     *last = version;
+                    check_rules(version - 1..=version - 1);
                     (Promise::Replayed, version > floor)
                 }
                 (None, refusal) => {
                     let possible = floor..=ceiling.min(history.true_at(*answered_us));
+                    if check_rules(possible.clone()) {
+                        continue;
+                    }
                     (Promise::WrongAnswer, self.is_deserved(submission, refusal, history, possible))
                 }
             };
@@ -268,7 +285,11 @@ impl Answers<'_> {
         let evidence =
             || format!("session {session}, of avatar {}, ended with {close:?}", log.avatar);
         let Some(login) = self.transcript.login().and_then(Submission::version) else {
-            if close.is_some() {
+            // The rulebook judges a ban.
+            if close
+                .as_ref()
+                .is_some_and(|it| it.1.reason() != Reason::Banned || log.account.is_none())
+            {
                 let promise = if log.avatar == 0 { Promise::WrongClose } else { Promise::Refused };
                 self.report.broken(promise, closed_us, evidence);
             }

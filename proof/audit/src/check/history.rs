@@ -25,7 +25,7 @@ pub(super) enum Content {
 pub(super) struct Version {
     pub content: Content,
     pub settings: Arc<Settings>,
-    /// The session that made it. A change of access counts as made by the one before it.
+    /// The session that made it. A change of access or of rules counts as made by the one before it.
     pub author: Option<usize>,
     /// When it, or any later one, was first scheduled.
     pub since_us: u64,
@@ -208,11 +208,12 @@ impl History {
             });
         }
         let (since_us, acknowledged_us) = (submission.scheduled_us, submission.answered_us);
+        let is_decree = change.access.is_some() || change.rules.is_some();
         let changed = settings.after(change, transcript.log.token_layers.as_deref());
         self.versions.push(Version {
             content,
             settings: changed.map_or_else(|| settings.clone(), Arc::new),
-            author: if change.access.is_some() { *author } else { Some(transcript.session) },
+            author: if is_decree { *author } else { Some(transcript.session) },
             since_us,
             owed_us: submission.owed_us,
             acknowledged_us,

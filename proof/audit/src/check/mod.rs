@@ -11,8 +11,10 @@ mod groups;
 mod history;
 mod leaps;
 mod report;
+mod rules;
 mod scene;
 mod sieve;
+mod talk;
 #[cfg(test)]
 mod tests;
 mod trace;
@@ -24,7 +26,7 @@ use rayon::prelude::*;
 
 use self::{answers::Answers, connections::Connections, deadlines::Deadlines, report::Promise};
 pub use self::{report::Report, trace::trace};
-use self::{transcript::Transcript, truth::Truth, viewing::Viewing};
+use self::{rules::Rulebook, transcript::Transcript, truth::Truth, viewing::Viewing};
 use crate::record::Record;
 
 /// How much to check.
@@ -49,10 +51,13 @@ pub fn check(record: &Record, scope: Scope) -> Report {
         .map(|(index, log)| Transcript::new(index, log, &report).with_groups(record.world, &report))
         .collect();
     let truth = Truth::new(record, &transcripts, &report);
-    let honest = record.sessions.iter().filter(|log| log.lied_us().is_none());
+    let rulebook = Rulebook::new(&transcripts);
+    let honest =
+        record.sessions.iter().filter(|log| log.lied_us().is_none() && log.account.is_none());
     let stride = honest.count().div_ceil(scope.witnesses.max(1));
     transcripts.par_iter().with_max_len(1).for_each(|transcript| {
-        Answers { transcript, truth: &truth, report: &report, is_builder: transcript.is_builder() }
+        let is_builder = transcript.is_builder();
+        Answers { transcript, truth: &truth, rulebook: &rulebook, report: &report, is_builder }
             .check();
         Connections::new(transcript, &report).check();
         let is_witness = !scope.safety_only
@@ -62,5 +67,7 @@ pub fn check(record: &Record, scope: Scope) -> Report {
         Viewing::new(transcript, &truth, &report).check(deadlines);
     });
     answers::check_expiries(&transcripts, &truth, &report);
+    rulebook.check_bans(&transcripts, &report);
+    talk::check(&record.sessions, &report);
     report
 }

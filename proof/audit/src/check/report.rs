@@ -32,6 +32,8 @@ pub(super) enum Promise {
     Hidden,
     Orphan,
     WrongEvent,
+    Exceeded,
+    WrongTalk,
     Late,
     Leaked,
     Stale,
@@ -44,7 +46,7 @@ pub(super) enum Promise {
 
 use Promise::*;
 
-const ALWAYS: [Promise; 17] = [
+const ALWAYS: [Promise; 19] = [
     Lost,
     TwoOwners,
     Replayed,
@@ -62,6 +64,8 @@ const ALWAYS: [Promise; 17] = [
     Hidden,
     Orphan,
     WrongEvent,
+    Exceeded,
+    WrongTalk,
 ];
 const NORMALLY: [Promise; 8] =
     [Late, Leaked, Stale, MissedEvent, Refused, Silent, Lingered, Disconnected];

@@ -7,6 +7,7 @@ use prost::Message;
 use super::groups::Groups;
 use super::history::RETRY_LIMIT_US;
 use super::report::{Promise, Report};
+use super::rules::Ruling;
 use crate::record::{Entry, Log};
 use crate::sight::eye_version;
 use crate::wire::{self, Change, Close, Notice, Reading, Refusal, Request, Scanned};
@@ -80,6 +81,8 @@ pub(super) struct Transcript<'a> {
     pub reads: BTreeMap<u64, Exchange<u64, Reading>>,
     /// By request number. The question is a region.
     pub scans: BTreeMap<u64, Exchange<u32, Scanned>>,
+    /// Parcels and bans, by request number.
+    pub rulings: BTreeMap<u64, Ruling>,
     pub close: Option<(u64, Close)>,
 }
 
@@ -93,6 +96,7 @@ impl<'a> Transcript<'a> {
             eyes: Vec::new(),
             reads: BTreeMap::new(),
             scans: BTreeMap::new(),
+            rulings: BTreeMap::new(),
             close: None,
         };
         for &(at_us, ref entry) in &log.entries {
@@ -153,6 +157,10 @@ impl<'a> Transcript<'a> {
             Some(Kind::Scan(scan)) => {
                 self.scans.insert(scan.request, Exchange::new(scan.region, at_us, log));
             }
+            Some(Kind::SetRule(set)) => {
+                let ruling = set.rule.and_then(|it| it.kind);
+                self.rulings.extend(ruling.map(|it| (set.request, Exchange::new(it, at_us, log))));
+            }
             _ => {}
         }
     }
@@ -184,6 +192,7 @@ impl<'a> Transcript<'a> {
             self.reads.entry(reading.request).and_modify(|read| read.hear(reading, at_us));
         }
         for scanned in notice.scans {
+            self.rulings.entry(scanned.request).and_modify(|it| it.hear(scanned.refusal(), at_us));
             self.scans.entry(scanned.request).and_modify(|scan| scan.hear(scanned, at_us));
         }
         if !notice.stopped_regions.is_empty() {

@@ -22,6 +22,7 @@ use tokio_tungstenite::{WebSocketStream, client_async_with_config};
 
 use super::distance::Distance;
 use crate::record::{SECOND, now_us};
+use crate::world::account_of;
 
 /// How long a client waits for a Greeting, and from a Redirect to its `moved`.
 pub(super) const PATIENCE: Duration = Duration::from_secs(4);
@@ -35,6 +36,8 @@ pub struct Access {
     pub(crate) token: String,
     /// The layers in the token, if it is a player's.
     pub(crate) token_layers: Option<Vec<u32>>,
+    /// The token's `sub`, if its player is subject to the game's rules.
+    pub(crate) account: Option<String>,
     token_key: Option<hmac::Key>,
     pub(crate) distance: Distance,
     tls: TlsConnector,
@@ -61,6 +64,7 @@ impl Access {
             urls,
             token,
             token_layers: None,
+            account: None,
             token_key: None,
             distance: Distance::default(),
             tls,
@@ -75,15 +79,30 @@ impl Access {
 
     /// Takes a player's token, as `docs/operating/security.md` describes it. Without a key it stays a service.
     pub(crate) fn become_player(&mut self, world: &str, avatar: u64, layers: &[u32]) {
-        let Some(key) = &self.token_key else { return };
-        let expiry_s = now_us() / SECOND + 86_400;
-        let claims = format!(
-            r#"{{"sub":"p{avatar}","aud":{world:?},"exp":{expiry_s},"role":"player","avatar":{avatar},"layers":{layers:?}}}"#
+        if self.token_key.is_some() {
+            self.take_token(world, avatar, avatar, layers);
+        }
+    }
+
+    /// Takes a player's token even without a key, since a world that has none believes bare claims.
+    pub(crate) fn become_subject(&mut self, world: &str, player: u64, avatar: u64) {
+        self.take_token(world, player, avatar, &[]);
+        self.account = Some(account_of(player));
+    }
+
+    fn take_token(&mut self, world: &str, player: u64, avatar: u64, layers: &[u32]) {
+        let (account, expiry_s) = (account_of(player), now_us() / SECOND + 86_400);
+        let avatar = if avatar == 0 { String::new() } else { format!(r#""avatar":{avatar},"#) };
+        self.token_layers = Some(layers.to_vec());
+        self.token = format!(
+            r#"{{"sub":{account:?},"aud":{world:?},"exp":{expiry_s},"role":"player",{avatar}"layers":{layers:?}}}"#
         );
-        let parts = [r#"{"alg":"HS256","typ":"JWT"}"#, &claims];
-        let signed = parts.map(|it| BASE64_URL_SAFE_NO_PAD.encode(it)).join(".");
-        let signature = BASE64_URL_SAFE_NO_PAD.encode(hmac::sign(key, signed.as_bytes()));
-        (self.token, self.token_layers) = (format!("{signed}.{signature}"), Some(layers.to_vec()));
+        if let Some(key) = &self.token_key {
+            let parts = [r#"{"alg":"HS256","typ":"JWT"}"#, &self.token];
+            let signed = parts.map(|it| BASE64_URL_SAFE_NO_PAD.encode(it)).join(".");
+            let signature = BASE64_URL_SAFE_NO_PAD.encode(hmac::sign(key, signed.as_bytes()));
+            self.token = format!("{signed}.{signature}");
+        }
     }
 }
 

@@ -26,6 +26,7 @@ use crate::record::{Ending, Entry, Log, MS, now_us};
 use crate::sight::Sight;
 use crate::wire::{self, Change, Close, Hello, Notice, Pong, Redirect, Submit, Watch};
 use crate::wire::{FEATURES, MERGES, MIN_WINDOW, PROTOCOL, request::Kind};
+use crate::wire::{Offer, Reply, Say, say, talk};
 use crate::world::{State, World};
 
 const SILENCE_US: u64 = 1500 * MS;
@@ -64,6 +65,8 @@ pub(crate) struct Session {
     /// Signs of life since the last frame, or the last change of connection.
     pub quiet_messages: u32,
     pub follows_transfers: bool,
+    /// Whether it offers to take calls on each new connection.
+    pub takes_calls: bool,
     log: Log,
     search: Search,
     connection: Option<Connection>,
@@ -80,7 +83,7 @@ pub(crate) struct Session {
     /// Until then its game takes no frames.
     dawdle_until_us: u64,
     next_request: u64,
-    questions: BTreeMap<u64, Bytes>,
+    questions: BTreeMap<u64, Kind>,
 }
 
 impl Session {
@@ -93,7 +96,8 @@ impl Session {
             close: None,
             quiet_messages: 0,
             follows_transfers: true,
-            log: Log { avatar, token_layers, ..Log::default() },
+            takes_calls: false,
+            log: Log { avatar, token_layers, account: access.account.clone(), ..Log::default() },
             search: Search::new(access, rng),
             connection: None,
             redirection: None,
@@ -138,13 +142,22 @@ impl Session {
         self.send_changes();
     }
 
-    /// Asks a Read or a Scan, which `question` makes from its number.
+    /// Asks a Read, a Scan or a SetRule, which `question` makes from its number.
     pub fn ask(&mut self, question: impl FnOnce(u64) -> Kind) {
         self.next_request += 1;
-        let message = wire::encode(question(self.next_request));
-        self.questions.insert(self.next_request, message.clone());
+        let question = question(self.next_request);
+        let message = wire::encode(question.clone());
+        self.questions.insert(self.next_request, question);
         self.note(Entry::Scheduled(message.clone()));
         self.send(message);
+    }
+
+    /// Makes a call or sends a message, if its connection seems to work. Neither is ever sent again.
+    pub fn say(&mut self, saying: impl FnOnce(u64) -> say::Kind) {
+        if self.connection.as_ref().is_some_and(|it| !it.is_silent) {
+            self.next_request += 1;
+            self.send(wire::encode(Kind::Say(Say { kind: Some(saying(self.next_request)) })));
+        }
     }
 
     /// Whether it may be asked for more. Changes beyond the window wait here.
@@ -320,8 +333,16 @@ impl Session {
 
     fn ask_again(&mut self, greeting: Notice) {
         self.handle_notice(greeting);
+        for question in self.questions.values_mut() {
+            if let Kind::SetRule(ruling) = question {
+                ruling.attempt += 1;
+            }
+        }
         for question in self.questions.clone().into_values() {
-            self.send(question);
+            self.send(wire::encode(question));
+        }
+        if self.takes_calls {
+            self.handle_talk(talk::Kind::Probe(true));
         }
     }
 
@@ -370,6 +391,9 @@ impl Session {
         if notice.ping != 0 {
             self.send(wire::encode(Kind::Pong(Pong { ping: notice.ping })));
         }
+        if let Some(talk) = notice.talk.and_then(|it| it.kind) {
+            self.handle_talk(talk);
+        }
         self.send_changes();
         if !notice.servers.is_empty() {
             self.search.learn(notice.servers);
@@ -380,6 +404,17 @@ impl Session {
             _ if notice.moved => self.handle_moved(),
             (Some(redirect), _) => self.handle_redirect(redirect),
             _ => {}
+        }
+    }
+
+    fn handle_talk(&mut self, talk: talk::Kind) {
+        match talk {
+            talk::Kind::Probe(_) => self.say(|_| say::Kind::Offer(Offer { takes_calls: true })),
+            talk::Kind::Called(called) => {
+                let payload = Some(wire::reply_to(&called.payload));
+                self.say(|_| say::Kind::Reply(Reply { call: called.call, payload }));
+            }
+            talk::Kind::Outcome(_) | talk::Kind::Message(_) => {}
         }
     }
 

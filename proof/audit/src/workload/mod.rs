@@ -2,6 +2,7 @@
 
 mod builder;
 mod herder;
+mod market;
 mod plaza;
 mod rival;
 mod route;
@@ -21,7 +22,8 @@ use self::herder::Herd;
 use crate::client::{Access, Links, Session};
 use crate::record::{Ending, Log, MS, Record, SECOND, now_us};
 use crate::wire::{
-    Change, MERGES, PACKED, Place, Property, REPORTS, Rotation, Scan, change::Verb, request::Kind,
+    Change, MERGES, PACKED, Place, Property, REPORTS, RULES, Rotation, Scan, TALK, change::Verb,
+    request::Kind,
 };
 use crate::world::{MAX_DATA_BYTES, MAX_PROPERTY, World};
 
@@ -42,6 +44,7 @@ const LAYERS: u32 = 3;
 const FIRST_OBJECT: u64 = 1000;
 const FIRST_PART: u64 = 1 << 32;
 const FIRST_PLAYER: u64 = 1 << 36;
+const FIRST_TRADER: u64 = 1 << 37;
 const FIRST_SUBSCRIBER: u64 = 1 << 38;
 const FIRST_AVATAR: u64 = 1 << 40;
 
@@ -116,7 +119,7 @@ pub async fn play(
     let walkers = load.viewers + load.fans;
     // The last two are the clerk and the warden.
     let others = RIVALS + VANISHERS + LIARS + PLAYERS + SUBSCRIBERS + load.builders + 2;
-    let barrier = Barrier::new(herds.len() + (walkers + others) as usize);
+    let barrier = Barrier::new(herds.len() + (walkers + market::CAST + others) as usize);
     let world_name = clerk.world.clone().unwrap_or_default().name;
     let stage =
         Arc::new(Stage { access, world, world_name, load, is_stopping: false.into(), barrier });
@@ -180,6 +183,7 @@ fn start_all(stage: &Arc<Stage>, herds: Vec<Herd>, rng: &mut StdRng) -> JoinSet<
     for index in 0..stage.load.builders {
         players.spawn(builder::play(stage.clone(), index, fork(rng)));
     }
+    market::start_all(stage, &mut players, rng);
     players
 }
 
@@ -189,6 +193,21 @@ impl Stage {
         if (FIRST_PLAYER..FIRST_PLAYER + PLAYERS).contains(&avatar) {
             access.become_player(&self.world_name, avatar, &plaza::TOKEN_LAYERS);
         }
+        self.open(access, avatar, rng)
+    }
+
+    /// A service's session, or a player's, that knows rules and calls.
+    fn session_in_market(&self, player: Option<u64>, avatar: u64, rng: &mut StdRng) -> Session {
+        let mut access = self.access.clone();
+        if let Some(player) = player {
+            access.become_subject(&self.world_name, player, avatar);
+        }
+        let mut session = self.open(access, avatar, rng);
+        session.ask_for(RULES | TALK);
+        session
+    }
+
+    fn open(&self, mut access: Access, avatar: u64, rng: &mut StdRng) -> Session {
         if avatar == 0 {
             let mut session = Session::new(access, avatar, fork(rng));
             if rng.random_range(0..100) >= self.load.plain {
@@ -301,6 +320,11 @@ fn emit(id: u64, rng: &mut StdRng) -> Change {
     let data = Some((0..length).map(|_| rng.random::<u8>()).collect());
     let radius_mm = rng.random_bool(0.5).then(|| rng.random_range(0..100_000));
     Change { data, radius_mm, ..Change::new(Verb::Emit, id) }
+}
+
+/// So random that it names whatever it is the payload of.
+fn payload(rng: &mut StdRng) -> Bytes {
+    Bytes::copy_from_slice(&rng.random::<[u8; 16]>())
 }
 
 /// Sets or clears a few of eight properties, which never come to a player's limit.

@@ -11,11 +11,11 @@ fn greeting() -> Bytes {
     notice.encode_length_delimited_to_vec().into()
 }
 
-fn greeted(url: &str) -> Entry {
+pub(super) fn greeted(url: &str) -> Entry {
     Entry::Greeted { url: url.into(), message: greeting() }
 }
 
-fn welcome(window: u32) -> Entry {
+pub(super) fn welcome(window: u32) -> Entry {
     let world = Some(wire::World::default());
     let welcome = Some(Welcome { ticket: "ticket".into(), world, window, ..Welcome::default() });
     received(Notice { welcome, ..Notice::default() }, &[])

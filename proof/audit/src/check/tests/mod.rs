@@ -5,6 +5,7 @@ mod events;
 mod groups;
 mod layers;
 mod leaps;
+mod market;
 mod tale;
 
 use std::ops::Range;

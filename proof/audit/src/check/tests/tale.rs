@@ -19,6 +19,7 @@ pub(super) struct Tale {
     pub worked_out: Vec<(u64, Change)>,
     pub revoked: Vec<u32>,
     pub token_layers: Option<Vec<u32>>,
+    pub account: Option<String>,
     pub faults: Vec<Fault>,
 }
 
@@ -61,8 +62,14 @@ impl Tale {
             worked_out: vec![],
             revoked: vec![],
             token_layers: None,
+            account: None,
             faults: vec![],
         }
+    }
+
+    /// The viewer is a player who is subject to the game's rules.
+    pub fn of_ada() -> Self {
+        Self { token_layers: Some(vec![]), account: Some("ada".into()), ..Self::new() }
     }
 
     /// The state of an id at a version, and its properties.
@@ -186,6 +193,10 @@ impl Tale {
     #[track_caller]
     pub fn expect(mut self, broken: &[Promise], corrupt: impl FnOnce(&mut Self)) {
         corrupt(&mut self);
+        judge(broken, self.into_record());
+    }
+
+    pub fn into_record(mut self) -> Record {
         self.frames.sort_by_key(|it| it.at_ms);
         let (mut viewer, mut service, mut held) = (self.writes(0), self.writes(1), Vec::new());
         viewer.extend(self.frames.iter().map(|it| (it.at_ms, self.encode(it, &mut held))));
@@ -205,10 +216,11 @@ impl Tale {
             Entry::Scheduled(wire::encode(Kind::Scan(Scan { request: 1, region: 0, cut: None }))),
         ));
         service.push((9010, received(Notice { scans, ..Notice::default() }, &[])));
-        let viewer = Log { token_layers: self.token_layers, ..log(AVATAR, 0, 0..0, viewer) };
-        judge(
-            broken,
-            Record { faults: self.faults, ..record(vec![viewer, log(0, 0, 0..0, service)]) },
-        );
+        let viewer = Log {
+            token_layers: self.token_layers,
+            account: self.account,
+            ..log(AVATAR, 0, 0..0, viewer)
+        };
+        Record { faults: self.faults, ..record(vec![viewer, log(0, 0, 0..0, service)]) }
     }
 }
