@@ -12,7 +12,7 @@ use bytes::Bytes;
 use prost::Message;
 use serde::{Deserialize, Serialize};
 
-use crate::wire::{FEATURES, Request, request::Kind};
+use crate::wire::{FEATURES, Hello, Request, request::Kind};
 use crate::world::World;
 
 pub(crate) const MS: u64 = 1000;
@@ -99,14 +99,23 @@ impl Log {
 
     /// The features that its Hellos name.
     pub fn features(&self) -> u64 {
+        self.hello().map_or(FEATURES, |it| it.features)
+    }
+
+    /// Whether it shows claims in place of a token, which only a world without keys believes.
+    pub fn has_bare_claims(&self) -> bool {
+        self.hello().is_some_and(|it| it.token.starts_with('{'))
+    }
+
+    fn hello(&self) -> Option<Hello> {
         let in_hello = |(_, entry): &(u64, Entry)| {
             let Entry::Sent(message) = entry else { return None };
             let Kind::Hello(hello) = Request::decode(message.clone()).ok()?.kind? else {
                 return None;
             };
-            Some(hello.features)
+            Some(hello)
         };
-        self.entries.iter().find_map(in_hello).unwrap_or(FEATURES)
+        self.entries.iter().find_map(in_hello)
     }
 
     /// When it began to lie about its set, if it did.

@@ -9,9 +9,10 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use foldhash::fast::FixedState;
+use prost::encoding::encode_varint;
 use serde::{Deserialize, Serialize};
 
-use crate::wire::{self, Change, Control, Offset, Place, Property, Refusal, Rotation};
+use crate::wire::{self, Change, Control, Garment, Offset, Place, Property, Refusal, Rotation};
 use crate::wire::{change::Verb, control_change};
 
 pub const MAX_ID: u64 = (1 << 53) - 1;
@@ -19,6 +20,7 @@ pub const MAX_HEIGHT_MM: u32 = 4_096_000;
 pub const MAX_SIZE_MM: u32 = 500_000;
 pub const MAX_DATA_BYTES: usize = 1024;
 pub const MAX_PROPERTY: u32 = 63;
+pub const SLOTS: u32 = 40;
 
 /// A numerator and a denominator.
 pub type Ratio = (u64, u64);
@@ -36,6 +38,8 @@ pub struct State {
     pub control: Option<Control>,
     pub rotation: Rotation,
     pub properties: Properties,
+    /// By slot, each garment as a frame writes it.
+    pub outfit: Properties,
     pub data: Bytes,
 }
 
@@ -60,12 +64,26 @@ impl State {
             control,
             rotation: change.rotation.unwrap_or(self.rotation),
             properties: self.properties.with(&change.properties),
+            outfit: self.outfit.with(&as_properties(&change.outfit)),
             data: change.data.as_ref().unwrap_or(&self.data).clone(),
         }
     }
 
     pub fn offset(&self) -> [i64; 3] {
         [self.place.x, self.place.y, self.place.z].map(|it| i64::from(it as i32))
+    }
+
+    /// Its x, y, z, yaw, pitch and roll.
+    pub fn fields(&self) -> [i64; 6] {
+        let ([x, y, z], Rotation { yaw, pitch, roll }) = (self.offset(), self.rotation);
+        [x, y, z, yaw.into(), pitch.into(), roll.into()]
+    }
+
+    /// Keeps the low 32 bits of each coordinate, and the low 16 of each angle.
+    pub fn set_fields(&mut self, [x, y, z, angles @ ..]: [i64; 6]) {
+        let [yaw, pitch, roll] = angles.map(|it| u32::from(it as u16));
+        self.place = Place { x: x as u32, y: y as u32, z: z as u32 };
+        self.rotation = Rotation { yaw, pitch, roll };
     }
 
     pub fn holder(&self) -> Option<u64> {
@@ -92,12 +110,13 @@ impl State {
     }
 }
 
-/// Brief, so that two fit on a line of evidence. The properties and the data are given as a hash.
+/// Brief, so that two fit on a line of evidence. The properties, outfit and data are given as a hash.
 impl fmt::Debug for State {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         let Self { version, size_mm, parent, layer, is_avatar, control, .. } = self;
         let (place, Rotation { yaw, pitch, roll }) = (self.offset(), self.rotation);
-        let hash = FixedState::default().hash_one((&self.properties.0, &self.data)) as u16;
+        let hash =
+            FixedState::default().hash_one((&self.properties.0, &self.outfit.0, &self.data)) as u16;
         write!(out, "[version {version} at {place:?} on {parent}, turned {yaw} {pitch} {roll}, ")?;
         write!(out, "size {size_mm}, layer {layer}, avatar {is_avatar}, {control:?}, #{hash:x}]")
     }
@@ -115,6 +134,7 @@ impl From<&wire::Object> for State {
             control: object.control,
             rotation: object.rotation.unwrap_or_default(),
             properties: Properties::default().with(&object.properties),
+            outfit: Properties::default().with(&as_properties(&object.outfit)),
             data: object.data.clone(),
         }
     }
@@ -127,6 +147,24 @@ pub fn new_term(holder: Option<u64>, is_claimable: bool, term: u64) -> Option<Co
 
 fn as_place(Offset { x, y, z }: Offset) -> Place {
     Place { x: x as u32, y: y as u32, z: z as u32 }
+}
+
+/// A garment with nothing but a slot is taken off, as a property with no value is cleared.
+fn as_properties(garments: &[Garment]) -> Vec<Property> {
+    let write = |garment: &Garment| {
+        let Offset { x, y, z } = garment.offset.unwrap_or_default();
+        let [x, y, z] = [x, y, z].map(|it| ((it << 1) ^ (it >> 31)) as u32);
+        let Rotation { yaw, pitch, roll } = garment.rotation.unwrap_or_default();
+        let mut value = Vec::new();
+        if garment.size_mm != 0 {
+            for number in [garment.size_mm, x, y, z, yaw, pitch, roll] {
+                encode_varint(number.into(), &mut value);
+            }
+            value.extend(&garment.data);
+        }
+        Property { number: garment.slot, value: value.into() }
+    };
+    garments.iter().map(write).collect()
 }
 
 /// Most objects have none, and most versions share them with the one before.

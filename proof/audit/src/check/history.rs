@@ -277,7 +277,9 @@ impl History {
             Content::Unknown => {
                 report.tally("states only partly known", 1);
                 let fits = |it: &Change| {
-                    it.verb() != Verb::Delete && state.after(it, state.version) == *state
+                    let outfit = state.outfit.clone();
+                    it.verb() != Verb::Delete
+                        && State { outfit, ..state.after(it, state.version) } == *state
                 };
                 self.suspects.iter().any(fits)
             }

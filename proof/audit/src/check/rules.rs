@@ -113,7 +113,9 @@ impl<'a> Rulebook<'a> {
                     }
                     Entry::Received(message) => {
                         if wire::split(message.clone()).is_ok_and(|it| it.0.welcome.is_some()) {
-                            welcomes.push((account, server, greeted_us, at_us));
+                            // A world without keys may read its bans only after the Welcome.
+                            let welcome = (account, server, greeted_us, at_us);
+                            welcomes.extend((!log.has_bare_claims()).then_some(welcome));
                             served_us = Some(at_us);
                         }
                         served_us = served_us.map(|_| at_us);

@@ -1,5 +1,7 @@
 //! Replays what one viewer was sent, and checks each state in it.
 
+use std::borrow::Cow;
+
 use foldhash::{HashMap, HashSet};
 
 use super::deadlines::Deadlines;
@@ -48,6 +50,7 @@ pub(super) struct Viewing<'a> {
     attached_states: usize,
     private_states: usize,
     url: &'a str,
+    takes_outfits: bool,
 }
 
 impl<'a> Viewing<'a> {
@@ -66,6 +69,7 @@ impl<'a> Viewing<'a> {
             attached_states,
             private_states,
             url,
+            takes_outfits: transcript.log.features() & wire::PACKED != 0,
         }
     }
 
@@ -125,6 +129,23 @@ impl<'a> Viewing<'a> {
         self.report.tally("events received", self.hearing.count());
     }
 
+    /// A client that reads only plain frames is sent no outfits, so this fills in the accepted one.
+    fn dressed<'s>(&self, id: u64, sent: &'s State) -> Cow<'s, State> {
+        let accepted = || self.truth.histories.get(&id)?.get(sent.version)?.state();
+        match (!self.takes_outfits).then(accepted).flatten().filter(|it| it.outfit != sent.outfit) {
+            Some(accepted) => Cow::Owned(State { outfit: accepted.outfit.clone(), ..sent.clone() }),
+            None => Cow::Borrowed(sent),
+        }
+    }
+
+    fn verify(&self, id: u64, sent: &State, at_us: u64) {
+        if !self.takes_outfits && sent.outfit != Default::default() {
+            self.broken(Promise::Protocol, at_us, format!("got the outfit of {id} unasked"));
+        }
+        let viewer = Some(self.transcript.log.avatar);
+        self.truth.verify(id, &self.dressed(id, sent), viewer, at_us, self.report);
+    }
+
     fn check_frame(
         &mut self,
         sight: &mut Sight,
@@ -138,7 +159,7 @@ impl<'a> Viewing<'a> {
         let news = sight.apply(frame, |event, id, sent| {
             let (event, state) = set.follow(event, id, sent, at_us);
             if !event.is_leave() {
-                self.truth.verify(id, &state, Some(avatar), at_us, self.report);
+                self.verify(id, &state, at_us);
             }
             told.push((event, id, state.version, state.parent));
         })?;
@@ -349,7 +370,7 @@ impl<'a> Viewing<'a> {
         }
         for &id in due_ids.iter().chain(set.keys().filter(|id| !due_ids.contains(id))) {
             let due = due_ids.contains(&id).then(|| stored[&id].as_told_to(avatar));
-            if set.get(&id) != due.as_deref() {
+            if set.get(&id).map(|it| self.dressed(id, it)) != due {
                 let evidence = format!("ended with {id} as {:?}, and not {due:?}", set.get(&id));
                 self.broken(Promise::Diverged, *settled_us, evidence);
             }

@@ -1,29 +1,28 @@
-//! A viewer's set, as the frames of `docs/reference/frames.md` make it.
+//! A viewer's set, and the frames that change it. This is written from `docs/reference/frames.md` alone.
+//!
+//! It is stricter than a client need be. It objects to unknown extensions, to padding that isn't zero,
+//! and to a packed frame whose turns bring fewer updates than its head says.
 
 mod bits;
-mod packed;
 mod predictor;
+mod reader;
 #[cfg(test)]
 mod tests;
 
 use anyhow::{Context, Result, bail, ensure};
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use foldhash::HashMap;
 
-use self::predictor::Entry;
-use crate::wire::{Control, Place, Property, Rotation};
-use crate::world::{MAX_DATA_BYTES, MAX_PROPERTY, Properties, State, parse_ratio};
+use self::bits::Bits;
+use self::predictor::{Entry, Manner};
+use self::reader::{EarlierEnters, Reader};
+use crate::world::{MAX_DATA_BYTES, State, parse_ratio};
 
-const Z: u8 = 0x04;
-const YAW: u8 = 0x08;
-const TILT: u8 = 0x10;
-const SIZE: u8 = 0x20;
-const DATA: u8 = 0x40;
-const PROPERTIES: u8 = 0x83;
-const RESTATEMENT: u64 = 3;
-const SETTINGS: u64 = 3;
-const EVENTS: u64 = 7;
-const TURNS: u64 = 8;
+const RESTATEMENT: i64 = 3;
+const SETTINGS: i64 = 3;
+const EVENTS: i64 = 7;
+const TURNS: i64 = 8;
+const MAX_LAYERS: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Event {
@@ -42,7 +41,7 @@ impl Event {
     }
 }
 
-/// A frame's emitted events, each an id and a payload, how many it dropped, and what its turns brought.
+/// What a frame brings besides its changes to the set.
 #[derive(Default)]
 pub struct News {
     pub events: Vec<(u64, Bytes)>,
@@ -56,299 +55,213 @@ pub struct Sight {
     /// The settings that frames last spelled out.
     pub threshold: String,
     pub layers: Vec<u32>,
-    /// The server's time, as packed frames give it.
-    pub time_ms: u64,
-    handles: HashMap<u64, u64>,
+    handles: HashMap<i64, u64>,
+    positions: HashMap<i64, u64>,
     lists: HashMap<i64, Vec<Entry>>,
-    positions: Vec<Option<u64>>,
 }
 
-/// The version of the avatar that a frame is seen from.
-pub fn eye_version(frame: &[u8]) -> Result<u64> {
-    Ok(Reader(frame).head()?.0)
-}
+type Tell<'a> = &'a mut dyn FnMut(Event, u64, &State);
 
 pub fn is_packed(frame: &[u8]) -> bool {
     frame.first() == Some(&0)
 }
 
+/// The version of the avatar that a frame is seen from.
+pub fn eye_version(frame: &[u8]) -> Result<u64> {
+    Reader::new(&frame[is_packed(frame).into()..]).long()
+}
+
 impl Sight {
-    /// The ids of the set, in rising order.
+    /// In rising order.
     pub fn ids(&self) -> Vec<u64> {
-        let mut ids: Vec<_> = self.set.keys().copied().collect();
+        let mut ids = Vec::from_iter(self.set.keys().copied());
         ids.sort_unstable();
         ids
     }
 
-    /// Forgets all handles and positions.
+    /// No object can be named from now until the next `renumber`.
     pub fn forget_names(&mut self) {
-        self.handles.clear();
-        self.positions.clear();
+        (self.handles, self.positions, self.lists) = Default::default();
     }
 
-    /// Starts a new view.
     pub fn renumber(&mut self) {
-        (self.threshold, self.layers, self.time_ms) = Default::default();
-        self.lists.clear();
-        self.handles.clear();
-        self.positions = self.ids().into_iter().map(Some).collect();
+        let positions = (0..).zip(self.ids()).collect();
+        *self = Self { set: std::mem::take(&mut self.set), positions, ..Self::default() };
     }
 
-    /// Applies a frame, and tells of each event. An error means that the frame is malformed.
+    /// Applies a frame, and `tell`s of each thing that it does. An error means that it is malformed.
     pub fn apply(
         &mut self,
         frame: &[u8],
         mut tell: impl FnMut(Event, u64, &State),
     ) -> Result<News> {
-        let mut reader = Reader(frame);
-        let (_, head) = reader.head()?;
-        self.time_ms = self.time_ms.saturating_add(head.map_or(0, |head| head.elapsed_ms));
-        ensure!(self.time_ms < 1 << 53, "a time of {} ms", self.time_ms);
-        for _ in 0..reader.varint()? {
-            let id = self.take_position(reader.varint()?)?;
-            tell(Event::Drop, id, &self.set.remove(&id).context("a drop out of the set")?);
+        let reader = &mut Reader::new(&frame[is_packed(frame).into()..]);
+        reader.long()?;
+        let mut least_updates = 0;
+        if is_packed(frame) {
+            reader.long()?;
+            least_updates = reader.fixed(2)? as u64;
         }
         for _ in 0..reader.varint()? {
-            let id = self.handles.remove(&reader.varint()?).context("a leave out of the set")?;
-            tell(Event::Leave, id, &self.set.remove(&id).context("a second leave")?);
+            let first = reader.varint()?;
+            let count = if is_packed(frame) { reader.varint()? } else { 1 };
+            (first..first + count).try_for_each(|it| self.leave(Event::Drop, it, &mut tell))?;
         }
         for _ in 0..reader.varint()? {
-            if let Some((event, id)) = self.rebind(&mut reader)? {
-                tell(event, id, &self.set[&id]);
-            }
-        }
-        let enters = reader.varint()?;
-        let origin = (head.is_some() && enters > 0).then(|| reader.origin()).transpose()?;
-        for _ in 0..enters {
-            let (handle, id, state) = match origin {
-                Some(origin) => reader.packed_enter(origin)?,
-                None => (reader.varint()?, reader.varint()?, reader.state_and_data()?),
-            };
-            self.bind(handle, id)?;
-            tell(Event::Enter, id, &state);
-            ensure!(self.set.insert(id, state).is_none(), "a second enter of object {id}");
+            self.leave(Event::Leave, reader.varint()?, &mut tell)?;
         }
         for _ in 0..reader.varint()? {
-            let (id, state) = self.update(&mut reader)?;
+            self.rebind(reader, &mut tell)?;
+        }
+        self.enter_all(reader, is_packed(frame), &mut tell)?;
+        for _ in 0..reader.varint()? {
+            let head = reader.head()?;
+            let (id, state) = self.find(head.handle)?;
+            reader.update(head, state)?;
             tell(Event::Update, id, state);
         }
-        let news = self.read_extensions(reader, &mut tell)?;
-        let (least, brought) = (head.map_or(0, |head| head.least_updates), news.predicted_updates);
-        ensure!(brought >= least.into(), "its turns bring {brought} updates, and not {least}");
+        let news = self.extend(reader, &mut tell)?;
+        ensure!(news.predicted_updates >= least_updates, "its head counts too many updates");
         Ok(news)
     }
 
-    fn rebind(&mut self, reader: &mut Reader) -> Result<Option<(Event, u64)>> {
-        let (head, handle) = (reader.varint()?, reader.varint()?);
-        let id = if head == RESTATEMENT {
-            let id = reader.varint()?;
-            ensure!(self.handles.get(&handle) == Some(&id), "{id} is restated as another handle");
-            id
-        } else {
-            let id = self.take_position(head / 4)?;
-            self.bind(handle, id)?;
-            id
-        };
-        let held = self.set.get_mut(&id).context("a rebind out of the set")?;
-        let held_version = held.version;
-        match head % 4 {
-            0 => return Ok(None),
-            1 => {
-                reader.state(held)?;
-                undo_zigzag(held, true);
-            }
-            3 if head != RESTATEMENT => bail!("a carry of 3"),
-            _ => *held = reader.state_and_data()?,
-        }
-        let is_repeat = held.version == held_version && head != RESTATEMENT;
-        Ok(Some((if is_repeat { Event::Repeat } else { Event::Update }, id)))
+    fn find(&mut self, handle: i64) -> Result<(u64, &mut State)> {
+        let found = self.handles.get(&handle).and_then(|id| Some((*id, self.set.get_mut(id)?)));
+        found.with_context(|| format!("handle {handle} is not in the set"))
     }
 
-    /// A client would skip an unknown kind. To the audit it means that the documents are behind.
-    fn read_extensions(
-        &mut self,
-        mut reader: Reader,
-        tell: &mut impl FnMut(Event, u64, &State),
-    ) -> Result<News> {
-        let mut news = News::default();
-        while !reader.0.is_empty() {
-            let (kind, mut body) = (reader.varint()?, Reader(reader.counted()?));
-            match kind {
-                SETTINGS => {
-                    self.threshold = String::from_utf8(body.counted()?.to_vec())?;
-                    let is_decimal = parse_ratio(&self.threshold).is_some();
-                    ensure!(is_decimal || self.threshold.is_empty(), "a threshold is no decimal");
-                    self.layers.clear();
-                    while !body.0.is_empty() {
-                        self.layers.push(body.small()?);
-                    }
-                }
-                EVENTS => {
-                    news.dropped += body.varint()?;
-                    while !body.0.is_empty() {
-                        news.events.push((body.varint()?, Bytes::copy_from_slice(body.counted()?)));
-                    }
-                }
-                TURNS => news.predicted_updates += self.apply_turns(body.0, tell)?,
-                _ => bail!("an extension of kind {kind}, which is not defined"),
-            }
-        }
-        Ok(news)
-    }
-
-    fn take_position(&mut self, position: u64) -> Result<u64> {
-        let held = self.positions.get_mut(position as usize).and_then(Option::take);
-        held.with_context(|| format!("position {position} is not held"))
-    }
-
-    fn bind(&mut self, handle: u64, id: u64) -> Result<()> {
+    fn bind(&mut self, handle: i64, id: u64) -> Result<()> {
         ensure!(self.handles.insert(handle, id).is_none(), "handle {handle} is in use");
         Ok(())
     }
 
-    fn update(&mut self, reader: &mut Reader) -> Result<(u64, &State)> {
-        let (mut flags, mut changed) = (reader.fixed(1)? as u8, Vec::new());
-        if flags == PROPERTIES {
-            (changed, flags) = (reader.properties()?, reader.fixed(1)? as u8);
+    fn leave(&mut self, event: Event, name: i64, tell: Tell) -> Result<()> {
+        let names = if event == Event::Drop { &mut self.positions } else { &mut self.handles };
+        let gone = names.remove(&name).and_then(|id| self.set.remove_entry(&id));
+        let (id, state) = gone.with_context(|| format!("{event:?} {name} is not in the set"))?;
+        tell(event, id, &state);
+        Ok(())
+    }
+
+    fn rebind(&mut self, reader: &mut Reader, tell: Tell) -> Result<()> {
+        let head = reader.varint()?;
+        if head == RESTATEMENT {
+            let (handle, named, restated) = reader.enter()?;
+            let (id, state) = self.find(handle)?;
+            ensure!(id == named, "{named} is restated under the handle of {id}");
+            *state = restated;
+            tell(Event::Update, id, state);
+            return Ok(());
         }
-        let is_wide = flags & 3 == 3;
-        let head = if is_wide { 0 } else { reader.fixed(3)? << 8 | u32::from(flags) };
-        let handle = if is_wide { reader.varint()? } else { u64::from(head >> 12) };
-        let id = *self.handles.get(&handle).context("an update out of the set")?;
-        let state = self.set.get_mut(&id).context("an update after a leave")?;
-        if is_wide {
-            state.version = reader.varint()?;
-            reader.whole_place(flags, &mut state.place)?;
-            undo_zigzag(state, flags & Z != 0);
-        } else {
-            state.version += u64::from(head >> 6).wrapping_sub(state.version) % 64;
-            reader.brief_place(flags, &mut state.place)?;
+        let (position, carry, handle) = (head / 4, head % 4, reader.varint()?);
+        ensure!(carry != RESTATEMENT, "a carry is 3");
+        let id = self.positions.remove(&position).context("a position is not in the set")?;
+        self.bind(handle, id)?;
+        if carry != 0 {
+            let (_, state) = self.find(handle)?;
+            let held = state.version;
+            reader.state(state, carry == 2)?;
+            tell(if state.version == held { Event::Repeat } else { Event::Update }, id, state);
         }
-        if flags & YAW != 0 {
-            state.rotation.yaw = reader.fixed(2)?;
+        Ok(())
+    }
+
+    fn enter_all(&mut self, reader: &mut Reader, is_packed: bool, tell: Tell) -> Result<()> {
+        let mut earlier = EarlierEnters::default();
+        for _ in 0..reader.varint()? {
+            let (handle, id, state) =
+                if is_packed { reader.packed_enter(&mut earlier)? } else { reader.enter()? };
+            ensure!(!self.set.contains_key(&id), "{id} enters while it is in the set");
+            self.bind(handle, id)?;
+            tell(Event::Enter, id, self.set.entry(id).or_insert(state));
         }
-        if flags & TILT != 0 {
-            (state.rotation.pitch, state.rotation.roll) = (reader.fixed(2)?, reader.fixed(2)?);
+        Ok(())
+    }
+
+    fn extend(&mut self, reader: &mut Reader, tell: Tell) -> Result<News> {
+        let mut news = News::default();
+        while !reader.is_empty() {
+            let (kind, body) = (reader.varint()?, reader.counted()?);
+            match kind {
+                SETTINGS => self.read_settings(Reader::new(body))?,
+                EVENTS => news.read_events(Reader::new(body))?,
+                TURNS => {
+                    let mut bits = Bits::new(body);
+                    while bits.left() >= 8 {
+                        news.predicted_updates += self.take_turn(&mut bits, tell)?;
+                    }
+                    bits.finish()?;
+                }
+                _ => bail!("it has extension {kind}, which is not defined"),
+            }
         }
-        if flags & SIZE != 0 {
-            state.size_mm = reader.fixed(3)?;
+        Ok(news)
+    }
+
+    fn read_settings(&mut self, mut reader: Reader) -> Result<()> {
+        let text = str::from_utf8(reader.counted()?)?;
+        ensure!(text.is_empty() || parse_ratio(text).is_some(), "a threshold is {text:?}");
+        (self.threshold, self.layers) = (text.into(), Vec::new());
+        while !reader.is_empty() {
+            self.layers.push(reader.varint()? as u32);
         }
-        if is_wide && flags & DATA != 0 {
-            let parent = state.parent;
-            reader.data(state)?;
-            ensure!(state.parent == parent, "an update changes the parent of {id}");
+        ensure!(self.layers.len() <= MAX_LAYERS, "its settings have too many layers");
+        Ok(())
+    }
+
+    /// Returns how many updates the turn brings.
+    fn take_turn(&mut self, bits: &mut Bits, tell: Tell) -> Result<u64> {
+        let (number, empties) = (bits.bits(6)?, bits.flag()?);
+        let old = self.lists.remove(&number).filter(|_| !empties).unwrap_or_default();
+        let walked = self.walk(old, bits)?;
+        ensure!(walked.len() <= self.set.len(), "list {number} is longer than the set");
+        let mut updates = 0;
+        for (entry, _) in walked.iter().filter(|(_, is_touched)| *is_touched) {
+            let (id, state) = self.find(entry.handle())?;
+            if entry.update(state) {
+                tell(Event::Update, id, state);
+                updates += 1;
+            }
         }
-        if !changed.is_empty() {
-            state.properties = state.properties.with(&changed);
+        self.lists.insert(number, walked.into_iter().map(|(entry, _)| entry).collect());
+        Ok(updates)
+    }
+
+    /// Returns the new list. Each entry has whether it was changed or inserted.
+    fn walk(&mut self, list: Vec<Entry>, bits: &mut Bits) -> Result<Vec<(Entry, bool)>> {
+        let (mut walked, mut ahead) = (Vec::with_capacity(list.len()), list.into_iter());
+        loop {
+            let mut next = || ahead.next().context("a turn walks past its list's end");
+            let mut change = |manner, bits: &mut Bits| {
+                let mut entry = next()?;
+                entry.change(manner, bits).map(|()| (entry, true))
+            };
+            match bits.unary(6)? {
+                0 => walked.push(change(Manner::Plain, bits)?),
+                1 => walked.push((next()?, false)),
+                2 => walked.push(change(Manner::Abrupt, bits)?),
+                3 => walked.push(change(Manner::WithRemark, bits)?),
+                4 => {
+                    let handle = bits.number(15)?;
+                    walked.push((Entry::insert(handle, self.find(handle)?.1, bits)?, true));
+                }
+                5 => _ = next()?,
+                _ => break,
+            }
         }
-        Ok((id, state))
+        ensure!(ahead.next().is_none(), "a turn stops short of its list's end");
+        Ok(walked)
     }
 }
 
-struct Reader<'a>(&'a [u8]);
-
-impl<'a> Reader<'a> {
-    fn fixed(&mut self, bytes: usize) -> Result<u32> {
-        Ok(self.0.try_get_uint_le(bytes)? as u32)
-    }
-
-    fn varint(&mut self) -> Result<u64> {
-        Ok(prost::encoding::decode_varint(&mut self.0)?)
-    }
-
-    fn small(&mut self) -> Result<u32> {
-        Ok(self.varint()?.try_into()?)
-    }
-
-    fn take(&mut self, length: usize) -> Result<&'a [u8]> {
-        self.0.split_off(..length).context("it ends early")
-    }
-
-    fn counted(&mut self) -> Result<&'a [u8]> {
-        let length = self.varint()? as usize;
-        self.take(length)
-    }
-
-    fn data(&mut self, state: &mut State) -> Result<()> {
-        let head = self.varint()? as usize;
-        let (length, mask) = (head % 2048, head / 2048);
-        ensure!(length <= MAX_DATA_BYTES && mask < 0x20, "{length} bytes of data, and mask {mask}");
-        state.data = Bytes::copy_from_slice(self.take(length)?);
-        state.is_avatar = mask & 0x01 != 0;
-        state.parent = if mask & 0x02 != 0 { self.varint()? } else { 0 };
-        let properties = if mask & 0x04 != 0 { self.properties()? } else { Vec::new() };
-        state.properties = Properties::default().with(&properties);
-        state.layer = if mask & 0x08 != 0 { self.small()? } else { 0 };
-        state.control = (mask & 0x10 != 0).then(|| self.control()).transpose()?;
-        Ok(())
-    }
-
-    fn control(&mut self) -> Result<Control> {
-        let (flags, term) = (self.varint()?, self.varint()?);
-        let holder = (flags & 0x02 != 0).then(|| self.varint()).transpose()?;
-        Ok(Control { holder, is_claimable: flags & 0x01 != 0, term })
-    }
-
-    fn properties(&mut self) -> Result<Vec<Property>> {
-        let count = self.fixed(1)?;
-        let property = |_| {
-            let (number, value) = (self.fixed(1)?, Bytes::copy_from_slice(self.counted()?));
-            ensure!(number <= MAX_PROPERTY, "property {number}");
-            Ok(Property { number, value })
-        };
-        (0..count).map(property).collect()
-    }
-
-    fn state(&mut self, state: &mut State) -> Result<()> {
-        state.version = self.varint()?;
-        self.whole_place(Z, &mut state.place)?;
-        state.size_mm = self.small()?;
-        state.rotation =
-            Rotation { yaw: self.fixed(2)?, pitch: self.fixed(2)?, roll: self.fixed(2)? };
-        Ok(())
-    }
-
-    fn state_and_data(&mut self) -> Result<State> {
-        let mut state = State::default();
-        self.state(&mut state)?;
-        self.data(&mut state)?;
-        undo_zigzag(&mut state, true);
-        Ok(state)
-    }
-
-    fn whole_place(&mut self, flags: u8, place: &mut Place) -> Result<()> {
-        (place.x, place.y) = (self.small()?, self.small()?);
-        if flags & Z != 0 {
-            place.z = self.small()?;
+impl News {
+    fn read_events(&mut self, mut reader: Reader) -> Result<()> {
+        self.dropped += reader.varint()? as u64;
+        while !reader.is_empty() {
+            let (id, payload) = (reader.long()?, reader.counted()?);
+            ensure!(payload.len() <= MAX_DATA_BYTES, "an event is too long");
+            self.events.push((id, Bytes::copy_from_slice(payload)));
         }
         Ok(())
     }
-
-    fn brief_place(&mut self, flags: u8, place: &mut Place) -> Result<()> {
-        if flags & 3 != 0 {
-            let bits = if flags & 3 == 1 { 12 } else { 16 };
-            let both = self.fixed(bits as usize / 4)?;
-            place.x = nearest(place.x, both, bits);
-            place.y = nearest(place.y, both >> bits, bits);
-        }
-        if flags & Z != 0 {
-            place.z = nearest(place.z, self.fixed(2)?, 16);
-        }
-        Ok(())
-    }
-}
-
-/// An offset's varints are signed.
-fn undo_zigzag(state: &mut State, has_z: bool) {
-    if state.parent != 0 {
-        let Place { x, y, z } = &mut state.place;
-        for number in [x, y].into_iter().chain(has_z.then_some(z)) {
-            *number = (*number >> 1) ^ (*number & 1).wrapping_neg();
-        }
-    }
-}
-
-fn nearest(held: u32, low: u32, bits: u32) -> u32 {
-    let (held, half) = (i64::from(held), 1 << (bits - 1));
-    (held + (i64::from(low) - held + half).rem_euclid(2 * half) - half) as u32
 }

@@ -1,61 +1,76 @@
-//! An entry of a list: "Insertions", "The predictor" and "Changes" in `docs/reference/frames.md`.
+//! "Insertions", "The predictor" and "Changes" in `docs/reference/frames.md`, under that page's names.
 
 use std::ops::Range;
 
 use anyhow::{Result, ensure};
 
-use super::bits::{Bits, unzigzag, width};
-use super::nearest;
-use super::packed::{ABRUPT, REMARK};
-use crate::wire::{Place, Rotation};
+use super::bits::{Bits, nearest, next_version, unzigzag, width, wrap};
 use crate::world::State;
 
 const X: usize = 0;
 const Y: usize = 1;
 const Z: usize = 2;
 const YAW: usize = 3;
-const PITCH: usize = 4;
-const ROLL: usize = 5;
-/// The fields of each part.
-const PARTS: [Range<usize>; 5] = [X..Z, Z..YAW, YAW..PITCH, PITCH..ROLL, ROLL..6];
-const STEERED: usize = 15;
-const NOISE: [i64; 13] = [0, 3, 5, 6, 8, 9, 9, 10, 10, 11, 11, 12, 12];
-const GAIN: [i64; 13] = [0, 32, 19, 13, 9, 7, 5, 4, 4, 3, 2, 2, 2];
+const ANGLES: Range<usize> = YAW..6;
+const PARTS: [Range<usize>; 5] = [0..2, 2..3, 3..4, 4..5, 5..6];
+const STEERED: i64 = 15;
+/// Both begin at age 1.
+const NOISE: [i64; 12] = [3, 5, 6, 8, 9, 9, 10, 10, 11, 11, 12, 12];
+const GAIN: [i64; 12] = [32, 19, 13, 9, 7, 5, 4, 4, 3, 2, 2, 2];
 
-pub struct Entry {
-    pub handle: u64,
-    pub version: u64,
-    size_mm: u32,
+#[derive(Clone, Copy)]
+pub(super) enum Manner {
+    Plain,
+    Abrupt,
+    WithRemark,
+}
+
+pub(super) struct Entry {
+    handle: i64,
+    version: i64,
+    size_mm: i64,
     stride: i64,
-    age: usize,
+    age: i64,
     rests: [i64; 5],
     fields: [Field; 6],
 }
 
 #[derive(Clone, Copy)]
 struct Field {
-    is_angle: bool,
-    value: u32,
-    /// What the last change in which it was coded added to it.
-    delta: i64,
+    value: i64,
     speed: i64,
     lag: i64,
     scale: i64,
+    /// In the present change, if it is coded.
+    delta: Option<i64>,
+}
+
+impl Field {
+    fn new(field: usize, value: i64) -> Self {
+        let scale = if ANGLES.contains(&field) { 78 } else { 40 };
+        Self { value, speed: 0, lag: 0, scale, delta: None }
+    }
+
+    fn order(self) -> i64 {
+        self.scale >> 3
+    }
+
+    fn rescale(&mut self, width: i64, rate: i64) {
+        self.scale += ((8 * width.min(15) - self.scale) * rate + 8) >> 4;
+    }
 }
 
 impl Entry {
-    /// Reads the rest of an insertion, after its handle.
-    pub fn insert(handle: u64, held: &State, bits: &mut Bits) -> Result<Self> {
-        let (Place { x, y, z }, Rotation { yaw, pitch, roll }) = (held.place, held.rotation);
-        let values = [x, y, z, yaw, pitch, roll];
+    /// Reads the rest of an insertion, whose handle names the object that is `held`.
+    pub fn insert(handle: i64, held: &State, bits: &mut Bits) -> Result<Self> {
         let mut entry = Self {
             handle,
-            version: held.version,
-            size_mm: held.size_mm,
+            version: held.version as i64,
+            size_mm: held.size_mm.into(),
             stride: 1,
             age: 0,
             rests: [0, 1, 1, 2, 2],
-            fields: std::array::from_fn(|index| Field::new(index >= YAW, values[index])),
+            fields: std::array::from_fn(|field| Field::new(field, held.fields()[field])),
         };
         entry.read_state(bits)?;
         if bits.flag()? {
@@ -64,242 +79,251 @@ impl Entry {
         Ok(entry)
     }
 
-    /// Gives an object its state.
-    pub fn copy_to(&self, state: &mut State) {
-        let [x, y, z, yaw, pitch, roll] = self.fields.map(|field| field.value);
-        (state.version, state.size_mm) = (self.version, self.size_mm);
-        (state.place, state.rotation) = (Place { x, y, z }, Rotation { yaw, pitch, roll });
+    pub fn handle(&self) -> i64 {
+        self.handle
     }
 
-    pub fn change(&mut self, symbol: i64, bits: &mut Bits) -> Result<()> {
-        let (jolts, wakes, version) = match symbol {
-            REMARK => self.read_remark(bits)?,
-            ABRUPT => (true, self.age == STEERED, None),
-            _ => (false, false, None),
-        };
-        self.version = version.unwrap_or(self.version + self.stride as u64);
-        let mut coded = [false; 6];
-        for (part, rest) in PARTS.into_iter().zip(self.rests) {
-            let is_asked = rest == 1 || rest == 2 && wakes;
-            let is_coded = if is_asked { bits.flag()? } else { rest == 0 };
-            coded[part.clone()].fill(is_coded);
-            if is_asked && !is_coded {
-                for field in &mut self.fields[part] {
-                    *field = Field::new(field.is_angle, field.value);
-                }
-            }
+    /// Gives an object this entry's state, if that is newer.
+    pub fn update(&self, object: &mut State) -> bool {
+        let is_newer = self.version as u64 > object.version;
+        if is_newer {
+            (object.version, object.size_mm) = (self.version as u64, self.size_mm as u32);
+            object.set_fields(self.fields.map(|it| it.value));
         }
-        if self.age == STEERED {
-            self.read_steered(coded, bits)?;
-        } else {
-            self.read_straight(coded, jolts, bits)?;
-        }
-        self.rests = PARTS.map(|part| match coded[part.start] {
-            false => 2,
-            true => self.fields[part].iter().all(|field| field.delta == 0).into(),
-        });
-        Ok(())
+        is_newer
     }
 
     fn read_state(&mut self, bits: &mut Bits) -> Result<()> {
-        match bits.bits(3)? {
+        self.version = match bits.bits(3)? {
             0 => return Ok(()),
-            7 => self.version = bits.long(4)?,
-            c => self.version += (bits.bits(c)? - self.version as i64).rem_euclid(1 << c) as u64,
-        }
-        for part in [X..Z, Z..YAW] {
+            7 => bits.long(4)?,
+            count => next_version(self.version, bits.bits(count)?, count),
+        };
+        let mut values = self.fields.map(|it| it.value);
+        for part in &PARTS[..2] {
             let w = bits.bits(4)?;
-            for field in &mut self.fields[part] {
-                field.value = match w {
-                    0 => field.value,
-                    15 => bits.bits(32)? as u32,
-                    _ => nearest(field.value, bits.bits(w + 3)? as u32, w as u32 + 3),
+            for value in &mut values[part.clone()] {
+                *value = match w {
+                    0 => *value,
+                    15 => bits.bits(32)?,
+                    _ => nearest(*value, bits.bits(w + 3)?, w + 3),
                 };
             }
         }
         let (has_yaw, has_tilt, has_size) = (bits.flag()?, bits.flag()?, bits.flag()?);
-        for (angle, is_present) in [(YAW, has_yaw), (PITCH, has_tilt), (ROLL, has_tilt)] {
-            if is_present {
-                self.fields[angle].value = bits.bits(16)? as u32;
-            }
-        }
+        bits.angles(has_yaw, has_tilt, &mut values)?;
         if has_size {
-            self.size_mm = bits.number(10)? as u32;
+            self.size_mm = bits.number(10)?;
         }
+        self.fields.iter_mut().zip(values).for_each(|(field, value)| field.value = value);
         Ok(())
     }
 
     fn read_predictor(&mut self, bits: &mut Bits) -> Result<()> {
-        self.set_stride(bits.number(1)? + 1)?;
-        self.age = bits.bits(4)? as usize;
-        ensure!(!matches!(self.age, 13 | 14), "an age of {}", self.age);
+        self.set_stride(bits.number(2)? + 1)?;
+        self.age = bits.bits(4)?;
+        ensure!(!matches!(self.age, 13 | 14), "an age is {}", self.age);
         for rest in &mut self.rests {
             *rest = bits.unary(2)?;
         }
-        let moving = PARTS.into_iter().zip(self.rests).filter(|&(_, rest)| rest < 2);
-        for index in moving.flat_map(|(part, _)| part) {
+        let awake = PARTS.into_iter().zip(self.rests).filter(|(_, rest)| *rest < 2);
+        for index in awake.flat_map(|(part, _)| part) {
+            let base = self.fields[if index == Y { X } else { index }].scale;
             let field = &mut self.fields[index];
-            field.scale = bits.bits(7)?;
-            field.speed = bits.signed([9, 9, 4, 6, 6, 6][index])?;
-            if self.age != STEERED {
-                field.lag = bits.signed(field.order() + 2)?;
+            field.scale = (base + bits.signed(3)?).rem_euclid(128);
+            field.speed = bits.signed([8, 8, 3, 6, 6, 6][index])?;
+            if self.age != STEERED && (index >= Z || self.age >= 2) {
+                field.lag = bits.signed(field.order())?;
             }
         }
         Ok(())
     }
 
-    /// Gives whether it jolts, whether it wakes, and the version if it sets one.
-    fn read_remark(&mut self, bits: &mut Bits) -> Result<(bool, bool, Option<u64>)> {
+    fn set_stride(&mut self, stride: i64) -> Result<()> {
+        ensure!((1..=255).contains(&stride), "a stride is {stride}");
+        self.stride = stride;
+        Ok(())
+    }
+
+    pub fn change(&mut self, manner: Manner, bits: &mut Bits) -> Result<()> {
+        let (jolts, wakes, version) = match manner {
+            Manner::Plain => (false, false, None),
+            Manner::Abrupt => (true, self.age == STEERED, None),
+            Manner::WithRemark => self.read_remark(bits)?,
+        };
+        self.version = version.unwrap_or(self.version + self.stride);
+        for (part, rest) in PARTS.into_iter().zip(self.rests) {
+            let is_asked = rest == 1 || rest == 2 && wakes;
+            let is_coded = rest == 0 || is_asked && bits.flag()?;
+            for index in part {
+                if is_asked && !is_coded {
+                    self.fields[index] = Field::new(index, self.fields[index].value);
+                }
+                self.fields[index].delta = is_coded.then_some(0);
+            }
+        }
+        match self.age {
+            STEERED => self.steered(bits)?,
+            _ => self.straight(jolts, bits)?,
+        }
+        self.rests = PARTS.map(|part| match &self.fields[part] {
+            [Field { delta: None, .. }, ..] => 2,
+            fields => fields.iter().all(|it| it.delta == Some(0)).into(),
+        });
+        Ok(())
+    }
+
+    /// Returns whether the change jolts, whether it wakes, and any version that it sets.
+    fn read_remark(&mut self, bits: &mut Bits) -> Result<(bool, bool, Option<i64>)> {
         let form = bits.unary(2)?;
         if form == 0 || form == 2 && bits.flag()? {
             let k = if self.age == 0 || self.stride > 4 { 4 } else { 0 };
             self.set_stride(self.stride + unzigzag(1 + bits.number(k)?))?;
         }
         let jolts = bits.flag()?;
-        if form != 2 {
+        if form < 2 {
             return Ok((jolts, form == 1 || jolts && self.age == STEERED, None));
         }
         let wakes = bits.flag()?;
         if bits.flag()? {
             self.age = if self.age == STEERED { 1 } else { STEERED };
-            for field in &mut self.fields {
-                field.lag = 0;
-            }
+            self.fields.iter_mut().for_each(|it| it.lag = 0);
         }
         if bits.flag()? {
-            self.size_mm = bits.number(10)? as u32;
+            self.size_mm = bits.number(10)?;
         }
-        Ok((jolts, wakes, bits.flag()?.then(|| bits.long(4)).transpose()?))
+        Ok((jolts, wakes, if bits.flag()? { Some(bits.long(4)?) } else { None }))
     }
 
-    fn set_stride(&mut self, stride: i64) -> Result<()> {
-        ensure!((1..=255).contains(&stride), "a stride of {stride}");
-        self.stride = stride;
-        Ok(())
+    fn is_coded(&self, field: usize) -> bool {
+        self.fields[field].delta.is_some()
     }
 
-    fn read_steered(&mut self, coded: [bool; 6], bits: &mut Bits) -> Result<()> {
+    /// The page's `move`. Returns the delta.
+    fn shift(&mut self, field: usize, guess: i64, miss: i64) -> i64 {
+        let size = if ANGLES.contains(&field) { 16 } else { 32 };
+        let (delta, field) = (wrap(guess + unzigzag(miss), size), &mut self.fields[field]);
+        (field.value, field.delta) = (wrap(field.value + delta, size), Some(delta));
+        delta
+    }
+
+    fn steered(&mut self, bits: &mut Bits) -> Result<()> {
         let even = 1024 * self.stride;
         let mut pace = even;
-        if coded[X] {
-            let is_y_faster = self.fields[Y].speed.abs() > self.fields[X].speed.abs();
-            let (fast, slow) = if is_y_faster { (Y, X) } else { (X, Y) };
+        if self.is_coded(X) {
+            let is_y_fast = self.fields[Y].speed.abs() > self.fields[X].speed.abs();
+            let (fast, slow) = if is_y_fast { (Y, X) } else { (X, Y) };
             let speed = self.fields[fast].speed;
-            self.steer(fast, X, even, bits)?;
+            let delta = self.steer(fast, X, even, bits)?;
             if speed.abs() > 32 {
-                pace = (4096 * self.fields[fast].delta / speed).clamp(-65535, 65535);
+                pace = (4096 * delta / speed).clamp(-65535, 65535);
             }
             self.steer(slow, Y, pace, bits)?;
         }
-        for index in (Z..=ROLL).filter(|&index| coded[index]) {
-            self.steer(index, index, if index == Z { pace } else { even }, bits)?;
+        for field in Z..ANGLES.end {
+            if self.is_coded(field) {
+                self.steer(field, field, if field == Z { pace } else { even }, bits)?;
+            }
         }
         Ok(())
     }
 
-    fn steer(&mut self, index: usize, by: usize, pace: i64, bits: &mut Bits) -> Result<()> {
-        let miss = bits.rice(self.fields[by].order(), 2)?;
+    fn steer(&mut self, field: usize, by: usize, pace: i64, bits: &mut Bits) -> Result<i64> {
+        let miss = bits.number(self.fields[by].order())?;
+        let delta = self.shift(field, (self.fields[field].speed * pace + 2048) >> 12, miss);
         self.fields[by].rescale(width(miss), 7);
-        let field = &mut self.fields[index];
-        field.advance((field.speed * pace + 2048) >> 12, miss);
-        field.speed = short(if field.is_angle { 2 } else { 4 } * field.delta / self.stride);
+        let quarters = if ANGLES.contains(&field) { 2 } else { 4 };
+        self.fields[field].speed = short(quarters * delta / self.stride);
+        Ok(delta)
+    }
+
+    /// Reading one field changes no other's, so this needn't be worked out beforehand.
+    fn expected(&self, field: usize) -> i64 {
+        self.fields[field].speed * self.stride + self.fields[field].lag
+    }
+
+    fn guess(&self, field: usize) -> i64 {
+        (self.expected(field) + 2) >> 2
+    }
+
+    fn straight(&mut self, jolts: bool, bits: &mut Bits) -> Result<()> {
+        let starts = self.is_coded(X) && (jolts || self.age == 0);
+        let (corners, speeds) =
+            (self.age > 0 && self.stride > 1, [X, Y].map(|it| self.fields[it].speed));
+        if starts {
+            self.start_line(bits)?;
+        } else if self.is_coded(X) {
+            let age = self.age as usize;
+            for field in [X, Y] {
+                self.follow(field, NOISE[age - 1], GAIN[age - 1], bits)?;
+            }
+            self.age = (self.age + 1).min(12);
+        }
+        for field in Z..ANGLES.end {
+            if !self.is_coded(field) {
+                continue;
+            }
+            if field == YAW && starts && bits.flag()? {
+                self.leap(bits.bits(16)?, corners.then_some(speeds));
+            } else {
+                self.follow(field, 9, 1, bits)?;
+            }
+        }
         Ok(())
     }
 
-    fn read_straight(&mut self, coded: [bool; 6], jolts: bool, bits: &mut Bits) -> Result<()> {
-        let (age, stride) = (self.age, self.stride);
-        let starts = coded[X] && (jolts || age == 0);
-        let [x, y, ..] = &mut self.fields;
-        if starts {
-            let most = x.expected(stride).abs().max(y.expected(stride).abs());
-            let k = if age == 0 { 6 + width(stride) } else { width(most >> 3).max(9) };
-            for field in [x, y] {
-                field.advance_along_line(bits.number(k)?, stride);
-                field.restart_line(stride);
-                field.scale = (field.scale + if age == 1 { 4 } else { 0 }).min(120);
-            }
-            self.age = 1;
-        } else if coded[X] {
-            self.follow(X, NOISE[age], GAIN[age], bits)?;
-            self.follow(Y, NOISE[age], GAIN[age], bits)?;
-            self.age = (age + 1).min(12);
+    /// At a corner, the speeds of x and y from before the change turn with the yaw.
+    fn leap(&mut self, miss: i64, speeds: Option<[i64; 2]>) {
+        self.shift(YAW, self.guess(YAW), miss);
+        (self.fields[YAW].speed, self.fields[YAW].lag) = (0, 0);
+        if let Some([x, y]) = speeds {
+            let (sin, cos) = (sine(unzigzag(miss)), sine(unzigzag(miss) + 16384));
+            self.fields[X].speed = wrap((x * cos - y * sin + 2048) >> 12, 16);
+            self.fields[Y].speed = wrap((x * sin + y * cos + 2048) >> 12, 16);
         }
-        for index in (Z..=ROLL).filter(|&index| coded[index]) {
-            if index == YAW && starts && bits.flag()? {
-                let field = &mut self.fields[YAW];
-                field.advance_along_line(bits.bits(16)?, stride);
-                (field.speed, field.lag) = (0, 0);
-            } else {
-                self.follow(index, 9, 1, bits)?;
-            }
+    }
+
+    fn start_line(&mut self, bits: &mut Bits) -> Result<()> {
+        let k = match self.age {
+            0 => 6 + width(self.stride),
+            _ => width(self.expected(X).abs().max(self.expected(Y).abs()) >> 3).max(9),
+        };
+        for index in [X, Y] {
+            let delta = self.shift(index, self.guess(index), bits.number(k)?);
+            let field = &mut self.fields[index];
+            (field.speed, field.lag) = (short(4 * delta / self.stride), 0);
+            field.scale = (field.scale + if self.age == 1 { 4 } else { 0 }).min(120);
         }
+        self.age = 1;
         Ok(())
     }
 
     fn follow(&mut self, index: usize, noise: i64, gain: i64, bits: &mut Bits) -> Result<()> {
+        let (expected, guess) = (self.expected(index), self.guess(index));
+        let order = self.fields[index].order();
+        let miss = bits.number(order)?;
+        let delta = self.shift(index, guess, miss);
         let field = &mut self.fields[index];
-        let miss = bits.rice(field.order(), 3)?;
-        let error = field.advance_along_line(miss, self.stride);
-        if !field.is_surprise(miss) {
-            field.fit(error, self.stride, noise, gain);
-        } else if field.is_angle && self.age == 1 {
-            (field.speed, field.lag) = (0, 0);
+        if width(miss) > order + 3 {
+            let stops = ANGLES.contains(&index) && self.age == 1;
+            (field.speed, field.lag) = (if stops { 0 } else { short(4 * delta / self.stride) }, 0);
         } else {
-            field.restart_line(self.stride);
+            let error = 4 * (guess + unzigzag(miss)) - expected;
+            let weight = (gain * (4096 / self.stride)) >> 6;
+            field.speed = wrap(field.speed + ((weight * error + 2048) >> 12), 16);
+            field.lag = wrap((8 - noise * error) >> 4, 16);
         }
-        field.rescale(width(miss).min(field.order() + 3), 2);
+        field.rescale(width(miss).min(order + 3), 2);
         Ok(())
     }
 }
 
-impl Field {
-    fn new(is_angle: bool, value: u32) -> Self {
-        Self { is_angle, value, delta: 0, speed: 0, lag: 0, scale: if is_angle { 78 } else { 40 } }
-    }
-
-    fn order(&self) -> i64 {
-        self.scale >> 3
-    }
-
-    fn is_surprise(&self, miss: i64) -> bool {
-        width(miss) > self.order() + 3
-    }
-
-    /// The document's `move`.
-    fn advance(&mut self, guess: i64, miss: i64) {
-        let sum = guess + unzigzag(miss);
-        self.delta = if self.is_angle { (sum as i16).into() } else { (sum as i32).into() };
-        let value = i64::from(self.value) + self.delta;
-        self.value = if self.is_angle { (value as u16).into() } else { value as u32 };
-    }
-
-    fn expected(&self, stride: i64) -> i64 {
-        self.speed * stride + self.lag
-    }
-
-    /// Gives the `error` that a fit takes.
-    fn advance_along_line(&mut self, miss: i64, stride: i64) -> i64 {
-        let expected = self.expected(stride);
-        let guess = (expected + 2) >> 2;
-        self.advance(guess, miss);
-        4 * (guess + unzigzag(miss)) - expected
-    }
-
-    fn restart_line(&mut self, stride: i64) {
-        (self.speed, self.lag) = (short(4 * self.delta / stride), 0);
-    }
-
-    fn fit(&mut self, error: i64, stride: i64, noise: i64, gain: i64) {
-        let gained = (((gain * (4096 / stride)) >> 6) * error + 2048) >> 12;
-        self.speed = ((self.speed + gained) as i16).into();
-        self.lag = (((8 - noise * error) >> 4) as i16).into();
-    }
-
-    fn rescale(&mut self, width: i64, rate: i64) {
-        self.scale += ((8 * width.min(15) - self.scale) * rate + 8) >> 4;
-    }
+fn sine(angle: i64) -> i64 {
+    let angle = wrap(angle, 16);
+    let parabola = (angle * (32768 - angle.abs())) >> 16;
+    (parabola * (3200 + ((7 * parabola.abs()) >> 5))) >> 12
 }
 
-fn short(number: i64) -> i64 {
-    number.clamp(-32768, 32767)
+fn short(value: i64) -> i64 {
+    value.clamp(i16::MIN.into(), i16::MAX.into())
 }

@@ -1,6 +1,7 @@
 //! The decoder against the public vectors, as any client's author would check one.
 
 use super::*;
+use crate::wire::Rotation;
 
 const VECTORS: &str = include_str!("../../../../crates/protocol/vectors/frames.txt");
 

@@ -1,4 +1,4 @@
-//! Viewers. They walk, ride, talk, hide, teleport, log out and in, log in twice, vanish, and lie about their sets.
+//! Viewers. They walk, dress, ride, talk, hide, teleport, log out and in, log in twice, vanish, and lie about their sets.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,12 +9,13 @@ use tokio::task::JoinSet;
 use super::route::Route;
 use super::{
     FIRST_AVATAR, LAYERS, PATIENCE_US, Stage, accomplish, be_closed, builder, emit, fork, layer,
-    properties, rotation, step, threshold, wait_until, whole,
+    payload, properties, rotation, step, threshold, wait_until, whole,
 };
 use crate::client::{Lie, Session};
 use crate::eye::CAMERA_LAYER;
 use crate::record::{Ending, Log, MS};
-use crate::wire::{Change, Read, change::Verb, request::Kind};
+use crate::wire::{Change, Garment, Read, change::Verb, request::Kind};
+use crate::world::SLOTS;
 
 const TICK_US: u64 = 100 * MS;
 const TICKS_PER_TELEPORT: u32 = 150;
@@ -47,6 +48,7 @@ impl Life {
             layer: is_camera.then_some(CAMERA_LAYER),
             layers: (1..=LAYERS).filter(|_| rng.random_bool(0.5)).collect(),
             threshold: rng.random_bool(0.1).then(|| threshold(rng)),
+            outfit: if is_camera { Vec::new() } else { garments(rng) },
             ..whole(Verb::Login, avatar, self.route.place_now(), size_mm, rng)
         };
         accomplish(&mut self.session, login).await
@@ -82,6 +84,7 @@ impl Life {
             2..8 => Change { properties: properties(rng), ..update },
             8 if may_ride => return self.board_or_alight().await,
             9..20 if self.is_riding => return self.board_or_alight().await,
+            20..24 if !is_camera => Change { outfit: garments(rng), ..update },
             _ => emit(avatar, rng),
         };
         self.session.submit(vec![change]);
@@ -99,6 +102,20 @@ impl Life {
         }
         self.is_riding ^= accomplish(&mut self.session, change).await;
     }
+}
+
+/// Puts on or takes off up to three of four garments.
+fn garments(rng: &mut StdRng) -> Vec<Garment> {
+    let count = rng.random_range(0..4);
+    let garment = |_| {
+        let slot = rng.random_range(0..4) * (SLOTS - 1) / 3;
+        if rng.random_bool(0.3) {
+            return Garment { slot, ..Garment::default() };
+        }
+        let (offset, rotation) = (Some(builder::offset(2000, rng)), Some(rotation(rng)));
+        Garment { slot, offset, rotation, size_mm: rng.random_range(1..5000), data: payload(rng) }
+    };
+    (0..count).map(garment).collect()
 }
 
 fn route(stage: &Stage, avatar: u64, rng: &mut StdRng) -> Route {
