@@ -74,3 +74,35 @@ impl From<Rulings> for Bans {
         Self { rulings, positions }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::WriterId;
+
+    fn set(bans: &mut Bans, account: usize, until_s: u64) -> Ban {
+        let account = account.to_string().as_str().into();
+        let ban = Ban { account, until_s, reason: String::new() };
+        bans.set(&ban, (Stamp(1), WriterId(2)), Stamp(1));
+        ban
+    }
+
+    #[test]
+    fn a_ban_can_be_lifted_after_a_snapshot() {
+        let mut bans = Bans::default();
+        set(&mut bans, 7, u64::MAX);
+        let mut bans: Bans = postcard::from_bytes(&postcard::to_stdvec(&bans).unwrap()).unwrap();
+        let lifted = set(&mut bans, 7, 0);
+        assert_eq!(bans.after(Stamp(0)).bans, [lifted]);
+    }
+
+    #[test]
+    fn only_the_page_that_ends_the_list_is_the_last() {
+        let mut bans = Bans::default();
+        let all = Vec::from_iter((0..=PAGE_BANS).map(|account| set(&mut bans, account, u64::MAX)));
+        let first = bans.after(Stamp(0));
+        let second = bans.after(first.cursor);
+        assert_eq!((first.is_last, second.is_last), (false, true));
+        assert_eq!([first.bans, second.bans].concat(), all);
+    }
+}

@@ -66,6 +66,18 @@ fn servers_run_on_without_a_lost_directory_and_fill_it_only_on_command() {
 }
 
 #[test]
+fn the_command_takes_the_newest_ledger_that_any_server_has() {
+    in_any_order(|cluster| {
+        cluster.kill(&[2]);
+        cluster.start(3);
+        cluster.run(10);
+        let newcomer = cluster.ledger().id_of("s3").expect("it has joined");
+        cluster.start_over(BTreeMap::new(), &ALL);
+        assert_eq!(cluster.restore(IfMissing::Proceed).unwrap().id_of("s3"), Some(newcomer));
+    });
+}
+
+#[test]
 fn the_command_picks_no_side_and_leaves_no_server_out_unasked() {
     let live = &mut Cluster::found(1, 3);
     let mut drill = drill_of(live, &[0], false);
