@@ -5,7 +5,7 @@ use meridian_protocol::{
     Features,
     wire::{Notice, request::Kind},
 };
-use meridian_world::{Change, Edit};
+use meridian_world::{Change, Edit, Patch, Place, Rotation};
 
 use crate::stage::*;
 
@@ -115,6 +115,17 @@ fn no_move_is_merged_across_a_teleport_or_another_change_to_its_object() {
     submit(&mut stage, [other(step_to(2)), step_to(far + 1), step_to(u32::MAX)]);
     stage.say("a", credit(0));
     assert_eq!(heard(&mut stage, "a"), ["3 for [2]; 5; 6; 7; 8 for [4]; 9"]);
+}
+
+#[test]
+fn a_turn_is_replaced_only_by_another_turn() {
+    let mut stage = without_credit();
+    let (place, rotation) = (Some(Place::default()), Some(Rotation::default()));
+    let edit = Edit::Update(Patch { place, rotation, ..Patch::default() });
+    let turn = Change { edit, ..step_to(0) };
+    submit(&mut stage, [step_to(1), turn.clone(), turn, step_to(2)]);
+    stage.say("a", credit(0));
+    assert_eq!(heard(&mut stage, "a"), ["4 for [2, 3]; 5"]);
 }
 
 #[test]
