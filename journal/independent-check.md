@@ -336,3 +336,50 @@ We read the record layer against RFC 8446 and RFC 5246. A client's goodbye was n
 An alert in the middle of a handshake message is now refused. A renegotiation doesn't succeed, as before, but now ends the connection.
 
 OpenSSL 3.0 was served with all six ciphers, key updates, records padded to 16 kB, a retried hello and resumed sessions. So were Go, Chromium and HAProxy 2.6, each with both versions. Two new fuzzers found nothing in 300,000 inputs each.
+
+## Those alarms, traced
+
+### The joins lost nothing
+
+We could not show from the first report that its `lost` was false, since it had no record. So we made a copy of the second client that, if it has to scan an unsettled world, judges the record as it then stands.
+It then waits until every change is answered, scans again, and judges the same run by the same rules.
+
+| 1e8e0063, seed 3345779751: a drain of one server in nine, with 0.6 cores for all | `lost` | `two_owners` | `wrong_state` | `flicker` | `diverged` |
+| --- | --- | --- | --- | --- | --- |
+| scanned with 870 changes unanswered | 65 | 7 | 1 | 2 | 363 |
+| scanned once they were answered | 0 | 0 | 0 | 0 | 0 |
+
+So the client takes a change that is made but not yet answered for a loss. The first run was scanned in the same state, though its 96 can't be matched one by one.
+It took five attempts to starve a run enough and not too much: two stopped within two faults, and two settled in time.
+
+One of those, the whole plan on 0e3fcdbf, reported `lost=1`. A rider's v535 came from its vehicle's deletion, sent at 126.07 s. The client gave it to an unanswered step off that vehicle, sent at 128.16 s, though v536 had been seen at 126.91 s.
+
+**Another found a real fault.** With six servers and the clients on one core, two viewers got no Greeting for 40 s, and their avatars expired. An overload must never end an avatar.
+A grace now begins again while most servers are slow, and a long line of callers is served from its end.
+
+### Riders' events, and sessions that lingered
+
+The client dates each version by when it was submitted, which is wrong by seconds in an overload. In all three records, the rider was aboard and within 2 m while the event was under way.
+
+| the client thought that the rider | in fact |
+| --- | --- |
+| had been logged in elsewhere | That login was made over 2 s after it was submitted |
+| was still 337 m from the vehicle's centre | A frame shows it at 0.9 m, five versions of the vehicle before the event |
+| had not boarded | It boarded during the 4.7 s in which the event awaited its answer |
+
+A session learns of a takeover from an answer, so it lingers for as long as answers take. The worst of 15 in the dense storm lingered for 41 s. Its next change waited 37 s for its answer, and the Close came with that.
+The others took 2 to 9 s. No superseded change was made.
+
+### 0.1.0's bench with these servers
+
+A bench of 0.1.0 creates the world with its own code. That skips reports in a directory format that it doesn't know, and so finds no server. This release's bench has the servers' own program do it, and works with those of 0.1.0.
+0.1.0's guides offer `--server-binary` for older servers, and say to upgrade the commands with the servers. So nothing was changed. To compare two releases, run the newer one's bench.
+
+## The audit learns rules, calls and outfits
+
+The audit had checked none of these. [Its page](../proof/audit/README.md) has the new load and the two new results, `Exceeded` and `WrongTalk`.
+On 0e3fcdbf it found, nine times in one run, the known bug that a server which starts while region 0 is stopped knows no bans.
+
+Its decoder had been changed along with the encoder, so it was written anew, for plain frames too, from [frames.md](../docs/reference/frames.md) and the old one's signatures.
+It was written from the page as it stood, and then brought up to the final page. Three vectors failed. Two were changes to the format that we had overlooked, and that the page states.
+The third gives property 64 a value of one byte. The page didn't list a garment that ends early among the errors.

@@ -39,3 +39,27 @@ The machine was overloaded, so a timeout may not mean that the mutant hung. Of t
 - We read the rest as sizes, capacities, limits that are off by one, and matters of timing. We didn't prove each harmless.
 
 The samples are 6 to 50% of each crate, and about one mutant in seven was missed. So the rest surely hide more gaps.
+
+## Bugs planted in the new code of 0.2.0
+
+Fourteen were written by hand, before their tests were read. Twelve were built into one program and switched on by a variable, which saved a build for each.
+
+| part | bug | caught by |
+| --- | --- | --- |
+| rules | A reserved outfit isn't enforced | `region/tests/rules.rs` |
+| parcels | A parcel in force is forgotten after the retry limit | `region/tests/rules.rs` |
+| bans | A snapshot loses the index of bans | **nothing** |
+| bans | The first page of bans is called the last | **nothing** |
+| calls | Any service may answer a call | `talk` |
+| calls | A message ignores whose connection it is given to | `talk` |
+| packed frames | An insertion has no bit for a coordinate's sign | `protocol` |
+| credit | A move that doesn't turn replaces one that does | **nothing** |
+| credit | The last move that was sent may be replaced | It changes nothing, since each round also seals its moves |
+| liveness | Each question puts off a peer's silence | `mesh` |
+| identity | Any process counts as the one that was found at an address | `server/src/peers` |
+| identity | `restore-directory` takes the oldest ledger | **nothing** |
+| exports | A record's second change leaks into a cut | `region/tests/cuts.rs` |
+| exports | An export drops `forbids_teleports` | `backup` |
+
+**Four of the thirteen real bugs got past their crates' tests.** Those of bans and of the restore also passed `session`, `node`, and the real servers' tests of operating and of rules. The simulator was not tried on any.
+Each of the four now has a test that fails with it, and a patch for `scripts/plant`. The code was right in all four places.
