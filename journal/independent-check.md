@@ -380,6 +380,9 @@ A bench of 0.1.0 creates the world with its own code. That skips reports in a di
 The audit had checked none of these. [Its page](../proof/audit/README.md) has the new load and the two new results, `Exceeded` and `WrongTalk`.
 On 0e3fcdbf it found, nine times in one run, the known bug that a server which starts while region 0 is stopped knows no bans.
 
+It raised one false alarm, as `FalseWatch`. After a long stop the lying viewer had counted so many quiet messages that it gave up in the millisecond in which it began to lie, before any Watch.
+That count now starts afresh, so the lie is really told.
+
 Its decoder had been changed along with the encoder, so it was written anew, for plain frames too, from [frames.md](../docs/reference/frames.md) and the old one's signatures.
 It was written from the page as it stood, and then brought up to the final page. Three vectors failed. Two were changes to the format that we had overlooked, and that the page states.
 The third gives property 64 a value of one byte. The page didn't list a garment that ends early among the errors.

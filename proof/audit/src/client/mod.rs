@@ -206,6 +206,7 @@ impl Session {
     /// Closes its connection, and sends a false Watch on every later one. It must hold something.
     pub fn start_lying(&mut self, lie: Lie) {
         (self.connection, self.redirection, self.lie) = (None, None, Some(lie));
+        self.quiet_messages = 0;
         self.note(Entry::Lied(format!("{lie:?}")));
     }
 
