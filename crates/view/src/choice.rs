@@ -8,7 +8,7 @@ use std::hint::select_unpredictable;
 
 use meridian_index::{
     Candidates, Counter, Key, LOTS, Mask, Masks, Outline, SEATS, Seat, Seats, Slot, accelerated,
-    each_seat,
+    each_seat, prefetch,
 };
 use meridian_protocol::frame::{Drift, Piece};
 
@@ -19,7 +19,7 @@ use crate::{
     lists::{self, Entry, List, Script},
     ration::Share,
     rota::{Lots, each_lot},
-    tracks::{Newcomer, Symbols, few_steps},
+    tracks::{Symbols, Wanted, few_steps},
 };
 
 /// How many objects ahead of their use their words are fetched.
@@ -111,24 +111,17 @@ struct Want {
     staying: Seats,
 }
 
-impl Want {
-    /// Sends for its symbol, and for all that an insertion would need.
-    #[inline(always)]
-    fn expect(&self, symbols: &Symbols, view: &View) {
-        let is_new = self.paid & !self.staying != 0;
-        symbols.expect(self.key, is_new);
-        view.objects.prefetch_history(select_unpredictable(is_new, self.key, 0));
-    }
-}
-
-/// Sends for what later `wants` need. That takes two stages, since a track's number must be read to find the rest.
+/// Sends for what later `wants` need: their symbols, and from those what their insertions would.
 #[inline(always)]
-fn look_ahead(wants: &[Want], symbols: &Symbols, view: &View) {
-    if let Some(later) = wants.get(2 * AHEAD) {
-        symbols.expect_number(later.key);
+fn look_ahead(wants: &[Want], tracks: &[u32], symbols: &Symbols, view: &View) {
+    let symbol = |ahead: usize| symbols.get(*tracks.get(ahead)? as usize);
+    if let Some(later) = symbol(2 * AHEAD) {
+        prefetch(later);
     }
-    if let Some(next) = wants.get(AHEAD) {
-        next.expect(symbols, view);
+    if let Some((next, symbol)) = wants.get(AHEAD).zip(symbol(AHEAD)) {
+        let is_new = next.paid & !next.staying != 0;
+        symbols.expect_predictor(symbol, is_new);
+        view.objects.prefetch_history(select_unpredictable(is_new, next.key, 0));
     }
 }
 
@@ -152,7 +145,9 @@ pub(crate) struct Updates {
     want_count: usize,
     /// For each of those, the seats to which its symbol is an update.
     by_symbols: Vec<Seats>,
-    newcomers: Vec<Newcomer>,
+    /// And the number of its track, or one that none has.
+    tracks: Vec<u32>,
+    wanted: Wanted,
     insertion: Vec<Piece>,
     slots: Mask,
     listed_slots: Vec<u32>,
@@ -161,7 +156,7 @@ pub(crate) struct Updates {
 impl Default for Updates {
     fn default() -> Self {
         let (scripts, aged, urgent, wants, by_symbols, slots, listed_slots) = Default::default();
-        let (want_count, newcomers, insertion) = Default::default();
+        let (want_count, tracks, wanted, insertion) = Default::default();
         let plain = std::array::from_fn(|_| Default::default());
         Self {
             plain,
@@ -176,7 +171,8 @@ impl Default for Updates {
             slots,
             listed_slots,
             want_count,
-            newcomers,
+            tracks,
+            wanted,
             insertion,
         }
     }
@@ -362,7 +358,7 @@ impl Choice<'_> {
     /// many updates its symbols bring.
     #[inline(always)]
     fn compose(&mut self, list: u8, takers: Seats, symbols: &Symbols) -> (&mut Script, u32) {
-        let Updates { plain, scripts, script_count, by_symbols, newcomers, .. } = self.updates;
+        let Updates { plain, scripts, script_count, by_symbols, tracks, wanted, .. } = self.updates;
         let (view, plans) = (self.view, self.plans);
         let uncleared = symbols.uncleared(&plans.clearances) | plans.newly_granted;
         let ages = self.since.map(|since| view.records.age(view.now - since));
@@ -373,14 +369,17 @@ impl Choice<'_> {
         let wants = &self.updates.wants[..self.updates.want_count];
         script.begin(list, wants.len());
         by_symbols.resize(wants.len(), 0);
-        wants.iter().take(2 * AHEAD).for_each(|want| symbols.expect_number(want.key));
-        wants.iter().take(AHEAD).for_each(|want| want.expect(symbols, view));
+        tracks.resize(wants.len(), 0);
+        for (track, want) in tracks.iter_mut().zip(wants) {
+            *track = symbols.find(want.key).map_or(u32::MAX, |it| it as u32);
+        }
+        tracks.iter().take(2 * AHEAD).filter_map(|&it| symbols.get(it as usize)).for_each(prefetch);
         for (at, (want, by_symbol)) in wants.iter().zip(&mut *by_symbols).enumerate() {
-            look_ahead(&wants[at..], symbols, view);
-            let track = symbols.guess(want.key);
+            look_ahead(&wants[at..], &tracks[at..], symbols, view);
+            let track = tracks[at] as usize;
             let (&Want { slot, key, paid, aged, had, staying }, mut begun) = (want, None);
-            let (symbol, predictor) = match symbols.get(key, track) {
-                Some(found) => found,
+            let (symbol, predictor) = match symbols.get(track) {
+                Some(symbol) => (symbol, symbols.predictor(symbol)),
                 None if paid & takers | had == 0 => {
                     *by_symbol = 0;
                     note_plain(plain, key, paid, aged);
@@ -418,11 +417,11 @@ impl Choice<'_> {
             }
             match begun {
                 _ if kept | inserted == 0 => {}
-                None => symbols.keep(track),
-                Some((_, newcomer)) => newcomers.push(newcomer),
+                None => wanted.keep(track),
+                Some((_, newcomer)) => wanted.adopt(newcomer),
             }
         }
-        symbols.adopt(newcomers);
+        symbols.retain(wanted);
         let mut counter = Counter::default();
         counter.add(by_symbols);
         let counts = counter.counts();

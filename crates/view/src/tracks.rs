@@ -3,15 +3,14 @@
 //! An object's predictor is its *track*. The first row to take the list's turn moves every track on, in one pass, since
 //! nearly all that were wanted in the last turn are wanted again. From then on rows only read, on any threads.
 //!
+//! Tracks are in the order of their keys, as objects and most of a cell's slots are. So that pass and each row's read
+//! memory from front to back, which in a virtual machine is several times as fast as jumping about.
+//!
 //! A track begins from nothing but its object's state. So rows that need a new one can each make the same.
 
-use std::hint::select_unpredictable;
-use std::sync::{
-    Mutex, OnceLock,
-    atomic::{AtomicBool, Ordering::Relaxed},
-};
+use std::sync::{Mutex, OnceLock};
 
-use meridian_index::{Key, Seat, Seats, prefetch};
+use meridian_index::{Key, Mask, Seat, Seats, prefetch};
 use meridian_protocol::frame::{Piece, Predictor};
 use meridian_world::{Layer, Object};
 
@@ -43,7 +42,7 @@ impl SharedTracks {
         self.open.get_or_init(|| {
             let mut tracks = std::mem::take(&mut *self.resting.lock().expect(UNPOISONED));
             let mut table = spares.0.lock().expect(UNPOISONED).pop().unwrap_or_default();
-            tracks.renew(&mut table, view);
+            tracks.renew(view.now);
             tracks.encode(&mut table, view);
             Symbols { tracks, table }
         })
@@ -61,9 +60,9 @@ impl SharedTracks {
     pub fn prospects(&self) -> (Step, Vec<Key>) {
         let resting = self.resting.lock().expect(UNPOISONED);
         let tracks = self.open.get().map_or(&*resting, |symbols| &symbols.tracks);
-        let kept = tracks.subjects.iter().zip(&tracks.wanted).filter(|(_, it)| it.load(Relaxed));
-        let mut keys = Vec::from_iter(kept.map(|(subject, _)| subject.key));
-        keys.extend(tracks.newcomers.lock().expect(UNPOISONED).iter().map(|it| it.subject.key));
+        let wanted = tracks.wanted.lock().expect(UNPOISONED);
+        let mut keys = Vec::from_iter(wanted.kept.iter().map(|number| tracks.subjects[number].key));
+        keys.extend(wanted.newcomers.iter().map(|it| it.subject.key));
         keys.sort_unstable();
         (tracks.turn, keys)
     }
@@ -73,10 +72,40 @@ impl SharedTracks {
 #[repr(align(64))]
 struct Track(Predictor);
 
+/// Predictors, which stay where they are while their subjects are kept in order.
+#[derive(Debug, Default)]
+struct Shelves {
+    tracks: Vec<Track>,
+    free: Vec<u32>,
+}
+
+impl Shelves {
+    fn insert(&mut self, track: Track) -> u32 {
+        if let Some(shelf) = self.free.pop() {
+            self.tracks[shelf as usize] = track;
+            return shelf;
+        } else if self.tracks.len() == self.tracks.capacity() {
+            self.tracks.reserve_exact(self.tracks.len() / 4 + 16);
+        }
+        self.tracks.push(track);
+        self.tracks.len() as u32 - 1
+    }
+
+    fn shrink_if_half_empty(&mut self, subjects: &mut [Subject]) {
+        if self.free.len() > subjects.len() + 16 {
+            let moved = subjects.iter_mut().zip(0..);
+            let old = moved.map(|(it, shelf)| std::mem::replace(&mut it.shelf, shelf));
+            let tracks = old.map(|shelf| self.tracks[shelf as usize]).collect();
+            *self = Self { tracks, free: Vec::new() };
+        }
+    }
+}
+
 /// What a track follows, as of the last turn. An object that hasn't changed since need not be read.
 #[derive(Clone, Copy, Debug)]
 struct Subject {
     key: Key,
+    shelf: u32,
     /// The track has only been given states that were seen on this layer.
     layer: Layer,
     /// For how long its pose has been as it is, or the most if it wasn't moving. And the same for its data.
@@ -86,11 +115,12 @@ struct Subject {
 
 impl Subject {
     #[inline(always)]
-    fn read(key: Key, view: &View) -> Self {
+    fn read(key: Key, shelf: u32, view: &View) -> Self {
         let history = &view.objects.entry(key).history;
         let still_steps = if history.is_moving() { view.now - history.changed } else { Step::MAX };
         Self {
             key,
+            shelf,
             layer: view.index.layer(key),
             still_steps: few_steps(still_steps),
             data_steps: few_steps(view.now - history.data_changed),
@@ -104,7 +134,7 @@ impl Subject {
         // Changes of data keep an object moving, so they would tell of a move from any time before a grant.
         let is_telltale = is_private & (self.data_steps <= self.still_steps);
         Symbol {
-            key: self.key,
+            shelf: self.shelf,
             data_steps: self.data_steps,
             is_moving: (self.still_steps <= idle_steps) & !is_telltale,
             is_private,
@@ -125,15 +155,32 @@ pub(crate) struct Newcomer {
     pub predictor: Predictor,
 }
 
+/// The tracks of which a turn has left any client with a copy.
+#[derive(Debug, Default)]
+pub(crate) struct Wanted {
+    /// By number.
+    kept: Mask,
+    /// Several rows may have brought the same one.
+    newcomers: Vec<Newcomer>,
+}
+
+impl Wanted {
+    #[inline(always)]
+    pub fn keep(&mut self, number: usize) {
+        self.kept.insert(number);
+    }
+
+    pub fn adopt(&mut self, newcomer: Newcomer) {
+        self.newcomers.push(newcomer);
+    }
+}
+
 #[derive(Debug, Default)]
 struct Tracks {
-    /// In no particular order.
-    tracks: Vec<Track>,
+    /// By rising key. A track's *number* is its position here.
     subjects: Vec<Subject>,
-    /// Whether the last turn left any client with a copy of each.
-    wanted: Vec<AtomicBool>,
-    /// Several rows may have brought the same one.
-    newcomers: Mutex<Vec<Newcomer>>,
+    shelves: Shelves,
+    wanted: Mutex<Wanted>,
     /// The steps of the list's last two turns.
     turn: Step,
     turn_before: Step,
@@ -145,8 +192,8 @@ struct Tracks {
 /// One turn's symbols.
 #[derive(Debug, Default)]
 struct Table {
-    /// By key, the number of its track. One that the track's symbol doesn't confirm is left over from another turn.
-    numbers: Vec<u32>,
+    /// For each 64 keys: those that have tracks, and the number after the last.
+    numbers: Vec<(u64, usize)>,
     /// By track.
     symbols: Vec<Symbol>,
     /// Of the symbols that have more than two.
@@ -157,37 +204,38 @@ struct Table {
 
 impl Tracks {
     /// Begins a turn, with just the tracks of which clients have copies.
-    fn renew(&mut self, Table { numbers, .. }: &mut Table, view: &View) {
-        let Self { tracks, subjects, wanted, .. } = self;
-        for (number, is_wanted) in wanted.iter_mut().enumerate().rev() {
-            if !std::mem::take(is_wanted.get_mut()) {
-                tracks.swap_remove(number);
-                subjects.swap_remove(number);
-            }
-        }
-        numbers.resize(view.objects.key_count(), 0);
-        subjects.iter().zip(0..).for_each(|(it, number)| numbers[it.key as usize] = number);
-        let newcomers = std::mem::take(self.newcomers.get_mut().expect(UNPOISONED));
-        for Newcomer { subject, predictor } in newcomers {
-            let number = &mut numbers[subject.key as usize];
-            if subjects.get(*number as usize).is_none_or(|it| it.key != subject.key) {
-                *number = subjects.len() as u32;
-                if tracks.len() == tracks.capacity() {
-                    tracks.reserve_exact(tracks.len() / 4 + 16);
-                }
-                tracks.push(Track(predictor));
-                subjects.push(subject);
-            }
-        }
-        tracks.shrink_to(2 * tracks.len() + 16);
-        subjects.shrink_to(4 * tracks.len());
-        wanted.resize_with(tracks.len(), AtomicBool::default);
+    fn renew(&mut self, now: Step) {
+        let Self { subjects, shelves, wanted, .. } = self;
+        let Wanted { kept, newcomers } = wanted.get_mut().expect(UNPOISONED);
+        let mut numbers = 0..;
+        let unwanted =
+            subjects.extract_if(.., |_| !numbers.next().is_some_and(|it| kept.contains(it)));
+        shelves.free.extend(unwanted.map(|it| it.shelf));
+        kept.clear();
 
-        self.turn_before = std::mem::replace(&mut self.turn, view.now);
-        if self.private_until.get().is_some_and(|&until| until <= view.now) {
-            (self.private_since, self.private_until) = (view.now, OnceLock::new());
-        } else if self.tracks.is_empty() {
-            self.private_since = view.now;
+        let newcomers = std::mem::take(newcomers);
+        let mut order = Vec::from_iter(newcomers.iter().map(|it| it.subject.key).zip(0_u32..));
+        order.sort_unstable_by_key(|&(key, _)| key);
+        order.dedup_by_key(|&mut (key, _)| key);
+        let mut unmoved = subjects.len();
+        subjects.extend(newcomers[..order.len()].iter().map(|it| it.subject));
+        for (earlier, &(key, at)) in order.iter().enumerate().rev() {
+            let Newcomer { subject, predictor } = newcomers[at as usize];
+            while unmoved > 0 && subjects[unmoved - 1].key > key {
+                subjects[unmoved + earlier] = subjects[unmoved - 1];
+                unmoved -= 1;
+            }
+            subjects[unmoved + earlier] =
+                Subject { shelf: shelves.insert(Track(predictor)), ..subject };
+        }
+        shelves.shrink_if_half_empty(subjects);
+        subjects.shrink_to(4 * subjects.len());
+
+        self.turn_before = std::mem::replace(&mut self.turn, now);
+        if self.private_until.get().is_some_and(|&until| until <= now) {
+            (self.private_since, self.private_until) = (now, OnceLock::new());
+        } else if self.subjects.is_empty() {
+            self.private_since = now;
         }
     }
 
@@ -196,15 +244,19 @@ impl Tracks {
     }
 
     /// Gives every track the symbol for no change, and lists those for which that may be wrong.
-    fn sift(&mut self, Table { symbols, stirring, .. }: &mut Table, view: &View) {
+    fn sift(&mut self, Table { numbers, symbols, stirring, .. }: &mut Table, view: &View) {
         let (elapsed, idle_steps) = (self.turn - self.turn_before, self.idle_steps());
         let (is_edited, mut count) = (view.index.edited_within(elapsed), 0);
         stirring.resize(self.subjects.len(), 0);
+        numbers.clear();
+        numbers.resize(view.objects.key_count().div_ceil(64), (0, 0));
         symbols.clear();
         symbols.extend(self.subjects.iter_mut().enumerate().map(|(number, subject)| {
             subject.still_steps = subject.still_steps.saturating_add(few_steps(elapsed));
             subject.data_steps = subject.data_steps.saturating_add(few_steps(elapsed));
             let layers = [subject.layer, view.index.layer(subject.key)];
+            numbers[subject.key as usize / 64].0 |= 1 << (subject.key % 64);
+            numbers[subject.key as usize / 64].1 = number + 1;
             stirring[count] = number as u32;
             count += usize::from(is_edited(subject.key) | (layers != [Layer::PUBLIC; 2]));
             Symbol { first: [Piece::UNCHANGED; 2], count: 1, ..subject.symbol(idle_steps) }
@@ -216,8 +268,9 @@ impl Tracks {
         self.sift(table, view);
         let (Table { symbols, pieces, stirring, .. }, idle_steps) = (table, self.idle_steps());
         let fetch = |tracks: &Self, &number: &u32| {
-            view.objects.prefetch(tracks.subjects[number as usize].key);
-            prefetch(&tracks.tracks[number as usize]);
+            let Subject { key, shelf, .. } = tracks.subjects[number as usize];
+            view.objects.prefetch(key);
+            prefetch(&tracks.shelves.tracks[shelf as usize]);
         };
         pieces.clear();
         stirring.iter().take(AHEAD).for_each(|it| fetch(self, it));
@@ -226,13 +279,14 @@ impl Tracks {
                 fetch(self, later);
             }
             let (number, start) = (number as usize, pieces.len());
-            let subject = Subject::read(self.subjects[number].key, view);
+            let Subject { key, shelf, .. } = self.subjects[number];
+            let subject = Subject::read(key, shelf, view);
             // An insertion copies all that a predictor has learnt.
             let carries_on = std::mem::replace(&mut self.subjects[number], subject).layer
                 == subject.layer
                 && (subject.layer == Layer::PUBLIC || self.private_since != self.turn);
-            let Object { version, ref pose, .. } = view.objects.entry(subject.key).object;
-            let Track(predictor) = &mut self.tracks[number];
+            let Object { version, ref pose, .. } = view.objects.entry(key).object;
+            let Track(predictor) = &mut self.shelves.tracks[shelf as usize];
             // A forced recovery can give a version another pose, and a key can pass to another object.
             let is_change =
                 if carries_on && (predictor.version() != version || predictor.pose() == *pose) {
@@ -265,7 +319,7 @@ pub(crate) struct Symbol {
     start: u32,
     /// It has none if the track has only just begun, so that no client has a copy.
     pub count: u8,
-    key: Key,
+    shelf: u32,
     /// How many steps ago its data last changed, which no symbol tells of.
     pub data_steps: u32,
     pub is_change: bool,
@@ -289,31 +343,28 @@ impl Symbols {
 
     /// The number of an object's track, if it has one.
     #[inline(always)]
-    pub fn guess(&self, key: Key) -> u32 {
-        self.table.numbers[key as usize]
+    pub fn find(&self, key: Key) -> Option<usize> {
+        let (keys, end) = self.table.numbers[key as usize / 64];
+        let from_here = keys >> (key % 64);
+        (from_here & 1 == 1).then(|| end - from_here.count_ones() as usize)
     }
 
-    /// A hint that that will soon be asked for.
     #[inline(always)]
-    pub fn expect_number(&self, key: Key) {
-        prefetch(&self.table.numbers[key as usize]);
+    pub fn get(&self, number: usize) -> Option<&Symbol> {
+        self.table.symbols.get(number)
     }
 
-    /// A hint that an object's symbol will be, and perhaps its predictor.
+    /// A hint that a symbol's predictor will soon be asked for, if it `is_needed`.
     #[inline(always)]
-    pub fn expect(&self, key: Key, needs_predictor: bool) {
-        let number = self.guess(key) as usize;
-        if let Some(symbol) = self.table.symbols.get(number) {
-            prefetch(symbol);
-            prefetch(&self.tracks.tracks[select_unpredictable(needs_predictor, number, 0)]);
-        }
+    pub fn expect_predictor(&self, symbol: &Symbol, is_needed: bool) {
+        let shelf = std::hint::select_unpredictable(is_needed, symbol.shelf, 0);
+        prefetch(&self.tracks.shelves.tracks[shelf as usize]);
     }
 
-    /// An object's symbol, unless the `guess` was wrong and it has no track.
+    /// That of a symbol from [`Self::get`].
     #[inline(always)]
-    pub fn get(&self, key: Key, guess: u32) -> Option<(&Symbol, &Predictor)> {
-        let symbol = self.table.symbols.get(guess as usize).filter(|it| it.key == key)?;
-        Some((symbol, &self.tracks.tracks[guess as usize].0))
+    pub fn predictor(&self, symbol: &Symbol) -> &Predictor {
+        &self.tracks.shelves.tracks[symbol.shelf as usize].0
     }
 
     /// The pieces of a symbol that has more than two.
@@ -321,23 +372,19 @@ impl Symbols {
         &self.table.pieces[symbol.start as usize..][..symbol.count.into()]
     }
 
-    /// Some client has a copy of this track.
-    #[inline(always)]
-    pub fn keep(&self, number: u32) {
-        self.tracks.wanted[number as usize].store(true, Relaxed);
-    }
-
-    /// Begins a track for an object that has none. It lasts only if it is then [adopted](Self::adopt).
+    /// Begins a track for an object that has none. It lasts only if it is then [adopted](Wanted::adopt).
     pub fn begin(&self, key: Key, view: &View) -> (Symbol, Newcomer) {
-        let (subject, object) = (Subject::read(key, view), &view.objects.entry(key).object);
+        let (subject, object) = (Subject::read(key, 0, view), &view.objects.entry(key).object);
         let predictor = Predictor::new(object.version, &object.pose);
         (subject.symbol(self.tracks.idle_steps()), Newcomer { subject, predictor })
     }
 
-    pub fn adopt(&self, newcomers: &mut Vec<Newcomer>) {
-        if !newcomers.is_empty() {
-            self.tracks.newcomers.lock().expect(UNPOISONED).append(newcomers);
-        }
+    /// Takes over what one row has `wanted`.
+    pub fn retain(&self, wanted: &mut Wanted) {
+        let mut all = self.tracks.wanted.lock().expect(UNPOISONED);
+        all.kept.unite(&wanted.kept);
+        all.newcomers.append(&mut wanted.newcomers);
+        wanted.kept.clear();
     }
 
     /// The seats that may not know all that the tracks of private objects do. Those soon begin again for them.
