@@ -56,7 +56,7 @@ pub(crate) struct Row<L: Lanes> {
 #[derive(Clone, Copy)]
 pub(crate) struct Block<'a>(&'a [Strip; 4]);
 
-impl Block<'_> {
+impl<'a> Block<'a> {
     #[inline(always)]
     pub fn row<L: Lanes>(self, lanes: L, at: usize) -> Row<L> {
         let [x, y, z, sight] = self.0;
@@ -64,11 +64,10 @@ impl Block<'_> {
         Row { place, sight: lanes.load(&sight.0, at) }
     }
 
-    /// One candidate's place and sight.
+    /// x, y, z and sight.
     #[inline(always)]
-    pub fn candidate(self, bit: usize) -> (Offset, f32) {
-        let ([x, y, z, sight], bit) = (self.0, bit % WORD);
-        ([x.0[bit], y.0[bit], z.0[bit]], sight.0[bit])
+    pub fn strips(self) -> &'a [Strip; 4] {
+        self.0
     }
 }
 

@@ -59,6 +59,7 @@ mod seats;
 mod shared_cell;
 mod sight;
 mod stance;
+mod targets;
 mod vicinity;
 
 pub use edges::Edge;

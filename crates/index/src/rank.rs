@@ -13,8 +13,8 @@ use crate::{
     columns::{Columns, Offset, Strip, offset},
     lanes::{Lanes, with_lanes},
     mask::{WORD, slots},
-    masks::Head,
-    stance::{Stance, with_width},
+    masks::{Head, rank},
+    stance::Stance,
     vicinity::Vicinity,
 };
 
@@ -51,6 +51,8 @@ pub struct Wish<'a> {
 pub(crate) struct Ranking {
     scores: Vec<Strip>,
     picked: Mask,
+    /// For each of the vicinity, the seats whose cut-offs it is within.
+    within: Vec<Seats>,
 }
 
 impl Ranking {
@@ -64,18 +66,17 @@ impl Ranking {
         if wishes.is_empty() {
             return best.clear();
         }
-        let stance = Stance::new(wishes.iter().map(|it| (it.seat, it.eye.place)), origin);
-        let mut cutoffs = Strip([-1.0; _]);
-        wishes.iter().for_each(|it| cutoffs.0[it.seat] = it.eye.cutoffs[order as usize]);
-        let widest = cutoffs.0.into_iter().fold(0.0, f32::max);
+        let posts = wishes.iter().map(|it| (it.seat, it.eye.place, it.eye.cutoffs[order as usize]));
+        let widest = posts.clone().map(|(.., cutoff)| cutoff).fold(0.0, f32::max);
+        let stance = Stance::new(posts, origin);
         with_lanes!(lanes => vicinity.extend_to(lanes, (order, widest), columns, &stance));
-        let counts = with_lanes!(lanes => with_width!(stance, WIDTH => {
-            pass_together::<_, WIDTH>(lanes, (vicinity, seen), &stance, (order, &cutoffs), best)
-        }))
+        let counts = with_lanes!(lanes => {
+            pass_together(lanes, (vicinity, seen), (&stance, order), &mut self.within, best)
+        })
         .counts();
         for Wish { seat, eye, count: wanted } in wishes {
             let (count, all) = (counts[*seat] as usize, eye.count());
-            let (from, mut cutoff) = (offset(eye.place, origin), cutoffs.0[*seat]);
+            let (from, mut cutoff) = (offset(eye.place, origin), eye.cutoffs[order as usize]);
             if wanted.contains(&count) {
                 cutoff = steered(cutoff, count, wanted);
             } else if count < all.min(*wanted.start()) || count > *wanted.end() {
@@ -101,31 +102,36 @@ fn steered(cutoff: f32, count: usize, wanted: &RangeInclusive<usize>) -> f32 {
 
 /// Picks for each seat what it has `seen` and is within its cut-off, and counts those.
 #[inline(always)]
-fn pass_together<L: Lanes, const WIDTH: usize>(
+fn pass_together<L: Lanes>(
     lanes: L,
     (vicinity, seen): (&Vicinity, &Masks),
-    stance: &Stance,
-    (order, cutoffs): (Order, &Strip),
+    (stance, order): (&Stance, Order),
+    within: &mut Vec<Seats>,
     best: &mut Masks,
 ) -> Counter {
-    let mut counter = Counter::default();
-    best.clear();
-    for (at, (close, candidates)) in vicinity.blocks().enumerate() {
-        let (seen, words, mut some, mut count) = (seen.block(at), best.spare_words(), 0, 0);
-        for (bit, &(place, sight)) in slots(0, close).zip(candidates) {
-            let (scale, mut within) = (lanes.splat(sight * order.per_sight() + 1.0), 0 as Seats);
-            for first in (0..WIDTH).step_by(L::F32_LANES) {
-                let distances = stance.distances_squared(lanes, first, place);
-                within |= distances.at_most(lanes.load(&cutoffs.0, first) * scale) << first;
-            }
-            within &= seen.get(bit);
-            words[count % WORD] = within;
-            some |= u64::from(within != 0) << bit;
-            count += usize::from(within != 0);
-        }
-        counter.add_few(lanes, &words[..count]);
-        best.push(Head { all: 0, some });
+    let targets = vicinity.targets();
+    within.resize(within.len().max(targets.len() + WORD), 0);
+    for at in (0..targets.len()).step_by(L::F32_LANES) {
+        let (_, sight) = targets.load(lanes, at);
+        let scale = sight.mul_add(lanes.splat(order.per_sight()), lanes.splat(1.0));
+        stance.measure(lanes, (targets, at), scale, within);
     }
+    best.clear();
+    let (mut start, mut picked) = (0, 0);
+    for (at, &close) in vicinity.blocks().iter().enumerate() {
+        let within = within[start..].first_chunk().expect("a block's worth follows");
+        let (seen, words, mut some, mut count) = (seen.block(at), best.spare_words(), 0, 0);
+        for bit in slots(0, lanes.deposit(lanes.having(Seats::MAX, within), close)) {
+            let seats = within[rank(close, bit) % WORD] & seen.get(bit);
+            words[count % WORD] = seats;
+            some |= u64::from(seats != 0) << bit;
+            count += usize::from(seats != 0);
+        }
+        best.push(Head { all: 0, some });
+        (start, picked) = (start + close.count_ones() as usize, picked + count);
+    }
+    let mut counter = Counter::default();
+    counter.add(&best.last_words(picked)[..picked]);
     counter
 }
 

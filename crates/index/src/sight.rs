@@ -1,26 +1,29 @@
 //! What each eye of a party sees: by the rule, by its layers, and as an ancestor.
 //!
 //! An object that is seen from all of the box around the eyes, or from none of it, needs no test. Each of the
-//! rest is tested against all the eyes at once, and the exact rule settles any close call.
+//! rest is measured from every eye, many at once, and the exact rule settles any close call.
 
 use meridian_world::Layer;
 
 use crate::{
-    Candidates, Eye, Mask, Masks, Order, SEATS, Seat, Seats, Slot,
+    Candidates, Eye, Mask, Masks, Order, Seat, Seats, Slot,
     bodies::Bodies,
     cell::Cell,
-    columns::{Columns, DOUBT, Strip},
-    each_seat,
+    columns::{Columns, DOUBT},
     groups::SHELTER,
     lanes::{Lanes, with_lanes},
     mask::{WORD, slots},
     masks::Head,
-    stance::{Stance, with_width},
+    stance::Stance,
+    targets::Targets,
     vicinity::Vicinity,
 };
 
 /// A sight this long may have been cut off at the largest number that it can be.
 const LONGEST_TRUE_SIGHT: f32 = 1e19;
+
+/// Targets are measured once there are so many, while they are still in the cache.
+const BATCH: usize = 512;
 
 /// What one look has found.
 #[derive(Debug, Default)]
@@ -30,30 +33,17 @@ pub(crate) struct Sight {
     pub supporting: Masks,
     /// What may be among the nearest, for the eyes that are likely to wish for those.
     pub vicinity: Vicinity,
-    /// The slots of which floating point can't tell, each with the seats concerned.
-    doubts: Vec<(Slot, Seats)>,
+    targets: Targets,
+    /// The slots of which floating point can't tell.
+    doubts: Vec<Slot>,
     scratch: Mask,
 }
 
-/// How many times as far, squared, things look to each eye by its own threshold.
-struct Coarseness {
-    by_seat: Strip,
+/// The least and the most that the eyes' own thresholds leave of an object's sight.
+#[derive(Clone, Copy)]
+struct Keenness {
     least: f32,
     most: f32,
-}
-
-impl Coarseness {
-    fn of(eyes: &[(Seat, &Eye)], bodies: &Bodies) -> Self {
-        let (mut by_seat, world) = (Strip([1.0; SEATS]), bodies.threshold());
-        let (mut least, mut most) = (f32::MAX, 1.0_f32);
-        for &(seat, eye) in eyes {
-            if let Some(own) = eye.threshold.filter(|&own| own > world) {
-                by_seat.0[seat] = (own.to_f64() / world.to_f64()).powi(2) as f32;
-            }
-            (least, most) = (least.min(by_seat.0[seat]), most.max(by_seat.0[seat]));
-        }
-        Self { by_seat, least, most }
-    }
 }
 
 impl Sight {
@@ -74,24 +64,26 @@ impl Sight {
                 Some(&mut self.supporting),
             );
         }
-        let stance = Stance::new(eyes.iter().map(|&(seat, eye)| (seat, eye.place)), cell.origin);
-        let coarseness = Coarseness::of(eyes, bodies);
+        let (world, mut keenness) = (bodies.threshold(), Keenness { least: 1.0, most: 0.0 });
+        let posts = eyes.iter().map(|&(seat, eye)| {
+            let own = eye.threshold.filter(|&own| own > world);
+            let factor = own.map_or(1.0, |own| (world.to_f64() / own.to_f64()).powi(2) as f32);
+            keenness =
+                Keenness { least: keenness.least.min(factor), most: keenness.most.max(factor) };
+            (seat, eye.place, factor)
+        });
+        let stance = Stance::new(posts, cell.origin);
         let wishing = eyes.iter().filter(|(_, eye)| eye.wants_nearest);
         let near = wishing.map(|(_, eye)| eye.cutoffs[Order::Nearest as usize]).reduce(f32::max);
         self.vicinity.begin(near.map(|cutoff| (Order::Nearest, cutoff)));
-        with_lanes!(lanes => with_width!(stance, WIDTH => {
-            self.test::<_, WIDTH>(lanes, (columns, &cell.taken), near, &stance, &coarseness)
-        }));
-        let mut by_seat = [None; SEATS];
-        eyes.iter().for_each(|&(seat, eye)| by_seat[seat] = Some(eye));
-        for (slot, seats) in self.doubts.drain(..) {
-            let sees =
-                |&seat: &Seat| by_seat[seat].is_some_and(|it| it.sees(cell.keys[slot], bodies));
-            self.seen.add(slot, each_seat(seats).filter(sees).fold(0, |all, seat| all | 1 << seat));
+        with_lanes!(lanes => self.sift(lanes, (columns, &cell.taken), near, &stance, keenness));
+        for slot in self.doubts.drain(..) {
+            let seeing = eyes.iter().filter(|(_, eye)| eye.sees(cell.keys[slot], bodies));
+            self.seen.set(slot, seeing.fold(0, |all, (seat, _)| all | 1 << seat));
         }
         self.hide_layers(cell, eyes);
         if bodies.has_links() {
-            self.add_ancestors(cell, coarseness.most);
+            self.add_ancestors(cell, keenness);
         }
     }
 
@@ -105,19 +97,19 @@ impl Sight {
     }
 
     #[inline(always)]
-    fn test<L: Lanes, const WIDTH: usize>(
+    fn sift<L: Lanes>(
         &mut self,
         lanes: L,
         (columns, taken): (&Columns, &Mask),
         near: Option<f32>,
         stance: &Stance,
-        coarseness: &Coarseness,
+        keenness: Keenness,
     ) {
         // Each sight was rounded down to a whole number, so the true one is less than one more.
-        let for_all = lanes.splat((1.0 - DOUBT) / coarseness.most);
-        let for_any = lanes.splat((1.0 + DOUBT) / coarseness.least);
+        let for_all = lanes.splat((1.0 - DOUBT) * keenness.least);
+        let for_any = lanes.splat((1.0 + DOUBT) * keenness.most);
         let cutoff = lanes.splat(near.unwrap_or(-1.0));
-        for (at, (block, &taken)) in columns.blocks().zip(&taken.words).enumerate() {
+        for (block, &taken) in columns.blocks().zip(&taken.words) {
             let (mut by_all, mut by_any, mut close) = (0, 0, 0);
             for lane in (0..WORD).step_by(L::F32_LANES) {
                 let row = block.row(lanes, lane);
@@ -129,28 +121,36 @@ impl Sight {
                 by_any |= (is_reached & lanes.splat(0.0).at_most(row.sight)) << lane;
             }
             if near.is_some() {
-                self.vicinity.add(block, close & taken);
+                self.vicinity.add(lanes, block, close & taken);
             }
             let head = Head { all: by_all & taken, some: by_any & !by_all & taken };
-            let words = self.seen.spare_words();
-            for (word, bit) in words.iter_mut().zip(slots(0, head.some)) {
-                let (place, sight) = block.candidate(bit);
-                let bound = if sight < LONGEST_TRUE_SIGHT { sight + 1.0 } else { f32::INFINITY };
-                let (low, high) = (sight * (1.0 - DOUBT), bound * (1.0 + DOUBT));
-                let (mut surely, mut perhaps) = (0, 0);
-                for first in (0..WIDTH).step_by(L::F32_LANES) {
-                    let distances = stance.distances_squared(lanes, first, place)
-                        * lanes.load(&coarseness.by_seat.0, first);
-                    surely |= distances.at_most(lanes.splat(low)) << first;
-                    perhaps |= distances.at_most(lanes.splat(high)) << first;
-                }
-                *word = surely & stance.seats;
-                if surely != perhaps {
-                    self.doubts.push((at * WORD + bit, (surely ^ perhaps) & stance.seats));
+            self.seen.push(head);
+            self.targets.add(lanes, block, head.some);
+            if self.targets.len() >= BATCH {
+                self.measure(lanes, stance, keenness);
+            }
+        }
+        self.measure(lanes, stance, keenness);
+    }
+
+    /// Writes the words of the targets, which are the last that need any.
+    #[inline(always)]
+    fn measure<L: Lanes>(&mut self, lanes: L, stance: &Stance, keenness: Keenness) {
+        let count = self.targets.len();
+        for at in (0..count).step_by(L::F32_LANES) {
+            let (_, sight) = self.targets.load(lanes, at);
+            let (limits, words) = (sight * lanes.splat(1.0 - DOUBT), self.seen.last_words(count));
+            let excess = stance.measure(lanes, (&self.targets, at), limits, words);
+            let margin = sight.mul_add(lanes.splat(2.0 * DOUBT), lanes.splat(2.0));
+            let doubts = excess.at_most(margin * lanes.splat(keenness.most))
+                | lanes.splat(LONGEST_TRUE_SIGHT).at_most(sight);
+            for lane in slots(0, doubts) {
+                if at + lane < count {
+                    self.doubts.push(self.seen.slot_from_end(count - at - lane));
                 }
             }
-            self.seen.push(head);
         }
+        self.targets.clear();
     }
 
     fn hide_layers(&mut self, cell: &Cell, eyes: &[(Seat, &Eye)]) {
@@ -171,9 +171,9 @@ impl Sight {
 
     /// Whoever sees a sheltered child sees its parent too, unless its threshold is very coarse, or the
     /// child is its own on a layer that it can't see.
-    fn add_ancestors(&mut self, cell: &Cell, coarseness: f32) {
+    fn add_ancestors(&mut self, cell: &Cell, keenness: Keenness) {
         self.scratch.intersect(cell.groups.attached());
-        let is_sheltering = coarseness < SHELTER.pow(2) as f32;
+        let is_sheltering = keenness.least * SHELTER.pow(2) as f32 > 1.0;
         self.scratch.unite(if is_sheltering {
             cell.groups.exposed()
         } else {

@@ -1,72 +1,82 @@
-//! Where a party's eyes stand, laid out so that one object is measured from all of them at once.
+//! Where a party's eyes stand, and which of them are close enough to each of many objects.
 
-use bytemuck::Zeroable;
+use bytemuck::cast_slice;
 use meridian_world::Place;
 
 use crate::{
-    Seat, Seats,
-    columns::{Offset, Strip, length_squared, offset},
+    SEATS, Seat, Seats,
+    columns::{Offset, length_squared, offset},
     lanes::{Floats, Lanes},
+    targets::Targets,
 };
 
-/// Runs `body` with `WIDTH` as a constant: a number of seats, from the first, that takes in all of `stance`.
-macro_rules! with_width {
-    ($stance:expr, $width:ident => $body:expr) => {
-        match (Seats::BITS - $stance.seats.leading_zeros()).div_ceil(16) {
-            ..=1 => {
-                const $width: usize = 16;
-                $body
-            }
-            2 => {
-                const $width: usize = 32;
-                $body
-            }
-            3 => {
-                const $width: usize = 48;
-                $body
-            }
-            _ => {
-                const $width: usize = 64;
-                $body
-            }
-        }
-    };
+/// A lane has bits for so many seats.
+const HALF: usize = SEATS / 2;
+
+#[derive(Clone, Copy, Default)]
+struct Post {
+    place: Offset,
+    /// Its factor, negated.
+    against: f32,
+    /// Its seat's bit, in its half.
+    bit: u32,
 }
-pub(crate) use with_width;
 
 pub(crate) struct Stance {
-    /// x, y and z, by seat.
-    places: [Strip; 3],
-    pub seats: Seats,
+    /// For each half of the seats, the first so many are in use.
+    posts: [([Post; HALF], usize); 2],
     /// The box around them. Offsets in a cell and its margin are under 2^23, so their halves are exact too.
     centre: Offset,
     half: Offset,
 }
 
 impl Stance {
-    pub fn new(eyes: impl Iterator<Item = (Seat, Place)>, origin: Place) -> Self {
-        let (mut places, mut seats) = ([Strip::zeroed(); 3], 0);
+    /// Each eye has a *factor*, by which all limits are multiplied for it.
+    pub fn new(eyes: impl Iterator<Item = (Seat, Place, f32)>, origin: Place) -> Self {
+        let mut posts = [([Post::default(); HALF], 0); 2];
         let (mut low, mut high) = ([f32::MAX; 3], [f32::MIN; 3]);
-        for (seat, place) in eyes {
-            seats |= 1 << seat;
-            for (axis, along) in offset(place, origin).into_iter().enumerate() {
-                places[axis].0[seat] = along;
+        for (seat, place, factor) in eyes {
+            let ((posts, count), place) = (&mut posts[seat / HALF], offset(place, origin));
+            posts[*count] = Post { place, against: -factor, bit: 1 << (seat % HALF) };
+            *count += 1;
+            for (axis, along) in place.into_iter().enumerate() {
                 (low[axis], high[axis]) = (low[axis].min(along), high[axis].max(along));
             }
         }
         let half = [0, 1, 2].map(|axis| (high[axis] - low[axis]) / 2.0);
-        Self { places, seats, centre: [0, 1, 2].map(|axis| low[axis] + half[axis]), half }
+        Self { posts, centre: [0, 1, 2].map(|axis| low[axis] + half[axis]), half }
     }
 
-    /// From a register's worth of seats, starting with `first`, to one object.
+    /// For a register's worth of `targets`, from `at` on: puts in `words` the seats whose squared distances are
+    /// within the `limits`. Returns the least by which any other seat is beyond them, or no number.
     #[inline(always)]
-    pub fn distances_squared<L: Lanes>(&self, lanes: L, first: Seat, to: Offset) -> Floats<L> {
-        let [x, y, z] = &self.places;
-        length_squared([
-            lanes.load(&x.0, first) - lanes.splat(to[0]),
-            lanes.load(&y.0, first) - lanes.splat(to[1]),
-            lanes.load(&z.0, first) - lanes.splat(to[2]),
-        ])
+    pub fn measure<L: Lanes>(
+        &self,
+        lanes: L,
+        (targets, at): (&Targets, usize),
+        limits: Floats<L>,
+        words: &mut [Seats],
+    ) -> Floats<L> {
+        let ([xs, ys, zs], _) = targets.load(lanes, at);
+        let (mut halves, mut least) =
+            ([lanes.splat_u32s(0); 2], lanes.splat_u32s(f32::NAN.to_bits()));
+        for (seats, (posts, count)) in halves.iter_mut().zip(&self.posts) {
+            let mut within = *seats;
+            for &Post { place: [x, y, z], against, bit } in &posts[..*count] {
+                let [x, y, z] = [xs - lanes.splat(x), ys - lanes.splat(y), zs - lanes.splat(z)];
+                let excess =
+                    x.mul_add(x, y.mul_add(y, z.mul_add(z, limits * lanes.splat(against))));
+                within = lanes.flag_unless_positive(excess.register(), within, bit);
+                // As whole numbers, the negative ones come after all others.
+                least = lanes.min_u32s(least, lanes.transmute_u32s_f32s(excess.register()));
+            }
+            *seats = within;
+        }
+        let (low, high) = cast_slice::<_, u32>(&halves).split_at(L::F32_LANES);
+        for (lane, word) in words[at..at + L::F32_LANES].iter_mut().enumerate() {
+            *word = Seats::from(low[lane]) | Seats::from(high[lane]) << HALF;
+        }
+        lanes.load(cast_slice(&[least]), 0)
     }
 
     /// From a register's worth of objects to the nearest point of the box, and to the farthest.

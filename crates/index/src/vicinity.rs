@@ -2,10 +2,11 @@
 
 use crate::{
     Order,
-    columns::{Block, Columns, Offset},
+    columns::{Block, Columns},
     lanes::Lanes,
-    mask::{WORD, slots},
+    mask::WORD,
     stance::Stance,
+    targets::Targets,
 };
 
 #[derive(Debug, Default)]
@@ -14,7 +15,7 @@ pub(crate) struct Vicinity {
     reach: Option<(Order, f32)>,
     /// Their slots, block by block, and in the same order their places and sights.
     blocks: Vec<u64>,
-    candidates: Vec<(Offset, f32)>,
+    targets: Targets,
 }
 
 impl Vicinity {
@@ -22,15 +23,13 @@ impl Vicinity {
     pub fn begin(&mut self, reach: Option<(Order, f32)>) {
         self.reach = reach;
         self.blocks.clear();
-        self.candidates.clear();
+        self.targets.clear();
     }
 
     #[inline(always)]
-    pub fn add(&mut self, block: Block, close: u64) {
+    pub fn add(&mut self, lanes: impl Lanes, block: Block, close: u64) {
         self.blocks.push(close);
-        for bit in slots(0, close) {
-            self.candidates.push(block.candidate(bit));
-        }
+        self.targets.add(lanes, block, close);
     }
 
     /// Makes sure that it has all within this `cutoff`, which a look has seen to if it could foresee that.
@@ -55,19 +54,16 @@ impl Vicinity {
                     row.sight.mul_add(lanes.splat(order.per_sight() * cutoff), lanes.splat(cutoff));
                 close |= least.at_most(reach) << lane;
             }
-            self.add(block, close);
+            self.add(lanes, block, close);
         }
     }
 
-    /// For each block, its slots that are here and their candidates.
-    #[inline(always)]
-    pub fn blocks(&self) -> impl Iterator<Item = (u64, &[(Offset, f32)])> {
-        let mut rest = self.candidates.as_slice();
-        self.blocks.iter().map(
-            #[inline(always)]
-            move |&close| {
-                (close, rest.split_off(..close.count_ones() as usize).unwrap_or_default())
-            },
-        )
+    /// For each block, its slots that are here.
+    pub fn blocks(&self) -> &[u64] {
+        &self.blocks
+    }
+
+    pub fn targets(&self) -> &Targets {
+        &self.targets
     }
 }

@@ -108,6 +108,19 @@ pub(crate) trait Lanes: Simd {
         pairs.rfold(0, |bits, (left, right)| bits << 1 | u64::from(left <= right))
     }
 
+    /// Sets `bit` in each lane of `flags` whose number is 0 or less.
+    #[inline(always)]
+    fn flag_unless_positive(self, numbers: Self::f32s, flags: Self::u32s, bit: u32) -> Self::u32s {
+        let chosen = self.less_than_or_equal_f32s(numbers, self.splat_f32s(0.0));
+        self.or_u32s(flags, self.select_u32s(chosen, self.splat_u32s(bit), self.splat_u32s(0)))
+    }
+
+    /// Copies to the front of `to` the `numbers` whose `bits` are set.
+    #[inline(always)]
+    fn pick_floats(self, bits: u64, numbers: &[f32; 64], to: &mut [f32; 64]) {
+        pick(bits, numbers, to);
+    }
+
     /// The x, y and z of eight spots as offsets from `origin`, and their sights.
     #[inline(always)]
     fn transpose(self, spots: [&Spot; 8], origin: Place) -> [[f32; 8]; 4] {
@@ -199,11 +212,31 @@ pub(crate) trait Lanes: Simd {
 
 impl Lanes for pulp::Scalar {}
 
+/// Copies to the front of `to` the `items` whose `bits` are set. It takes eight at a time, since a
+/// processor can't guess where a shorter loop ends.
+#[inline(always)]
+fn pick<T: Copy>(mut bits: u64, items: &[T; 64], to: &mut [T; 64]) {
+    for eight in to.as_chunks_mut::<8>().0 {
+        for item in eight {
+            *item = items[bits.trailing_zeros() as usize % 64];
+            bits &= bits.wrapping_sub(1);
+        }
+        if bits == 0 {
+            break;
+        }
+    }
+}
+
 /// A register of numbers.
 #[derive(Clone, Copy)]
 pub(crate) struct Floats<L: Lanes>(L, L::f32s);
 
 impl<L: Lanes> Floats<L> {
+    #[inline(always)]
+    pub fn register(self) -> L::f32s {
+        self.1
+    }
+
     #[inline(always)]
     pub fn store(self, numbers: &mut [f32], at: usize) {
         cast_slice_mut(&mut numbers[at..at + L::F32_LANES]).copy_from_slice(bytes_of(&self.1));

@@ -53,6 +53,15 @@ fn eight(V4 { avx512f, .. }: V4, Block { head, stored, words }: Block, at: usize
 
 impl Lanes for V4 {
     #[inline(always)]
+    fn pick_floats(self, bits: u64, numbers: &[f32; 64], to: &mut [f32; 64]) {
+        for (at, &numbers) in numbers.as_chunks::<16>().0.iter().enumerate() {
+            let (keep, start) = ((bits >> (16 * at)) as u16, rank(bits, 16 * at).min(48));
+            let kept = self.avx512f._mm512_mask_compress_ps(cast(numbers), keep, cast(numbers));
+            to[start..start + 16].copy_from_slice(&cast::<_, [f32; 16]>(kept));
+        }
+    }
+
+    #[inline(always)]
     fn transpose(self, spots: [&Spot; 8], origin: Place) -> [[f32; 8]; 4] {
         V3::transpose(*self, spots, origin)
     }
