@@ -57,6 +57,7 @@ mod party;
 mod rank;
 mod seats;
 mod shared_cell;
+mod sieve;
 mod sight;
 mod stance;
 mod targets;
@@ -71,7 +72,8 @@ pub use mask::{Mask, Slot};
 pub use masks::{Masks, Outline};
 pub use party::{Candidates, Party};
 pub use rank::{Order, Wish};
-pub use seats::{Counter, Exchange, SEATS, Seat, Seats, each_seat, select};
+pub use seats::{Counter, Exchange, SEATS, Seat, Seats, each_seat};
+pub use sieve::Sieve;
 
 /// The caller's name for an object. Tables are indexed by it, so keep the numbers dense, and under 2^31 − 1.
 pub type Key = u32;

@@ -1,7 +1,5 @@
 //! Sets of a party's eyes, one bit each.
 
-use bytemuck::Pod;
-
 use crate::{
     lanes::{Lanes, with_lanes},
     mask::{WORD, slots},
@@ -100,16 +98,4 @@ impl Counter {
         }
         self.added = 0;
     }
-}
-
-/// Those of `items` whose `seats` have `seat`. They are copied into `room`. An item has eight bytes.
-pub fn select<'a, T: Pod>(
-    seat: Seat,
-    (seats, items): (&[Seats], &[T]),
-    room: &'a mut Vec<T>,
-) -> &'a [T] {
-    room.resize(room.len().max(items.len()), T::zeroed());
-    let (items, to) = (bytemuck::cast_slice(items), bytemuck::cast_slice_mut(room));
-    let count = with_lanes!(lanes => lanes.select(1 << seat, seats, items, to));
-    &room[..count]
 }

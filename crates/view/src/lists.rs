@@ -7,7 +7,7 @@
 //!
 //! A list is in the order of slots. The near list has a turn in every tick, and [the others](crate::rota) less often.
 
-use meridian_index::{Exchange, Key, LOTS, Seat, Seats, prefetch, select};
+use meridian_index::{Exchange, Key, LOTS, Seat, Seats, Sieve, prefetch};
 use meridian_protocol::frame::{LISTS, Piece, Turns};
 
 use crate::{
@@ -88,6 +88,7 @@ impl List {
     /// Ends the turn, which has left the clients that get `script` with its entries, and brings them so many `updates`.
     pub fn end_turn(&mut self, script: &mut Script, updates: u32) {
         self.set_entries(&script.entries[..script.entry_count]);
+        script.seal();
         script.restarters = script.audience & !self.followers;
         self.followers |= script.audience;
         let is_churning = 2 * script.insertions > updates;
@@ -166,6 +167,7 @@ pub(crate) struct Script {
     pieces: Vec<Piece>,
     seats: Vec<Seats>,
     length: usize,
+    sieve: Sieve,
     /// The seats whose lists it changes, and those of them that must empty theirs first. No other need be sent it.
     audience: Seats,
     restarters: Seats,
@@ -215,7 +217,7 @@ impl Script {
 
     #[cold]
     fn grow(&mut self) {
-        self.pieces.resize(2 * self.length + 64, Piece::NONE);
+        self.pieces.resize((2 * self.length + 64).next_multiple_of(Sieve::CHUNK), Piece::NONE);
         self.seats.resize(self.pieces.len(), 0);
     }
 
@@ -237,6 +239,13 @@ impl Script {
         self.entry_count += usize::from(entry.seats != 0);
     }
 
+    /// No more pieces will be added.
+    fn seal(&mut self) {
+        let padded = self.length.next_multiple_of(Sieve::CHUNK);
+        self.seats[std::mem::replace(&mut self.length, padded)..padded].fill(0);
+        self.sieve.fill(&self.seats[..padded], self.audience);
+    }
+
     pub fn is_for(&self, seat: Seat) -> bool {
         self.audience >> seat & 1 == 1
     }
@@ -246,11 +255,7 @@ impl Script {
     pub fn write(&self, seat: Seat, turns: &mut Turns, room: &mut Vec<Piece>) {
         if self.is_for(seat) {
             turns.begin(self.list, self.restarters >> seat & 1 == 1);
-            turns.extend(select(
-                seat,
-                (&self.seats[..self.length], &self.pieces[..self.length]),
-                room,
-            ));
+            turns.extend(self.sieve.select(seat, &self.pieces[..self.length], room));
             turns.end();
         }
     }

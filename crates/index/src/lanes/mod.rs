@@ -137,13 +137,19 @@ pub(crate) trait Lanes: Simd {
         words.iter().rfold(0, |found, word| found << 1 | u64::from(word & bits != 0))
     }
 
-    /// Copies to the front of `to` those `items` whose `masks` have any of `bits`. Returns how many.
+    /// The same for `bytes`.
     #[inline(always)]
-    fn select(self, bits: u64, masks: &[u64], items: &[u64], to: &mut [u64]) -> usize {
-        masks.iter().zip(items).fold(0, |count, (mask, &item)| {
-            to[count] = item;
-            count + usize::from(mask & bits != 0)
-        })
+    fn bytes_having(self, bits: u8, mut bytes: [u8; 64]) -> u64 {
+        for byte in &mut bytes {
+            *byte = u8::from(*byte & bits != 0).wrapping_neg();
+        }
+        self.top_bits(bytes)
+    }
+
+    /// Copies to the front of `to` the `words` whose `bits` are set.
+    #[inline(always)]
+    fn pick_words(self, bits: u64, words: &[u64; 64], to: &mut [u64; 64]) {
+        pick(bits, words, to);
     }
 
     /// The slots that differ between two blocks for any of `seats`. Leaves in `flipped` for which they do.
@@ -188,7 +194,10 @@ pub(crate) trait Lanes: Simd {
     /// One bit for each byte that has its top bit set.
     #[inline(always)]
     fn top_bits(self, bytes: [u8; 64]) -> u64 {
-        bytes.iter().rfold(0, |bits, byte| bits << 1 | u64::from(byte >> 7))
+        // The product has each byte's bit in its top byte.
+        let eight =
+            |bytes| (u64::from_le_bytes(bytes) >> 7 & LOW_BITS).wrapping_mul(0x0102_0408_1020_4080);
+        bytes.as_chunks().0.iter().rfold(0, |bits, &bytes| bits << 8 | eight(bytes) >> 56)
     }
 
     /// Gathers the bits of `word` at the places that are set in `places`.

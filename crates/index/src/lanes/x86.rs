@@ -10,7 +10,7 @@ use pulp::{
     x86::{V3, V4},
 };
 
-use super::{Instructions, LOW_BITS, Lanes};
+use super::{Instructions, LOW_BITS, Lanes, pick};
 use crate::{
     bodies::Spot,
     masks::{Block, rank},
@@ -115,18 +115,22 @@ impl Lanes for V4 {
     }
 
     #[inline(always)]
-    fn select(self, bits: u64, masks: &[u64], items: &[u64], to: &mut [u64]) -> usize {
-        let ((masks, last_masks), (items, last_items)) =
-            (masks.as_chunks::<8>(), items.as_chunks::<8>());
-        let mut count = 0;
-        for (&masks, &items) in masks.iter().zip(items) {
-            let keep = self.avx512f._mm512_test_epi64_mask(cast(masks), cast([bits; 8]));
-            // The form that zeroes the rest waits for the register's old value on some processors.
-            let kept = self.avx512f._mm512_mask_compress_epi64(cast(items), keep, cast(items));
-            to[count..count + 8].copy_from_slice(&cast::<_, [u64; 8]>(kept));
-            count += keep.count_ones() as usize;
+    fn bytes_having(self, bits: u8, bytes: [u8; 64]) -> u64 {
+        self.avx512bw._mm512_test_epi8_mask(cast(bytes), cast([bits; 64]))
+    }
+
+    #[inline(always)]
+    fn pick_words(self, bits: u64, words: &[u64; 64], to: &mut [u64; 64]) {
+        // A wide store that straddles two cache lines takes as long as several narrow ones.
+        if bits.count_ones() <= 24 {
+            return pick(bits, words, to);
         }
-        count + Scalar.select(bits, last_masks, last_items, &mut to[count..])
+        for (at, &words) in words.as_chunks::<8>().0.iter().enumerate() {
+            let (keep, start) = ((bits >> (8 * at)) as u8, rank(bits, 8 * at).min(56));
+            // The form that zeroes the rest waits for the register's old value on some processors.
+            let kept = self.avx512f._mm512_mask_compress_epi64(cast(words), keep, cast(words));
+            to[start..start + 8].copy_from_slice(&cast::<_, [u64; 8]>(kept));
+        }
     }
 
     #[inline(always)]
@@ -183,22 +187,6 @@ impl Lanes for V3 {
     }
 
     #[inline(always)]
-    fn select(self, bits: u64, masks: &[u64], items: &[u64], to: &mut [u64]) -> usize {
-        let ((masks, last_masks), (items, last_items)) =
-            (masks.as_chunks::<4>(), items.as_chunks::<4>());
-        let mut count = 0;
-        for (&masks, &items) in masks.iter().zip(items) {
-            let common = self.avx2._mm256_and_si256(cast(masks), cast([bits; 4]));
-            let lacking = self.avx2._mm256_cmpeq_epi64(common, cast([0_u64; 4]));
-            let keep = !self.avx._mm256_movemask_pd(cast(lacking)) as usize % KEPT_HALVES.len();
-            let kept = self.avx2._mm256_permutevar8x32_epi32(cast(items), cast(KEPT_HALVES[keep]));
-            to[count..count + 4].copy_from_slice(&cast::<_, [u64; 4]>(kept));
-            count += keep.count_ones() as usize;
-        }
-        count + Scalar.select(bits, last_masks, last_items, &mut to[count..])
-    }
-
-    #[inline(always)]
     #[allow(unsafe_code, reason = "pulp lacks it, and a loop is slow: see journal/edge-index.md")]
     fn deposit(self, bits: u64, places: u64) -> u64 {
         // SAFETY: it needs only BMI2, and a `V3` can't be made on a processor without that.
@@ -219,22 +207,6 @@ impl Lanes for V3 {
     }
 }
 
-/// For each set of four words, the positions of their halves.
-static KEPT_HALVES: [[u32; 8]; 16] = {
-    let mut table = [[0; 8]; 16];
-    let mut set = 0;
-    while set < table.len() {
-        let (mut rest, mut to) = (set, 0);
-        while rest != 0 {
-            let low = 2 * rest.trailing_zeros();
-            (table[set][to], table[set][to + 1]) = (low, low + 1);
-            (rest, to) = (rest & (rest - 1), to + 2);
-        }
-        set += 1;
-    }
-    table
-};
-
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
@@ -246,10 +218,18 @@ mod tests {
         let kept = (0..L::F32_LANES).filter(|&i| left[i] <= right[i]);
         let keep = lanes.load(&left, 0).at_most(lanes.load(&right, 0));
         assert_eq!(keep, kept.map(|lane| 1 << lane).sum());
-        let ([masks, items], mut to) = (words, [0; 21]);
-        let count = lanes.select(1 << 40, &masks, &items, &mut to);
-        let selected = masks.iter().zip(&items).filter(|(mask, _)| *mask >> 40 & 1 == 1);
-        assert!(to[..count].iter().eq(selected.map(|(_, item)| item)));
+        let [masks, items] = words;
+        let (mut to, mut floats) = ([0; 64], [0.0; 64]);
+        for bits in [masks[0] | masks[1], masks[0] & masks[1], 0, u64::MAX] {
+            lanes.pick_words(bits, &std::array::from_fn(|at| at as u64), &mut to);
+            lanes.pick_floats(bits, &std::array::from_fn(|at| at as f32), &mut floats);
+            for (at, bit) in (0..64).filter(|bit| bits >> bit & 1 == 1).enumerate() {
+                assert_eq!((to[at], floats[at]), (bit, bit as f32));
+            }
+        }
+        let bytes = std::array::from_fn(|at| (items[at / 8] >> (at % 8 * 8)) as u8);
+        let having = (0..64).filter(|&at| bytes[at] & 4 != 0).map(|at| 1 << at).sum();
+        assert_eq!(lanes.bytes_having(4, bytes), having);
         assert_eq!(lanes.deposit(items[0], masks[0]), Scalar.deposit(items[0], masks[0]));
         assert_eq!(lanes.extract(items[0], masks[0]), Scalar.extract(items[0], masks[0]));
         let block = std::array::from_fn(|at| masks[at % masks.len()] >> (at / 2));
