@@ -3,7 +3,7 @@
 //! A candidate keeps its slot for as long as a recent eye may have seen it there, so that an eye's
 //! old mask and its new one can be compared bit for bit.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, sync::atomic::Ordering::Relaxed};
 
 use meridian_world::Place;
 
@@ -16,6 +16,7 @@ use crate::{
     lanes::{Lanes, prefetch, with_lanes},
     layers::SlotLayers,
     mask::{WORD, slots},
+    slot_keys::SlotKeys,
 };
 
 /// How many rounds an unwatched cell is kept, and a departed candidate's slot reserved.
@@ -35,8 +36,8 @@ pub(crate) struct Cell {
     /// `None` for the one cell that has every object. Eyes that watch an area look from there.
     pub square: Option<Square>,
     pub origin: Place,
-    /// By slot, in whole words. Eyes keep the list that they last saw, so it is copied on write.
-    pub keys: Arc<Vec<Key>>,
+    /// Eyes keep the list that they last saw.
+    pub keys: SlotKeys,
     pub groups: CellGroups,
     pub layers: SlotLayers,
     pub featured: FeaturedSlots,
@@ -66,7 +67,7 @@ impl Cell {
         let mut cell = Self {
             square,
             origin,
-            keys: Arc::default(),
+            keys: SlotKeys::default(),
             groups: CellGroups::default(),
             layers: SlotLayers::default(),
             featured: FeaturedSlots::default(),
@@ -87,10 +88,16 @@ impl Cell {
         cell
     }
 
+    /// It is a whole number of words.
+    #[inline]
+    pub fn slot_count(&self) -> usize {
+        self.tags.len() * WORD
+    }
+
     /// The objects whose reach covers this cell, as of the last refresh.
     pub fn candidates(&self) -> Vec<Key> {
         let present = self.taken.iter().filter(|&slot| !self.away.contains(slot));
-        present.map(|slot| self.keys[slot]).collect()
+        present.map(|slot| self.keys.get(slot)).collect()
     }
 
     /// Puts in `seen` the candidates that are `wanted`.
@@ -98,7 +105,7 @@ impl Cell {
         seen.copy(&self.taken);
         seen.subtract(&self.away);
         for (at, word) in seen.words.iter_mut().enumerate() {
-            let unwanted = slots(at, *word).filter(|&slot| !wanted(self.keys[slot]));
+            let unwanted = slots(at, *word).filter(|&slot| !wanted(self.keys.get(slot)));
             *word &= !unwanted.fold(0, |bits, slot| bits | 1 << (slot % WORD));
         }
     }
@@ -135,13 +142,15 @@ impl Cell {
             self.admit_arrivals(&refiled, bodies);
         }
         if bodies.has_any_layer_changed_after(self.refreshed) {
-            self.taken.iter().for_each(|slot| self.layers.set(slot, bodies.layer(self.keys[slot])));
+            self.taken
+                .iter()
+                .for_each(|slot| self.layers.set(slot, bodies.layer(self.keys.get(slot))));
         }
         self.featured.refresh(&self.taken, &self.keys, self.refreshed, &bodies.featured);
         self.news.push_back((bodies.round, changed));
         self.refreshed = bodies.round;
         // A crowd has left. Starting afresh costs each eye one slow look.
-        if self.taken.len() < self.keys.len().saturating_sub(4 * WORD) / 2 {
+        if self.taken.len() < self.slot_count().saturating_sub(4 * WORD) / 2 {
             let fresh = Self::new(self.square, self.origin, self.candidates(), bodies);
             *self = Self { watched: self.watched, ..fresh };
         }
@@ -149,6 +158,9 @@ impl Cell {
 
     /// Frees the slots that no eye has seen anything in since the last tidying.
     fn tidy(&mut self, round: Round) {
+        if !self.long_away.is_empty() {
+            self.keys.unshare();
+        }
         self.groups.tidy(&self.long_away, self.tidied);
         self.taken.subtract(&self.long_away);
         self.away.subtract(&self.long_away);
@@ -162,13 +174,13 @@ impl Cell {
     fn find_changes(&self, lanes: impl Lanes, bodies: &Bodies) -> (Mask, Vec<Slot>) {
         let is_recent = dates::within(bodies.round - self.refreshed, bodies.round);
         let all = bodies.dates().all();
-        let (keys, _) = self.keys.as_chunks::<WORD>();
+        let keys = self.keys.blocks(self.tags.len());
         let (mut words, mut refiled_slots) = (Vec::with_capacity(keys.len()), Vec::new());
         let (mut dates, mut edited, mut refiled) = ([Date::default(); WORD], [0; WORD], [0; WORD]);
         prefetch(&keys[..keys.len().min(FETCHED_WORDS)]);
         for (at, (keys, taken)) in keys.iter().zip(&self.taken.words).enumerate() {
             for bit in 0..WORD {
-                dates[bit] = all[keys[bit] as usize];
+                dates[bit] = all[keys[bit].load(Relaxed) as usize];
             }
             for bit in 0..WORD {
                 edited[bit] = u8::from(is_recent(dates[bit].edited)).wrapping_neg();
@@ -182,7 +194,7 @@ impl Cell {
 
     /// Catches up with a candidate's reach and link.
     fn refile(&mut self, slot: Slot, bodies: &Bodies) {
-        let key = self.keys[slot];
+        let key = self.keys.get(slot);
         if bodies.get(key).is_candidate_in(self.square) {
             self.away.remove(slot);
             self.long_away.remove(slot);
@@ -195,7 +207,7 @@ impl Cell {
     /// An arrival may have gone again, or come back to its old slot, which is then among the `refiled`.
     fn admit_arrivals(&mut self, refiled: &[Slot], bodies: &Bodies) {
         let mut arrivals = std::mem::take(&mut self.arrivals);
-        let mut listed = Vec::from_iter(refiled.iter().map(|&slot| self.keys[slot]));
+        let mut listed = Vec::from_iter(refiled.iter().map(|&slot| self.keys.get(slot)));
         listed.sort_unstable();
         arrivals.sort_unstable();
         arrivals.dedup();
@@ -208,13 +220,11 @@ impl Cell {
     }
 
     fn admit(&mut self, arrivals: &[Key], bodies: &Bodies) {
-        let keys = Arc::make_mut(&mut self.keys);
         let mut at = 0;
         for &key in arrivals {
             at += self.taken.words[at..].iter().take_while(|&&word| word == u64::MAX).count();
             if at == self.tags.len() {
                 self.tags.push([0; WORD]);
-                keys.extend([key; WORD]);
                 for mask in [&mut self.taken, &mut self.away, &mut self.long_away] {
                     mask.grow(at + 1);
                 }
@@ -224,7 +234,8 @@ impl Cell {
             self.layers.set(slot, bodies.layer(key));
             self.featured.set(slot, key, &bodies.featured);
             self.taken.insert(slot);
-            (keys[slot], self.tags[at][slot % WORD]) = (key, (key / KEYS_IN_A_RUN) as u8 % LOTS);
+            self.keys.fill(slot, key);
+            self.tags[at][slot % WORD] = (key / KEYS_IN_A_RUN) as u8 % LOTS;
         }
     }
 }

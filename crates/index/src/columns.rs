@@ -3,6 +3,8 @@
 //! They are gathered afresh in each round, into memory that stays in the cache. Keeping them with each cell
 //! cost more, since most objects move, and a cell's memory is cold by its next turn.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use bytemuck::{Pod, Zeroable};
 use meridian_world::Place;
 
@@ -101,18 +103,18 @@ impl Columns {
         if std::mem::replace(&mut self.source, source) == source {
             return;
         }
-        let ((keys, _), spots) = (cell.keys.as_chunks::<WORD>(), bodies.spots());
+        let (keys, spots) = (cell.keys.blocks(cell.slot_count() / WORD), bodies.spots());
         self.words = keys.len();
         self.blocks.resize(self.blocks.len().max(keys.len()), Zeroable::zeroed());
         let origin = cell.origin;
         with_lanes!(lanes => for (word, block) in self.blocks[..keys.len()].iter_mut().enumerate() {
-            for &key in keys.get(word + 2).map_or(&[][..], |later| later) {
-                prefetch(&spots[key as usize]);
+            for key in keys.get(word + 2).map_or(&[][..], |later| later) {
+                prefetch(&spots[key.load(Relaxed) as usize]);
             }
             for (at, keys) in keys[word].as_chunks::<8>().0.iter().enumerate() {
-                let mut eight = [&spots[keys[0] as usize]; 8];
+                let mut eight = [&spots[keys[0].load(Relaxed) as usize]; 8];
                 for lane in 1..8 {
-                    eight[lane] = &spots[keys[lane] as usize];
+                    eight[lane] = &spots[keys[lane].load(Relaxed) as usize];
                 }
                 let numbers = lanes.transpose(eight, origin);
                 for column in 0..4 {

@@ -1,7 +1,5 @@
 //! One viewer's set, and how it changes from look to look.
 
-use std::sync::Arc;
-
 use meridian_world::{Area, Layers, Place, Threshold, ViewSettings};
 
 use crate::{
@@ -15,6 +13,7 @@ use crate::{
     party::Flips,
     rank::Ranking,
     sight::Sight,
+    slot_keys::SlotKeys,
 };
 
 /// What one viewer saw when it last looked. It owns all of that, so it may skip any number of
@@ -32,7 +31,7 @@ pub struct Eye {
     pub(crate) own: Option<Key>,
     /// The cell, the list and the round of the last look.
     square: Option<Square>,
-    keys: Arc<Vec<Key>>,
+    keys: SlotKeys,
     looked: Round,
     seen: Mask,
     count: usize,
@@ -108,7 +107,7 @@ impl Eye {
     /// The object in a slot that is in view.
     #[inline]
     pub fn key(&self, slot: Slot) -> Key {
-        self.keys[slot]
+        self.keys.get(slot)
     }
 
     /// Whether an object is in view. This searches the set.
@@ -180,8 +179,8 @@ impl Eye {
         self.count = self.count + look.entered.len() - look.left.len();
         look.since = std::mem::replace(&mut self.looked, bodies.round);
         (self.square, self.wants_nearest) = (cell.square, false);
-        if !Arc::ptr_eq(&self.keys, &cell.keys) {
-            self.keys = Arc::clone(&cell.keys);
+        if !self.keys.is_same_as(&cell.keys) {
+            self.keys = cell.keys.clone();
         }
     }
 
@@ -191,7 +190,7 @@ impl Eye {
             for slot in slots(at, old ^ new) {
                 let has_entered = new >> (slot % WORD) & 1 == 1;
                 let list = if has_entered { &mut look.entered } else { &mut look.left };
-                list.push((slot, cell.keys[slot]));
+                list.push((slot, cell.keys.get(slot)));
             }
         }
         look.moves = None;
@@ -200,7 +199,7 @@ impl Eye {
     /// For an eye that has changed cell, or slept through a tidying.
     fn compare_by_key(&self, cell: &Cell, bodies: &Bodies, look: &mut Look) {
         if self.seen.is_empty() {
-            look.seen.iter().for_each(|slot| look.entered.push((slot, cell.keys[slot])));
+            look.seen.iter().for_each(|slot| look.entered.push((slot, cell.keys.get(slot))));
             return look.moves = Some(Vec::new());
         }
         look.old_slots.resize(bodies.len(), 0);
@@ -209,7 +208,7 @@ impl Eye {
         }
         let mut moves = Vec::with_capacity(self.seen.len());
         for slot in look.seen.iter() {
-            let key = cell.keys[slot];
+            let key = cell.keys.get(slot);
             let Some(old) = std::mem::take(&mut look.old_slots[key as usize]).checked_sub(1) else {
                 look.entered.push((slot, key));
                 continue;

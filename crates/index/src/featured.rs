@@ -1,6 +1,8 @@
 //! Featured objects: a few that matter to their viewers however distant they are.
 
-use crate::{Candidates, Eye, Key, Mask, Masks, Party, Round, Seat, Seats, Slot};
+use crate::{
+    Candidates, Eye, Key, Mask, Masks, Party, Round, Seat, Seats, Slot, slot_keys::SlotKeys,
+};
 
 /// Which objects are featured.
 #[derive(Debug, Default)]
@@ -32,9 +34,9 @@ impl FeaturedSlots {
     }
 
     /// Catches up with the changes after `round`.
-    pub fn refresh(&mut self, taken: &Mask, keys: &[Key], round: Round, all: &FeaturedKeys) {
+    pub fn refresh(&mut self, taken: &Mask, keys: &SlotKeys, round: Round, all: &FeaturedKeys) {
         if all.changed > round {
-            taken.iter().for_each(|slot| self.set(slot, keys[slot], all));
+            taken.iter().for_each(|slot| self.set(slot, keys.get(slot), all));
         }
     }
 }

@@ -59,6 +59,7 @@ mod seats;
 mod shared_cell;
 mod sieve;
 mod sight;
+mod slot_keys;
 mod stance;
 mod targets;
 mod vicinity;

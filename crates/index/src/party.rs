@@ -9,7 +9,7 @@ use crate::{
     bodies::Bodies,
     cell::Cell,
     each_seat,
-    lanes::{Lanes, prefetch, with_lanes},
+    lanes::{Lanes, with_lanes},
     mask::{WORD, slots},
 };
 
@@ -77,20 +77,21 @@ impl Flips {
     fn find(&mut self, lanes: impl Lanes, seen: &Masks, now: &Masks, cell: &Cell) {
         let mut flipped = [0; WORD];
         self.found.clear();
-        for at in 0..cell.keys.len() / WORD {
+        for at in 0..cell.slot_count() / WORD {
             seen.prefetch(at + AHEAD);
             let (old, new) = (seen.block(at), now.block(at));
             if old.head.some | new.head.some | old.head.all ^ new.head.all == 0 {
                 continue;
             }
             for slot in slots(at, lanes.compare([old, new], self.settled, &mut flipped)) {
-                prefetch(&cell.keys[slot]);
+                cell.keys.expect(slot);
                 self.found.push((slot, flipped[slot % WORD], new.get(slot)));
             }
         }
         for &(slot, flipped, now) in &self.found {
             for seat in each_seat(flipped) {
-                self.lists[seat % SEATS][(now >> seat & 1) as usize].push((slot, cell.keys[slot]));
+                self.lists[seat % SEATS][(now >> seat & 1) as usize]
+                    .push((slot, cell.keys.get(slot)));
             }
         }
     }
@@ -107,19 +108,19 @@ impl Candidates<'_> {
     /// How many slots the list has. That falls when the cell numbers its candidates afresh.
     #[inline]
     pub fn slot_count(self) -> usize {
-        self.cell.keys.len()
+        self.cell.slot_count()
     }
 
     /// The object in a slot that is in view.
     #[inline(always)]
     pub fn key(self, slot: Slot) -> Key {
-        self.cell.keys[slot]
+        self.cell.keys.get(slot)
     }
 
     /// A hint that it is about to be asked for.
     #[inline(always)]
     pub fn expect_key(self, slot: Slot) {
-        prefetch(&self.cell.keys[slot]);
+        self.cell.keys.expect(slot);
     }
 
     /// Whether an eye that was in the party's last look can carry on from that.

@@ -78,7 +78,7 @@ impl Sight {
         self.vicinity.begin(near.map(|cutoff| (Order::Nearest, cutoff)));
         with_lanes!(lanes => self.sift(lanes, (columns, &cell.taken), near, &stance, keenness));
         for slot in self.doubts.drain(..) {
-            let seeing = eyes.iter().filter(|(_, eye)| eye.sees(cell.keys[slot], bodies));
+            let seeing = eyes.iter().filter(|(_, eye)| eye.sees(cell.keys.get(slot), bodies));
             self.seen.set(slot, seeing.fold(0, |all, (seat, _)| all | 1 << seat));
         }
         self.hide_layers(cell, eyes);
@@ -164,7 +164,7 @@ impl Sight {
         let owners = eyes.iter().filter_map(|&(seat, eye)| Some((eye.own?, seat)));
         let (grants, owners) = (SeatsBy::from_iter(grants), SeatsBy::from_iter(owners));
         for slot in self.scratch.iter() {
-            let allowed = grants.get(cell.layers.of(slot)) | owners.get(cell.keys[slot]);
+            let allowed = grants.get(cell.layers.of(slot)) | owners.get(cell.keys.get(slot));
             self.seen.remove(slot, !allowed);
         }
     }
