@@ -58,13 +58,12 @@ impl Outline {
         self.0.iter().all(|head| head.any() == 0)
     }
 
-    /// Of the seats that now have `slot` in those `masks`: all that had it then, and perhaps more.
+    /// Of the seats that now have `slot` in those masks, where it has this `word`: all that had it then, and perhaps more.
     ///
     /// Adding slots [to all](Masks::add_to_all) leaves the words as they were, so that adds none.
     #[inline(always)]
-    pub fn had(&self, masks: &Masks, slot: Slot) -> Seats {
-        let head = self.0.get(slot / WORD).copied().unwrap_or_default();
-        head.seats(slot, masks.word(slot).copied().unwrap_or(0))
+    fn had(&self, slot: Slot, word: Seats) -> Seats {
+        self.0.get(slot / WORD).copied().unwrap_or_default().seats(slot, word)
     }
 }
 
@@ -171,6 +170,26 @@ impl Masks {
         if old & seats != 0 {
             self.set(slot, old & !seats);
         }
+    }
+
+    /// The seats that have `slot`, and those of them that may have had it `earlier`.
+    #[inline(always)]
+    pub fn get_with(&self, slot: Slot, earlier: &Outline) -> [Seats; 2] {
+        [self.get(slot), earlier.had(slot, self.word(slot).copied().unwrap_or(0))]
+    }
+
+    /// Returns the same, and then takes `slot` from all but these `seats`.
+    #[inline(always)]
+    pub fn leave_to(&mut self, slot: Slot, seats: Seats, earlier: &Outline) -> [Seats; 2] {
+        let (at, bit) = (slot / WORD, 1 << (slot % WORD));
+        let Some(&head) = self.heads.get(at) else { return [0; 2] };
+        let start = self.make_room(at, u64::MAX).start;
+        let word = &mut self.words[start + slot % WORD];
+        let had = [head.seats(slot, *word), earlier.had(slot, *word)];
+        *word = had[0] & seats;
+        let some = head.some & !bit | (bit * u64::from(*word != 0));
+        self.heads[at] = Head { all: head.all & !bit, some };
+        had
     }
 
     /// Empties all the masks.

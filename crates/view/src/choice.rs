@@ -97,6 +97,20 @@ pub(crate) struct Favourites {
     pub largest: Masks,
 }
 
+/// The `seats` that are to have an object in one turn, if they are `among` those that see it.
+struct Chosen {
+    among: Seats,
+    seats: Seats,
+}
+
+impl Chosen {
+    /// Of seats that are known to see it.
+    #[inline(always)]
+    fn in_view(seats: Seats) -> Self {
+        Self { among: Seats::MAX, seats }
+    }
+}
+
 /// An object that some seats are owed, or have in a list.
 #[derive(Clone, Copy, Debug, Default)]
 struct Want {
@@ -206,29 +220,49 @@ impl Choice<'_> {
             self.updates.plain[seat].iter_mut().for_each(Vec::clear);
         }
         if plans.calm == 0 { nearest } else { &*self.owed }.any(&mut self.updates.slots);
-        let is_chosen = |slot| plans.calm | nearest.get(slot);
-        self.take_turn(lists::NEAR, plans.calm | plans.nearest, lists.as_mut(), is_chosen);
+        let seen = self.seen;
+        self.take_turn(
+            lists::NEAR,
+            plans.calm | plans.nearest,
+            lists.as_mut(),
+            #[inline(always)]
+            |slot| match plans.calm {
+                0 => Chosen::in_view(nearest.get(slot)),
+                _ => Chosen { among: seen.get(slot), seats: plans.calm | nearest.get(slot) },
+            },
+        );
         if plans.largest != 0 {
             largest.any(&mut self.updates.slots);
-            let is_chosen = |slot| largest.get(slot) & !nearest.get(slot);
             self.take_turn(
                 lists::LARGEST,
                 plans.largest & plans.in_step,
                 lists.as_mut(),
-                is_chosen,
+                #[inline(always)]
+                |slot| Chosen::in_view(largest.get(slot) & !nearest.get(slot)),
             );
         }
         if plans.sweeping != 0 {
             self.owed.any(&mut self.updates.slots);
-            let is_chosen = |slot| plans.sweeping & !nearest.get(slot);
-            self.take_turn(lists::SWEPT, plans.sweeping & plans.in_step, lists.as_mut(), is_chosen);
+            self.take_turn(
+                lists::SWEPT,
+                plans.sweeping & plans.in_step,
+                lists.as_mut(),
+                #[inline(always)]
+                |slot| Chosen { among: seen.get(slot), seats: plans.sweeping & !nearest.get(slot) },
+            );
         }
         for lot in each_lot(plans.any_lots) {
             self.candidates.lot(lot, &mut self.updates.slots);
             let is_offered = offer.is_some_and(|it| it.lots >> lot & 1 == 1);
             let (willing, seats) =
                 (if is_offered { plans.in_step } else { 0 }, plans.lots[usize::from(lot)]);
-            self.take_turn(lists::FIRST_LOT + lot, willing, lists.as_mut(), |_| seats);
+            self.take_turn(
+                lists::FIRST_LOT + lot,
+                willing,
+                lists.as_mut(),
+                #[inline(always)]
+                |slot| Chosen { among: seen.get(slot), seats },
+            );
         }
         if plans.rationed != 0 {
             self.pay_urgent();
@@ -242,7 +276,7 @@ impl Choice<'_> {
         number: u8,
         willing: Seats,
         lists: Option<&mut (&District, &mut Vec<List>)>,
-        is_chosen: impl Fn(Slot) -> Seats,
+        is_chosen: impl Fn(Slot) -> Chosen,
     ) {
         let (willing, at) = (willing & self.plans.packing, usize::from(number));
         let Some((district, lists)) = lists.filter(|_| willing != 0) else {
@@ -269,11 +303,18 @@ impl Choice<'_> {
     }
 
     /// Lists what is wanted, and strikes out the debts that this pays.
-    fn collect(&mut self, list: &List, is_chosen: impl Fn(Slot) -> Seats) {
+    fn collect(&mut self, list: &List, is_chosen: impl Fn(Slot) -> Chosen) {
         if self.plans.rationed == 0 {
+            let seen = self.seen;
             accelerated(
                 #[inline(always)]
-                || self.list_wants::<true>(list, |_| Seats::MAX),
+                || {
+                    self.list_wants::<true>(
+                        list,
+                        #[inline(always)]
+                        |slot| Chosen { among: seen.get(slot), seats: Seats::MAX },
+                    )
+                },
             );
             return self.owed.clear();
         }
@@ -290,9 +331,9 @@ impl Choice<'_> {
     fn list_wants<const ARE_ALL_PAID: bool>(
         &mut self,
         list: &List,
-        is_chosen: impl Fn(Slot) -> Seats,
+        is_chosen: impl Fn(Slot) -> Chosen,
     ) {
-        let Self { candidates, seen, plans, ref mut owed, .. } = *self;
+        let Self { candidates, plans, ref mut owed, .. } = *self;
         let Updates { slots, listed_slots, wants, aged, all_aged, .. } = self.updates;
         let ((entries, followers), present) = (list.entries(), plans.calm | plans.rationed);
         owed.restrict(slots);
@@ -306,21 +347,19 @@ impl Choice<'_> {
             next += usize::from(entry.slot == slot);
             let had = select_unpredictable(entry.slot == slot, entry.seats & followers, 0);
             let slot = slot as Slot;
-            let (key, seeing) = (candidates.key(slot), seen.get(slot) & present);
-            let (owing, aged) = match ARE_ALL_PAID && are_all_fresh {
-                true => (owed.get_from_uniform(slot) & seeing, 0),
-                false => (owed.get(slot) & seeing, aged.had(owed, slot) | *all_aged),
-            };
-            let chosen = seeing & is_chosen(slot);
-            if !ARE_ALL_PAID {
-                // A crowd's slots are far apart, so their waits for memory had better overlap.
-                if let Some(&later) = slots.get(at + AHEAD) {
-                    seen.expect(later as Slot);
-                    owed.expect(later as Slot);
-                    candidates.expect_key(later as Slot);
-                }
-                owed.set(slot, owing & !chosen);
+            let (key, Chosen { among, seats }) = (candidates.key(slot), is_chosen(slot));
+            let chosen = among & present & seats;
+            // A crowd's slots are far apart, so their waits for memory had better overlap.
+            if !ARE_ALL_PAID && let Some(&later) = slots.get(at + AHEAD) {
+                owed.expect(later as Slot);
+                candidates.expect_key(later as Slot);
             }
+            let [owing, aged] = match (ARE_ALL_PAID, are_all_fresh) {
+                (true, true) => [owed.get_from_uniform(slot), 0],
+                (true, false) => owed.get_with(slot, aged),
+                (false, _) => owed.leave_to(slot, among & present & !seats, aged),
+            };
+            let aged = aged | *all_aged;
             let (paid, staying) =
                 (owing & chosen, select_unpredictable(entry.key == key, had & chosen, 0));
             wants[count] = Want { slot: slot as u32, key, paid, aged, had, staying };
@@ -342,7 +381,11 @@ impl Choice<'_> {
         let mut urgent = std::mem::take(&mut self.updates.urgent);
         self.candidates.add_ancestors(&mut urgent);
         urgent.any(&mut self.updates.slots);
-        self.collect(&List::default(), |slot| urgent.get(slot));
+        let seen = self.seen;
+        self.collect(&List::default(), |slot| Chosen {
+            among: seen.get(slot),
+            seats: urgent.get(slot),
+        });
         self.pay_plainly();
         self.updates.urgent = urgent;
     }

@@ -5,7 +5,6 @@ use std::arch::x86_64::{__m256i, __m512i, _CMP_LE_OQ, _MM_HINT_T1, _pdep_u64, _p
 use bytemuck::cast;
 use meridian_world::Place;
 use pulp::{
-    Scalar,
     core_arch::x86::Sse,
     x86::{V3, V4},
 };
@@ -210,6 +209,7 @@ impl Lanes for V3 {
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
+    use pulp::Scalar;
 
     use super::*;
 
