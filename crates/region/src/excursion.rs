@@ -13,7 +13,7 @@
 //! is too old to be used. From then on the old group takes any change that has the same outcome
 //! whether or not the object comes back.
 
-use meridian_world::{MAX_GROUP_DEPTH, MAX_GROUP_OBJECTS, MAX_GROUP_RADIUS_MM, ObjectId, timing};
+use meridian_world::{MAX_GROUP_DEPTH, MAX_GROUP_RADIUS_MM, ObjectId, timing};
 
 use crate::{
     AbsenceCheck, Effects,
@@ -22,6 +22,7 @@ use crate::{
     attaching,
     commit::{Before, Commit},
     forest::Forest,
+    format::Rules,
     handoff::Visit,
     hold,
 };
@@ -89,7 +90,7 @@ fn come_back(
     ticket: Ticket,
     before: &mut Before,
 ) {
-    let (forest, child) = (&mut *commit.forest, ticket.child);
+    let ((forest, site), child) = (commit.site(), ticket.child);
     if forest.get(parent).is_some_and(|it| it.has_load()) {
         before.note(forest, parent);
     }
@@ -97,22 +98,22 @@ fn come_back(
     let absence = absence.filter(|it| it.stands_for(forest.downward(child).map(|it| it.id)));
     let Some(absence) = absence else {
         // A forced recovery has lost the parent, or its memory of the child.
-        return forest.let_off(child, &commit.land);
+        return forest.let_off(child, site.ground());
     };
     let hangs_from = absence.is_hanging().then_some(parent);
     absence.replay(forest);
     forest[child].links_mut().anchor = None;
     forest.relink(child, None, hangs_from);
-    if !is_within_limits(forest, child) {
-        forest.let_off(child, &commit.land);
+    if !is_within_limits(forest, child, site.rules) {
+        forest.let_off(child, site.ground());
     }
 }
 
 /// Its stand-in has kept room for it. But a group that a forced recovery has put together may have none.
-fn is_within_limits(forest: &Forest, id: ObjectId) -> bool {
+fn is_within_limits(forest: &Forest, id: ObjectId, rules: Rules) -> bool {
     let members = forest.downward(forest.root_of(id).id);
     members.enumerate().all(|(count, it)| {
-        count < MAX_GROUP_OBJECTS
+        count < rules.max_group_objects()
             && it.depth <= MAX_GROUP_DEPTH
             && it.path_mm <= MAX_GROUP_RADIUS_MM
     })
