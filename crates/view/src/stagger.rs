@@ -161,9 +161,11 @@ mod tests {
     fn steps_are_even_and_a_crowded_cell_is_in_as_few_as_that_allows() {
         for cells in [1, 5] {
             let mut stagger = Stagger::new(5);
-            (0..5000).for_each(|viewer| _ = stagger.take_turn([viewer % cells, 0], Place::default()));
+            (0..5000)
+                .for_each(|viewer| _ = stagger.take_turn([viewer % cells, 0], Place::default()));
             assert!(stagger.all.iter().all(|&count| count <= 1063), "{:?}", stagger.all);
-            let refreshes = stagger.cells.values().flat_map(|it| &it.parts).filter(|it| it.count > 0).count();
+            let refreshes =
+                stagger.cells.values().flat_map(|it| &it.parts).filter(|it| it.count > 0).count();
             assert_eq!(refreshes, 5);
         }
     }

@@ -412,7 +412,8 @@ impl View {
         let tick = (tick - Step::from(is_hastened)).max(1);
         let (now, is_calm) = (self.now, self.delays.overload.is_none());
         let is_over = |&mut turn: &mut Turn| {
-            (turn.square, turn.tick) != (square, tick) || is_calm && self.stagger(tick).review(turn, place, now)
+            (turn.square, turn.tick) != (square, tick)
+                || is_calm && self.stagger(tick).review(turn, place, now)
         };
         if let Some(old) = viewer.turn.take_if(is_over) {
             self.stagger(old.tick).leave(old);

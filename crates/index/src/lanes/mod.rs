@@ -221,19 +221,20 @@ pub(crate) trait Lanes: Simd {
 
 impl Lanes for pulp::Scalar {}
 
-/// Copies to the front of `to` the `items` whose `bits` are set. It takes eight at a time, since a
-/// processor can't guess where a shorter loop ends.
+/// Copies to the front of `to` the `items` whose `bits` are set. It takes three at a time, since a processor can't
+/// guess where a shorter loop ends, and the compiler makes a longer one into gathers, which are slow.
 #[inline(always)]
 fn pick<T: Copy>(mut bits: u64, items: &[T; 64], to: &mut [T; 64]) {
-    for eight in to.as_chunks_mut::<8>().0 {
-        for item in eight {
+    for three in to.as_chunks_mut::<3>().0 {
+        for item in three {
             *item = items[bits.trailing_zeros() as usize % 64];
             bits &= bits.wrapping_sub(1);
         }
         if bits == 0 {
-            break;
+            return;
         }
     }
+    to[63] = items[63];
 }
 
 /// A register of numbers.

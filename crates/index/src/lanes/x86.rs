@@ -121,7 +121,7 @@ impl Lanes for V4 {
     #[inline(always)]
     fn pick_words(self, bits: u64, words: &[u64; 64], to: &mut [u64; 64]) {
         // A wide store that straddles two cache lines takes as long as several narrow ones.
-        if bits.count_ones() <= 24 {
+        if bits.count_ones() <= 9 {
             return pick(bits, words, to);
         }
         for (at, &words) in words.as_chunks::<8>().0.iter().enumerate() {
