@@ -129,9 +129,13 @@ impl Cadence {
         false
     }
 
-    /// A step begins, and the front's last began at `cued`. It stands for all the beats whose first looks have passed.
-    pub fn begin(&mut self, now: Moment, cued: Moment) -> Stride {
-        let missed = (micros(now - (self.beat + timing::FIRST_LOOK)) / micros(self.step)) as u32;
+    /// A step begins, and the front's last began at `cued`.
+    ///
+    /// If it is no more than so many beats late, its `backlog`, those follow at once as steps of their own. Each then has
+    /// the newest feeds, and its frames leave as soon as it is over. Otherwise it stands for all of them.
+    pub fn begin(&mut self, now: Moment, cued: Moment, backlog: u32) -> Stride {
+        let passed = (micros(now - (self.beat + timing::FIRST_LOOK)) / micros(self.step)) as u32;
+        let missed = if passed <= backlog && cued >= self.beat { 0 } else { passed };
         let front_lateness = Some(cued - self.beat).filter(|it| *it < self.step);
         let lateness = (now - self.look) + front_lateness.unwrap_or_default();
         let is_cued = self.cued.replace(cued) != Some(cued) || cued >= self.beat;

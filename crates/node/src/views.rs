@@ -233,7 +233,9 @@ impl Views {
         self.server.note_step(now, self.clock, health);
         let grants = Vec::from_iter(self.server.mirror().grants());
         self.tell_feeds(grants);
-        self.stride = self.cadence.begin(real_now, self.cue.began);
+        // One step for several beats costs a little less, and in an overload that matters most.
+        let backlog = if is_overloaded { 0 } else { self.config.steps_per_tick - 1 };
+        self.stride = self.cadence.begin(real_now, self.cue.began, backlog);
         // Steps are the view's clock, so everyone whose turn has passed is served in this one.
         let made_up = self.stride.beats(self.config.steps_per_tick) as usize - 1;
         (0..made_up).for_each(|_| self.server.view_mut().step(&mut []));
