@@ -23,7 +23,7 @@ use crate::{
     records::Records,
     resumption::FrameNotes,
     sent_versions::SentVersions,
-    stagger::{Stagger, Turn},
+    stagger::Stagger,
 };
 
 /// An arrival that takes longer is waiting for a stalled feed, and haste won't help it.
@@ -410,15 +410,10 @@ impl View {
         let tick = viewer.ration.tick();
         let is_hastened = self.is_riding(viewer, place) && tick == self.config.tick();
         let tick = (tick - Step::from(is_hastened)).max(1);
-        let (now, is_calm) = (self.now, self.delays.overload.is_none());
-        let is_over = |&mut turn: &mut Turn| {
-            (turn.square, turn.tick) != (square, tick)
-                || is_calm && self.stagger(tick).review(turn, place, now)
-        };
-        if let Some(old) = viewer.turn.take_if(is_over) {
+        if let Some(old) = viewer.turn.take_if(|turn| (turn.square, turn.tick) != (square, tick)) {
             self.stagger(old.tick).leave(old);
         }
-        let turn = *viewer.turn.get_or_insert_with(|| self.stagger(tick).take_turn(square, place));
+        let turn = *viewer.turn.get_or_insert_with(|| self.stagger(tick).take_turn(square));
         viewer.due = turn.next_step(self.now);
     }
 
