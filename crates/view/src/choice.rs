@@ -24,8 +24,6 @@ use crate::{
 
 /// How many objects ahead of their use their words are fetched.
 const AHEAD: usize = 16;
-/// How many symbols are fetched at a time.
-const BATCH: usize = 32;
 
 /// What the seats' rations allow.
 #[derive(Debug, Default)]
@@ -127,29 +125,17 @@ struct Want {
     staying: Seats,
 }
 
-/// Sends for what later `wants` need: some symbols, and from earlier ones what their insertions would.
-///
-/// A fetch holds the processor up until it has found the page. Only in a short loop do those waits overlap.
+/// Sends for what later `wants` need: their symbols, and from those what their insertions would.
 #[inline(always)]
-fn look_ahead(wants: &[Want], tracks: &[u32], at: usize, (symbols, view): (&Symbols, &View)) {
-    let ahead = |batches: usize| {
-        let start = if at == 0 { 0 } else { at + batches * BATCH };
-        start.min(wants.len())..(at + (batches + 1) * BATCH).min(wants.len())
-    };
-    for &track in &tracks[ahead(2)] {
-        if let Some(symbol) = symbols.get(track as usize) {
-            prefetch(symbol);
-        }
+fn look_ahead(wants: &[Want], tracks: &[u32], symbols: &Symbols, view: &View) {
+    let symbol = |ahead: usize| symbols.get(*tracks.get(ahead)? as usize);
+    if let Some(later) = symbol(2 * AHEAD) {
+        prefetch(later);
     }
-    let (next, mut new) = (ahead(1), 0);
-    for (bit, want) in wants[next.clone()].iter().enumerate() {
-        new |= u64::from(want.paid & !want.staying != 0) << bit;
-    }
-    for bit in each_seat(new) {
-        view.objects.prefetch_history(wants[next.start + bit].key);
-        if let Some(symbol) = symbols.get(tracks[next.start + bit] as usize) {
-            prefetch(symbols.predictor(symbol));
-        }
+    if let Some((next, symbol)) = wants.get(AHEAD).zip(symbol(AHEAD)) {
+        let is_new = next.paid & !next.staying != 0;
+        symbols.expect_predictor(symbol, is_new);
+        view.objects.prefetch_history(select_unpredictable(is_new, next.key, 0));
     }
 }
 
@@ -364,11 +350,9 @@ impl Choice<'_> {
             let (key, Chosen { among, seats }) = (candidates.key(slot), is_chosen(slot));
             let chosen = among & present & seats;
             // A crowd's slots are far apart, so their waits for memory had better overlap.
-            if !ARE_ALL_PAID && at.is_multiple_of(AHEAD) {
-                for &later in slots.iter().skip(at + AHEAD).take(AHEAD) {
-                    owed.expect(later as Slot);
-                    candidates.expect_key(later as Slot);
-                }
+            if !ARE_ALL_PAID && let Some(&later) = slots.get(at + AHEAD) {
+                owed.expect(later as Slot);
+                candidates.expect_key(later as Slot);
             }
             let [owing, aged] = match (ARE_ALL_PAID, are_all_fresh) {
                 (true, true) => [owed.get_from_uniform(slot), 0],
@@ -432,10 +416,9 @@ impl Choice<'_> {
         for (track, want) in tracks.iter_mut().zip(wants) {
             *track = symbols.find(want.key).map_or(u32::MAX, |it| it as u32);
         }
+        tracks.iter().take(2 * AHEAD).filter_map(|&it| symbols.get(it as usize)).for_each(prefetch);
         for (at, (want, by_symbol)) in wants.iter().zip(&mut *by_symbols).enumerate() {
-            if at.is_multiple_of(BATCH) {
-                look_ahead(wants, tracks, at, (symbols, view));
-            }
+            look_ahead(&wants[at..], &tracks[at..], symbols, view);
             let track = tracks[at] as usize;
             let (&Want { slot, key, paid, aged, had, staying }, mut begun) = (want, None);
             let (symbol, predictor) = match symbols.get(track) {

@@ -22,8 +22,8 @@ pub(crate) const IDLE_STEPS: Step = 60;
 const PACE_MEMORY_STEPS: Step = 2 * IDLE_STEPS;
 /// In a list whose turns are far apart, it stays for so many of those.
 const IDLE_TURNS: Step = 12;
-/// How many objects are fetched at a time, ahead of their use.
-const AHEAD: usize = 16;
+/// How many tracks ahead of its use an object is fetched.
+const AHEAD: usize = 12;
 
 /// One list's tracks, between turns or in one.
 #[derive(Debug, Default)]
@@ -275,8 +275,8 @@ impl Tracks {
         pieces.clear();
         stirring.iter().take(AHEAD).for_each(|it| fetch(self, it));
         for (at, &number) in stirring.iter().enumerate() {
-            if at.is_multiple_of(AHEAD) {
-                stirring.iter().skip(at + AHEAD).take(AHEAD).for_each(|it| fetch(self, it));
+            if let Some(later) = stirring.get(at + AHEAD) {
+                fetch(self, later);
             }
             let (number, start) = (number as usize, pieces.len());
             let Subject { key, shelf, .. } = self.subjects[number];
@@ -352,6 +352,13 @@ impl Symbols {
     #[inline(always)]
     pub fn get(&self, number: usize) -> Option<&Symbol> {
         self.table.symbols.get(number)
+    }
+
+    /// A hint that a symbol's predictor will soon be asked for, if it `is_needed`.
+    #[inline(always)]
+    pub fn expect_predictor(&self, symbol: &Symbol, is_needed: bool) {
+        let shelf = std::hint::select_unpredictable(is_needed, symbol.shelf, 0);
+        prefetch(&self.tracks.shelves.tracks[shelf as usize]);
     }
 
     /// That of a symbol from [`Self::get`].
