@@ -54,9 +54,9 @@ impl Pool {
         self.is_starved.set(is_starved);
     }
 
-    /// Does `work` whose batches should each be done within this `time`, if that is less than usual.
+    /// Does `work` whose batches should each be done within this `time`, in place of the usual.
     pub fn within<T>(&self, time: Duration, work: impl FnOnce() -> T) -> T {
-        let usual = self.slice.replace(time.clamp(LEAST_SLICE, SLICE));
+        let usual = self.slice.replace(time.max(LEAST_SLICE));
         let result = work();
         self.slice.set(usual);
         result
