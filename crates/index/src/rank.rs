@@ -111,10 +111,8 @@ fn pass_together<L: Lanes>(
 ) -> Counter {
     let targets = vicinity.targets();
     within.resize(within.len().max(targets.len() + WORD), 0);
-    for at in (0..targets.len()).step_by(L::F32_LANES) {
-        let (_, sight) = targets.load(lanes, at);
-        let scale = sight.mul_add(lanes.splat(order.per_sight()), lanes.splat(1.0));
-        stance.measure(lanes, (targets, at), scale, within);
+    for at in (0..targets.len()).step_by(2 * L::F32_LANES) {
+        stance.measure(lanes, (targets, at), [1.0, order.per_sight()], within);
     }
     best.clear();
     let (mut start, mut picked) = (0, 0);

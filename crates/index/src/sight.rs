@@ -137,16 +137,20 @@ impl Sight {
     #[inline(always)]
     fn measure<L: Lanes>(&mut self, lanes: L, stance: &Stance, keenness: Keenness) {
         let count = self.targets.len();
-        for at in (0..count).step_by(L::F32_LANES) {
-            let (_, sight) = self.targets.load(lanes, at);
-            let (limits, words) = (sight * lanes.splat(1.0 - DOUBT), self.seen.last_words(count));
-            let excess = stance.measure(lanes, (&self.targets, at), limits, words);
-            let margin = sight.mul_add(lanes.splat(2.0 * DOUBT), lanes.splat(2.0));
-            let doubts = excess.at_most(margin * lanes.splat(keenness.most))
-                | lanes.splat(LONGEST_TRUE_SIGHT).at_most(sight);
+        for first in (0..count).step_by(2 * L::F32_LANES) {
+            let words = self.seen.last_words(count);
+            let excesses = stance.measure(lanes, (&self.targets, first), [0.0, 1.0 - DOUBT], words);
+            let mut doubts = 0;
+            for (side, excess) in excesses.into_iter().enumerate() {
+                let (_, sight) = self.targets.load(lanes, first + side * L::F32_LANES);
+                let margin = sight.mul_add(lanes.splat(2.0 * DOUBT), lanes.splat(2.0));
+                let close_calls = excess.at_most(margin * lanes.splat(keenness.most));
+                doubts |= (close_calls | lanes.splat(LONGEST_TRUE_SIGHT).at_most(sight))
+                    << (side * L::F32_LANES);
+            }
             for lane in slots(0, doubts) {
-                if at + lane < count {
-                    self.doubts.push(self.seen.slot_from_end(count - at - lane));
+                if first + lane < count {
+                    self.doubts.push(self.seen.slot_from_end(count - first - lane));
                 }
             }
         }

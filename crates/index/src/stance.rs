@@ -47,36 +47,43 @@ impl Stance {
         Self { posts, centre: [0, 1, 2].map(|axis| low[axis] + half[axis]), half }
     }
 
-    /// For a register's worth of `targets`, from `at` on: puts in `words` the seats whose squared distances are
-    /// within the `limits`. Returns the least by which any other seat is beyond them, or no number.
+    /// For two registers' worth of `targets`, from `at` on: puts in `words` the seats whose squared distances are
+    /// within the limits, each of which is `base` and so much `per_sight`. Returns the least by which any other
+    /// seat is beyond them, or no number.
     #[inline(always)]
     pub fn measure<L: Lanes>(
         &self,
         lanes: L,
         (targets, at): (&Targets, usize),
-        limits: Floats<L>,
+        [base, per_sight]: [f32; 2],
         words: &mut [Seats],
-    ) -> Floats<L> {
-        let ([xs, ys, zs], _) = targets.load(lanes, at);
-        let (mut halves, mut least) =
-            ([lanes.splat_u32s(0); 2], lanes.splat_u32s(f32::NAN.to_bits()));
+    ) -> [Floats<L>; 2] {
+        let mut pair = [targets.load(lanes, at), targets.load(lanes, at + L::F32_LANES)];
+        for (_, sight) in &mut pair {
+            *sight = sight.mul_add(lanes.splat(per_sight), lanes.splat(base));
+        }
+        let mut halves = [[lanes.splat_u32s(0); 2]; 2];
+        let mut least = [lanes.splat_u32s(f32::NAN.to_bits()); 2];
         for (seats, (posts, count)) in halves.iter_mut().zip(&self.posts) {
             let mut within = *seats;
             for &Post { place: [x, y, z], against, bit } in &posts[..*count] {
-                let [x, y, z] = [xs - lanes.splat(x), ys - lanes.splat(y), zs - lanes.splat(z)];
-                let excess =
-                    x.mul_add(x, y.mul_add(y, z.mul_add(z, limits * lanes.splat(against))));
-                within = lanes.flag_unless_positive(excess.register(), within, bit);
-                // As whole numbers, the negative ones come after all others.
-                least = lanes.min_u32s(least, lanes.transmute_u32s_f32s(excess.register()));
+                for (side, &([xs, ys, zs], limits)) in pair.iter().enumerate() {
+                    let [x, y, z] = [xs - lanes.splat(x), ys - lanes.splat(y), zs - lanes.splat(z)];
+                    let excess = x
+                        .mul_add(x, y.mul_add(y, z.mul_add(z, limits * lanes.splat(against))))
+                        .register();
+                    within[side] = lanes.flag_unless_positive(excess, within[side], bit);
+                    // As whole numbers, the negative ones come after all others.
+                    least[side] = lanes.min_u32s(least[side], lanes.transmute_u32s_f32s(excess));
+                }
             }
             *seats = within;
         }
-        let (low, high) = cast_slice::<_, u32>(&halves).split_at(L::F32_LANES);
-        for (lane, word) in words[at..at + L::F32_LANES].iter_mut().enumerate() {
+        let (low, high) = cast_slice::<_, u32>(halves.as_flattened()).split_at(2 * L::F32_LANES);
+        for (lane, word) in words[at..at + 2 * L::F32_LANES].iter_mut().enumerate() {
             *word = Seats::from(low[lane]) | Seats::from(high[lane]) << HALF;
         }
-        lanes.load(cast_slice(&[least]), 0)
+        [lanes.load(cast_slice(&least), 0), lanes.load(cast_slice(&least), L::F32_LANES)]
     }
 
     /// From a register's worth of objects to the nearest point of the box, and to the farthest.
