@@ -168,7 +168,7 @@ mod tests {
                 cadence.note_delivery(ServerId(1), now);
             }
             if now >= cadence.next_look(now, timing::WAIT_FOR_FRONT) && cadence.is_due(now) {
-                assert_eq!(cadence.begin(now, now).missed, 0);
+                assert_eq!(cadence.begin(now, now, 0).missed, 0);
                 phases.push(ms % 20);
             }
         }
@@ -190,8 +190,9 @@ mod tests {
     #[test]
     fn a_step_that_begins_after_the_fronts_next_does_not_use_up_that_ones_cue() {
         let mut cadence = Cadence::new(Moment(0), timing::STEP);
-        let are_cued = [(45, 40), (51, 40), (251, 40)]
-            .map(|(ms, cued_ms)| cadence.begin(Moment(1000 * ms), Moment(1000 * cued_ms)).is_cued);
+        let are_cued = [(45, 40), (51, 40), (251, 40)].map(|(ms, cued_ms)| {
+            cadence.begin(Moment(1000 * ms), Moment(1000 * cued_ms), 0).is_cued
+        });
         assert_eq!(are_cued, [true, true, false]);
     }
 
@@ -199,16 +200,30 @@ mod tests {
     fn a_step_without_frames_does_not_put_off_the_frames_of_a_late_cue() {
         let (mut cadence, at) =
             (Cadence::new(Moment(0), timing::STEP), |ms: u64| Moment(1000 * ms));
-        assert!(cadence.begin(at(31), at(20)).is_cued && !cadence.begin(at(231), at(20)).is_cued);
+        assert!(
+            cadence.begin(at(31), at(20), 0).is_cued && !cadence.begin(at(231), at(20), 0).is_cued
+        );
         let looks = [20, 100].map(|ms| cadence.next_look(at(ms), timing::WAIT_FOR_FRONT));
         assert_eq!(looks, [431, 251].map(at));
+    }
+
+    #[test]
+    fn beats_within_the_backlog_get_steps_of_their_own_with_no_wait() {
+        for (ms, expected) in [(95, &[0; 4][..]), (135, &[5])] {
+            let (mut cadence, now) = (Cadence::new(Moment(0), timing::STEP), Moment(1000 * ms));
+            let mut missed = Vec::new();
+            while now >= cadence.next_look(now, timing::WAIT_FOR_FRONT) && cadence.is_due(now) {
+                missed.push(cadence.begin(now, now, 4).missed);
+            }
+            assert_eq!(missed, expected);
+        }
     }
 
     #[test]
     fn a_late_step_stands_for_all_the_beats_that_it_has_missed() {
         let mut cadence = Cadence::new(Moment(0), timing::STEP);
         let missed =
-            [31, 69, 71, 1_031].map(|ms| cadence.begin(Moment(1000 * ms), Moment(0)).missed);
+            [31, 69, 71, 1_031].map(|ms| cadence.begin(Moment(1000 * ms), Moment(0), 0).missed);
         assert_eq!(missed, [0, 0, 0, 47]);
     }
 }

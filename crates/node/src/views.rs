@@ -233,8 +233,9 @@ impl Views {
         self.server.note_step(now, self.clock, health);
         let grants = Vec::from_iter(self.server.mirror().grants());
         self.tell_feeds(grants);
-        // One step for several beats costs a little less, and in an overload that matters most.
-        let backlog = if is_overloaded { 0 } else { self.config.steps_per_tick - 1 };
+        // One step for several beats costs a little less, and that matters most to views that can't keep up.
+        let is_full = is_overloaded || self.meters.load.load() >= Load::FULL;
+        let backlog = if is_full { 0 } else { self.config.steps_per_tick - 1 };
         self.stride = self.cadence.begin(real_now, self.cue.began, backlog);
         // Steps are the view's clock, so everyone whose turn has passed is served in this one.
         let made_up = self.stride.beats(self.config.steps_per_tick) as usize - 1;
