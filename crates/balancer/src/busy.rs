@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use meridian_mesh::{CrowdPart, Load, Presence, Room};
+use meridian_mesh::{Load, Presence, Room};
 use meridian_world::RegionId;
 
 use crate::Headcount;
@@ -105,13 +105,6 @@ impl Busy {
 /// How much of its `room` a server would fill. One whose host is busy keeps its cores for that.
 pub(crate) fn spare_room(room: Room, said: &Presence) -> Room {
     room.min(Room(TARGET - said.host_busy.min(Load::MAX).0 as i16))
-}
-
-/// A server's room by its work alone, if most of that is its `part` of a crowd. It leaves out overruns, which swing
-/// from none to all on a server that is nearly full.
-pub(crate) fn room_by_work(said: &Presence, part: Option<&CrowdPart>) -> i16 {
-    let own = part.map_or(Load(0), |it| it.share);
-    TARGET - own.max(said.front_busy).max(Load(said.load.0 / 2)).min(Load::FULL).0 as i16
 }
 
 #[cfg(test)]

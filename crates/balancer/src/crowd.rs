@@ -6,7 +6,7 @@ use meridian_world::{Place, RegionId, ServerId};
 use crate::{
     busy::{NOISE, TARGET, TOLERANCE, spare_room},
     curve::Curve,
-    patches::{is_dense, owner_at, owners_within},
+    patches::{owner_at, owners_within},
     routes::Heard,
 };
 
@@ -21,8 +21,6 @@ const STRAYS_PER_S: f32 = 1.0;
 #[derive(Debug)]
 pub struct Crowd {
     members: Vec<Member>,
-    /// It has patches, and [needs them](is_dense).
-    is_dense: bool,
     curve: Curve,
     division: Division,
 }
@@ -62,8 +60,6 @@ impl Crowd {
         };
         let servers = helpers.iter().copied().filter(|&it| Some(it) != usual).chain(usual);
         let mut members = Vec::from_iter(servers.filter_map(member));
-        let is_dense = !division.patches.is_empty()
-            && is_dense(members.iter().map(|it| heard[&it.server].part_of(region)));
         // One that is behind would keep a view waiting, so it is the last resort.
         // In a rush all seem short of room for a while. One that will stay far too busy comes after those.
         let offer = |it: &Member| match (it.is_behind, it.excess > TOLERANCE) {
@@ -76,7 +72,7 @@ impl Crowd {
             let closeness = TARGET - best.saturating_sub(offer(member)).min(TARGET);
             member.weight = (closeness as u64).pow(2);
         }
-        Some(Self { members, is_dense, curve, division })
+        Some(Self { members, curve, division })
     }
 
     /// Where on the region's curve a view at `place` is.
@@ -91,11 +87,10 @@ impl Crowd {
     /// Where a session on `me` opens a view at `place`.
     ///
     /// Patches follow the crowd only after a while. So the patch's server is passed over the more often
-    /// the less room it has, and a rush through one gate is spread all the same. In a dense crowd it must be behind too.
+    /// the less room it has, and a rush through one gate is spread all the same.
     pub(crate) fn server_for(&self, me: ServerId, place: Place, lot: u64) -> ServerId {
         let ticket = (lot >> 24) % BEST_WEIGHT;
-        let takes_it = |it: &Member| ticket < 2 * it.weight || self.is_dense && !it.is_behind;
-        let owner = self.owner(place, lot).filter(takes_it);
+        let owner = self.owner(place, lot).filter(|it| ticket < 2 * it.weight);
         // A view that runs beside its session saves the client a move of its connection.
         let own = || self.member(me).filter(|it| ticket < it.weight);
         owner.or_else(own).unwrap_or_else(|| self.draw(lot)).server
@@ -113,16 +108,15 @@ impl Crowd {
         let may_stray = self.division.is_settled && !own.is_behind && is_drawn(STRAYS_PER_S);
         let owner = may_stray.then(|| self.owner(place, lot)).flatten();
         let wants = |owner: &Member| {
-            let is_relief = !self.is_dense && own.excess > NOISE && owner.is_roomier_than(own);
+            let is_relief = own.excess > NOISE && owner.is_roomier_than(own);
             let margin_mm = if is_relief { 0 } else { MARGIN_MM };
-            (is_relief || !owner.is_behind && (owner.room > 0 || self.is_dense))
+            (is_relief || !owner.is_behind && owner.room > 0)
                 && !self.has_patch_near(me, place, margin_mm)
         };
         let is_shed = own.excess > TOLERANCE && is_drawn(f32::from(own.excess) / 100.0);
         // When few have room, few lots find one. So those few are not sent everybody's views at once.
         let any = || is_shed.then(|| self.draw(lot)).filter(|it| it.is_roomier_than(own));
-        let is_worth_it = |other: &Member| !self.is_dense || own.is_behind && !other.is_behind;
-        owner.filter(wants).or_else(|| any().filter(is_worth_it)).map(|it| it.server)
+        owner.filter(wants).or_else(any).map(|it| it.server)
     }
 
     /// Another server for a view that `me` has had no time to begin, if `me` is behind and `lot` finds one that is not.

@@ -6,7 +6,7 @@
 //!
 //! A view that moves costs its whole set. So while a crowd grows, its patches only say where new views go,
 //! and each member has one. Once it has settled, views move to their patches, and as few patches change as can.
-//! A team that has no room can't afford the moves, and deals its crowd by lot, unless that is [dense](is_dense).
+//! A team that has no room can't afford the moves, and deals its crowd by lot.
 
 use std::collections::BTreeMap;
 
@@ -23,17 +23,6 @@ const TOLERANCE: f32 = 0.1;
 const DECIDERS_PORTION: f32 = 0.5;
 /// Patches are cut again without delay once the crowd has grown by this factor.
 const GROWTH: f32 = 1.1;
-
-/// The weight of about 300 fans.
-const DENSE_WEIGHT_A_MEMBER: u64 = 2_000_000;
-
-/// Whether a crowd is *dense*, given each member's part: so large that patches nearly halve the cost of its frames.
-/// Its team needs them all the more if it has no room. A few views outside a member's patches undo most of the
-/// gain, so it is evened out by cutting again, and not by passing views on. See journal/patches.md.
-pub(crate) fn is_dense<'a>(parts: impl ExactSizeIterator<Item = Option<&'a CrowdPart>>) -> bool {
-    let least = DENSE_WEIGHT_A_MEMBER * parts.len() as u64;
-    parts.flatten().map(|it| it.weight).fold(0, u64::saturating_add) >= least
-}
 
 /// What the decider knows of a member that takes views.
 #[derive(Clone, Copy)]
@@ -86,23 +75,18 @@ impl Patches {
         let views: f32 = holders.iter().map(Holder::views).sum();
         let mean = views / holders.len() as f32;
         let least_room = if self.division.patches.is_empty() { 2 * NOISE } else { NOISE };
-        let is_dense = is_dense(holders.iter().map(|it| it.part));
         if holders.len() < 2
             || mean < LEAST_VIEWS_A_MEMBER
-            || mean_room(holders) < least_room.into() && !is_dense
+            || mean_room(holders) < least_room.into()
         {
             *self = Self::default();
             return;
         }
-        let (mut samples, mut limits) = (self.samples(holders), limits(holders));
+        let (mut samples, limits) = (self.samples(holders), limits(holders));
         let has_grown = views > GROWTH * self.grown.0;
         self.grown = if has_grown { (views, now) } else { (self.grown.0.min(views), self.grown.1) };
         self.division.is_settled = now - self.grown.1 >= timing::CROWD_SETTLES_IN;
         if has_grown {
-            // Room comes and goes in a rush. Cuts that followed it would leave most views outside their patches.
-            if is_dense {
-                limits.values_mut().for_each(|limit| *limit = views);
-            }
             deal_in_order(&mut samples, &self.order(holders), &quotas(holders, &limits));
             (self.division.patches, self.uneven_since) = (join(&samples), None);
             return;

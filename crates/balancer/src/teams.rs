@@ -18,9 +18,9 @@ use meridian_mesh::{Division, Health, Load, Presence, Room};
 use meridian_world::{Moment, RegionId, ServerId, timing};
 
 use crate::{
-    busy::{HELPERS_ROOM, NOISE, room_by_work, spare_room},
+    busy::{HELPERS_ROOM, NOISE, spare_room},
     need::Peers,
-    patches::{Holder, Patches, is_dense},
+    patches::{Holder, Patches},
     routes::Heard,
 };
 
@@ -194,10 +194,7 @@ impl Teams {
                 Holder { server, part: said.part_of(region), room, is_decider: server == me };
             (holder.is_decider || said.help_with(region).is_some()).then_some(holder)
         };
-        let mut holders = Vec::from_iter(team.iter().filter_map(holder));
-        if is_dense(holders.iter().map(|it| it.part)) {
-            holders.iter_mut().for_each(|it| it.room = room_by_work(&heard[&it.server], it.part));
-        }
+        let holders = Vec::from_iter(team.iter().filter_map(holder));
         self.patches.entry(region).or_default().review(now, &holders);
     }
 
