@@ -516,6 +516,28 @@ fn so_does_a_vehicle_whose_driver_steps_off() {
 }
 
 #[test]
+fn unless_a_service_has_moved_it_there() {
+    let (town, car) = (&mut Town::new(), ADA + 1);
+    town.give_bob(110);
+    town.by(ADA, car, create(100)).and(town.by(ADA, ADA, hang(car, 0))).unwrap();
+    town.by(ADA, car, go(101)).unwrap();
+    town.service(car, go(115));
+    town.by(ADA, ADA, Edit::Update(Patch::detach())).unwrap();
+    assert_eq!(town.x_m(car), 115);
+}
+
+#[test]
+fn a_driver_that_would_be_left_behind_with_a_guest_drives_onto_no_parcel() {
+    let (town, car) = (&mut Town::new(), ADA + 1);
+    town.give_bob(110);
+    town.by(ADA, car, create(100)).and(town.by(BOB, BOB, hang(car, 1))).unwrap();
+    town.service(ADA, hang(BOB, 0));
+    town.service(BOB, limit(HALTED));
+    let swerve = Edit::Update(Patch { rotation: Some(NORTH), ..to(115) });
+    assert_eq!(town.by(ADA, car, swerve), Err(Refusal::OnParcel));
+}
+
+#[test]
 fn a_thing_that_is_put_back_brings_no_newer_part_onto_a_parcel() {
     let (town, pole, sign) = (&mut Town::new(), ADA + 1, ADA + 2);
     town.give_bob(110);
@@ -576,6 +598,17 @@ fn nor_is_a_part_that_falls_off_when_a_service_takes_its_control_back() {
     town.by(ADA, bag, hang(ADA, 0)).and(town.by(ADA, ADA, go(120))).unwrap();
     town.service(GEM, lend_to(BOB));
     assert_eq!(town.x_m(GEM), 100);
+}
+
+#[test]
+fn a_rotation_that_a_service_gives_a_falling_thing_is_not_undone_by_putting_it_back() {
+    let town = &mut Town::new();
+    town.give_bob(110);
+    town.service(GEM, hang(ADA, 0));
+    town.by(ADA, ADA, go(120)).unwrap();
+    let Edit::Update(loan) = lend_to(BOB) else { unreachable!() };
+    town.service(GEM, Edit::Update(Patch { rotation: Some(NORTH), ..loan }));
+    assert_eq!(town.read(GEM).pose.rotation, NORTH);
 }
 
 #[test]
