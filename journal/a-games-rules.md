@@ -120,15 +120,20 @@ The rest were gaps in the new check: merged moves, restored versions, and height
 Seed 1,004,474 showed a third fault. A driver who sat on a guest was left behind with it, so the move was acknowledged and put back in one version. It is now refused.
 Seed 1,005,004 showed a fourth: the short path of a service's plain move didn't end a passage, so the vehicle was later put back from where the service had put it.
 In seed 1,006,844, a player that hung a part on a thing in another's hand again made its own account count.
+In seed 1,001,265, a rider was let off as capped though its rule had been lifted. The checker was first made to allow that. Now lifting the rule drops the allowance.
 
 ## Measured
 
-`bench city --side 2 --servers 3 --tls --slow-time 3` ran with and without `--owners --parcels 625`, which is the density of 10,000 on the whole city. It was one pair, side by side on three cores of a busy machine.
+`bench city --servers 16 --seconds 12 --tls` ran with and without `--owners --parcels 10000`, in turn, on 32 cores.
 
-| | server cores | memory |
-| --- | --- | --- |
-| without | 1.59 | 275 MB |
-| with | 1.66 | 317 MB |
+| pair | cores without | cores with | memory | the machine |
+| --- | --- | --- | --- | --- |
+| 1 | 8.96 | 9.26 | 2,828 to 3,730 MB | quiet |
+| 2 | 11.46 | 12.40 | 2,902 to 4,043 MB | two to three cores were stolen, and both runs were invalid |
+| 3 | 10.81 | 10.92 | 2,910 to 3,813 MB | two cores were stolen |
 
-That is 4% more, against a goal of 3%. Three other runs without them took 1.54 to 1.78 cores, so this can't tell the two apart. The memory is likely the owners': an object that had no extras gains a block of them, and one of rules, in each copy and mirror.
+The quiet pair has 3.3% more CPU, against a goal of 3%, and a third more memory. The parcels don't show in a profile. The owners do: an object that had no extras gains a block of them in each copy and mirror, and each move misses the cache to find no parent there.
+That was 1% of all samples in the regions, and 1% in the views. Commit 965c08b9 marked such extras in the pointer. On a small city, one run each, that took the cost from 4.3% of samples to 1.3%, though the last build had other changes too.
+It was taken out, since a tagged pointer in every object is too much for two percent.
+
 One connection set about 1,600 parcels a second, which is a window of 64 for each round trip. The Rust client now lets rulings use all 256 that a server allows. An import of 5,000 bans went from 3.5–3.6 s to 1.3–1.4 s (three alternating pairs, on three servers of a busy machine). The TypeScript SDK keeps 64.

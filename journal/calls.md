@@ -29,11 +29,20 @@ One run on a busy machine: four servers, three services in Node, and 600 clients
 | a service is stopped | 35 ms | | its last caller was told after 1.7 s |
 | 4,096 bytes each way | 79 ms | 257 ms | |
 
+`bench city --servers 16 --seconds 12 --tls --calls` has 18,750 players call once a second, on 32 cores. These too are the callers' own times.
+
+| the machine | p50 | p99 | a frozen service's last caller was told after | cores, without and with calls |
+| --- | --- | --- | --- | --- |
+| quiet | 38 ms | 61 ms | 1.63 s | 8.96 and 9.52 |
+| two cores stolen | 41 ms | 79 ms | 1.65 s | 10.81 and 11.87 |
+
+No reply was wrong or missing. The goal is 60 ms inside the cluster, which the bench can't tell apart from its own bots' time.
+
 Each end is read once in a step of 20 ms, which is the floor. The TypeScript SDK took 477 µs to encode a long call, since it spread arrays. Joining them takes 108 µs.
 
 ## Left
 
-- A whole city's calls have not been run. Each server exchanges up to 100 packets a second with each server that has a service, so a large pool should keep to few servers.
+- Each server exchanges up to 100 packets a second with each server that has a service, so a large pool should keep to few servers.
 - The simulator's clients don't call. The exchange has a random test of its own, with lost letters, restarts and moves.
 - A drain interrupts the calls that a service has open on that server.
 - A client that always has a call in flight never follows its view, and its frames are relayed.

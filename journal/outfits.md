@@ -32,4 +32,12 @@ A record has 320 bytes, its links 160 and its extras 152, as before.
 
 ## Measured
 
-A script had a ferry of 200 parts cross a border every 2 s, with 100 riders in 15 garments each. It ran once for 60 s on five servers under `--faults mixed`, in time slowed three times, with all 120 viewers checked. No promise was broken, and the longest pause was 795 ms.
+A ferry of 200 parts with 100 riders was first reported clean. But a group had at most 256 objects, so that ferry can't have had all its riders, and a true refusal breaks no promise. A group may now have 384.
+Not counting riders was the other choice, which would have left a handoff's size without a bound.
+
+| run | result |
+| --- | --- |
+| `ferry --side 2 --scale 0.05 --garments 15 --servers 5 --tls --faults mixed`, once, in time slowed twice | No promise was broken and no change refused, with all 159 viewers checked. The longest pause was 876 ms |
+| The scoreboard's `undressed` and `dressed`, side by side: 300 logins, 120 ms away | Both were clean. With 40 garments a login took 515 ms instead of 509, and answers 199 ms at p99 either way |
+
+On three busy cores, `dressed` was invalid in all three runs, since the bots fell behind. A witness hashes every garment at each update.

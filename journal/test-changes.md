@@ -1014,12 +1014,6 @@ The starved plots now have a neighbour who sees the layer. Nothing was loosened.
 | `a_worn_key_is_replaced_or_else_used_no_more` lowers the limit in the cipher suite | Yes. A second send after the failure must now send nothing, where it had to fail |
 | `slow_handshakes_are_taken_one_at_a_time_unless_steps_are_slow_too` fills a line first | Yes. Its figures are the same |
 
-## A rider whose speed was once capped
-
-In `1001032 --rules` and `1001265 --rules`, a rider was let off where it stood as its seat was put on the land, though its rule of movement had been lifted. A region knows of the cluster's cap only by the allowance in an avatar's record, and that outlasts a rule.
-So the checker now allows this for a rider that has ever had such a rule. It still asks for the very place. A second reading is still due.
-Both pass again, and are off that list.
-
 ## Two false alarms of the checker, and one excuse fewer
 
 | seed | the alarm | the change | as strict? |

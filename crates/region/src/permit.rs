@@ -2,7 +2,9 @@
 
 use std::{cmp::Reverse, collections::BTreeSet};
 
-use meridian_world::{Edit, Land, ObjectId, Outcome, Patch, Refusal, RegionId, Stamp, Version};
+use meridian_world::{
+    Edit, Land, Movement, ObjectId, Outcome, Patch, Refusal, RegionId, Stamp, Version,
+};
 
 use crate::{
     Asker,
@@ -163,6 +165,10 @@ impl<'a> Permit<'a> {
         }
         let (id, record) = (attempt.id(), &mut forest[attempt.id()]);
         record.is_unused = false;
+        if lifts_movement_rule(attempt.edit(), record) && site.rules.are_since_11() {
+            // Or it would count as capped for good. Under the cluster's own cap, its next move begins another.
+            record.gait = None;
+        }
         match plan {
             Plan::Emit => record.version,
             Plan::Save(saved) => {
@@ -192,6 +198,11 @@ impl<'a> Permit<'a> {
             }
         }
     }
+}
+
+fn lifts_movement_rule(edit: &Edit, record: &Record) -> bool {
+    edit.extras_patch().is_some_and(|it| it.rules.movement == Some(Movement::NONE))
+        && record.saved.avatar().map_or(record.rules().movement, |it| it.movement) != Movement::NONE
 }
 
 /// Whether all that hangs from a root turns with it for nothing.

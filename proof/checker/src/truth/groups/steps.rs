@@ -356,15 +356,12 @@ fn is_left_behind(before: &mut Instant, id: ObjectId) -> bool {
     })
 }
 
-/// Whether `id` is a rider that has ever had a rule of movement, and an ancestor is detached while it is off the land.
+/// Whether `id` is a rider that a rule may have held to a speed, and an ancestor is detached while it is off the land.
 /// That is put at the land's edge, and doesn't take such a rider along.
 fn is_let_off(before: &mut Instant, id: ObjectId) -> bool {
-    let Some(track) = before.truth.track(id).filter(|_| before.truth.has_rules(id)) else {
-        return false;
-    };
-    let is_bound = |it: &State| track.ties(it.ties).rules.movement.is_set();
-    before.is_avatar(id)
-        && before.ask(id, |last, _| (1..=last).flat_map(|it| track.possible(it)).any(is_bound))
+    before.truth.has_rules(id)
+        && before.is_avatar(id)
+        && before.ties(id).rules.movement.is_set()
         && before.upward(id).split_off(1).into_iter().any(|above| {
             let next = before.ask(above, |version, _| version + 1);
             let after = before.truth.track(above).map_or(&[][..], |it| it.possible(next));
