@@ -8,7 +8,7 @@ that had given up while they waited in the kernel.
 
 ## The design
 
-- **Handshakes take a step's spare time.** A front accepts as many connections at a time as it can serve in 4 ms, from 1 to 32. The rest wait in line.
+- **Handshakes take a step's spare time.** A front serves arriving sockets for 4 ms at a time, and lets in 16 more once all are served. The rest wait in line.
   If its steps are slow anyway it may take half a step, so that an overloaded server still lets in the clients of one that has failed.
 - **That time is no load.** Only the steps' own work can get logins refused.
 - **A caller that has hung up gets no handshake.**
@@ -38,3 +38,10 @@ A starved front accepts about one caller a step, and the kernel serves the oldes
   Taking only that time off would be more exact, but the server that knows when a client left may have died.
 
 One more run of that seed then lost no avatar. A login took 5.5 s at p90, where it had taken 8.9. But the slowest still took over 30 s, and the clients stalled as long themselves, so the line may not have been the only cause.
+
+## Timing the handshakes, and not counting them
+
+A front used to learn how many callers to let in from the time that the last ones took. But a caller whose first bytes have yet to come costs nothing, and the newest in a line is often such a one. So the count rose to 32, their handshakes then came together,
+and a step that was 250 ms late got logins refused as `BUSY` again. A front now looks at the clock after each socket, and that control loop is gone. Arrivals no longer use the pool.
+
+In the rush of 1,500, side by side on a very busy machine, 327 and 542 got in before, and 1,500 and 1,487 after. Those 13 ran out of their 30 s. About 200 logins were still refused once, though the load stayed under half. We didn't trace that.

@@ -1028,3 +1028,7 @@ Both pass again, and are off that list.
 | `263100073 --hostile --links internet` | `stale`. An orphan's version was due 654 ms before its parent's deletion was submitted. The next version was a release of control, of which only the earliest time was known, and that capped the orphan's date. | A version in doubt is dated no earlier than the one before it. | The orphan is due 250 ms after the deletion, as any other is. |
 
 An overload no longer excuses showing an object on a layer that was long revoked, since [leases no longer stretch](feed-leases.md#a-lease-must-not-stretch).
+
+## Arrivals are timed
+
+`slow_handshakes_are_taken_one_at_a_time_unless_steps_are_slow_too` counts the sockets that a round serves, since there is no allowance left to count. It still has 32 quick handshakes, one slow one, and half a slow step's worth.

@@ -25,7 +25,7 @@ use slab::Slab;
 
 use crate::{
     clock::wait,
-    intake::{Intake, MOST_AT_A_TIME},
+    intake::Intake,
     listener::{Listener, give_up_after, prefer_bbr},
     open_files::OpenFiles,
     pool::Pool,
@@ -137,7 +137,7 @@ impl Clients {
             turns_away: false,
             prompt,
             batched: Poll::new()?,
-            prompt_events: Events::with_capacity(MOST_AT_A_TIME),
+            prompt_events: Events::with_capacity(256),
             batched_events: Events::with_capacity(1 << 16),
             tls,
             origins,
@@ -158,7 +158,7 @@ impl Clients {
 
     /// Sleeps until an arriving client needs something, or for `timeout`.
     pub fn wait(&mut self, timeout: Duration) -> io::Result<&Events> {
-        let timeout = if self.may_accept() { Duration::ZERO } else { timeout };
+        let timeout = if self.has_arrivals() { Duration::ZERO } else { timeout };
         wait(&mut self.prompt, &mut self.prompt_events, timeout).map(|()| &self.prompt_events)
     }
 
@@ -171,14 +171,17 @@ impl Clients {
             self.listener.handle_event();
         }
         let keys = note_events(&self.prompt_events, &mut self.sockets);
-        let (served, began) = (keys.len(), Instant::now());
-        pool.uncounted(|| self.read(now, front, keys, pool));
-        let took = began.elapsed();
+        let (mut intake, began) = (mem::replace(&mut self.intake, Intake::new()), Instant::now());
+        intake.serve(keys, |key| {
+            pool.uncounted(|| self.read(now, front, vec![key], pool));
+            began.elapsed()
+        });
+        self.intake = intake;
         let most = self.line_room().min(ACCEPTED_AT_A_TIME);
         iter::from_fn(|| self.listener.accept())
             .take(most)
             .for_each(|it| self.intake.push(now, it));
-        for tcp in self.intake.admit(now, took, self.doorway_room().min(MOST_AT_A_TIME - served)) {
+        for tcp in self.intake.admit(now, self.doorway_room()) {
             if !self.turns_away
                 && let Err(error) = self.accept(now, tcp)
             {
@@ -255,8 +258,9 @@ impl Clients {
         }
     }
 
-    fn may_accept(&self) -> bool {
-        self.listener.is_ready() && self.line_room() > 0
+    fn has_arrivals(&self) -> bool {
+        self.intake.has_unserved()
+            || self.listener.is_ready() && self.line_room() > 0
             || self.intake.waiting() > 0 && self.doorway_room() > 0
     }
 

@@ -1,4 +1,4 @@
-//! Which callers a front lets in, and how many at a time.
+//! Which callers a front serves between two steps.
 //!
 //! Each is about to cost a TLS handshake, which takes from a tenth of a millisecond to ten, depending on
 //! the certificate. A step must not wait for many of those, so the rest wait in line.
@@ -10,8 +10,8 @@ use std::{collections::VecDeque, time::Duration};
 
 use meridian_world::Moment;
 
-/// Bounds the handshakes by which a step can be late, if they are quick.
-pub const MOST_AT_A_TIME: usize = 32;
+/// So many leave the line together. Their handshakes must all be over before any of them gives up.
+const AT_A_TIME: usize = 16;
 /// A round of arrivals should take no longer.
 const SLICE: Duration = Duration::from_millis(4);
 
@@ -23,15 +23,14 @@ const HOPELESS_WAIT: Duration = Duration::from_secs(5);
 pub struct Intake<C> {
     /// Each with the time at which it came.
     line: VecDeque<(Moment, C)>,
-    at_a_time: usize,
-    /// How many the last round let in.
-    admitted: usize,
+    /// The sockets of those who were let in, and have sent something since. The doorway bounds it.
+    unserved: VecDeque<usize>,
     slice: Duration,
 }
 
 impl<C> Intake<C> {
     pub fn new() -> Self {
-        Self { line: VecDeque::new(), at_a_time: 1, admitted: 0, slice: SLICE }
+        Self { line: VecDeque::new(), unserved: VecDeque::new(), slice: SLICE }
     }
 
     pub fn push(&mut self, now: Moment, caller: C) {
@@ -57,31 +56,42 @@ impl<C> Intake<C> {
         self.slice = SLICE.max(took / 2);
     }
 
-    /// Serving those who were let in before `took` so long. Returns the next, of whom there is `room` for so many.
-    pub fn admit(&mut self, now: Moment, took: Duration, room: usize) -> Vec<C> {
-        if took > self.slice {
-            self.at_a_time = (self.at_a_time as f32 * self.slice.div_duration_f32(took)) as usize;
-        } else if self.admitted >= self.at_a_time && 2 * took < self.slice {
-            self.at_a_time *= 2;
+    pub fn has_unserved(&self) -> bool {
+        !self.unserved.is_empty()
+    }
+
+    /// Serves sockets for one slice of time, and these `ready` ones last. `serve` returns how long the round has taken.
+    pub fn serve(&mut self, ready: Vec<usize>, mut serve: impl FnMut(usize) -> Duration) {
+        for key in ready {
+            if !self.unserved.contains(&key) {
+                self.unserved.push_back(key);
+            }
         }
-        self.at_a_time = self.at_a_time.clamp(1, MOST_AT_A_TIME);
-        self.admitted = self.at_a_time.min(room).min(self.line.len());
-        let first = if self.is_long(now) { self.line.len() - self.admitted } else { 0 };
-        self.line.drain(first..first + self.admitted).map(|(_, caller)| caller).collect()
+        while self.unserved.pop_front().is_some_and(|key| serve(key) < self.slice) {}
+    }
+
+    /// The next callers, if the last have all been served. There is `room` for so many.
+    pub fn admit(&mut self, now: Moment, room: usize) -> Vec<C> {
+        let count = if self.has_unserved() { 0 } else { AT_A_TIME.min(room).min(self.line.len()) };
+        let first = if self.is_long(now) { self.line.len() - count } else { 0 };
+        self.line.drain(first..first + count).map(|(_, caller)| caller).collect()
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::ops::Range;
+
     use super::*;
 
-    /// How many are let in at each round of a rush, if a handshake takes so long.
-    fn rounds(intake: &mut Intake<()>, handshake_us: u64) -> [usize; 7] {
-        (0..200).for_each(|_| intake.push(Moment(0), ()));
-        [(); _].map(|()| {
-            let took = Duration::from_micros(handshake_us * intake.admitted as u64);
-            intake.admit(Moment(0), took, usize::MAX).len()
-        })
+    /// The sockets that one round serves, if a handshake takes so long.
+    fn round(intake: &mut Intake<()>, ready: Range<usize>, handshake_us: u64) -> Vec<usize> {
+        let mut served = Vec::new();
+        intake.serve(ready.collect(), |key| {
+            served.push(key);
+            Duration::from_micros(handshake_us * served.len() as u64)
+        });
+        served
     }
 
     #[test]
@@ -89,9 +99,7 @@ mod tests {
         let mut intake = Intake::new();
         for now in (0..300).map(|round| Moment(round * 200_000)) {
             (0..3).for_each(|_| intake.push(now, now));
-            let [came] = intake.admit(now, 2 * SLICE, usize::MAX)[..] else {
-                panic!("one a round")
-            };
+            let [came] = intake.admit(now, 1)[..] else { panic!("one a round") };
             assert!(now - came <= LONG_WAIT);
             intake.make_room(now);
             assert!(intake.waiting() < 80);
@@ -100,10 +108,13 @@ mod tests {
 
     #[test]
     fn slow_handshakes_are_taken_one_at_a_time_unless_steps_are_slow_too() {
-        let mut intake = Intake::new();
-        assert_eq!(rounds(&mut intake, 100), [1, 2, 4, 8, 16, 32, 32]);
-        assert_eq!(rounds(&mut intake, 5000), [1; 7]);
+        let intake = &mut Intake::new();
+        intake.push(Moment(0), ());
+        assert_eq!(round(intake, 0..32, 100).len(), 32);
+        assert_eq!([round(intake, 0..32, 5000), round(intake, 1..32, 5000)], [[0], [1]]);
+        assert_eq!(intake.admit(Moment(0), 1), []);
         intake.note_step(Duration::from_millis(200));
-        assert_eq!(rounds(&mut intake, 5000), [2, 4, 8, 16, 16, 16, 16]);
+        assert_eq!([(); 2].map(|()| round(intake, 0..0, 5000).len()), [20, 10]);
+        assert_eq!(intake.admit(Moment(0), 1), [()]);
     }
 }
