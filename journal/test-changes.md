@@ -1026,3 +1026,6 @@ An overload no longer excuses showing an object on a layer that was long revoked
 ## A restored orphan that is put back
 
 In `1006986 --rules`, a census restored a held part without its parent, and the same entry put it back from a parcel. Those are two versions, where the checker allowed one. It now allows two in a world that has parcels. A second reading is still due.
+## Arrivals are timed
+
+`slow_handshakes_are_taken_one_at_a_time_unless_steps_are_slow_too` counts the sockets that a round serves, since there is no allowance left to count. It still has 32 quick handshakes, one slow one, and half a slow step's worth.
