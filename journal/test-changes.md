@@ -1028,3 +1028,8 @@ Both pass again, and are off that list.
 | `263100073 --hostile --links internet` | `stale`. An orphan's version was due 654 ms before its parent's deletion was submitted. The next version was a release of control, of which only the earliest time was known, and that capped the orphan's date. | A version in doubt is dated no earlier than the one before it. | The orphan is due 250 ms after the deletion, as any other is. |
 
 An overload no longer excuses showing an object on a layer that was long revoked, since [leases no longer stretch](feed-leases.md#a-lease-must-not-stretch).
+
+## The views' backlog, and picking pieces
+
+The four tests of `Cadence::begin` pass its new argument as `false`, which is the old behaviour, and expect what they did. `every_instruction_set_gives_the_same_answers` tested `select`, which is gone.
+It holds the three operations that replace it to brute force.
