@@ -1029,7 +1029,7 @@ Both pass again, and are off that list.
 
 An overload no longer excuses showing an object on a layer that was long revoked, since [leases no longer stretch](feed-leases.md#a-lease-must-not-stretch).
 
-## The views' backlog, and picking pieces
+## Picking pieces
 
-The four tests of `Cadence::begin` pass its new argument as `false`, which is the old behaviour, and expect what they did. `every_instruction_set_gives_the_same_answers` tested `select`, which is gone.
+`every_instruction_set_gives_the_same_answers` tested `select`, which is gone.
 It holds the three operations that replace it to brute force.

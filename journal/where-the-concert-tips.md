@@ -42,8 +42,6 @@ With 20,000 fans even that floor is 5 cores, beside about 7 for fronts, 2 for ho
 ## Choice
 
 - **A pool wakes threads for frames only if the step would overrun**: at four fifths of what the feeds have left, and not half.
-- **Missed beats get steps of their own**, back to back, up to four. Each takes in the newest feeds and hands its frames over. Views that can't keep up still merge beats.
-  At first a backlog that grew too long was served in one step. Those who had been served first then waited two ticks, and the simulator's concert missed three deadlines. It is now worked off a beat at a time.
 - **Five kernels do less**, as in the next table.
 
 | change | its own gain | how it was measured |
@@ -61,7 +59,7 @@ Together these took only 3 to 7% off a frame in `meridian-benchmarks view`. So n
 The real concert never had patches: its counts were those of dealing by lot. Its team has no room, and cuts that follow the room of a rush leave most views outside them.
 In the view alone, patches take the encoded changes from 42 a frame to 10, and the tests from 286 to 121. So 85f52793 keeps a dense crowd in even patches, whatever its room.
 
-Each row is one run on seed 55014, with 14,000 fans unless it says otherwise.
+Each row is one run on seed 55014, with 14,000 fans unless it says otherwise. All but the first also give missed beats [steps of their own](#a-step-for-each-missed-beat), unless they say that those are merged.
 
 | build | misses | servers' cores | bots' | views opened a second | sight lag at p50, p99 |
 | --- | --- | --- | --- | --- | --- |
@@ -74,6 +72,13 @@ Each row is one run on seed 55014, with 14,000 fans unless it says otherwise.
 
 **Lots won.** Views were still moving to their patches 15 s after the last login, and each move costs an export, relayed frames, a handshake and new lists. The rows with patches differ mostly by how many were moving, so they say little of the two switches.
 A run of minutes might favour patches, and was not made.
+
+## A step for each missed beat
+
+6d887fad serves up to four missed beats back to back, each with the newest feeds. In the one pair above, sight lag fell by 23 ms at p50 and 36 at p99, with as many misses.
+
+**It was taken out, since it costs slack.** A server whose steps take 40 ms for a while falls further behind with each, where one merged step would have served all who were due.
+In seven lucks of the simulator's uneven concert, the oldest state was 293, 249, 247, 192, 184, 221 and 212 ms old, against 181, 205, 226, 192, 184, 227 and 173 with merged beats. The first broke a promise.
 
 ## What else failed
 
