@@ -10,16 +10,11 @@ use meridian_world::{Moment, ServerId, timing};
 /// A publisher that has delivered on so many beats in a row is waited for on the next.
 const STEADY_BEATS: u8 = 4;
 
-/// The views put off no more beats than this.
-const LONGEST_BACKLOG: u32 = (timing::TICK.as_millis() / timing::STEP.as_millis()) as u32 - 1;
-
 /// All its moments are the steady clock's.
 pub(crate) struct Cadence {
     step: Duration,
     /// The beat whose step is next.
     beat: Moment,
-    /// How many beats had passed when the last step began, and were left for later ones.
-    backlog: u32,
     /// When to look next whether its feeds have come.
     look: Moment,
     /// When the last step began.
@@ -69,7 +64,6 @@ impl Cadence {
         Self {
             step,
             beat,
-            backlog: 0,
             look,
             began: now,
             cued: None,
@@ -135,23 +129,11 @@ impl Cadence {
         false
     }
 
-    /// A step begins, and the front's last began at `cued`.
-    ///
-    /// A step that is a few beats late stands for only the first of them, if it `may_defer` the others. Those follow at
-    /// once, so each has the newest feeds, and its frames leave as soon as they are written.
-    pub fn begin(&mut self, now: Moment, cued: Moment, may_defer: bool) -> Stride {
-        let passed = (micros(now - (self.beat + timing::FIRST_LOOK)) / micros(self.step)) as u32;
+    /// A step begins, and the front's last began at `cued`. It stands for all the beats whose first looks have passed.
+    pub fn begin(&mut self, now: Moment, cued: Moment) -> Stride {
+        let missed = (micros(now - (self.beat + timing::FIRST_LOOK)) / micros(self.step)) as u32;
         let front_lateness = Some(cued - self.beat).filter(|it| *it < self.step);
-        let own_lateness = (now - self.look).saturating_sub(self.step * self.backlog);
-        let lateness = own_lateness + front_lateness.unwrap_or_default();
-        self.backlog = passed.min(match may_defer {
-            // Every viewer is due.
-            _ if passed >= self.backlog + LONGEST_BACKLOG || cued < self.beat => 0,
-            true => LONGEST_BACKLOG,
-            // One long step for all of it would keep those who were served first waiting for two ticks.
-            false => self.backlog.saturating_sub(1),
-        });
-        let missed = passed - self.backlog;
+        let lateness = (now - self.look) + front_lateness.unwrap_or_default();
         let is_cued = self.cued.replace(cued) != Some(cued) || cued >= self.beat;
         if is_cued {
             (self.is_hurried, self.served) = (false, now);
@@ -182,7 +164,7 @@ mod tests {
                 cadence.note_delivery(ServerId(1), now);
             }
             if now >= cadence.next_look(now, timing::WAIT_FOR_FRONT) && cadence.is_due(now) {
-                assert_eq!(cadence.begin(now, now, false).missed, 0);
+                assert_eq!(cadence.begin(now, now).missed, 0);
                 phases.push(ms % 20);
             }
         }
@@ -204,9 +186,8 @@ mod tests {
     #[test]
     fn a_step_that_begins_after_the_fronts_next_does_not_use_up_that_ones_cue() {
         let mut cadence = Cadence::new(Moment(0), timing::STEP);
-        let are_cued = [(45, 40), (51, 40), (251, 40)].map(|(ms, cued_ms)| {
-            cadence.begin(Moment(1000 * ms), Moment(1000 * cued_ms), false).is_cued
-        });
+        let are_cued = [(45, 40), (51, 40), (251, 40)]
+            .map(|(ms, cued_ms)| cadence.begin(Moment(1000 * ms), Moment(1000 * cued_ms)).is_cued);
         assert_eq!(are_cued, [true, true, false]);
     }
 
@@ -214,41 +195,16 @@ mod tests {
     fn a_step_without_frames_does_not_put_off_the_frames_of_a_late_cue() {
         let (mut cadence, at) =
             (Cadence::new(Moment(0), timing::STEP), |ms: u64| Moment(1000 * ms));
-        assert!(
-            cadence.begin(at(31), at(20), false).is_cued
-                && !cadence.begin(at(231), at(20), false).is_cued
-        );
+        assert!(cadence.begin(at(31), at(20)).is_cued && !cadence.begin(at(231), at(20)).is_cued);
         let looks = [20, 100].map(|ms| cadence.next_look(at(ms), timing::WAIT_FOR_FRONT));
         assert_eq!(looks, [431, 251].map(at));
-    }
-
-    #[test]
-    fn beats_within_the_backlog_get_steps_of_their_own_with_no_wait() {
-        for (ms, expected) in [(95, &[0; 4][..]), (135, &[5])] {
-            let (mut cadence, now) = (Cadence::new(Moment(0), timing::STEP), Moment(1000 * ms));
-            let mut missed = Vec::new();
-            while now >= cadence.next_look(now, timing::WAIT_FOR_FRONT) && cadence.is_due(now) {
-                missed.push(cadence.begin(now, now, true).missed);
-            }
-            assert_eq!(missed, expected);
-        }
-    }
-
-    #[test]
-    fn a_backlog_that_grows_too_long_is_worked_off_with_no_long_step() {
-        let mut cadence = Cadence::new(Moment(0), timing::STEP);
-        let steps = [(91, true), (131, true), (171, true), (191, false), (211, false)];
-        let missed = steps.map(|(ms, may_defer)| {
-            cadence.begin(Moment(1000 * ms), Moment(1000 * ms), may_defer).missed
-        });
-        assert_eq!(missed, [0, 0, 1, 1, 1]);
     }
 
     #[test]
     fn a_late_step_stands_for_all_the_beats_that_it_has_missed() {
         let mut cadence = Cadence::new(Moment(0), timing::STEP);
         let missed =
-            [31, 69, 71, 1_031].map(|ms| cadence.begin(Moment(1000 * ms), Moment(0), false).missed);
+            [31, 69, 71, 1_031].map(|ms| cadence.begin(Moment(1000 * ms), Moment(0)).missed);
         assert_eq!(missed, [0, 0, 0, 47]);
     }
 }

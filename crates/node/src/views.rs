@@ -233,9 +233,7 @@ impl Views {
         self.server.note_step(now, self.clock, health);
         let grants = Vec::from_iter(self.server.mirror().grants());
         self.tell_feeds(grants);
-        // One step for several beats costs a little less, and that matters most to views that can't keep up.
-        let is_full = is_overloaded || self.meters.load.load() >= Load::FULL;
-        self.stride = self.cadence.begin(real_now, self.cue.began, !is_full);
+        self.stride = self.cadence.begin(real_now, self.cue.began);
         // Steps are the view's clock, so everyone whose turn has passed is served in this one.
         let made_up = self.stride.beats(self.config.steps_per_tick) as usize - 1;
         (0..made_up).for_each(|_| self.server.view_mut().step(&mut []));
