@@ -2,7 +2,9 @@
 
 use std::{cmp::Reverse, collections::BTreeSet};
 
-use meridian_world::{Edit, Land, ObjectId, Outcome, Patch, Refusal, RegionId, Stamp, Version};
+use meridian_world::{
+    Edit, Land, Movement, ObjectId, Outcome, Patch, Refusal, RegionId, Stamp, Version,
+};
 
 use crate::{
     Asker,
@@ -70,12 +72,18 @@ impl<'a> Permit<'a> {
     /// Such a move alters only its own record, so a plan would have nothing more to say. Nearly every change
     /// is one. `tests/short_moves.rs` holds this to what [`Self::grant`] and [`Self::carry_out`] would do.
     #[inline(always)]
-    pub fn move_plainly(attempt: Attempt, record: &mut Record, now: Stamp) -> Option<Outcome> {
+    pub fn move_plainly(
+        attempt: Attempt,
+        record: &mut Record,
+        now: Stamp,
+        rules: Rules,
+    ) -> Option<Outcome> {
         let Edit::Update(patch @ Patch { data: None, extras: None, .. }) = attempt.edit() else {
             return None;
         };
         let limit = match attempt.submission.asker {
             _ if record.parent().is_some() => return None,
+            Asker::Service if record.passage().is_some() && rules.are_since_11() => return None,
             Asker::Service => None,
             Asker::Avatar(pace) if !record.has_load() || swings_nothing(record) => {
                 if record.rules().reserved.is_named_by(patch) {
@@ -157,6 +165,10 @@ impl<'a> Permit<'a> {
         }
         let (id, record) = (attempt.id(), &mut forest[attempt.id()]);
         record.is_unused = false;
+        if lifts_movement_rule(attempt.edit(), record) && site.rules.are_since_11() {
+            // Or it would count as capped for good. Under the cluster's own cap, its next move begins another.
+            record.gait = None;
+        }
         match plan {
             Plan::Emit => record.version,
             Plan::Save(saved) => {
@@ -186,6 +198,11 @@ impl<'a> Permit<'a> {
             }
         }
     }
+}
+
+fn lifts_movement_rule(edit: &Edit, record: &Record) -> bool {
+    edit.extras_patch().is_some_and(|it| it.rules.movement == Some(Movement::NONE))
+        && record.saved.avatar().map_or(record.rules().movement, |it| it.movement) != Movement::NONE
 }
 
 /// Whether all that hangs from a root turns with it for nothing.
