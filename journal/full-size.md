@@ -105,7 +105,7 @@ Both were true. But sending the rest of the clients away filled those networks f
 
 Of the views that moved though their avatars hadn't, 85% in run a and 65% in run b were counted on machines that shed. Most servers that took helpers were at one to seven times a full load, so the moves had a cause.
 But they shed too much. Server 213 shed 2,762 of 3,154 views, and server 129 went from 1,600 to 273. It was the front that was full, and a view that leaves makes the front busier until its client has followed. Servers on quiet machines held up to 2,900 viewers and shed none.
-We have not changed how much is shed.
+[It now sheds in rounds](needless-helpers.md#what-the-full-size-showed).
 
 ### A false alarm about clocks
 
@@ -132,8 +132,20 @@ Deliveries are half of what hosts send, and in and out they already exceed the g
 ### Thin servers that never recovered
 
 Earlier, 256 servers with a hundredth of the city ran on one machine, in 140 network namespaces, and kept 27 of its 32 cores busy. After a kill and a cut they refused 627,000 changes, and the world could not be read back in 75 s.
-We have not traced that. One attempt to repeat it, on 8338d3c9 with the launcher's proxies, did not even start within 95 s, while the host withheld about half of the CPU.
-The servers lost touch with each other 71,000 times, which is about once for each server and peer, and could not reach their directory. So a large cluster that is very short of CPU may be unable to settle, with no fault at all.
+One attempt to repeat it, on 8338d3c9, did not even start within 95 s.
+
+We traced the start, with 256 servers on five cores and time slowed three times. After 100 s the hosts were still making handshakes, and 31,000 links had ended.
+Each server began all its handshakes at once, so all advanced together, and most outlasted the 5 s that one may take. They were then begun again. Now at most 16 are under way on each lane.
+A profile also had 7% of a nearly idle server in looking for room among its links, on every turn, though nobody was calling.
+
+| `city --side 32 --scale 0.002 --servers 256 --faults kill`, on a quiet machine | 138c0030 started in | 16373baf, with both changes |
+| --- | --- | --- |
+| 32 cores | 14.3 s | 8.1 s |
+| 22 cores | not within 55 s | 11.2 s, and the world was read back after the kill |
+| 16 cores | not within 55 s | not within 55 s |
+
+Each is one run. On 32 cores the new code was clean, paused for 330 ms after the kill, and used 21.5 cores. So **a server of 256 needs a twelfth of a core to do nearly nothing**, and with less the cluster still doesn't start.
+Two thirds of that is the host's, and no other item of its profile stands out. We have not repeated the run with the cut.
 
 ### What the next try should do
 
@@ -142,3 +154,13 @@ The servers lost touch with each other 71,000 times, which is about once for eac
 3. Put the bots on other machines, or have a bot's traffic follow its connection. Otherwise one server that sheds makes the run invalid.
 4. Rehearse one overloaded server on a few machines first. That would have shown the starved links for a few core-hours.
 5. Keep each witness's count of misses and its machine, and have the bench tell a wait in the network from a commit.
+
+## A rehearsal on 16 machines
+
+It cost 12 core-hours, and played `city --side 8 --links 40 --wobble 20`. [The balancer's part](needless-helpers.md#what-the-full-size-showed) has its own entry.
+
+- Three cores were enough for 940 viewers and their bots, and four for 1,200.
+- **A kill or a cut makes a run invalid by itself**, unless the failed server's bots have many workers. With one for each 500 to 1,000 avatars, a worker was behind for 1.8 s. With one for each 140, it was 0.26 s. Neither run broke a promise.
+- A script's avatars can be counted by server beforehand, so the busiest servers can be given the best machines.
+- A concert's fans were all dealt to its owner's machine. They are now dealt to all.
+- Once, clients of one helper waited 1 to 2 s while no thread stalled and no ping was slow. They had crossed the network, and the server paced them. We suspect lost packets, and didn't count those.

@@ -51,3 +51,24 @@ A resting server's work stays for half a minute, so being full beside one is no 
 | **and a peer that goes to rest doesn't begin 3 s of unease** | 0.2 s |
 
 Both were chosen on that one seed, and have not been measured on real processes. Help still needs half again the typical weight, and peers that are at ease.
+
+## What the full size showed
+
+In [the first try](full-size.md#verdicts-and-views-that-moved), 28 servers named helpers over two runs. There were two causes.
+
+**Twelve did so as the world was being filled**, some at a load of 7%. Every region had a rush then. A region that has once been taken for a crowd stayed one, so it was cut into patches, and named more helpers whenever it was half a second without room.
+
+**The rest had full fronts, and shed up to seven views in eight.** Server 213 shed about 350 views a second for eight seconds, and asked only 200 clients a second to follow, since that limit was for each step and its steps were long. With 900 connections to relay, it was as busy at 790 views as at 3,150.
+
+| change | without it | with it |
+| --- | --- | --- |
+| A server whose front is the limit sheds a quarter of its views, and then waits 3 s | A front at 93% keeps 216 of 1,300 views | It keeps over 850 |
+| A rush must bring twice as many views as the typical server gains meanwhile | 200 logins a second get a helper, while the others have 250 | They get none |
+| A rush that stops at under half of a crowd's weight is a crowd no longer | A region of twice the typical weight goes on naming helpers | It is treated as a hot spot |
+
+These are the balancer's own tests, each with all three changes off and on. In the first, a relayed connection is taken to cost twice as much for 1.5 s. Of 150 fresh simulated overloads, the same six missed deadlines either way.
+
+- **We first compared a rush with five seconds of the others' growth.** A simulated concert that opened 2 s after the city had logged in then refused logins while it had room.
+- **Not built: leaving relayed connections out of the front's measure.** Clients behind a load balancer never follow, so that front would seem to have room for ever.
+- **A rehearsal on 16 machines didn't try the first rule.** We confined the server with 2,363 viewers, and its bots, to two or three cores. In three runs of four its logins made it a crowd, and it was down to under 1,300 views before anybody moved.
+  In two of them the first two rules were in place, and 2,100 to 2,400 views moved in 20 s. That is how we found the third.

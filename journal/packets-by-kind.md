@@ -68,3 +68,16 @@ The goal is 1,200. One run of `--side 32 --scale 0.02 --servers 256 --slow-time 
 | Scans of all peers, streams and regions in each step, and a copy of all heartbeats for the front in each tick | No one of them has a tenth of an idle server's profile. |
 
 **Not built: hubs.** One server in 16 would carry all that its group has for distant servers, once a step. On paper that takes the skeleton to about 1,500. But a hub would have 3,000 more, a ship would be a step later, and its moves would wait for two more machines' stalls.
+
+## Why we stopped short of the goal
+
+[The full size](full-size.md#the-packets) had 5,650 packets a second, in and out. It was compared there with the model of 64 servers, but a mirror's questions follow the servers in sight. These are estimates from its counts.
+
+| in and out | why | what would remove it |
+| --- | --- | --- |
+| 1,100 | A teleport asks every server in sight to pass its floor. 185 questions each have an answer, and TCP acknowledges that. | Another way to [order versions](ordering.md), or a later first frame |
+| 2,400 | About 440 deliveries of ships, with their acknowledgements and receipts | Hubs, or datagrams |
+| 300 | Idle heartbeats | Older news of loads |
+| 1,850 | Raft, and neighbours' deliveries and batches | Longer steps |
+
+So the last row alone is the goal, and each of the first two needs a new design. In the second run, six machines carried over 60,000 packets a second, and four of them never queued. Stolen CPU was what filled networks. We built none of these.
