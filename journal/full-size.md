@@ -5,6 +5,7 @@
 1. Does a real loss of power, which drops what wasn't synced, lose an acknowledged change? Our other tests only imitate it. Five small machines answer that, and rehearse the scripts for the next.
 2. Do 256 servers hold 300,000 viewers at full speed, with a kill and a cut? One machine runs that world only [slowed 16 times](whole-world.md), which hides every cost of the network.
 3. Before the second try, on 16 machines: does one overloaded server among idle helpers now keep most of its views, and how many cores does a machine need for its viewers? On one machine, a server that is short of CPU starves its helpers too.
+4. Does the finished code hold that city, and the same with a concert of 20,000 whose owner is killed?
 
 ## A real loss of power
 
@@ -160,7 +161,7 @@ Two thirds of that is the host's, and no other item of its profile stands out. W
 It cost 12 core-hours, and played `city --side 8 --links 40 --wobble 20`. [The balancer's part](needless-helpers.md#what-the-full-size-showed) has its own entry.
 
 - Three cores were enough for 940 viewers and their bots, and four for 1,200.
-- **A kill or a cut makes a run invalid by itself**, unless the failed server's bots have many workers. With one for each 500 to 1,000 avatars, a worker was behind for 1.8 s. With one for each 140, it was 0.26 s. Neither run broke a promise.
+- **A kill or a cut makes a run invalid by itself**, unless the failed server's bots have many workers. With one for each 750 to 1,050 avatars, a worker was behind for 1.8 s. With one for each 140, it was 0.26 s. Neither run broke a promise.
 - A script's avatars can be counted by server beforehand, so the busiest servers can be given the best machines.
 - A concert's fans were all dealt to its owner's machine. They are now dealt to all.
 - Once, clients of one helper waited 1 to 2 s while no thread stalled and no ping was slow. They had crossed the network, and the server paced them. We suspect lost packets, and didn't count those.
