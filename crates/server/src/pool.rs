@@ -120,6 +120,7 @@ impl Workers for Pool {
         };
         let (began, count, pile) = (Instant::now(), items.len(), Mutex::new(items));
         let (slice, may_borrow) = (self.slice.get(), !self.is_starved.get());
+        let slice = if meridian_node::trial("slice") { LEAST_SLICE } else { slice };
         let kind = type_name_of_val(&piece);
         let last_pace = self.paces.borrow().get(kind).copied().unwrap_or_default();
         let draw = || {
