@@ -14,7 +14,7 @@ use crate::{
     Bench, Cause, FaultCosts, LoadSample, MirrorSizes, ServerCores, Tally, Usage, Verdict,
     attackers::AttackTallies,
     calls::CallFigures,
-    causes::Evidence,
+    causes::{Evidence, WitnessMisses},
     link::Totals,
     metrics::Summary,
     slowdown,
@@ -31,6 +31,7 @@ pub(crate) struct Observed {
     pub totals: Vec<Totals>,
     pub usage: Option<Usage>,
     pub unsettled_changes: u64,
+    pub crashes: Vec<String>,
     pub evidence: Evidence,
     pub loads: Vec<Vec<LoadSample>>,
     pub attacks: AttackTallies,
@@ -42,6 +43,13 @@ pub(crate) struct Observed {
 }
 
 impl Observed {
+    fn cores_allowed(&self) -> Option<usize> {
+        match self.server_cores {
+            ServerCores::Count(count) => Some(count),
+            ServerCores::Shared | ServerCores::Load(_) => None,
+        }
+    }
+
     fn timed_s(&self) -> f64 {
         (self.timed.end - self.timed.start).as_secs_f64().max(0.001)
     }
@@ -73,6 +81,7 @@ pub struct Figures {
     pub moves_per_s: f64,
     pub faults_injected: usize,
     pub faults: Vec<String>,
+    pub crashes: Vec<String>,
     pub hiccups: usize,
     pub server_cores: Option<f64>,
     pub server_cores_allowed: Option<usize>,
@@ -102,6 +111,7 @@ pub struct Figures {
     pub attacks: AttackTallies,
     pub calls: Option<CallFigures>,
     pub misses: Vec<Cause>,
+    pub misses_by_witness: Vec<WitnessMisses>,
     pub server_loads: Vec<Vec<LoadSample>>,
     #[serde(flatten)]
     pub report: Report,
@@ -145,12 +155,10 @@ impl Figures {
             moves_per_s: per_s(tally.moves),
             faults_injected: run.faults.len(),
             faults: run.faults.iter().map(describe).collect(),
+            crashes: observed.crashes.clone(),
             hiccups: observed.evidence.hiccups.len(),
             server_cores: usage.map(|usage| usage.cores),
-            server_cores_allowed: match observed.server_cores {
-                ServerCores::Count(count) => Some(count),
-                ServerCores::Shared | ServerCores::Load(_) => None,
-            },
+            server_cores_allowed: observed.cores_allowed(),
             busiest_server_cores: usage.map(|usage| usage.busiest_cores),
             busiest_thread_cores: busiest_thread.map(|thread| thread.cores),
             busiest_thread: busiest_thread.map(|it| format!("{} of server {}", it.name, it.server)),
@@ -177,6 +185,7 @@ impl Figures {
             attacks: observed.attacks.clone(),
             calls: bench.makes_calls.then(|| CallFigures::new(totals.iter().map(|it| &it.calls))),
             misses: report.worst_misses.iter().map(|it| observed.evidence.explain(it)).collect(),
+            misses_by_witness: observed.evidence.misses_by_witness(&report),
             server_loads: observed.loads.clone(),
             report,
             run: run.clone(),
@@ -200,6 +209,8 @@ impl Figures {
             (!names.is_empty()).then(|| format!("{what}: {}", names.join(", ")))
         };
         let failures = [
+            (!self.crashes.is_empty())
+                .then(|| format!("servers ended that no fault names: {}", self.crashes.join(", "))),
             attacks(Verdict::Succeeded, "attacks succeeded"),
             attacks(Verdict::Untried, "attacks could not be tried"),
             (!broken.is_empty()).then(|| format!("promises were broken: {}", broken.join(", "))),
@@ -222,6 +233,11 @@ impl Figures {
     fn write_worst_misses(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut worst = Vec::from_iter(&self.misses);
         worst.sort_by(|one, other| other.overdue_ms.total_cmp(&one.overdue_ms));
+        if let [first, ..] = &self.misses_by_witness[..] {
+            let (count, WitnessMisses { witness, count: most, .. }) =
+                (self.misses_by_witness.len(), first);
+            writeln!(f, "\n{count} witnesses had misses, and {witness} the most: {most}.")?;
+        }
         if !worst.is_empty() {
             writeln!(f, "\nThe worst misses. --json and --report have those of every second.")?;
         }
@@ -238,6 +254,7 @@ impl Figures {
             self.viewer_bytes_per_s_max / 1000.0,
         )?;
         self.write_servers(f)?;
+        self.crashes.iter().try_for_each(|crash| writeln!(f, "  CRASHED  {crash}; see its log"))?;
         write!(f, "{}", self.network)?;
         writeln!(
             f,
