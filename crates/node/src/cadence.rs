@@ -28,7 +28,6 @@ pub(crate) struct Cadence {
     publishers: BTreeMap<ServerId, Streak>,
     /// Until then, the views step only at their last look.
     late_until: Moment,
-    was_late: bool,
 }
 
 /// A publisher's deliveries on consecutive beats.
@@ -72,7 +71,6 @@ impl Cadence {
             is_hurried: false,
             publishers: BTreeMap::new(),
             late_until: now,
-            was_late: false,
         }
     }
 
@@ -134,8 +132,6 @@ impl Cadence {
     /// A step begins, and the front's last began at `cued`. It stands for all the beats whose first looks have passed.
     pub fn begin(&mut self, now: Moment, cued: Moment) -> Stride {
         let missed = (micros(now - (self.beat + timing::FIRST_LOOK)) / micros(self.step)) as u32;
-        let was_on_time = !std::mem::replace(&mut self.was_late, missed > 0);
-        let missed = if crate::trial("split") && was_on_time && missed <= 2 { 0 } else { missed };
         let front_lateness = Some(cued - self.beat).filter(|it| *it < self.step);
         let lateness = (now - self.look) + front_lateness.unwrap_or_default();
         let is_cued = self.cued.replace(cued) != Some(cued) || cued >= self.beat;

@@ -29,7 +29,6 @@ pub struct Pool {
     shared: Cell<(Duration, Duration)>,
     slice: Cell<Duration>,
     is_starved: Cell<bool>,
-    is_late: Cell<bool>,
     /// What an item took in the last batch of each kind. A kind is named by the function that cuts its pieces.
     paces: RefCell<BTreeMap<&'static str, Duration>>,
 }
@@ -46,7 +45,6 @@ impl Pool {
             shared: Cell::default(),
             slice: Cell::new(SLICE),
             is_starved: Cell::new(false),
-            is_late: Cell::new(false),
             paces: RefCell::default(),
         })
     }
@@ -54,11 +52,6 @@ impl Pool {
     /// While the process is kept waiting for its CPU, no thread is woken. They would all wait too.
     pub fn set_starved(&self, is_starved: bool) {
         self.is_starved.set(is_starved);
-    }
-
-    /// A step begins so much too late. Until its thread has caught up, batches are shared sooner.
-    pub fn note_lateness(&self, lateness: Duration) {
-        self.is_late.update(|was_late| lateness > if was_late { LEAST_SLICE } else { SLICE });
     }
 
     /// Does `work` whose batches should each be done within this `time`, if that is less than usual.
@@ -127,13 +120,6 @@ impl Workers for Pool {
         };
         let (began, count, pile) = (Instant::now(), items.len(), Mutex::new(items));
         let (slice, may_borrow) = (self.slice.get(), !self.is_starved.get());
-        let slice = if meridian_node::trial("slice")
-            || self.is_late.get() && meridian_node::trial("late")
-        {
-            LEAST_SLICE
-        } else {
-            slice
-        };
         let kind = type_name_of_val(&piece);
         let last_pace = self.paces.borrow().get(kind).copied().unwrap_or_default();
         let draw = || {

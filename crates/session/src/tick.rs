@@ -12,7 +12,6 @@ pub(crate) fn steps_per_tick(config: &Config, round_trip: Duration) -> u32 {
     // The change may come from the farthest writer, wherever the viewer is.
     let outside = timing::FARTHEST_ROUND_TRIP / 2 + round_trip.min(timing::FARTHEST_ROUND_TRIP) / 2;
     let wait = timing::DEADLINE - timing::TIME_INSIDE - outside;
-    let wait = wait - Duration::from_millis(if crate::trial("tick") { 15 } else { 0 });
     let allowed = 1 + wait.div_duration_f32(config.step_length()) as u32;
     // A distant viewer's moves arrive out of order with those of what it sees, so for part of each
     // 100 ms an object at the edge of sight is on the wrong side of it. With a tick as long as the
