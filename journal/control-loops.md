@@ -171,6 +171,26 @@ the time for a handshake, naming helpers, retiring helpers, the coordinator's mo
 - **That a front without views could take all of a crowd's writers.** One of full speed just can. One of half speed collapses.
 - **That a sweep which shows no change means that a loop is needless.** The simulator saw nothing in shedding writers or in the wait before a retry, and real runs did.
 
+## The count after the redesign
+
+The redesign was to remove eight of the 33. **It removed three and added ten, so there are 40.** This count is from a search for each use of a load, of starvation or of the stretch, and from the modules' own summaries. It may have missed some.
+
+| gone | added |
+| --- | --- |
+| Reading a fifth of the clients | Credit, so that writers merge their moves (`session/src/session.rs`) |
+| The wait before a batch is sent again, which followed the latency | Pacing a slow client (`session/src/pacer.rs`) |
+| Beginning on a heavier feed sooner | Telling clients to dial no spares (`node/src/front.rs`) |
+| | A moving view has the views step on a late cue (`node/src/cadence.rs`) |
+| | Gathering packets for a stalled host (`mesh/src/peer.rs`) |
+| | Proposing nothing while a verdict is awaited (`host/src/verdict.rs`) |
+| | Cutting a crowd's patches again (`balancer/src/patches.rs`) |
+| | Serving a long line of callers from its end (`server/src/listener.rs`) |
+| | Beginning avatars' grace again while callers wait (`host/src/expiry.rs`) |
+| | Withholding frames that outrun their lease (`view-server/src/outbox.rs`) |
+
+Stand-ins and the relief of slow voters react to load too, and were in neither count.
+No loop was deleted at this count. The likeliest to be needless are still the three that act only in a full concert: passing on a waiting view, ceding, and the followers' paces. They can't be judged while that concert fails with them.
+
 ## What is left
 
 Reaching 14 needs another design, and not deletions. Five loops decide who leads a region: the coordinator's moves, a slow server's rest, its handover, ceding, and the followers' paces. One measure of how fast each server is might serve them all.

@@ -50,3 +50,9 @@ That takes too long for every check, so `scripts/check` only makes sure that the
 | The cap on carried objects is not enforced | 15 of 60 hostile |
 | A refusal shows a hidden object | 13 of 60 tests of secrecy |
 | A census leaves out attached records | None of 100 with groups, and 1 of 60 hostile. That is too thin, so `region` now has a scripted test for it |
+
+## Finding rare causes sooner
+
+About one fresh seed in a thousand fails without `--overload`, so a sweep finds few causes for its CPU. The tests have over 3,000 seeds, and any change to the servers deals them afresh.
+
+A sweep finds near misses too if `RECOVERY` in the checker's `normal.rs` is lowered for its excuses, to 2.5 or 3 s. That is a trial, and never committed. The busy docks, from seed 5400000000 with `--hostile`, have the most faults for their CPU.
