@@ -184,7 +184,7 @@ The redesign was to remove eight of the 33. **It removed three and added ten, so
 | | Gathering packets for a stalled host (`mesh/src/peer.rs`) |
 | | Proposing nothing while a verdict is awaited (`host/src/verdict.rs`) |
 | | Cutting a crowd's patches again (`balancer/src/patches.rs`) |
-| | Serving a long line of callers from its end (`server/src/listener.rs`) |
+| | Serving a long line of callers from its end (`server/src/intake.rs`) |
 | | Beginning avatars' grace again while callers wait (`host/src/expiry.rs`) |
 | | Withholding frames that outrun their lease (`view-server/src/outbox.rs`) |
 
