@@ -42,8 +42,6 @@ pub struct Views {
     cadence: Cadence,
     /// That of the last step.
     stride: Stride,
-    served_at: Moment,
-    opened_at: Moment,
     meters: Meters,
     feed_lag: Timings,
     report: Option<Report>,
@@ -112,8 +110,6 @@ impl Views {
             turn: 0,
             cadence: Cadence::new(now, step),
             stride: Stride::default(),
-            served_at: now,
-            opened_at: now,
             meters: Meters {
                 load: LoadMeter::new(step),
                 overruns: OverrunMeter::new(step),
@@ -153,7 +149,6 @@ impl Views {
                     // Its client has had no frame since it left its last view, and a wait for the front is long now.
                     if self.cue.stretch > 1.0 && !opening.held.objects.is_empty() {
                         self.cadence.hurry();
-                        self.opened_at = real_now;
                     }
                 }
                 let (config, is_overloaded) = (&self.config, self.cue.is_overloaded);
@@ -161,12 +156,6 @@ impl Views {
             }
             Request::Cue(cue) => {
                 self.timeouts.set_stretch(cue.stretch);
-                if crate::trial("hurry")
-                    && cue.stretch > 1.0
-                    && real_now < self.opened_at + timing::RECOVERY / 2
-                {
-                    self.cadence.hurry();
-                }
                 (self.clock, self.cue) = (self.clock.max(cue.clock), cue);
             }
             Request::Assign(regions) => self.server.assign(now, &regions),
@@ -263,20 +252,6 @@ impl Views {
             (true, false) => Served::AllButLogins,
             (true, true) => Served::All,
         };
-        let least = Duration::from_millis(if crate::trial("seldom") {
-            125
-        } else if crate::trial("seldom2") {
-            190
-        } else {
-            0
-        });
-        let is_early = self.cue.stretch > 2.0
-            && real_now - self.served_at < least.mul_f32(self.cue.stretch)
-            && real_now > self.opened_at + timing::RECOVERY;
-        let served = if is_early { Served::Nobody } else { served };
-        if served != Served::Nobody {
-            self.served_at = real_now;
-        }
         self.server.write_frames(workers, served);
         self.report = Some(self.make_report());
     }

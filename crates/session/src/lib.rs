@@ -45,11 +45,3 @@ pub use line::Outlet;
 pub use sessions::Sessions;
 pub use signer::Signer;
 pub use talk::TalkLines;
-
-/// Whether a trial is switched on.
-#[allow(clippy::disallowed_methods)]
-pub fn trial(name: &str) -> bool {
-    static ON: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("TRIAL").unwrap_or_default());
-    ON.split(',').any(|it| it == name)
-}
