@@ -1023,6 +1023,10 @@ The starved plots now have a neighbour who sees the layer. Nothing was loosened.
 
 An overload no longer excuses showing an object on a layer that was long revoked, since [leases no longer stretch](feed-leases.md#a-lease-must-not-stretch).
 
+## Picking pieces
+
+`every_instruction_set_gives_the_same_answers` tested `select`, which is gone.
+It holds the three operations that replace it to brute force.
 ## A restored orphan that is put back
 
 In `1006986 --rules`, a census restored a held part without its parent, and the same entry put it back from a parcel. Those are two versions, where the checker allowed one. It now allows two in a world that has parcels. A second reading is still due.
