@@ -56,3 +56,10 @@ That takes too long for every check, so `scripts/check` only makes sure that the
 About one fresh seed in a thousand fails without `--overload`, so a sweep finds few causes for its CPU. The tests have over 3,000 seeds, and any change to the servers deals them afresh.
 
 A sweep finds near misses too if `RECOVERY` in the checker's `normal.rs` is lowered for its excuses, to 2.5 or 3 s. That is a trial, and never committed. The busy docks, from seed 5400000000 with `--hostile`, have the most faults for their CPU.
+
+| the servers | fresh seeds | failed |
+| --- | --- | --- |
+| before the fixes below | 2,200: 1,600 hostile, and 600 with groups and distant players. 700 had the lower limit | 3 by the real limits, and 1 more by the lower one |
+| after | 2,400: 2,000 hostile, 300 with groups and 100 with rules. All had a lower limit | none |
+
+One was [a slow election](bugs/d3-overload-freezes-near-objects.md#an-election-among-three-slow-servers), and two were [false alarms](test-changes.md#two-false-alarms-of-the-checker-and-one-excuse-fewer). Such small counts show a lower rate only weakly.

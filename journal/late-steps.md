@@ -25,10 +25,26 @@ With both changes, on seeds 52101 and 52102 for 8 s, hiccups had 762 and 651 mis
 In `simulate 0 --count 60 --overload` the longest recovery fell from 2.7 s to 1.5, and the pauses didn't change.
 
 **So the slack is not back.** In most runs the first misses had reached the mirror within 15 ms, and then waited 124 to 127 ms for a viewer whose tick should be 60.
-Either a change can skip a turn, or a few distant viewers have a tick of 100 ms. Answers, which ride with frames, are no later than before. We haven't traced it further.
+We guessed that a change can skip a turn, or that a few distant viewers have a tick of 100 ms. [Neither is so](#where-the-slack-went).
 
 The changes also made a story fail. A server that came back from a rest saved all its returning copies at once, and took its disk for slow. For 5 s after a return, only a disk that really crawls now counts.
 The story passed again after other changes, before that rule was added, so nothing tests the rule.
+
+## Where the slack went
+
+We recorded the same city with `--slow-time 9`, which has the same percentiles as at full speed. Of 11,559 gaps between a witness's frames, 10,812 were of 60 ms and 25 were of 100 ms or more. No witness had over one of 120 ms.
+
+The time goes on the way out. The views begin 13 to 19 ms after a beat, and a busy server's frames leave 15 to 20 ms after that. With the wait for a step and for a turn, a change can take 215 ms with no hiccup.
+A hiccup adds 20 ms, and then two beats' work at once. In that run a front was 55 to 65% busy, so it needs about 50 ms to catch up. The misses are on the busiest servers.
+
+**A tick of 40 ms is no cure.** 7ef4e741 has it behind the switch `tick`. These ran in turn on 32 cores, with `--wobble 20`, on seeds 71301 to 71303.
+
+| tick at 120 ms | misses | state age at p99.9, ms | cores | bytes an update |
+| --- | --- | --- | --- | --- |
+| **60 ms** | 2,076; 32; 2,669 | 240, 227, 243 | 13.3, 12.1, 12.7 | 4.9, 4.9, 5.3 |
+| 40 ms | 2,035; 0; 7,425 | 242, 214, 251 | 16.7, 15.5, 16.6 | 5.6, 5.4, 5.5 |
+
+Each step then has half as many frames again, which takes back what the shorter wait gave. The median didn't fall at all.
 
 ## Overload: trials that failed
 

@@ -93,6 +93,41 @@ Commit aa88b21f has each rule behind a switch. The fresh seeds are the first 36 
 The last rule but one would also have let both kept seeds pass, but made most fresh seeds worse. C needs a second kind of step, and changed few seeds. Only A is a clear gain, and seed 33 needs B too.
 **Seed 33 passes by 67 ms, and any rule moves it by more than that.** Its cause is still D3. Nothing here has been measured on real processes.
 
+## Relayed frames go first
+
+A change to the views' cadence, since taken out, moved seed 33 to 5.6 s. A walker's view opens on another server, and both fronts take about a second over a step. A frame waited for the end of a step at each of them.
+
+429c6c03 has each rule behind a switch. The fresh seeds are the first 25 from 9810000 on in which four or more servers have 10 to 25% of their CPU. Pauses are in seconds.
+
+| rule | 33 | 12 | 17 | fresh: mean | longest | over 5 s |
+| --- | --- | --- | --- | --- | --- | --- |
+| none | 5.61 | 4.42 | 6.27 | 3.93 | 10.6 | 5 |
+| `nostop`: no view is stopped for a move that has yet to commit | 5.58 | 4.55 | 6.27 | 3.95 | 10.6 | 5 |
+| `rest`: a front rests between steps while its host is far behind | 5.66 | 4.42 | 6.27 | 3.93 | 10.6 | 5 |
+| `seldom2`: frames at most every 1.5 s at the full stretch | 5.17 | 4.52 | 6.44 | 4.11 | 11.1 | 6 |
+| `hurry`: the views step on every cue for 2.5 s after a view opens | 5.61 | 4.41 | 6.27 | 3.93 | 10.6 | 5 |
+| `peers`: a late front hears other fronts again after its clients | 4.92 | 4.44 | 6.27 | 3.85 | 8.3 | 5 |
+| **`peers` and `moves`: it then also passes on its views' frames for other servers** | 4.44 | 4.39 | 6.27 | 3.79 | 8.3 | 5 |
+
+The rule above that made most seeds worse took all of the views' frames at that point. This one leaves those of the server's own clients where they were.
+
+**A wrong guess** was that hosts are what a deep squeeze waits for. In these seeds the rule that spares them changed next to nothing.
+
+**Seed 17 is the first seconds.** In those two, its nine servers are charged 0.8 s for spares' connections, and about 0.3 s more than usual for messages. They can pay for under 0.5 s a second. No server can warn its clients in time, so only cheaper or later spares would help.
+
+## On real servers
+
+Each row is one run of 7ef4e741 on 32 cores, with its switches `tick`, `elect` and `propose` on. The squeezes are of `city --servers 16 --tls --server-load 60`, for 10 s.
+
+| run | violations | pause of near objects | recovery | memory |
+| --- | --- | --- | --- | --- |
+| a half | none | 3.4 s | 2.0 s | 1.12 times |
+| a quarter | none | 4.3 s | 1.5 s | 1.11 |
+| an eighth, while the machine's host withheld 206 core-seconds | 702,000 | 8.9 s | 10.2 s | 1.17 |
+| `city --side 4 --servers 5 --tls --faults two-slow:0.05:35` | none | 4.2 s | 0 | 1.32 |
+
+No avatar was lost. `city --servers 16 --tls --faults mixed`, which had once paused for 5.3 s, paused for 1.4 s. It had one `late`, which we didn't trace.
+
 ## Left
 
 - In a deep squeeze each hop between threads or servers takes half a second or more, and a view that opens on another server needs about six.

@@ -1021,6 +1021,7 @@ The starved plots now have a neighbour who sees the layer. Nothing was loosened.
 | `5400300385 --hostile` | `flicker`. A lost child left with its deleted parent, whose new life entered in the same frame. The checker took that parent for one that had not left. | A parent has left if the frame has a leave for it. The child must still be out after the frame. | The promise allows this leave, and the audit always did. The parent's deletion, the parting and the stopped region are all still asked for. |
 | `263100073 --hostile --links internet` | `stale`. An orphan's version was due 654 ms before its parent's deletion was submitted. The next version was a release of control, of which only the earliest time was known, and that capped the orphan's date. | A version in doubt is dated no earlier than the one before it. | The orphan is due 250 ms after the deletion, as any other is. |
 
+A second reading found both as strict.
 An overload no longer excuses showing an object on a layer that was long revoked, since [leases no longer stretch](feed-leases.md#a-lease-must-not-stretch).
 
 ## Picking pieces
