@@ -8,7 +8,7 @@ that had given up while they waited in the kernel.
 
 ## The design
 
-- **Handshakes take a step's spare time.** A front serves arriving sockets for 4 ms at a time, and lets in 16 more once all are served. The rest wait in line.
+- **Handshakes take a step's spare time.** A front serves arriving sockets for 4 ms at a time, and lets in 16 more once all are served. The rest wait in the kernel.
   If its steps are slow anyway it may take half a step, so that an overloaded server still lets in the clients of one that has failed.
 - **That time is no load.** Only the steps' own work can get logins refused.
 - **A caller that has hung up gets no handshake.**
@@ -31,13 +31,13 @@ They made 12,801 connections, since an SDK still adds an attempt every second wh
 ## A line that nobody gets through
 
 Six servers and 120 players shared one core. The players made 13,274 attempts for 648 connections, and two of them got no Greeting for 40 s, so their avatars expired.
-A starved front accepts about one caller a step, and the kernel serves the oldest first. Once that line is 4 s long, whoever reaches its head is just hanging up.
+We guessed that a starved front accepts about one caller a step. Once the kernel's line is 4 s long, whoever reaches its head is just hanging up.
 
-- **A front now takes its callers from the kernel at once, and serves the newest first once the oldest has waited a second.** We had turned that down as unfair. It costs a file for each caller, and those who have waited 5 s make room if need be.
-- **The grace begins again whenever most servers have such a line, or steps of 100 ms.** Getting in is then still a lottery. One such server isn't enough, since a client tries the others, and a flood on one port would keep every ghost in the world.
+- We served the newest caller first, once the oldest had waited a second (0c571423). That lost, as the next section tells.
+- **The grace begins again whenever most servers have had a line for a second, or have steps of 100 ms.** One such server isn't enough, since a client tries the others, and a flood on one port would keep every ghost in the world.
   Taking only that time off would be more exact, but the server that knows when a client left may have died.
 
-One more run of that seed then lost no avatar. A login took 5.5 s at p90, where it had taken 8.9. But the slowest still took over 30 s, and the clients stalled as long themselves, so the line may not have been the only cause.
+With both, one more run of that seed lost no avatar. A login took 5.5 s at p90, where it had taken 8.9. But the slowest still took over 30 s, and the clients stalled as long themselves, so the line may not have been the only cause.
 
 ## Timing the handshakes, and not counting them
 
@@ -45,3 +45,6 @@ A front used to learn how many callers to let in from the time that the last one
 and a step that was 250 ms late got logins refused as `BUSY` again. A front now looks at the clock after each socket, and that control loop is gone. Arrivals no longer use the pool.
 
 In the rush of 1,500, side by side on a very busy machine, 327 and 542 got in before, and 1,500 and 1,487 after. Those 13 ran out of their 30 s. About 200 logins were still refused once, though the load stayed under half. We didn't trace that.
+
+**Then the newest-first line went.** It let in 1,388 and 1,478, beside 1,500 twice for the servers that had neither change. And it let in 1,354 and 1,500, beside 1,494 and 1,500 for the same code with the kernel's line.
+A lottery leaves some players out until their patience ends, and our SDKs already give their oldest attempt longer. All these rushes took 22 to 32 s on a core that was shared, so they sat at that limit. The rush should be run again on a quiet machine.

@@ -40,13 +40,9 @@ const MAX_HELLO_BYTES: usize = 16 << 10;
 const VANISHED_AFTER: Duration = Duration::from_secs(20);
 /// For TLS and the upgrade together, and again for a goodbye.
 const DOORWAY_TIME: Duration = Duration::from_secs(5);
-/// With this many in the doorway, newcomers wait in line and idlers get less time.
+/// With this many in the doorway, newcomers wait in the kernel and idlers get less time.
 const DOORWAY_ROOM: usize = 4096;
 const CROWDED_DOORWAY_TIME: Duration = Duration::from_secs(1);
-/// Taking so many callers from the kernel takes about a millisecond.
-const ACCEPTED_AT_A_TIME: usize = 256;
-/// Beyond this many in line, callers wait in the kernel.
-const LINE_ROOM: usize = 4 * DOORWAY_ROOM;
 const READS_A_TURN: usize = 8;
 const LOOKAHEAD: usize = 32;
 
@@ -106,7 +102,7 @@ pub struct Clients {
     prompt_events: Events,
     batched_events: Events,
     listener: Listener,
-    intake: Intake<TcpStream>,
+    intake: Intake,
     turns_away: bool,
     tls: Option<ServerTls>,
     origins: Origins,
@@ -177,11 +173,11 @@ impl Clients {
             began.elapsed()
         });
         self.intake = intake;
-        let most = self.line_room().min(ACCEPTED_AT_A_TIME);
-        iter::from_fn(|| self.listener.accept())
-            .take(most)
-            .for_each(|it| self.intake.push(now, it));
-        for tcp in self.intake.admit(now, self.doorway_room()) {
+        let most = self.intake.allowance().min(self.room());
+        let arrivals = Vec::from_iter(iter::from_fn(|| self.listener.accept()).take(most));
+        // A server that has no files left is full, and not slow.
+        self.intake.note_line(now, self.listener.is_ready() && self.slots.len() < self.max_slots);
+        for tcp in arrivals {
             if !self.turns_away
                 && let Err(error) = self.accept(now, tcp)
             {
@@ -259,17 +255,12 @@ impl Clients {
     }
 
     fn has_arrivals(&self) -> bool {
-        self.intake.has_unserved()
-            || self.listener.is_ready() && self.line_room() > 0
-            || self.intake.waiting() > 0 && self.doorway_room() > 0
+        self.intake.has_unserved() || self.listener.is_ready() && self.room() > 0
     }
 
-    fn line_room(&self) -> usize {
-        LINE_ROOM.min(self.max_slots - self.slots.len()) - self.intake.waiting()
-    }
-
-    fn doorway_room(&self) -> usize {
-        DOORWAY_ROOM.saturating_sub(self.doorway.len())
+    /// How many more connections may be accepted now.
+    fn room(&self) -> usize {
+        DOORWAY_ROOM.saturating_sub(self.doorway.len()).min(self.max_slots - self.slots.len())
     }
 
     fn accept(&mut self, now: Moment, tcp: TcpStream) -> io::Result<()> {
@@ -423,10 +414,7 @@ impl Clients {
     /// Frees the slots of those who have idled in the doorway. While there is room, the wait for a
     /// Hello is left to the front, whose timeouts stretch in an overload.
     fn clear_doorway(&mut self, now: Moment, front: &mut Front<Client>) {
-        let is_full = self.line_room().min(self.doorway_room()) == 0;
-        if self.line_room() == 0 {
-            self.intake.make_room(now);
-        }
+        let is_full = self.room() == 0;
         let allowed = if is_full { CROWDED_DOORWAY_TIME } else { DOORWAY_TIME };
         let idlers = self.doorway.iter().take_while(|(since, _)| now - *since > allowed);
         for key in Vec::from_iter(idlers.map(|&(_, key)| key)) {

@@ -1,10 +1,7 @@
 //! Which callers a front serves between two steps.
 //!
 //! Each is about to cost a TLS handshake, which takes from a tenth of a millisecond to ten, depending on
-//! the certificate. A step must not wait for many of those, so the rest wait in line.
-//!
-//! A client gives an attempt up after some seconds, and makes another. In a line as long as that, everybody would
-//! hang up in the middle of the handshake. So a long line is served from its end.
+//! the certificate. A step must not wait for many of those, so the rest wait in the kernel, at no cost.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -15,39 +12,29 @@ const AT_A_TIME: usize = 16;
 /// A round of arrivals should take no longer.
 const SLICE: Duration = Duration::from_millis(4);
 
-/// A line is long once its first caller has waited so long.
+/// A line is long once it has not been empty for so long.
 const LONG_WAIT: Duration = Duration::from_secs(1);
-/// After this a caller has most likely given up, and makes room if any is needed.
-const HOPELESS_WAIT: Duration = Duration::from_secs(5);
 
-pub struct Intake<C> {
-    /// Each with the time at which it came.
-    line: VecDeque<(Moment, C)>,
+pub struct Intake {
+    /// Since when callers have been waiting in the kernel.
+    line_began: Option<Moment>,
     /// The sockets of those who were let in, and have sent something since. The doorway bounds it.
     unserved: VecDeque<usize>,
     slice: Duration,
 }
 
-impl<C> Intake<C> {
+impl Intake {
     pub fn new() -> Self {
-        Self { line: VecDeque::new(), unserved: VecDeque::new(), slice: SLICE }
+        Self { line_began: None, unserved: VecDeque::new(), slice: SLICE }
     }
 
-    pub fn push(&mut self, now: Moment, caller: C) {
-        self.line.push_back((now, caller));
-    }
-
-    pub fn waiting(&self) -> usize {
-        self.line.len()
+    /// A round has ended, and has perhaps left some callers waiting.
+    pub fn note_line(&mut self, now: Moment, is_anyone_waiting: bool) {
+        self.line_began = is_anyone_waiting.then(|| self.line_began.unwrap_or(now));
     }
 
     pub fn is_long(&self, now: Moment) -> bool {
-        self.line.front().is_some_and(|(came, _)| now - *came > LONG_WAIT)
-    }
-
-    /// Hangs up on those who have waited too long to be still there.
-    pub fn make_room(&mut self, now: Moment) {
-        self.line.drain(..self.line.partition_point(|(came, _)| now - *came > HOPELESS_WAIT));
+        self.line_began.is_some_and(|then| now - then > LONG_WAIT)
     }
 
     /// An overloaded server has no time between its steps, and must still let in the clients of one that
@@ -70,11 +57,9 @@ impl<C> Intake<C> {
         while self.unserved.pop_front().is_some_and(|key| serve(key) < self.slice) {}
     }
 
-    /// The next callers, if the last have all been served. There is `room` for so many.
-    pub fn admit(&mut self, now: Moment, room: usize) -> Vec<C> {
-        let count = if self.has_unserved() { 0 } else { AT_A_TIME.min(room).min(self.line.len()) };
-        let first = if self.is_long(now) { self.line.len() - count } else { 0 };
-        self.line.drain(first..first + count).map(|(_, caller)| caller).collect()
+    /// How many more callers to accept.
+    pub fn allowance(&self) -> usize {
+        if self.has_unserved() { 0 } else { AT_A_TIME }
     }
 }
 
@@ -85,7 +70,7 @@ mod tests {
     use super::*;
 
     /// The sockets that one round serves, if a handshake takes so long.
-    fn round(intake: &mut Intake<()>, ready: Range<usize>, handshake_us: u64) -> Vec<usize> {
+    fn round(intake: &mut Intake, ready: Range<usize>, handshake_us: u64) -> Vec<usize> {
         let mut served = Vec::new();
         intake.serve(ready.collect(), |key| {
             served.push(key);
@@ -95,26 +80,25 @@ mod tests {
     }
 
     #[test]
-    fn a_server_with_time_for_one_caller_in_three_spends_it_on_those_who_have_not_hung_up() {
+    fn a_line_is_long_only_if_it_has_not_been_empty_for_a_second() {
         let mut intake = Intake::new();
-        for now in (0..300).map(|round| Moment(round * 200_000)) {
-            (0..3).for_each(|_| intake.push(now, now));
-            let [came] = intake.admit(now, 1)[..] else { panic!("one a round") };
-            assert!(now - came <= LONG_WAIT);
-            intake.make_room(now);
-            assert!(intake.waiting() < 80);
-        }
+        let rounds =
+            [(0, true), (900, false), (1800, true), (2700, true), (2900, true), (3000, false)];
+        let are_long = rounds.map(|(ms, is_anyone_waiting)| {
+            intake.note_line(Moment(ms * 1000), is_anyone_waiting);
+            intake.is_long(Moment(ms * 1000))
+        });
+        assert_eq!(are_long, [false, false, false, false, true, false]);
     }
 
     #[test]
     fn slow_handshakes_are_taken_one_at_a_time_unless_steps_are_slow_too() {
         let intake = &mut Intake::new();
-        intake.push(Moment(0), ());
         assert_eq!(round(intake, 0..32, 100).len(), 32);
         assert_eq!([round(intake, 0..32, 5000), round(intake, 1..32, 5000)], [[0], [1]]);
-        assert_eq!(intake.admit(Moment(0), 1), []);
+        assert_eq!(intake.allowance(), 0);
         intake.note_step(Duration::from_millis(200));
         assert_eq!([(); 2].map(|()| round(intake, 0..0, 5000).len()), [20, 10]);
-        assert_eq!(intake.admit(Moment(0), 1), [()]);
+        assert_eq!(intake.allowance(), AT_A_TIME);
     }
 }
