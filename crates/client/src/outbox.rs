@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use meridian_protocol::{
-    Malformed,
+    Malformed, SubmitWriter,
     wire::{self, request::Kind},
 };
 use meridian_world::{Change, Land, ObjectId, RegionId};
@@ -32,7 +32,7 @@ const RULING_WINDOW: usize = 256;
 pub(crate) struct Outbox {
     changes: Unanswered,
     /// Made when a server first gives credit.
-    merges: Option<Merges>,
+    merges: Option<Box<Merges>>,
     highest_sent: u64,
     timestamps: Timestamps,
     queries: BTreeMap<u64, Kind>,
@@ -91,9 +91,9 @@ impl Outbox {
     }
 
     /// Takes a server's timestamp, for the changes that have yet to be put on any connection.
-    pub fn set_timestamp(&mut self, timestamp: Vec<u8>) {
+    pub fn set_timestamp(&mut self, timestamp: &[u8]) {
         let oldest_unanswered = self.changes.oldest_sequence().unwrap_or(u64::MAX);
-        self.timestamps.push(self.highest_sent + 1, &timestamp, oldest_unanswered);
+        self.timestamps.push(self.highest_sent + 1, timestamp, oldest_unanswered);
     }
 
     pub fn set_window(&mut self, window: u32) {
@@ -157,27 +157,22 @@ impl Outbox {
         Ok(())
     }
 
-    /// The next message for the current connection. If it `must_submit`, that may have no changes.
-    pub fn poll_request(&mut self, must_submit: bool) -> Option<Kind> {
-        self.poll_submit(must_submit).or_else(|| self.poll_query())
-    }
-
-    fn poll_submit(&mut self, must_submit: bool) -> Option<Kind> {
+    /// The next Submit for the current connection, and what is to end it. If it `must_submit`, that may have no changes.
+    pub fn poll_submit(&mut self, must_submit: bool) -> Option<(SubmitWriter, wire::Submit)> {
         let Progress { window, changes_in_flight, last_change_sent, .. } = self.progress;
         let count = window.min(self.unanswered_changes()).saturating_sub(changes_in_flight);
         let unsent = (count > 0).then(|| self.changes.from(last_change_sent + 1).next()).flatten();
         let first =
             unsent.map(|(first, _)| first).filter(|&first| self.run_of(first).len() < count);
-        let mut submit = match first.filter(|&first| self.has_credit_for(first)) {
+        let submit = match first.filter(|&first| self.has_credit_for(first)) {
             Some(first) => self.take_changes(first, count),
             None if must_submit || self.progress.unreported_answers() >= REPORT_EVERY_ANSWERS => {
-                Default::default()
+                (SubmitWriter::new(self.progress.answers_read, 0), wire::Submit::default())
             }
             None => return None,
         };
-        submit.answers_read = self.progress.answers_read;
-        self.progress.answers_reported = submit.answers_read;
-        Some(Kind::Submit(submit))
+        self.progress.answers_reported = self.progress.answers_read;
+        Some(submit)
     }
 
     fn run_of(&self, sequence: u64) -> &[u64] {
@@ -199,7 +194,7 @@ impl Outbox {
     }
 
     /// Up to `count` changes from `first` on, that share a timestamp and are all new or all resent.
-    fn take_changes(&mut self, first: u64, count: usize) -> wire::Submit {
+    fn take_changes(&mut self, first: u64, count: usize) -> (SubmitWriter, wire::Submit) {
         let resent = first <= self.progress.resent_through;
         let (timestamp, next_date) = self.timestamps.of(first);
         let progress = &mut self.progress;
@@ -207,7 +202,10 @@ impl Outbox {
         let (end, mut room) = (end.min(progress.round_end + 1), count);
 
         let (mut submit, mut bytes) = (wire::Submit { resent, ..Default::default() }, 0);
-        submit.changes.reserve_exact(count.min(SUBMIT_BYTES.div_ceil(CHANGE_BYTES)));
+        let mut writer = SubmitWriter::new(
+            progress.answers_read,
+            count.min(SUBMIT_BYTES.div_ceil(CHANGE_BYTES)),
+        );
         for (sequence, change) in self.changes.from(first).take_while(|it| it.0 < end) {
             let replaced = self.merges.as_ref().map_or(&[][..], |it| it.run_of(sequence));
             let Some(left) = room.checked_sub(1 + replaced.len()) else { break };
@@ -215,7 +213,7 @@ impl Outbox {
             if !replaced.is_empty() {
                 submit.merges.push(wire::Merge { sequence, replaced: replaced.to_vec() });
             }
-            submit.changes.push(wire::Change::new(sequence, change));
+            writer.push(sequence, change);
             progress.last_change_sent = sequence;
             bytes += CHANGE_BYTES + size_of_val(replaced) + change.edit.carried_bytes();
             if bytes >= SUBMIT_BYTES {
@@ -228,10 +226,11 @@ impl Outbox {
         }
         progress.changes_in_flight += count - room;
         self.highest_sent = self.highest_sent.max(progress.last_change_sent);
-        submit
+        (writer, submit)
     }
 
-    fn poll_query(&mut self) -> Option<Kind> {
+    /// The next read, scan or ruling for the current connection.
+    pub fn poll_query(&mut self) -> Option<Kind> {
         let progress = &mut self.progress;
         let (&request, query) = self.queries.range_mut(progress.last_query_sent + 1..).next()?;
         let window = if matches!(query, Kind::SetRule(_)) { RULING_WINDOW } else { QUERY_WINDOW };

@@ -13,7 +13,7 @@ mod talk;
 
 pub use features::Features;
 pub use message::{Malformed, join_notice, split_message};
-pub use submit::Submit;
+pub use submit::{Submit, SubmitWriter};
 pub use talk::{MAX_TALK_BYTES, TALK_WINDOW};
 
 /// The version of the protocol that this crate speaks.

@@ -1,11 +1,11 @@
-//! A client's Submit, as a server reads it.
+//! A client's Submit, as a client writes it and a server reads it.
 //!
 //! A service sends thousands of changes in one, and nearly all are plain moves. The generated decoder
-//! builds some 300 bytes for each, which must then be converted. So plain moves are read directly, and
-//! whatever is at all unusual is left to the generated decoder.
+//! builds some 300 bytes for each, which must then be converted. So plain moves are written and read directly, and
+//! whatever is at all unusual is left to the generated code.
 
 use meridian_world::{Change, Edit, ObjectId, Patch, Place, Rotation};
-use prost::Message;
+use prost::{Message, encoding};
 
 use crate::{Malformed, wire};
 
@@ -56,6 +56,67 @@ impl Submit {
         }
         fields.end()?;
         Some(Self { answers_read, changes, timestamp, resent, frames_taken, merges })
+    }
+}
+
+/// Writes a request that is a Submit, with the very bytes that the generated encoder would give.
+pub struct SubmitWriter(Vec<u8>);
+
+/// Those fields of a [`wire::Change`] that a plain move has.
+#[derive(Message)]
+struct PlainMove {
+    #[prost(uint64, tag = "1")]
+    sequence: u64,
+    #[prost(uint64, tag = "2")]
+    id: u64,
+    #[prost(message, optional, tag = "4")]
+    place: Option<wire::Place>,
+    #[prost(uint32, optional, tag = "5")]
+    size_mm: Option<u32>,
+    #[prost(message, optional, tag = "6")]
+    rotation: Option<wire::Rotation>,
+}
+
+impl SubmitWriter {
+    /// The key of `Request.submit`, and room for a short length.
+    const HEAD: [u8; 2] = [3 << 3 | Fields::LENGTH_DELIMITED, 0];
+
+    /// Begins one that will have about so many `changes`.
+    pub fn new(answers_read: u64, changes: usize) -> Self {
+        let mut bytes = Vec::with_capacity(2 * USUAL_CHANGE_BYTES * (changes + 1));
+        bytes.extend_from_slice(&Self::HEAD);
+        wire::Submit { answers_read, ..Default::default() }.encode_raw(&mut bytes);
+        Self(bytes)
+    }
+
+    /// Adds the session's `sequence`-th change.
+    #[inline]
+    pub fn push(&mut self, sequence: u64, change: &Change) {
+        let Some(&Patch { place, size_mm, rotation, .. }) = change.plain_move() else {
+            return encoding::message::encode(2, &wire::Change::new(sequence, change), &mut self.0);
+        };
+        let (place, rotation) = (place.map(Into::into), rotation.map(Into::into));
+        let plain = PlainMove { sequence, id: change.id.0, place, size_mm, rotation };
+        encoding::message::encode(2, &plain, &mut self.0);
+    }
+
+    /// Ends it with the fields that come after the changes. `rest` must have no others.
+    pub fn finish(self, rest: &wire::Submit) -> Vec<u8> {
+        assert!(
+            rest.answers_read == 0 && rest.changes.is_empty(),
+            "those fields have been written"
+        );
+        let Self(mut bytes) = self;
+        rest.encode_raw(&mut bytes);
+        match bytes.len() - Self::HEAD.len() {
+            length @ ..0x80 => bytes[1] = length as u8,
+            length => {
+                let mut varint = Vec::new();
+                encoding::encode_varint(length as u64, &mut varint);
+                bytes.splice(1..Self::HEAD.len(), varint);
+            }
+        }
+        bytes
     }
 }
 
@@ -150,7 +211,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn what_an_sdk_sends_is_read_directly() {
+    fn what_an_sdk_sends_is_written_and_read_directly() {
         let moved = Patch { place: Some(Place::new(70_000, 0, 1_800)), ..Patch::default() };
         let rotation = Some(Rotation { yaw: 40_000, pitch: 0, roll: 1 });
         let change = |edit| Change { id: ObjectId::MAX, edit, expected: None };
@@ -168,12 +229,16 @@ mod tests {
             frames_taken: 9,
             merges: vec![wire::Merge { sequence: 2, replaced: vec![1] }],
         };
-        for ((change, is_plain), sequence) in changes.iter().zip(1..) {
+        let rest = wire::Submit { answers_read: 0, ..sent.clone() };
+        let mut writer = SubmitWriter::new(sent.answers_read, 0);
+        for ((change, is_plain), sequence) in changes.iter().cycle().zip(1..=8) {
+            writer.push(sequence, change);
             let change = wire::Change::new(sequence, change);
             assert_eq!(plain_move(Fields(&change.encode_to_vec())).is_some(), *is_plain);
             sent.changes.push(change);
         }
         let request = wire::Request { kind: Some(wire::request::Kind::Submit(sent.clone())) };
+        assert_eq!(writer.finish(&rest), request.encode_to_vec());
         assert_eq!(Submit::read(&request.encode_to_vec()), Some(sent.try_into().unwrap()));
     }
 }

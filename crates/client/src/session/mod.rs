@@ -310,13 +310,13 @@ impl<S: Holder> Session<S> {
     fn poll_request(&mut self) -> Option<Action> {
         let Current { id, reports, .. } = self.current.as_mut().filter(|it| !it.is_stale)?;
         let id = *id;
-        let Some(mut kind) = self.outbox.poll_request(reports.is_due(self.untaken_frames)) else {
-            return Some(request(id, self.poll_talk()?));
-        };
-        if let Kind::Submit(submit) = &mut kind {
-            submit.frames_taken = reports.take(self.untaken_frames);
+        if let Some((writer, mut rest)) =
+            self.outbox.poll_submit(reports.is_due(self.untaken_frames))
+        {
+            rest.frames_taken = reports.take(self.untaken_frames);
+            return Some(Action::Send(id, writer.finish(&rest)));
         }
-        Some(request(id, kind))
+        Some(request(id, self.outbox.poll_query().or_else(|| self.poll_talk())?))
     }
 
     /// The next piece of news.

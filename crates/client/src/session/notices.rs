@@ -1,6 +1,6 @@
 //! What a session does about each thing that a server says.
 
-use std::time::Duration;
+use std::{mem, time::Duration};
 
 use meridian_protocol::{
     Features, Malformed, PROTOCOL, split_message,
@@ -46,7 +46,7 @@ impl<S: Holder> Session<S> {
             self.handle_closed(now, id, "its Greeting is out of date");
             return Ok(());
         };
-        self.outbox.set_timestamp(notice.timestamp);
+        self.outbox.set_timestamp(&notice.timestamp);
         if self.ticket.is_empty() {
             self.ticket = greeting.ticket;
         }
@@ -107,22 +107,22 @@ impl<S: Holder> Session<S> {
         message: &[u8],
         on_frame: &mut impl FnMut(&mut S, &[u8]) -> Result<(), Malformed>,
     ) -> Result<(), Malformed> {
-        let (notice, rest) = split_message(message)?;
+        let (mut notice, rest) = split_message(message)?;
         self.hear(now);
         if notice.part() == Part::Whole {
-            return self.take_whole(now, notice, rest, on_frame);
+            return self.take_whole(now, &mut notice, rest, on_frame);
         }
         let whole = self.current.as_mut().and_then(|it| it.pieces.add_part(notice.part(), rest));
         whole.map_or(Ok(()), |message| {
-            let (notice, frame) = split_message(&message)?;
-            self.take_whole(now, notice, frame, on_frame)
+            let (mut notice, frame) = split_message(&message)?;
+            self.take_whole(now, &mut notice, frame, on_frame)
         })
     }
 
     fn take_whole(
         &mut self,
         now: Moment,
-        mut notice: wire::Notice,
+        notice: &mut wire::Notice,
         frame: &[u8],
         on_frame: &mut impl FnMut(&mut S, &[u8]) -> Result<(), Malformed>,
     ) -> Result<(), Malformed> {
@@ -248,7 +248,7 @@ impl<S: Holder> Session<S> {
         Ok(())
     }
 
-    fn take_news(&mut self, notice: wire::Notice) -> Result<(), Malformed> {
+    fn take_news(&mut self, notice: &mut wire::Notice) -> Result<(), Malformed> {
         let mut explanations = notice.explanations.iter().peekable();
         for answer in notice.answers() {
             let (sequence, outcome) = answer?;
@@ -258,17 +258,17 @@ impl<S: Holder> Session<S> {
             }
             self.events.push_back(Event::Answered { sequence, id, outcome });
         }
-        for reading in notice.readings {
+        for reading in notice.readings.drain(..) {
             self.outbox.answer_query(reading.request)?;
             self.events.push_back(reading.into());
         }
-        for page in notice.scans {
+        for page in notice.scans.drain(..) {
             if let Some(scanned) = self.current.as_mut().and_then(|it| it.pieces.add_page(page)) {
                 self.outbox.answer_query(scanned.request)?;
                 self.events.push_back(scanned.into());
             }
         }
-        if let Some(talk) = notice.talk {
+        if let Some(talk) = notice.talk.take() {
             self.take_talk(*talk)?;
         }
         if let Some(credit) = notice.credit {
@@ -278,16 +278,17 @@ impl<S: Holder> Session<S> {
             self.send(Kind::Pong(wire::Pong { ping: notice.ping }));
         }
         if !notice.timestamp.is_empty() {
-            self.outbox.set_timestamp(notice.timestamp);
+            self.outbox.set_timestamp(&notice.timestamp);
         }
         if !notice.servers.is_empty() {
-            self.dialer.learn(notice.servers);
+            self.dialer.learn(mem::take(&mut notice.servers));
         }
         if !notice.floor.is_empty() {
-            self.floor = notice.floor[..].into();
+            self.floor.clear();
+            self.floor.extend_from_slice(&notice.floor);
         }
         if !notice.stopped_regions.is_empty() {
-            let regions = notice.stopped_regions.into_iter().map(RegionId).collect();
+            let regions = notice.stopped_regions.drain(..).map(RegionId).collect();
             self.tell(Status::RegionsStopped(regions));
         }
         self.current.iter_mut().for_each(|it| it.pulse.allow_silence(notice.max_silence_ms));

@@ -8,6 +8,8 @@ use super::{
 };
 
 const CHUNK_BYTES: usize = 2048;
+/// A binding begins with its own length and its handle, so that it can be kept or dropped unread.
+const HEAD_BYTES: usize = 5;
 
 /// All that a `Watch` says of one object.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,7 +22,7 @@ pub(super) struct Member {
 
 /// A list that is appended to often and read seldom.
 ///
-/// The viewers of a large crowd hold billions of bindings between them. So these are varints, in
+/// The viewers of a large crowd hold billions of bindings between them. So these are mostly varints, in
 /// chunks that are never copied to grow.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Bindings {
@@ -36,29 +38,54 @@ impl Bindings {
 
     #[inline]
     pub fn push(&mut self, handle: Handle, Member { id, named, parent }: Member) {
+        let chunk = self.make_room();
+        let start = chunk.len();
+        Packer::append(chunk, |packer| {
+            packer.fixed(0_u8, 1);
+            packer.fixed(handle, 4);
+            [id.0, named.0, parent].into_iter().for_each(|number| packer.varint(number));
+        });
+        chunk[start] = (chunk.len() - start) as u8;
+    }
+
+    /// Counts one more binding, and returns the chunk to put it in.
+    #[inline]
+    fn make_room(&mut self) -> &mut Vec<u8> {
         if self.open.len() + RECORD_ROOM > CHUNK_BYTES {
             self.full.push(std::mem::replace(&mut self.open, Vec::with_capacity(CHUNK_BYTES)));
         }
-        Packer::append(&mut self.open, |packer| {
-            for number in [handle.into(), id.0, named.0, parent] {
-                packer.varint(number);
-            }
-        });
         self.len += 1;
+        &mut self.open
+    }
+
+    /// Keeps those whose handles pass a test, which is made in order.
+    pub fn retain(&mut self, mut is_kept: impl FnMut(Handle) -> bool) {
+        let Self { full, open, .. } = std::mem::take(self);
+        for chunk in full.into_iter().chain([open]) {
+            for (_, binding) in split(&chunk).filter(|&(handle, _)| is_kept(handle)) {
+                self.make_room().extend_from_slice(binding);
+            }
+        }
     }
 
     /// In the order in which they were pushed.
     pub fn iter(&self) -> impl Iterator<Item = (Handle, Member)> {
-        self.full.iter().chain([&self.open]).flat_map(|chunk| {
-            let mut reader = Reader(chunk);
-            std::iter::from_fn(move || {
-                let handle = reader.varint32().ok()?;
-                let mut next = || reader.varint().expect("a chunk has whole bindings");
-                let (id, named, parent) = (ObjectId(next()), Version(next()), next());
-                Some((handle, Member { id, named, parent }))
-            })
+        let bindings = self.full.iter().chain([&self.open]).flat_map(|chunk| split(chunk));
+        bindings.map(|(handle, binding)| {
+            let mut reader = Reader(&binding[HEAD_BYTES..]);
+            let mut next = || reader.varint().expect("a chunk has whole bindings");
+            (handle, Member { id: ObjectId(next()), named: Version(next()), parent: next() })
         })
     }
+}
+
+/// Each binding of a chunk, after its handle.
+#[inline]
+fn split(mut chunk: &[u8]) -> impl Iterator<Item = (Handle, &[u8])> {
+    std::iter::from_fn(move || {
+        let [length, handle @ ..] = *chunk.first_chunk::<HEAD_BYTES>()?;
+        Some((Handle::from_le_bytes(handle), chunk.split_off(..usize::from(length))?))
+    })
 }
 
 #[cfg(test)]

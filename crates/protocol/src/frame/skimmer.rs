@@ -129,12 +129,10 @@ impl Skimmer {
         let mut leaves = HashMap::<Handle, u32>::default();
         leaves.reserve(self.left.len());
         self.left.drain(..).for_each(|handle| *leaves.entry(handle).or_default() += 1);
-        for (handle, member) in mem::take(&mut self.bound).iter() {
-            match leaves.get_mut(&handle) {
-                Some(count @ 1..) => *count -= 1,
-                _ => self.bound.push(handle, member),
-            }
-        }
+        self.bound.retain(|handle| {
+            let leave = leaves.get_mut(&handle).filter(|count| **count > 0);
+            leave.map(|count| *count -= 1).is_none()
+        });
         if expected == Some(self.bound.len()) { Ok(()) } else { Err(NO_SUCH_HANDLE) }
     }
 

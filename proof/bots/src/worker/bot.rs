@@ -53,11 +53,11 @@ pub struct Bot<E> {
     pub latency: Latency,
     /// What the checker is told, unless it is in the datacentre.
     round_trip: Option<Duration>,
-    player: Option<Player>,
+    player: Option<Box<Player>>,
     /// Its unanswered changes that give an object another parent, and leave it where it is.
     rehangings: Vec<u64>,
     number: u64,
-    sights: Option<SightLog>,
+    sights: Option<Box<SightLog>>,
     /// Each server that has welcomed it, and when.
     pub servers: Vec<(Moment, String)>,
     is_leaving: bool,
@@ -91,7 +91,7 @@ impl<E: Eyes> Bot<E> {
             last_unsent: None,
             latency: share.distances.latency(id),
             round_trip: share.distances.round_trip(id),
-            player: share.passes.player(id),
+            player: share.passes.player(id).map(Box::new),
             rehangings: Vec::new(),
             number: number as u64,
             sights: None,
@@ -127,7 +127,7 @@ impl<E: Eyes> Bot<E> {
         if let Edit::Login(..) = change.edit {
             *books.logins.entry(change.id).or_default() += 1;
             let recorder = books.recorder.as_ref().filter(|_| E::CAN_WITNESS);
-            self.sights = recorder.map(|recorder| recorder.witness(change.id, scheduled));
+            self.sights = recorder.map(|recorder| recorder.witness(change.id, scheduled).into());
             if let (Some(sights), Some(round_trip)) = (&mut self.sights, self.round_trip) {
                 sights.round_trip(round_trip);
             }
@@ -169,7 +169,8 @@ impl<E: Eyes> Bot<E> {
             News::Message(message) => message,
         };
         self.session.handle_message(now, id, message, |eyes, frame| {
-            eyes.look(now, frame, self.sights.as_mut()).map(|count| books.tally.updates += count)
+            eyes.look(now, frame, self.sights.as_deref_mut())
+                .map(|count| books.tally.updates += count)
         });
         if self.avatar.is_some() {
             let bytes = wire_bytes(message);
