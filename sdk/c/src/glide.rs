@@ -113,7 +113,7 @@ impl Glide {
     }
 
     /// `newest` must be the pose that it was last given.
-    #[inline]
+    #[inline(always)]
     pub fn at(&self, newest: &Pose, now_s: f64) -> Smooth {
         let (to, elapsed_s) = (self.end(newest), (now_s - self.began_s).max(0.0));
         if elapsed_s >= self.duration_s {

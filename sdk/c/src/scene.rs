@@ -12,6 +12,9 @@ use crate::{
     values::{self, Details},
 };
 
+/// How many objects ahead of its drawing each is fetched.
+const DRAWN_AHEAD: usize = 24;
+
 /// Only a poll changes it, and by whole frames, so it never holds a child without its parent.
 pub struct Scene {
     indexes: HashMap<ObjectId, u32>,
@@ -45,7 +48,7 @@ impl Figure {
         (self.object.version, self.object.pose) = (version, pose);
     }
 
-    #[inline]
+    #[inline(always)]
     fn at(&self, now_s: f64) -> Smooth {
         self.glide.at(&self.object.pose, now_s)
     }
@@ -148,20 +151,31 @@ impl Scene {
 
     /// In the order of [`objects`](Self::objects).
     pub fn draw_poses(&self, now_s: f64) -> impl ExactSizeIterator<Item = DrawPose> {
-        self.figures.iter().map(move |figure| self.draw(figure, now_s))
+        self.figures.iter().enumerate().map(move |(index, figure)| {
+            if let Some(later) = self.figures.get(index + DRAWN_AHEAD) {
+                prefetch(&later.object.id);
+                prefetch(&later.details.parent);
+            }
+            self.draw(figure, now_s)
+        })
     }
 
     fn index(&self, id: ObjectId) -> Option<usize> {
         self.indexes.get(&id).map(|&index| index as usize)
     }
 
-    /// A child glides relative to its parent, and is drawn on that wherever that is being drawn.
-    #[inline]
+    #[inline(always)]
     fn draw(&self, figure: &Figure, now_s: f64) -> DrawPose {
-        let own = figure.at(now_s);
-        if figure.details.parent == ObjectId(0) {
-            return own.drawn(figure.object.id.0);
+        if figure.details.parent != ObjectId(0) {
+            return self.draw_child(figure, now_s);
         }
+        figure.at(now_s).drawn(figure.object.id.0)
+    }
+
+    /// A child glides relative to its parent, and is drawn on that wherever that is being drawn.
+    #[inline(never)]
+    fn draw_child(&self, figure: &Figure, now_s: f64) -> DrawPose {
+        let own = figure.at(now_s);
         let parent_of = |it: &Figure| Some(&self.figures[self.index(it.details.parent)?]);
         let ancestors = iter::successors(parent_of(figure), |it| parent_of(it));
         let pose = ancestors.take(MAX_GROUP_DEPTH).fold(own, |pose, it| pose.on(it.at(now_s)));
