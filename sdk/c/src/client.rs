@@ -219,13 +219,14 @@ impl Client {
         let mut items = items.into_iter();
         while let Some(upcoming) = items.as_slice().chunks(PREFETCHED).next() {
             self.scene.prefetch(upcoming.iter().filter_map(|item| match item {
-                Item::Move(id, ..) | Item::Other(News::Leave(id)) => Some(*id),
+                Item::Move(id, ..) => Some(*id),
                 Item::Other(_) => None,
             }));
             for item in items.by_ref().take(PREFETCHED) {
                 match item {
                     Item::Move(id, version, pose) => {
-                        self.events.add_move(self.scene.shift(id, version, pose, at_s));
+                        self.events.add(EventKind::Update).object =
+                            self.scene.shift(id, version, pose, at_s);
                     }
                     Item::Other(news) => self.apply(news, at_s),
                 }

@@ -83,14 +83,6 @@ pub struct Event {
     pub scan: *const Scan,
 }
 
-impl Event {
-    #[inline]
-    fn blank(kind: EventKind) -> Self {
-        // SAFETY: it has only numbers, raw pointers, and enums that have a 0.
-        Self { kind, text: c"".as_ptr(), ..unsafe { mem::zeroed() } }
-    }
-}
-
 /// A layer that is revoked for an avatar.
 #[repr(C)]
 pub struct Revocation {
@@ -137,13 +129,8 @@ impl Events {
 
     /// Adds an event, for the caller to fill in.
     pub fn add(&mut self, kind: EventKind) -> &mut Event {
-        self.list.push_mut(Event::blank(kind))
-    }
-
-    /// An update that leaves the object's data as it was.
-    #[inline]
-    pub fn add_move(&mut self, object: Object) {
-        self.list.push(Event { object, ..Event::blank(EventKind::Update) });
+        // SAFETY: it has only numbers, raw pointers, and enums that have a 0.
+        self.list.push_mut(Event { kind, text: c"".as_ptr(), ..unsafe { mem::zeroed() } })
     }
 
     /// An enter, or an update of `old`. The scene keeps `new` alive, until it passes it as `old`.

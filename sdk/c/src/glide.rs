@@ -2,7 +2,7 @@
 
 use std::f32::consts::TAU;
 
-use glam::{DVec3, EulerRot, Quat, Vec4};
+use glam::{DVec3, EulerRot, Quat};
 use meridian_world::{Offset, Pose, Rotation, Version};
 
 use crate::cadence::{Arrival, Cadence};
@@ -64,10 +64,8 @@ impl Smooth {
 /// An object's way from where it was being drawn to its newest pose. It keeps the pace at which
 /// its versions come, so it trails by about one update, and never overshoots through a wall.
 pub struct Glide {
-    /// The place and the size that it began at, less those of the newest pose.
-    behind_mm: [f32; 4],
-    /// The quaternions of both ends. A `Quat` would have to be aligned.
-    rotations: [[f32; 4]; 2],
+    from: Smooth,
+    to: Smooth,
     began_s: f64,
     /// 0 if the object is simply at its newest pose.
     duration_s: f64,
@@ -75,12 +73,11 @@ pub struct Glide {
 
 impl Glide {
     pub fn standing(pose: &Pose, now_s: f64) -> Self {
-        let rotations = [quaternion(pose.rotation).into(); 2];
-        Self { behind_mm: [0.0; 4], rotations, began_s: now_s, duration_s: 0.0 }
+        let to = Smooth::new(pose, quaternion(pose.rotation));
+        Self { from: to, to, began_s: now_s, duration_s: 0.0 }
     }
 
     /// Heads for `new`. A teleport is shown at once.
-    #[inline]
     pub fn aim(
         &mut self,
         [(held, old), (version, new)]: [(Version, &Pose); 2],
@@ -88,44 +85,32 @@ impl Glide {
         now_s: f64,
         limits: Limits,
     ) {
-        let (from, last) = (self.at(old, now_s), self.end(old));
         let has_turned = old.rotation != new.rotation;
-        let to =
-            Smooth::new(new, if has_turned { quaternion(new.rotation) } else { last.rotation });
-        let is_near = to.place.distance_squared(last.place) <= limits.teleport_mm.powi(2);
+        let rotation = if has_turned { quaternion(new.rotation) } else { self.to.rotation };
+        let to = Smooth::new(new, rotation);
+        let is_near = to.place.distance_squared(self.to.place) <= limits.teleport_mm.powi(2);
         let gap_s = (now_s - self.began_s).max(0.0);
         let glide_s = cadence.glide_s(Arrival {
             gap_s: gap_s as f32,
             versions: version.0.saturating_sub(held.0).max(1) as f32,
             reserve_s: (self.duration_s - gap_s).max(0.0) as f32,
         });
-        *self = Self {
-            behind_mm: (from.place - to.place).as_vec3().extend(from.size_mm - to.size_mm).into(),
-            rotations: [from.rotation.into(), to.rotation.into()],
-            began_s: now_s,
-            duration_s: if is_near { f64::from(glide_s).min(limits.longest_glide_s) } else { 0.0 },
-        };
+        let duration_s = if is_near { f64::from(glide_s).min(limits.longest_glide_s) } else { 0.0 };
+        *self = Self { from: self.at(now_s), to, began_s: now_s, duration_s };
     }
 
     #[inline]
-    fn end(&self, newest: &Pose) -> Smooth {
-        Smooth::new(newest, Quat::from_array(self.rotations[1]))
-    }
-
-    /// `newest` must be the pose that it was last given.
-    #[inline(always)]
-    pub fn at(&self, newest: &Pose, now_s: f64) -> Smooth {
-        let (to, elapsed_s) = (self.end(newest), (now_s - self.began_s).max(0.0));
+    pub fn at(&self, now_s: f64) -> Smooth {
+        let elapsed_s = (now_s - self.began_s).max(0.0);
         if elapsed_s >= self.duration_s {
-            return to;
+            return self.to;
         }
-        let part = (elapsed_s / self.duration_s) as f32;
-        let behind_mm = Vec4::from(self.behind_mm) * (1.0 - part);
+        let (Self { from, to, .. }, part) = (self, elapsed_s / self.duration_s);
         Smooth {
-            place: to.place + behind_mm.truncate().as_dvec3(),
-            size_mm: to.size_mm + behind_mm.w,
+            place: from.place.lerp(to.place, part),
+            size_mm: from.size_mm + (to.size_mm - from.size_mm) * part as f32,
             // This goes the short way round.
-            rotation: Quat::from_array(self.rotations[0]).lerp(to.rotation, part),
+            rotation: from.rotation.lerp(to.rotation, part as f32),
         }
     }
 }

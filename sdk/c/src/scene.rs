@@ -7,80 +7,74 @@ use meridian_world::{HashMap, Land, MAX_GROUP_DEPTH, Object, ObjectId, Pose, Ver
 
 use crate::{
     cadence::Cadence,
-    glide::{DrawPose, Glide, Limits, Smooth},
+    glide::{DrawPose, Glide, Limits},
     hints::Hints,
-    values::{self, Details},
+    values,
 };
-
-/// How many objects ahead of its drawing each is fetched.
-const DRAWN_AHEAD: usize = 24;
 
 /// Only a poll changes it, and by whole frames, so it never holds a child without its parent.
 pub struct Scene {
     indexes: HashMap<ObjectId, u32>,
     hints: Hints,
+    members: Vec<Member>,
+    /// In the same order. They are apart, since a game reads all of them each time that it draws.
     figures: Vec<Figure>,
     limits: Limits,
 }
 
-/// One object. Drawing it reads two cache lines and moving it three, and neither fetches its data.
-#[repr(C, align(64))]
-struct Figure {
+#[repr(align(64))]
+struct Member {
     object: Object,
-    glide: Glide,
-    details: Details,
+    /// The same for C. It is kept, so that a move doesn't have to fetch the object's data.
+    lent: values::Object,
     cadence: Cadence,
 }
 
-#[cfg(target_pointer_width = "64")]
-const _: () = assert!(size_of::<Figure>() == 192 && mem::offset_of!(Figure, details.parent) < 128);
-
-impl Figure {
-    fn new(object: Object, at_s: f64) -> Self {
-        let (glide, details) = (Glide::standing(&object.pose, at_s), Details::of(&object.data));
-        Self { object, glide, details, cadence: Cadence::default() }
-    }
-
-    #[inline]
-    fn aim(&mut self, version: Version, pose: Pose, at_s: f64, limits: Limits) {
-        let states = [(self.object.version, &self.object.pose), (version, &pose)];
-        self.glide.aim(states, &mut self.cadence, at_s, limits);
-        (self.object.version, self.object.pose) = (version, pose);
-    }
-
-    #[inline(always)]
-    fn at(&self, now_s: f64) -> Smooth {
-        self.glide.at(&self.object.pose, now_s)
-    }
+/// All that is needed to draw an object, in two cache lines.
+#[repr(align(64))]
+struct Figure {
+    id: ObjectId,
+    /// 0 for none.
+    parent: ObjectId,
+    glide: Glide,
 }
 
 impl Scene {
     pub fn new(limits: Limits) -> Self {
-        Self { indexes: HashMap::default(), hints: Hints::new(), figures: Vec::new(), limits }
+        Self {
+            indexes: HashMap::default(),
+            hints: Hints::new(),
+            members: Vec::new(),
+            figures: Vec::new(),
+            limits,
+        }
     }
 
     /// Takes an enter or an update that arrived at `at_s`. Returns it, and the state that it replaces.
     pub fn put(&mut self, object: Object, at_s: f64) -> (&Object, Option<Object>) {
-        let index = *self.indexes.entry(object.id).or_insert(self.figures.len() as u32) as usize;
-        if index == self.figures.len() {
+        let (id, parent, lent) =
+            (object.id, object.data.parent().unwrap_or_default(), (&object).into());
+        let standing = |pose| Figure { id, parent, glide: Glide::standing(pose, at_s) };
+        let Some(index) = self.index(id) else {
+            self.indexes.insert(id, self.members.len() as u32);
             self.hints.fit(self.indexes.len());
-            self.hints.set(object.id, index);
-            return (&self.figures.push_mut(Figure::new(object, at_s)).object, None);
-        }
-        let (figure, details) = (&mut self.figures[index], Details::of(&object.data));
-        if figure.details.parent == details.parent {
-            let states = [&figure.object, &object].map(|it| (it.version, &it.pose));
-            figure.glide.aim(states, &mut figure.cadence, at_s, self.limits);
+            self.figures.push(standing(&object.pose));
+            let member = Member { object, lent, cadence: Cadence::default() };
+            return (&self.members.push_mut(member).object, None);
+        };
+        let (member, figure) = (&mut self.members[index], &mut self.figures[index]);
+        if figure.parent == parent {
+            let states = [&member.object, &object].map(|it| (it.version, &it.pose));
+            figure.glide.aim(states, &mut member.cadence, at_s, self.limits);
         } else {
-            figure.glide = Glide::standing(&object.pose, at_s);
+            *figure = standing(&object.pose);
         }
-        let old = mem::replace(&mut figure.object, object);
-        figure.details = details;
-        (&figure.object, Some(old))
+        let old = mem::replace(&mut member.object, object);
+        member.lent = lent;
+        (&member.object, Some(old))
     }
 
     /// Takes an update that sets only a version and a pose.
-    #[inline]
     pub fn shift(
         &mut self,
         id: ObjectId,
@@ -89,12 +83,16 @@ impl Scene {
         at_s: f64,
     ) -> values::Object {
         let index = self.guess(id).or_else(|| self.index(id));
-        let figure = &mut self.figures[index.expect("only an object in the set moves")];
-        figure.aim(version, pose, at_s, self.limits);
-        figure.details.lend(&figure.object)
+        let index = index.expect("only an object in the set moves");
+        let Member { object, lent, cadence } = &mut self.members[index];
+        let states = [(object.version, &object.pose), (version, &pose)];
+        self.figures[index].glide.aim(states, cadence, at_s, self.limits);
+        (object.version, object.pose) = (version, pose);
+        (lent.version, lent.pose) = (version.0, pose.into());
+        *lent
     }
 
-    /// A hint that these objects are about to move or leave. In a crowd, waiting for memory is most of the cost.
+    /// A hint that these objects are about to move. In a crowd, waiting for memory is most of the cost.
     pub fn prefetch(&mut self, ids: impl Iterator<Item = ObjectId> + Clone) {
         ids.clone().for_each(|id| self.hints.prefetch(id));
         ids.clone().for_each(|id| self.prefetch_at(self.hints.get(id)));
@@ -110,7 +108,8 @@ impl Scene {
 
     #[inline]
     fn prefetch_at(&self, index: usize) {
-        if let Some(figure) = self.figures.get(index) {
+        if let Some((member, figure)) = self.members.get(index).zip(self.figures.get(index)) {
+            prefetch(member);
             prefetch(figure);
         }
     }
@@ -119,25 +118,22 @@ impl Scene {
     #[inline]
     fn guess(&self, id: ObjectId) -> Option<usize> {
         let index = self.hints.get(id);
-        (self.figures.get(index)?.object.id == id).then_some(index)
+        (self.figures.get(index)?.id == id).then_some(index)
     }
 
     pub fn remove(&mut self, id: ObjectId) -> Option<Object> {
         let index = self.indexes.remove(&id)?;
-        let gone = self.figures.swap_remove(index as usize);
-        if let Some(moved) = self.figures.get(index as usize) {
-            self.indexes.insert(moved.object.id, index);
-            self.hints.set(moved.object.id, index as usize);
-        }
-        Some(gone.object)
+        self.figures.swap_remove(index as usize);
+        self.indexes.extend(self.figures.get(index as usize).map(|moved| (moved.id, index)));
+        Some(self.members.swap_remove(index as usize).object)
     }
 
     pub fn get(&self, id: ObjectId) -> Option<&Object> {
-        Some(&self.figures[self.index(id)?].object)
+        Some(&self.members[self.index(id)?].object)
     }
 
     pub fn objects(&self) -> impl ExactSizeIterator<Item = &Object> {
-        self.figures.iter().map(|figure| &figure.object)
+        self.members.iter().map(|member| &member.object)
     }
 
     /// By the servers' own arithmetic.
@@ -151,35 +147,25 @@ impl Scene {
 
     /// In the order of [`objects`](Self::objects).
     pub fn draw_poses(&self, now_s: f64) -> impl ExactSizeIterator<Item = DrawPose> {
-        self.figures.iter().enumerate().map(move |(index, figure)| {
-            if let Some(later) = self.figures.get(index + DRAWN_AHEAD) {
-                prefetch(&later.object.id);
-                prefetch(&later.details.parent);
-            }
-            self.draw(figure, now_s)
-        })
+        self.figures.iter().map(move |figure| self.draw(figure, now_s))
     }
 
     fn index(&self, id: ObjectId) -> Option<usize> {
         self.indexes.get(&id).map(|&index| index as usize)
     }
 
-    #[inline(always)]
-    fn draw(&self, figure: &Figure, now_s: f64) -> DrawPose {
-        if figure.details.parent != ObjectId(0) {
-            return self.draw_child(figure, now_s);
-        }
-        figure.at(now_s).drawn(figure.object.id.0)
-    }
-
     /// A child glides relative to its parent, and is drawn on that wherever that is being drawn.
-    #[inline(never)]
-    fn draw_child(&self, figure: &Figure, now_s: f64) -> DrawPose {
-        let own = figure.at(now_s);
-        let parent_of = |it: &Figure| Some(&self.figures[self.index(it.details.parent)?]);
+    #[inline]
+    fn draw(&self, figure: &Figure, now_s: f64) -> DrawPose {
+        let own = figure.glide.at(now_s);
+        if figure.parent == ObjectId(0) {
+            return own.drawn(figure.id.0);
+        }
+        let parent_of = |it: &Figure| Some(&self.figures[self.index(it.parent)?]);
         let ancestors = iter::successors(parent_of(figure), |it| parent_of(it));
-        let pose = ancestors.take(MAX_GROUP_DEPTH).fold(own, |pose, it| pose.on(it.at(now_s)));
-        pose.drawn(figure.object.id.0)
+        let pose =
+            ancestors.take(MAX_GROUP_DEPTH).fold(own, |pose, it| pose.on(it.glide.at(now_s)));
+        pose.drawn(figure.id.0)
     }
 }
 

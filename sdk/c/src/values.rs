@@ -168,30 +168,13 @@ impl From<&[u8]> for Bytes {
 /// the object is moved, for as long as that `data` is kept.
 impl From<&world::Object> for Object {
     fn from(object: &world::Object) -> Self {
-        Details::of(&object.data).lend(object)
-    }
-}
-
-/// What C is told of an object that must be read from its data, which is seldom in the cache.
-#[repr(C)]
-pub(crate) struct Details {
-    /// 0 for none.
-    pub parent: world::ObjectId,
-    properties: u64,
-    holder: u64,
-    term: u64,
-    bytes: *const u8,
-    layer: u32,
-    flags: u16,
-    length: u16,
-}
-
-impl Details {
-    pub fn of(data: &world::Data) -> Self {
-        let extras = data.extras();
-        let flag = |is_set: bool, flag: ObjectFlag| if is_set { flag as u16 } else { 0 };
+        let extras = object.data.extras();
+        let flag = |is_set: bool, flag: ObjectFlag| if is_set { flag as u32 } else { 0 };
         Self {
-            parent: extras.parent.unwrap_or_default(),
+            id: object.id.0,
+            version: object.version.0,
+            parent: extras.parent.unwrap_or_default().0,
+            pose: object.pose.into(),
             flags: flag(extras.is_avatar, ObjectFlag::Avatar)
                 | flag(extras.control.is_claimable, ObjectFlag::Claimable)
                 | flag(extras.control.holder.is_some(), ObjectFlag::Held)
@@ -200,30 +183,11 @@ impl Details {
                 | flag(extras.rules.owner.is_some(), ObjectFlag::HasOwner)
                 | flag(extras.is_featured, ObjectFlag::Featured),
             layer: extras.layer.0,
-            bytes: data.as_ptr(),
-            length: data.len().try_into().unwrap_or(u16::MAX),
+            data: Bytes::from(&*object.data),
             properties: mask(extras.properties.iter().map(|(number, _)| number)),
             holder: extras.control.holder.unwrap_or_default().0,
             term: extras.control.term.0,
-        }
-    }
-
-    /// `object` must still have the data that these were made of.
-    #[inline]
-    pub fn lend(&self, object: &world::Object) -> Object {
-        let Self { parent, properties, holder, term, bytes, layer, flags, length } = *self;
-        Object {
-            id: object.id.0,
-            version: object.version.0,
-            parent: parent.0,
-            pose: object.pose.into(),
-            flags: flags.into(),
-            layer,
-            data: Bytes { data: bytes, length: length.into() },
-            properties,
-            holder,
-            term,
-            internal: ptr::from_ref(object.data.extras()).cast(),
+            internal: ptr::from_ref(extras).cast(),
         }
     }
 }
