@@ -21,17 +21,6 @@ impl Piece {
         Self(bits << 8 | count as u64)
     }
 
-    /// Itself and then some `codes` of so many bits each, if they fit.
-    #[inline(always)]
-    pub(super) fn followed_by(self, codes: [u32; 4], counts: [u32; 4]) -> Option<Self> {
-        let (mut bits, mut total) = (self.0 >> 8, self.bit_count());
-        for at in 0..4 {
-            bits |= u64::from(codes[at]).wrapping_shl(total);
-            total += counts[at];
-        }
-        (total <= Self::MOST_BITS).then_some(Self::new(bits, total))
-    }
-
     /// How many bits it adds to a frame.
     #[inline(always)]
     pub fn bit_count(self) -> u32 {
@@ -81,7 +70,7 @@ pub(super) trait Channel {
 /// A code has at most so many zeros. No number of 32 bits needs as many.
 const MOST_ZEROS: u32 = 36;
 /// Each of its first so many zeros adds `2^order`, and each later one doubles the range.
-pub(super) const RICE_STEPS: u32 = 3;
+const RICE_STEPS: u32 = 3;
 
 /// How many bits a number has, without its leading zeros.
 #[inline(always)]

@@ -78,58 +78,30 @@ impl Predictor {
 
     /// Moves on to this state, and appends the symbol that does the same for each copy.
     /// If the version is the one that it has, that is [`Piece::UNCHANGED`], and the result is `false`.
-    ///
-    /// It is fastest if its caller is compiled for vector instructions.
-    #[inline(always)]
+    #[inline]
     pub fn encode(&mut self, version: Version, pose: &Pose, pieces: &mut Vec<Piece>) -> bool {
         let has_changed = version != self.version;
-        if !has_changed {
-            pieces.push(Piece::UNCHANGED);
-        } else if let Some(piece) = self.encode_steady_change(version, pose) {
-            pieces.push(piece);
-        } else {
+        if has_changed {
             self.encode_change(version, pose, pieces);
+        } else {
+            pieces.push(Piece::UNCHANGED);
         }
         has_changed
     }
 
-    /// The same as `encode_change`, if nothing about the change is unusual. Otherwise it does nothing.
-    #[inline(always)]
-    fn encode_steady_change(&mut self, version: Version, pose: &Pose) -> Option<Piece> {
-        let Deltas([x, y, z, yaw, pitch, roll]) = self.deltas_to(pose);
-        let is_on_time = version.0.wrapping_sub(self.version.0) == u64::from(self.motion.stride());
-        if !is_on_time
-            | self.judge.has_verdict()
-            | (pitch | roll != 0)
-            | (pose.size_mm != self.pose().size_mm)
-        {
-            return None;
-        }
-        let (piece, misses) = self.motion.send_steady([x, y, z, yaw])?;
-        (self.version, self.angles[0]) = (version, pose.rotation.yaw);
-        self.place = [pose.place.x, pose.place.y, pose.place.z];
-        self.judge.weigh(misses, false);
-        Some(piece)
-    }
-
-    #[inline(always)]
-    fn deltas_to(&self, pose: &Pose) -> Deltas {
-        let (Pose { place, rotation, .. }, [x, y, z]) = (*pose, self.place);
+    fn encode_change(&mut self, version: Version, pose: &Pose, pieces: &mut Vec<Piece>) {
+        let (Pose { place, size_mm, rotation }, [x, y, z]) = (*pose, self.place);
         let [yaw, pitch, roll] = self.angles;
         let moved = |to: u32, from| to.wrapping_sub(from).cast_signed();
         let turned = |to: u16, from| i32::from(to.wrapping_sub(from).cast_signed());
-        Deltas([
+        let mut deltas = Deltas([
             moved(place.x, x),
             moved(place.y, y),
             moved(place.z, z),
             turned(rotation.yaw, yaw),
             turned(rotation.pitch, pitch),
             turned(rotation.roll, roll),
-        ])
-    }
-
-    fn encode_change(&mut self, version: Version, pose: &Pose, pieces: &mut Vec<Piece>) {
-        let (mut deltas, size_mm) = (self.deltas_to(pose), pose.size_mm);
+        ]);
         let stride = u8::try_from(version.0.wrapping_sub(self.version.0)).ok();
         let mut remark = Remark {
             longer_by: stride.map_or(0, |it| i32::from(it) - i32::from(self.motion.stride())),
@@ -183,31 +155,4 @@ const BAD_STRIDE: Problem = "a symbol's stride is not from 1 to 255";
 fn three_bytes(size_mm: u32) -> [u8; 3] {
     let [low, middle, high, _] = size_mm.to_le_bytes();
     [low, middle, high]
-}
-
-#[cfg(test)]
-mod tests {
-    use proptest::{collection::vec, prelude::*};
-
-    use super::*;
-
-    proptest! {
-        #[test]
-        fn a_steady_change_is_encoded_and_learnt_from_as_any_other(
-            (stride, speed) in (1..40_u64, -9000..9000),
-            noise_bits in std::array::from_fn::<_, 4, _>(|_| prop_oneof![Just(0), 0..18_u32]),
-            noises in vec(any::<[u32; 4]>(), 60),
-        ) {
-            let (mut usual, mut general) = (Predictor::default(), Predictor::default());
-            let (mut pieces, mut expected) = (Vec::new(), Vec::new());
-            for (noise, count) in noises.into_iter().zip(1..) {
-                let [x, y, z, yaw] = std::array::from_fn(|field| noise[field] % (1 << noise_bits[field]));
-                let place = Place::new(x.wrapping_add_signed(speed * count), y, z);
-                let pose = Pose { place, size_mm: 9, rotation: Rotation { yaw: yaw as u16, pitch: 0, roll: 0 } };
-                usual.encode(Version(stride * count as u64), &pose, &mut pieces);
-                general.encode_change(usual.version, &pose, &mut expected);
-                prop_assert_eq!((usual, &pieces), (general, &expected));
-            }
-        }
-    }
 }

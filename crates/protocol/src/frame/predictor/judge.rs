@@ -38,13 +38,8 @@ impl Judge {
 
     /// Whether to switch styles now.
     #[inline(always)]
-    pub fn has_verdict(self) -> bool {
-        i32::from(self.0 >> 4) == ENOUGH
-    }
-
-    #[inline(always)]
     pub fn take_verdict(&mut self) -> bool {
-        let is_enough = self.has_verdict();
+        let is_enough = i32::from(self.0 >> 4) == ENOUGH;
         if is_enough {
             self.0 &= 0xF;
         }

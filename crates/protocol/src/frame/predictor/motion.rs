@@ -6,9 +6,8 @@
 
 use super::{judge::Misses, remark::Remark};
 use crate::frame::{
-    bits::{Channel, Piece, RICE_STEPS, unzigzag, width, zigzag},
+    bits::{Channel, unzigzag, width, zigzag},
     bytes::Problem,
-    symbol::Kind,
 };
 
 const X: usize = 0;
@@ -148,18 +147,6 @@ fn whole(quarters: i32) -> i32 {
     (quarters + 2) >> 2
 }
 
-/// Takes a scale so many sixteenths of the way to a miss of this width.
-#[inline(always)]
-fn rescaled(scale: i32, width: u32, sixteenths: i32) -> i32 {
-    scale + (((8 * width.min(MOST_ORDER).cast_signed() - scale) * sixteenths + 8) >> 4)
-}
-
-/// What a line's speed gains from an `error`, and its new lag.
-#[inline(always)]
-fn fit(error: i32, (noise, gain): (i32, i32), share: i32) -> (i32, i32) {
-    ((((gain * share) >> 6) * error + 2048) >> 12, (8 - noise * error) >> 4)
-}
-
 impl Motion {
     pub const UNKNOWN: Self = Self {
         speeds: [0; 6],
@@ -232,7 +219,8 @@ impl Motion {
             }
             self.forget(asked & !coded);
         }
-        let (stride, share) = (i32::from(self.stride), self.share());
+        let stride = i32::from(self.stride);
+        let share = if stride <= 1 { 4096 } else { 4096 / stride };
         let mut change =
             Change { channel, deltas, coded, stride, share, misses: Misses::default() };
         match self.age {
@@ -242,55 +230,6 @@ impl Motion {
         self.quiet = ALL_PARTS & !coded;
         self.resting = ALL_PARTS & !change.deltas.moving_parts();
         change.misses
-    }
-
-    /// The whole symbol of a change that adds these `deltas` to x, y, z and yaw, if each of those keeps close to its line
-    /// or stays quiet. Most changes are such, and this takes the four fields side by side, with no branch.
-    #[inline(always)]
-    pub fn send_steady(&mut self, deltas: [i32; 4]) -> Option<(Piece, Misses)> {
-        let ([x, y, z, yaw], share) = (deltas, self.share());
-        let still = ALL_PARTS & !Deltas([x, y, z, yaw, 0, 0]).moving_parts();
-        let line_gains = *LINE_GAINS.get(usize::from(self.age).wrapping_sub(1))?;
-        let (mut errors, [mut misses, mut zeros, mut codes, mut counts]) = ([0; 4], [[0; 4]; 4]);
-        let mut coded = [u32::MAX; 4];
-        for field in X..PITCH {
-            let (expected, order) = (self.expected(field), self.order(field));
-            // A quiet field has no speed or lag, so it misses by nothing.
-            coded[field] *= u32::from(deltas[field] | [1, 1, 0, 0][field] != 0);
-            errors[field] = deltas[field].wrapping_mul(4).wrapping_sub(expected);
-            misses[field] = zigzag(deltas[field].wrapping_sub(whole(expected)));
-            zeros[field] = misses[field] >> order;
-            let low_bits = misses[field] ^ zeros[field] << order;
-            codes[field] = (low_bits << 1 | 1).wrapping_shl(zeros[field]) & coded[field];
-            counts[field] = zeros[field].wrapping_add(1 + order) & coded[field];
-        }
-        let is_close = (zeros[X] | zeros[Y] | zeros[Z] | zeros[YAW] <= RICE_STEPS)
-            & (misses[YAW] >> u16::BITS == 0);
-        if !is_close | (x | y == 0) | (self.resting != still) | (self.quiet != still) {
-            return None;
-        }
-        let piece = Kind::Change.piece().followed_by(codes, counts)?;
-        let gains = [line_gains, line_gains, LEVEL_GAINS, LEVEL_GAINS];
-        let mut noted = Misses::default();
-        for field in X..PITCH {
-            let (gained, lag) = fit(errors[field], gains[field], share);
-            self.speeds[field] = self.speeds[field].wrapping_add(gained as i16);
-            self.lags[field] = lag as i16;
-            self.rescale(
-                field,
-                u32::BITS - misses[field].leading_zeros(),
-                (2 & coded[field]).cast_signed(),
-            );
-            noted.note(field, misses[field]);
-        }
-        self.age = (self.age + 1).min(LINE_GAINS.len() as u8);
-        Some((piece, noted))
-    }
-
-    /// 4,096 over the stride.
-    #[inline(always)]
-    fn share(&self) -> i32 {
-        if self.stride <= 1 { 4096 } else { 4096 / i32::from(self.stride) }
     }
 
     #[inline(always)]
@@ -311,9 +250,11 @@ impl Motion {
         miss >> self.order(field) >= 1 << SURPRISE_BITS
     }
 
+    /// Takes a scale so many sixteenths of the way to a miss of this width.
     #[inline(always)]
     fn rescale(&mut self, field: usize, width: u32, sixteenths: i32) {
-        self.scales[field] = rescaled(self.scales[field].into(), width, sixteenths) as u8;
+        let (scale, aim) = (i32::from(self.scales[field]), 8 * width.min(MOST_ORDER).cast_signed());
+        self.scales[field] = (scale + (((aim - scale) * sixteenths + 8) >> 4)) as u8;
     }
 
     #[inline(always)]
@@ -415,9 +356,9 @@ impl Motion {
         }
         let error =
             4 * (guess + wrap(FIELD, change.deltas.0[FIELD].wrapping_sub(guess))) - expected;
-        let (gained, lag) = fit(error, (noise, gain), change.share);
+        let gained = (((gain * change.share) >> 6) * error + 2048) >> 12;
         self.speeds[FIELD] = self.speeds[FIELD].wrapping_add(gained as i16);
-        self.lags[FIELD] = lag as i16;
+        self.lags[FIELD] = ((8 - noise * error) >> 4) as i16;
         self.rescale(FIELD, width(miss), 2);
         change.misses.note(FIELD, miss);
     }
