@@ -56,7 +56,7 @@ trait Work {
 /// Logs go straight to `history` if that is the conductor's own folder. Otherwise they are kept
 /// here while the run lasts, and sent afterwards.
 pub fn work(address: &str, history: Option<&Path>, is_meter: bool) -> Result<()> {
-    if !is_meter && std::env::var_os("X_SMALL").is_none() {
+    if !is_meter {
         huge_pages::request();
     }
     let mut link = connect(address)?;
