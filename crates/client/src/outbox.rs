@@ -32,7 +32,7 @@ const RULING_WINDOW: usize = 256;
 pub(crate) struct Outbox {
     changes: Unanswered,
     /// Made when a server first gives credit.
-    merges: Option<Box<Merges>>,
+    merges: Option<Merges>,
     highest_sent: u64,
     timestamps: Timestamps,
     queries: BTreeMap<u64, Kind>,
