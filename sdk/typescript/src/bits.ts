@@ -17,23 +17,30 @@ export function width(value: number): number {
 
 /** Reads bits, lowest first. Past the end it reads zeros, which `check` then refuses. */
 export class BitReader {
-  readonly #bytes: Uint8Array;
+  readonly #bytes: DataView;
+  readonly #length: number;
   #at = 0;
 
   constructor(bytes: Uint8Array) {
-    this.#bytes = bytes;
+    this.#bytes = new DataView(bytes.buffer, bytes.byteOffset, bytes.length);
+    this.#length = bytes.length;
   }
 
   /** Whether a whole byte's worth of bits is left. */
   get hasByte(): boolean {
-    return this.#at + 8 <= 8 * this.#bytes.length;
+    return this.#at + 8 <= 8 * this.#length;
   }
 
-  /** Fails if more has been read than there is. Returns how many bytes have been begun. */
+  /** Fails if more has been read than there is. Returns how many whole bytes are left. */
   check(): number {
     const begun = (this.#at + 7) >>> 3;
-    if (begun > this.#bytes.length) throw new MalformedError("a frame ends in mid-symbol");
-    return begun;
+    if (begun > this.#length) throw new MalformedError("a frame ends in mid-symbol");
+    return this.#length - begun;
+  }
+
+  /** Goes on from where so many bytes are left. */
+  seekFromEnd(bytes: number): void {
+    this.#at = 8 * (this.#length - bytes);
   }
 
   flag(): boolean {
@@ -41,18 +48,14 @@ export class BitReader {
   }
 
   bits(count: number): number {
-    if (count > PEEKED) return this.bits(PEEKED) + this.bits(count - PEEKED) * 2 ** PEEKED;
+    if (count > PEEKED) return this.#manyBits(count);
     const value = this.#peek() & ((1 << count) - 1);
     this.#at += count;
     return value;
   }
 
-  /** So many zeros and a one, or `most` zeros alone. */
+  /** So many zeros and a one, or `most` zeros alone, which are at most 24. */
   unary(most: number): number {
-    if (most > PEEKED) {
-      const zeros = this.unary(PEEKED);
-      return zeros < PEEKED ? zeros : zeros + this.unary(most - PEEKED);
-    }
     const zeros = trailingZeros(this.#peek() | (1 << most));
     this.#at += zeros < most ? zeros + 1 : most;
     return zeros;
@@ -77,27 +80,41 @@ export class BitReader {
     return this.bits(least + 4 * this.unary((64 - least) >> 2));
   }
 
+  #manyBits(count: number): number {
+    return unboxed(this.bits(PEEKED) + this.bits(count - PEEKED) * 2 ** PEEKED);
+  }
+
   #longNumber(order: number): number {
-    const zeros = this.unary(MOST_ZEROS);
+    let zeros = this.unary(PEEKED);
+    if (zeros === PEEKED) zeros += this.unary(MOST_ZEROS - PEEKED);
     const taken = Math.min(zeros, RICE_STEPS);
     const count = order + zeros - taken;
     const value = this.bits(count) + 2 ** count + (taken - 1) * 2 ** order;
-    if (value < 2 ** 32) return value;
+    if (value < 2 ** 32) return unboxed(value);
     this.check();
     throw new MalformedError("a coded number is over 32 bits");
   }
 
   #peek(): number {
-    const bytes = this.#bytes;
     const at = this.#at >>> 3;
-    let word = 0;
-    if (at + 3 < bytes.length) {
-      word = bytes[at]! | (bytes[at + 1]! << 8) | (bytes[at + 2]! << 16) | (bytes[at + 3]! << 24);
-    } else {
-      for (let last = bytes.length - 1; last >= at; last--) word = (word << 8) | bytes[last]!;
-    }
-    return (word >>> (this.#at & 7)) & ((1 << PEEKED) - 1);
+    const word = at + 4 <= this.#length ? this.#bytes.getInt32(at, true) : this.#lastWord(at);
+    return (word >> (this.#at & 7)) & ((1 << PEEKED) - 1);
   }
+
+  #lastWord(at: number): number {
+    let word = 0;
+    for (let last = this.#length - 1; last >= at; last--)
+      word = (word << 8) | this.#bytes.getUint8(last);
+    return word;
+  }
+}
+
+/**
+ * The same number, as a small integer if it is one. Once one object has been given the result of
+ * floating-point arithmetic, V8 allocates that field apart in all objects.
+ */
+function unboxed(value: number): number {
+  return value < 2 ** 30 ? value | 0 : value;
 }
 
 function trailingZeros(word: number): number {

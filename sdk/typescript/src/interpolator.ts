@@ -1,9 +1,12 @@
-import { Cadence } from "./cadence.js";
+import { Cadence, CADENCE_NUMBERS } from "./cadence.js";
 import type { Client } from "./client.js";
 import { type Hanging, worldPose } from "./transform.js";
-import type { Pose, WorldObject } from "./world.js";
+import type { Place, Pose, Rotation, WorldObject } from "./world.js";
 
 const TURN = 65_536;
+// A row has the seven numbers of the pose that a glide began at, and then its cadence.
+const CADENCE = 8;
+const ROW = CADENCE + CADENCE_NUMBERS;
 
 export interface InterpolatorOptions {
   /** A move longer than this is a teleport, and is shown at once. 50 m by default. */
@@ -15,11 +18,11 @@ export interface InterpolatorOptions {
 }
 
 interface Glide {
-  from: Pose;
   to: WorldObject;
-  began: number;
-  durationMs: number;
-  cadence: Cadence;
+  /** Whether it is shown at once. */
+  isJump: boolean;
+  /** Where its row of the table begins. */
+  readonly at: number;
 }
 
 /**
@@ -31,6 +34,9 @@ interface Glide {
  */
 export class Interpolator {
   #glides = new Map<number, Glide>();
+  #table = new Float64Array(ROW);
+  #freeRows: number[] = [];
+  readonly #cadence = new Cadence();
   #options: Required<InterpolatorOptions>;
   #removers: (() => void)[];
 
@@ -41,17 +47,17 @@ export class Interpolator {
     this.#removers = [
       client.on("enter", (object) => this.#aim(object)),
       client.on("update", (object) => this.#aim(object)),
-      client.on("leave", ({ id }) => this.#glides.delete(id)),
+      client.on("leave", ({ id }) => this.#forget(id)),
     ];
   }
 
   /** Where in the world to draw an object now, if it is in the set. The numbers may be fractions. */
   poseOf(id: number, now = this.#options.now()): Pose | undefined {
     const own = this.#glides.get(id);
-    if (own && !own.to.parent) return poseAt(own, now);
+    if (own && !own.to.parent) return this.#poseAt(own, now);
     return worldPose(id, (id) => {
       const glide = this.#glides.get(id);
-      return glide && poseAt(glide, now);
+      return glide && this.#poseAt(glide, now);
     });
   }
 
@@ -66,39 +72,72 @@ export class Interpolator {
     const began = this.#options.now();
     const last = this.#glides.get(to.id);
     if (!last) {
-      this.#glides.set(to.id, { from: to, to, began, durationMs: 0, cadence: new Cadence(began) });
-      return;
+      const glide = { to, isJump: true, at: this.#takeRow() };
+      this.#glides.set(to.id, glide);
+      return this.#cadenceOf(glide).start(began);
     }
-    const isNear = last.to.parent === to.parent && distanceMm(last.to, to) <= teleportMm;
-    const versions = Math.max(to.version - last.to.version, 1);
-    last.from = isNear ? poseAt(last, began) : to;
+    const { place, sizeMm, rotation } = this.#poseAt(last, began);
+    const table = this.#table;
+    const { at } = last;
+    table[at] = place.x;
+    table[at + 1] = place.y;
+    table[at + 2] = place.z;
+    table[at + 3] = sizeMm;
+    table[at + 4] = rotation.yaw;
+    table[at + 5] = rotation.pitch;
+    table[at + 6] = rotation.roll;
+    this.#cadenceOf(last).glide(began, Math.max(to.version - last.to.version, 1), longestGlideMs);
+    last.isJump = last.to.parent !== to.parent || distanceMm(last.to, to) > teleportMm;
     last.to = to;
-    last.began = began;
-    last.durationMs = last.cadence.glideMs(began, versions, longestGlideMs);
+  }
+
+  #forget(id: number): void {
+    const glide = this.#glides.get(id);
+    if (glide) this.#freeRows.push(glide.at);
+    this.#glides.delete(id);
+  }
+
+  #takeRow(): number {
+    const at = this.#freeRows.pop() ?? this.#glides.size * ROW;
+    if (at === this.#table.length) {
+      const table = new Float64Array(2 * at);
+      table.set(this.#table);
+      this.#table = table;
+    }
+    return at;
+  }
+
+  #cadenceOf({ at }: Glide): Cadence {
+    return this.#cadence.seek(this.#table, at + CADENCE);
+  }
+
+  #poseAt(glide: Glide, now: number): Hanging {
+    const { to, at } = glide;
+    const part = glide.isJump ? 1 : this.#cadenceOf(glide).partAt(now);
+    if (part === 1) return to;
+    const table = this.#table;
+    const mix = (index: number, end: number) =>
+      table[at + index]! + (end - table[at + index]!) * part;
+    // An angle goes the short way round.
+    const turn = (index: number, end: number) =>
+      wrap(table[at + index]! + (wrap(end - table[at + index]! + TURN / 2) - TURN / 2) * part);
+    // As literals they would share their shapes with every object's place and rotation, and V8
+    // would then allocate all those whole numbers apart, as it must these fractions.
+    const place: Partial<Record<keyof Place, number>> = {};
+    const rotation: Partial<Record<keyof Rotation, number>> = {};
+    place.x = mix(0, to.place.x);
+    place.y = mix(1, to.place.y);
+    place.z = mix(2, to.place.z);
+    rotation.yaw = turn(4, to.rotation.yaw);
+    rotation.pitch = turn(5, to.rotation.pitch);
+    rotation.roll = turn(6, to.rotation.roll);
+    const pose = { place, sizeMm: mix(3, to.sizeMm), rotation } as Pose;
+    return to.parent ? Object.assign(pose, { parent: to.parent }) : pose;
   }
 }
 
 function distanceMm({ place: a }: Pose, { place: b }: Pose): number {
-  return Math.hypot(a.x - b.x, a.y - b.y, a.z - b.z);
-}
-
-function poseAt({ from, to, began, durationMs }: Glide, now: number): Hanging {
-  const part = Math.max((now - began) / durationMs, 0);
-  if (part >= 1 || from === to) return to;
-  const mix = (a: number, b: number) => a + (b - a) * part;
-  // An angle goes the short way round.
-  const turn = (a: number, b: number) => wrap(mix(a, a + wrap(b - a + TURN / 2) - TURN / 2));
-  const [here, there, faced, faces] = [from.place, to.place, from.rotation, to.rotation];
-  const pose = {
-    place: { x: mix(here.x, there.x), y: mix(here.y, there.y), z: mix(here.z, there.z) },
-    sizeMm: mix(from.sizeMm, to.sizeMm),
-    rotation: {
-      yaw: turn(faced.yaw, faces.yaw),
-      pitch: turn(faced.pitch, faces.pitch),
-      roll: turn(faced.roll, faces.roll),
-    },
-  };
-  return to.parent ? Object.assign(pose, { parent: to.parent }) : pose;
+  return Math.sqrt((a.x - b.x) ** 2 + (a.y - b.y) ** 2 + (a.z - b.z) ** 2);
 }
 
 function wrap(angle: number): number {

@@ -152,7 +152,9 @@ class List<H extends Held> {
   }
 
   #version(at: number): number {
-    return this.#numbers[at + VERSION_HIGH]! * VERSION_HALF + this.#numbers[at + VERSION_LOW]!;
+    const high = this.#numbers[at + VERSION_HIGH]!;
+    // A product would be a floating-point number, which V8 would then allocate for every version.
+    return (high && high * VERSION_HALF) + this.#numbers[at + VERSION_LOW]!;
   }
 
   #setVersion(at: number, version: number): void {

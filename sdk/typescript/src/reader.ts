@@ -24,6 +24,10 @@ export class Reader {
     return this.#at === this.#bytes.length;
   }
 
+  get bytesLeft(): number {
+    return this.#bytes.length - this.#at;
+  }
+
   u8(): number {
     const byte = this.#bytes[this.#at++];
     if (byte === undefined) throw new MalformedError("a message ends in mid-number");
@@ -50,7 +54,8 @@ export class Reader {
 
   /** So many bytes, or else a length and that many. They are copied, so the message can be freed. */
   bytes(length = this.varint()): Uint8Array {
-    return this.#take(length).slice();
+    this.skip(length);
+    return this.#bytes.slice(this.#at - length, this.#at);
   }
 
   /** All that is left, without a copy. */
@@ -64,7 +69,8 @@ export class Reader {
   }
 
   skip(length: number): void {
-    this.#take(length);
+    if (length > this.bytesLeft) throw new MalformedError("a message is cut short");
+    this.#at += length;
   }
 
   string(): string {
@@ -101,7 +107,7 @@ export class Reader {
   }
 
   #take(length: number): Uint8Array {
-    if (length > this.#bytes.length - this.#at) throw new MalformedError("a message is cut short");
-    return this.#bytes.subarray(this.#at, (this.#at += length));
+    this.skip(length);
+    return this.#bytes.subarray(this.#at - length, this.#at);
   }
 }

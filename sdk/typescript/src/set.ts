@@ -148,17 +148,18 @@ export class ObjectSet {
   }
 
   #packedEnters(frame: Reader): void {
+    const from = new BitReader(frame.ahead());
     let origin: Place | undefined;
     // Those of the last enter. The items are its mask without the avatar's bit.
     let [length, items] = [0, 0];
     for (let count = frame.varint(); count > 0; count--) {
-      const from = new BitReader(frame.ahead());
+      from.seekFromEnd(frame.bytesLeft);
       origin ??= readOrigin(from);
       const avatar = from.bits(1);
       if (from.flag()) [length, items] = [from.number(5), from.number(0)];
       const handle = from.number(HANDLE_ORDER);
       const { id, version, place, sizeMm, rotation } = readPackedState(from, origin, items % 2 > 0);
-      frame.skip(from.check());
+      frame.skip(frame.bytesLeft - from.check());
       const data = readDataAfter(frame, length, 2 * items + avatar);
       this.#enter(handle, assemble(id, version, place, sizeMm, rotation, data));
     }
