@@ -78,6 +78,28 @@ Ordinary viewers are four fifths of the whole, at about 24 µs for a move and a 
 So a connection's state moved from hash tables to an array by bot, where it can be fetched ahead. What is in flight for distant bots is taken out in batches, and a session keeps its first event, its floor and its newest waiting move in place.
 Side by side on five busy cores, `city --side 2 --scale 1.25 --servers 1 --wobble 20` took 0.54 cores for 0.56, and with `--links 40` 0.58 for 0.60. That is one pair each, and barely outside the noise. We had guessed a tenth. **The goal is still missed.**
 
+## A third try
+
+Three builds ran at once on four cores, with `concert --side 2 --scale 0.2 --fans 1250 --servers 1 --tls --wobble 20 --slow-time 3`. Their servers took the same CPU within 1%.
+
+| change | `bot_cores` |
+| --- | --- |
+| none | 0.816 |
+| A plain move is encoded from a small message, a notice is not copied, a skimmer keeps or drops a binding unread, and the schedule reuses its lists | 0.772 |
+| That, and huge pages for the workers' heaps | 0.721 |
+
+The parts of the second row were not timed one by one. Huge pages cost a worker about 17 MB. The allocator is built without them for the servers' sake, so a worker asks the kernel itself.
+Boxing a session's merges made the session smaller, but its profile gained a percent of waiting for that box, so it was undone. A skimmer also no longer builds each entering object's extras and garments, which was not timed.
+
+Against 0.1.0, each with its own servers, side by side on four cores. These are the workers' cores by `/proc`, with `--tls --wobble 20 --slow-time 3` and seeds 66111 to 66113:
+
+| workload | 0.1.0 | now | |
+| --- | --- | --- | --- |
+| `city --side 3 --servers 2` | 0.423, 0.474, 0.507 | 0.321, 0.347, 0.372 | 76%, 73%, 73% |
+| `concert --side 2 --scale 0.2 --fans 2400 --servers 1` | 0.618, 0.584, 0.551 | 0.399, 0.403, 0.388 | 65%, 69%, 70% |
+
+The old concerts missed deadlines, and the other runs were clean. The full sizes were not compared. **The goal is still missed.** The kernel has 54% of what is left, and no function outside it has 3%.
+
 ## The bots' memory
 
 `concert --fans 50000 --outfits 3 --motion human --links 40 --servers 24` could not have been played on 128 GB. With about 17,000 viewers in, the bots held 8.7 GB, and that grows with the square of the crowd.

@@ -150,6 +150,32 @@ So lateness can still cost more than this round gained. The new rules for change
 
 **Encoding is no faster.** We took the divisions and the clamps out of each field, and a change still has 680 instructions: about 90 for each of four fields, 230 before them, and 60 after.
 
+## A third round
+
+In a concert, a third of the distant changes were jolts, though a walker turns a corner only once in four. A change that spans a corner has some of each line in it, so the speed that it teaches is wrong, and the next change jolts too.
+But the yaw has already told the angle. So the old course is now turned by that.
+
+Bytes an update in `meridian-benchmarks view`, on seed 4471, for `concert --servers 1 --one-in 300` and `city --side 2 --servers 1 --one-in 4`. Each row has one change.
+
+| change | concert | wobble | human | straight | |
+| --- | --- | --- | --- | --- | --- |
+| none | 5.98 | 4.44 | 5.84 | 1.37 | |
+| Turn the course at a corner | 5.84 | 4.44 | 5.84 | 1.41 | |
+| The same, only if a change spans several versions | 5.84 | 4.44 | 5.84 | 1.37 | kept |
+| An insertion's scales are differences, and a new line has no lag | 5.94 | 4.43 | 5.84 | 1.37 | kept |
+| One code for all numbers, in place of three | 5.98 | 4.44 | 5.86 | 1.37 | kept, for a shorter format |
+| A roll's speed is not carried on | 5.98 | 4.44 | 5.83 | 1.37 | left out |
+| Before, on the fresh seed 9182 | 5.90 | 4.40 | 5.77 | 1.34 | |
+| **After, with [the new enters](#enters)** | **5.71** | **4.39** | **5.78** | **1.33** | |
+
+The concert's figure depends on who is sampled. One viewer in 40 on seed 66120 takes 5.91. One whole patch (`--servers 8 --only 3`, seed 4471) went from 6.51 to 6.23. None of these has notices.
+
+**Human motion's floor**, estimated from the generator: a move draws a direction, an effort and a delay, which show as about 9, 6 and 4 bits. Rounding and whims add about 7. That is 3.3 bytes, or 4.4 with today's enters, insertions and symbols.
+So 4.7 is above the floor, but only for a decoder that repeats the generator's own formulas, which no real player follows. Our best general model leaves 4.6 bytes where that one leaves 3.3.
+
+**A second encoder failed** (ab3973e8). It took a steady change's four fields side by side, with vector instructions. With a warm cache, the best of many passes went from 54 ns a change to 35 for near objects, and from 64 to 60 for distant ones.
+Four fifths of a crowd's changes are distant, so that is about a tenth of a core, for logic that is written twice. The same instructions gained nothing for the one encoder.
+
 ## Enters
 
 The goal for a login or a teleport was 70% of its bytes. **It was missed.** Bytes an enter, for the whole sets of one avatar in 97, 30 s into seed 313:
@@ -163,6 +189,17 @@ The goal for a login or a teleport was 70% of its bytes. **It was missed.** Byte
 Each of the bench's objects has 24 random bytes of data, which is half of its enter. The floor counts those, a place anywhere within sight, the size, the id as one of a sorted set, and a version and angles for whatever has moved. It has no handle, which takes 2 bytes.
 Sorting a frame's enters by id and coding each from the last would give about 78%, by arithmetic. It was not built: such enters can't be encoded once for a group, they would no longer come nearest first, and each decoder would need a second form.
 
+**An attempt reached 83%.** An enter now says only whether its data's length and mask are as in the last one, and its numbers have a tighter code. With `--moves-per-s 50 --empty-handed --wobble 20 --seed 9182`, a login in one patch of the city takes 39,032 bytes, against 46,740 in plain frames.
+With 20 a second in the concert, it takes 387,864 against 466,505. A teleport to another server also dropped each old object in 2 bytes, and now drops them all in one run, so by arithmetic it takes 80%.
+
+With handles, and in the order of distance, the city's floor is about 37.1 bytes, or 78%. These were estimated, and not built:
+
+| option | gain | why not |
+| --- | --- | --- |
+| Predict y from x, z and the last enter's distance | 2% | A square root in every decoder |
+| Let a small id be its own handle | 4% | It helps only games with small ids, and lengthens leaves and insertions |
+| Keep a frame's bits together, with no padding | 1% | The offset of the data costs an ordinary frame as much |
+
 ## What was checked
 
 - Property tests take a copy, inserted at any time, through any motion, and an entry from one object to another.
@@ -171,7 +208,7 @@ Sorting a frame's enters by id and coding each from the last would give about 78
 
 ## What a client pays
 
-The goal was to decode a concert viewer's second no slower than before. **It was missed by 10 to 25%**, except in a browser that interpolates, which is faster.
+The goal was to decode a concert viewer's second no slower than before. It seemed to be missed by 10 to 25%, except in a browser that interpolates. [Both findings were wrong](#measured-again).
 
     meridian-benchmarks view concert --servers 1 --one-in 404 --seconds 14 --wobble 20 --seed 6021 --replay-to ...
 
@@ -202,3 +239,30 @@ What is left is that the C library keeps the set twice, once on each thread, and
 A second attempt gained nothing (cfaa8c00). It sent for each object a few moves ahead, with real prefetches in the set too, gave the hints four ways, and cut a move's five lines to four.
 With four of each at once on a busy machine, that took 13.0 ms a second, against 12.6 before and 10.1 for 0.1.0. The last two changes alone took 12.9 and 14.3, against 12.1 and 13.5.
 In the profile the time had only moved to the loops with the prefetches. Our guess is that these wait for page tables, which only a tight burst overlaps.
+
+### Measured again
+
+**The C library is faster than 0.1.0's, if both are built alike.** We first measured 13.8 ms against 12.4, and the profile had calls to functions of one line. A local setting had turned link-time optimisation off for the new one alone. That may explain the figures above too.
+
+We had meanwhile put all that a move touches in three adjacent cache lines (f1574c39). That took decoding from 11.1 ms to 10.1, but a game that draws every object from 43 ms to 92. It was removed.
+
+**The browser was the slow one**: 65 and 80 ms against 48 and 34, or 100 and 121 against 65 and 69 with an interpolator. V8's log of deoptimisations said why. Once one object has had a floating-point result in a field, V8 allocates that field apart in every object of the same shape.
+These are ms a second in Node, on a busy machine, two runs each:
+
+| change | before | after |
+| --- | --- | --- |
+| Versions and long codes stay small integers; one reader for a frame's enters; a `DataView` | 55, 48 | 50, 40 |
+| The interpolator keeps its fractions in one table | 103, 92 | 85, 83 |
+| Its poses have their keys in another order, and so another shape | 85, 83 | 74, 67 |
+| Instead they are built from `{}`, since a game may rely on the order | 110, 80 | 77, 90 |
+
+The last row is within the noise. The final SDKs and 0.1.0's ran at the same time on four busy cores, with the command above and seeds 7311 to 7313:
+
+| ms of CPU a second | 0.1.0 | now |
+| --- | --- | --- |
+| C | 11.8, 11.7, 12.6 | 10.7, 10.9, 10.2 |
+| C# | 16.6, 16.2, 18.3 | 15.3, 14.9, 14.9 |
+| Chromium | 38, 48, 47 | 38, 34, 45 |
+| Chromium with an interpolator | 71, 100, 70 | 74, 75, 81 |
+
+So the goal is met in C and C#. The browser is level within the noise, and with an interpolator was slower in two runs of three.

@@ -29,6 +29,8 @@ A model of 100 walkers at random phases, each for 30 s at 60 pictures a second, 
 With jitter on one link the goal is met on average. In a walk's first 6 s, while the rhythm is being learnt, 0.26% of pictures were off, and the mean delay was 199 ms against 194. **A walker whose moves miss frames is drawn up to 65 ms later than before, and a timer that drifts against the tick makes every walker such a one.** That can't be helped without guessing ahead: a state that
 is a tick late can be hidden only by a tick in hand. Guessing ahead would overshoot at every stop, which the guides promise that we don't do.
 
+The model was written anew when the TypeScript interpolator moved its numbers to a table. Before and after, its last four rows gave 0.09, 0.02, 0.16 and 0.43% of pictures, at 190, 180, 216 and 262 ms. Release 0.1.0 gave 192, 190, 210 and 212 ms.
+
 ## What failed
 
 | rule | 30 ms to the server: pictures off, worst walker, delay | why |

@@ -1028,3 +1028,8 @@ Both pass again, and are off that list.
 | `263100073 --hostile --links internet` | `stale`. An orphan's version was due 654 ms before its parent's deletion was submitted. The next version was a release of control, of which only the earliest time was known, and that capped the orphan's date. | A version in doubt is dated no earlier than the one before it. | The orphan is due 250 ms after the deletion, as any other is. |
 
 An overload no longer excuses showing an object on a layer that was long revoked, since [leases no longer stretch](feed-leases.md#a-lease-must-not-stretch).
+
+## The packed vectors follow the format
+
+The packed stories of `protocol/vectors/frames.txt` were encoded again from the same states, and two were added. The documented first change has 21 bits, and had 22.
+A turn can no longer empty all lists, and `Turns::extend_for` is gone. No server used either, and their assertions went with them.
