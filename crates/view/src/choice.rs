@@ -8,7 +8,7 @@ use std::hint::select_unpredictable;
 
 use meridian_index::{
     Candidates, Counter, Key, LOTS, Mask, Masks, Outline, SEATS, Seat, Seats, Slot, accelerated,
-    each_seat,
+    each_seat, prefetch,
 };
 use meridian_protocol::frame::{Drift, Piece};
 
@@ -19,7 +19,7 @@ use crate::{
     lists::{self, Entry, List, Script},
     ration::Share,
     rota::{Lots, each_lot},
-    tracks::{Newcomer, Symbols, few_steps},
+    tracks::{Symbols, Wanted, few_steps},
 };
 
 /// How many objects ahead of their use their words are fetched.
@@ -97,6 +97,20 @@ pub(crate) struct Favourites {
     pub largest: Masks,
 }
 
+/// The `seats` that are to have an object in one turn, if they are `among` those that see it.
+struct Chosen {
+    among: Seats,
+    seats: Seats,
+}
+
+impl Chosen {
+    /// Of seats that are known to see it.
+    #[inline(always)]
+    fn in_view(seats: Seats) -> Self {
+        Self { among: Seats::MAX, seats }
+    }
+}
+
 /// An object that some seats are owed, or have in a list.
 #[derive(Clone, Copy, Debug, Default)]
 struct Want {
@@ -111,24 +125,17 @@ struct Want {
     staying: Seats,
 }
 
-impl Want {
-    /// Sends for its symbol, and for all that an insertion would need.
-    #[inline(always)]
-    fn expect(&self, symbols: &Symbols, view: &View) {
-        let is_new = self.paid & !self.staying != 0;
-        symbols.expect(self.key, is_new);
-        view.objects.prefetch_history(select_unpredictable(is_new, self.key, 0));
-    }
-}
-
-/// Sends for what later `wants` need. That takes two stages, since a track's number must be read to find the rest.
+/// Sends for what later `wants` need: their symbols, and from those what their insertions would.
 #[inline(always)]
-fn look_ahead(wants: &[Want], symbols: &Symbols, view: &View) {
-    if let Some(later) = wants.get(2 * AHEAD) {
-        symbols.expect_number(later.key);
+fn look_ahead(wants: &[Want], tracks: &[u32], symbols: &Symbols, view: &View) {
+    let symbol = |ahead: usize| symbols.get(*tracks.get(ahead)? as usize);
+    if let Some(later) = symbol(2 * AHEAD) {
+        prefetch(later);
     }
-    if let Some(next) = wants.get(AHEAD) {
-        next.expect(symbols, view);
+    if let Some((next, symbol)) = wants.get(AHEAD).zip(symbol(AHEAD)) {
+        let is_new = next.paid & !next.staying != 0;
+        symbols.expect_predictor(symbol, is_new);
+        view.objects.prefetch_history(select_unpredictable(is_new, next.key, 0));
     }
 }
 
@@ -152,7 +159,9 @@ pub(crate) struct Updates {
     want_count: usize,
     /// For each of those, the seats to which its symbol is an update.
     by_symbols: Vec<Seats>,
-    newcomers: Vec<Newcomer>,
+    /// And the number of its track, or one that none has.
+    tracks: Vec<u32>,
+    wanted: Wanted,
     insertion: Vec<Piece>,
     slots: Mask,
     listed_slots: Vec<u32>,
@@ -161,7 +170,7 @@ pub(crate) struct Updates {
 impl Default for Updates {
     fn default() -> Self {
         let (scripts, aged, urgent, wants, by_symbols, slots, listed_slots) = Default::default();
-        let (want_count, newcomers, insertion) = Default::default();
+        let (want_count, tracks, wanted, insertion) = Default::default();
         let plain = std::array::from_fn(|_| Default::default());
         Self {
             plain,
@@ -176,7 +185,8 @@ impl Default for Updates {
             slots,
             listed_slots,
             want_count,
-            newcomers,
+            tracks,
+            wanted,
             insertion,
         }
     }
@@ -210,29 +220,49 @@ impl Choice<'_> {
             self.updates.plain[seat].iter_mut().for_each(Vec::clear);
         }
         if plans.calm == 0 { nearest } else { &*self.owed }.any(&mut self.updates.slots);
-        let is_chosen = |slot| plans.calm | nearest.get(slot);
-        self.take_turn(lists::NEAR, plans.calm | plans.nearest, lists.as_mut(), is_chosen);
+        let seen = self.seen;
+        self.take_turn(
+            lists::NEAR,
+            plans.calm | plans.nearest,
+            lists.as_mut(),
+            #[inline(always)]
+            |slot| match plans.calm {
+                0 => Chosen::in_view(nearest.get(slot)),
+                _ => Chosen { among: seen.get(slot), seats: plans.calm | nearest.get(slot) },
+            },
+        );
         if plans.largest != 0 {
             largest.any(&mut self.updates.slots);
-            let is_chosen = |slot| largest.get(slot) & !nearest.get(slot);
             self.take_turn(
                 lists::LARGEST,
                 plans.largest & plans.in_step,
                 lists.as_mut(),
-                is_chosen,
+                #[inline(always)]
+                |slot| Chosen::in_view(largest.get(slot) & !nearest.get(slot)),
             );
         }
         if plans.sweeping != 0 {
             self.owed.any(&mut self.updates.slots);
-            let is_chosen = |slot| plans.sweeping & !nearest.get(slot);
-            self.take_turn(lists::SWEPT, plans.sweeping & plans.in_step, lists.as_mut(), is_chosen);
+            self.take_turn(
+                lists::SWEPT,
+                plans.sweeping & plans.in_step,
+                lists.as_mut(),
+                #[inline(always)]
+                |slot| Chosen { among: seen.get(slot), seats: plans.sweeping & !nearest.get(slot) },
+            );
         }
         for lot in each_lot(plans.any_lots) {
             self.candidates.lot(lot, &mut self.updates.slots);
             let is_offered = offer.is_some_and(|it| it.lots >> lot & 1 == 1);
             let (willing, seats) =
                 (if is_offered { plans.in_step } else { 0 }, plans.lots[usize::from(lot)]);
-            self.take_turn(lists::FIRST_LOT + lot, willing, lists.as_mut(), |_| seats);
+            self.take_turn(
+                lists::FIRST_LOT + lot,
+                willing,
+                lists.as_mut(),
+                #[inline(always)]
+                |slot| Chosen { among: seen.get(slot), seats },
+            );
         }
         if plans.rationed != 0 {
             self.pay_urgent();
@@ -246,7 +276,7 @@ impl Choice<'_> {
         number: u8,
         willing: Seats,
         lists: Option<&mut (&District, &mut Vec<List>)>,
-        is_chosen: impl Fn(Slot) -> Seats,
+        is_chosen: impl Fn(Slot) -> Chosen,
     ) {
         let (willing, at) = (willing & self.plans.packing, usize::from(number));
         let Some((district, lists)) = lists.filter(|_| willing != 0) else {
@@ -273,11 +303,18 @@ impl Choice<'_> {
     }
 
     /// Lists what is wanted, and strikes out the debts that this pays.
-    fn collect(&mut self, list: &List, is_chosen: impl Fn(Slot) -> Seats) {
+    fn collect(&mut self, list: &List, is_chosen: impl Fn(Slot) -> Chosen) {
         if self.plans.rationed == 0 {
+            let seen = self.seen;
             accelerated(
                 #[inline(always)]
-                || self.list_wants::<true>(list, |_| Seats::MAX),
+                || {
+                    self.list_wants::<true>(
+                        list,
+                        #[inline(always)]
+                        |slot| Chosen { among: seen.get(slot), seats: Seats::MAX },
+                    )
+                },
             );
             return self.owed.clear();
         }
@@ -294,9 +331,9 @@ impl Choice<'_> {
     fn list_wants<const ARE_ALL_PAID: bool>(
         &mut self,
         list: &List,
-        is_chosen: impl Fn(Slot) -> Seats,
+        is_chosen: impl Fn(Slot) -> Chosen,
     ) {
-        let Self { candidates, seen, plans, ref mut owed, .. } = *self;
+        let Self { candidates, plans, ref mut owed, .. } = *self;
         let Updates { slots, listed_slots, wants, aged, all_aged, .. } = self.updates;
         let ((entries, followers), present) = (list.entries(), plans.calm | plans.rationed);
         owed.restrict(slots);
@@ -310,21 +347,19 @@ impl Choice<'_> {
             next += usize::from(entry.slot == slot);
             let had = select_unpredictable(entry.slot == slot, entry.seats & followers, 0);
             let slot = slot as Slot;
-            let (key, seeing) = (candidates.key(slot), seen.get(slot) & present);
-            let (owing, aged) = match ARE_ALL_PAID && are_all_fresh {
-                true => (owed.get_from_uniform(slot) & seeing, 0),
-                false => (owed.get(slot) & seeing, aged.had(owed, slot) | *all_aged),
-            };
-            let chosen = seeing & is_chosen(slot);
-            if !ARE_ALL_PAID {
-                // A crowd's slots are far apart, so their waits for memory had better overlap.
-                if let Some(&later) = slots.get(at + AHEAD) {
-                    seen.expect(later as Slot);
-                    owed.expect(later as Slot);
-                    candidates.expect_key(later as Slot);
-                }
-                owed.set(slot, owing & !chosen);
+            let (key, Chosen { among, seats }) = (candidates.key(slot), is_chosen(slot));
+            let chosen = among & present & seats;
+            // A crowd's slots are far apart, so their waits for memory had better overlap.
+            if !ARE_ALL_PAID && let Some(&later) = slots.get(at + AHEAD) {
+                owed.expect(later as Slot);
+                candidates.expect_key(later as Slot);
             }
+            let [owing, aged] = match (ARE_ALL_PAID, are_all_fresh) {
+                (true, true) => [owed.get_from_uniform(slot), 0],
+                (true, false) => owed.get_with(slot, aged),
+                (false, _) => owed.leave_to(slot, among & present & !seats, aged),
+            };
+            let aged = aged | *all_aged;
             let (paid, staying) =
                 (owing & chosen, select_unpredictable(entry.key == key, had & chosen, 0));
             wants[count] = Want { slot: slot as u32, key, paid, aged, had, staying };
@@ -346,7 +381,11 @@ impl Choice<'_> {
         let mut urgent = std::mem::take(&mut self.updates.urgent);
         self.candidates.add_ancestors(&mut urgent);
         urgent.any(&mut self.updates.slots);
-        self.collect(&List::default(), |slot| urgent.get(slot));
+        let seen = self.seen;
+        self.collect(&List::default(), |slot| Chosen {
+            among: seen.get(slot),
+            seats: urgent.get(slot),
+        });
         self.pay_plainly();
         self.updates.urgent = urgent;
     }
@@ -362,7 +401,7 @@ impl Choice<'_> {
     /// many updates its symbols bring.
     #[inline(always)]
     fn compose(&mut self, list: u8, takers: Seats, symbols: &Symbols) -> (&mut Script, u32) {
-        let Updates { plain, scripts, script_count, by_symbols, newcomers, .. } = self.updates;
+        let Updates { plain, scripts, script_count, by_symbols, tracks, wanted, .. } = self.updates;
         let (view, plans) = (self.view, self.plans);
         let uncleared = symbols.uncleared(&plans.clearances) | plans.newly_granted;
         let ages = self.since.map(|since| view.records.age(view.now - since));
@@ -373,14 +412,17 @@ impl Choice<'_> {
         let wants = &self.updates.wants[..self.updates.want_count];
         script.begin(list, wants.len());
         by_symbols.resize(wants.len(), 0);
-        wants.iter().take(2 * AHEAD).for_each(|want| symbols.expect_number(want.key));
-        wants.iter().take(AHEAD).for_each(|want| want.expect(symbols, view));
+        tracks.resize(wants.len(), 0);
+        for (track, want) in tracks.iter_mut().zip(wants) {
+            *track = symbols.find(want.key).map_or(u32::MAX, |it| it as u32);
+        }
+        tracks.iter().take(2 * AHEAD).filter_map(|&it| symbols.get(it as usize)).for_each(prefetch);
         for (at, (want, by_symbol)) in wants.iter().zip(&mut *by_symbols).enumerate() {
-            look_ahead(&wants[at..], symbols, view);
-            let track = symbols.guess(want.key);
+            look_ahead(&wants[at..], &tracks[at..], symbols, view);
+            let track = tracks[at] as usize;
             let (&Want { slot, key, paid, aged, had, staying }, mut begun) = (want, None);
-            let (symbol, predictor) = match symbols.get(key, track) {
-                Some(found) => found,
+            let (symbol, predictor) = match symbols.get(track) {
+                Some(symbol) => (symbol, symbols.predictor(symbol)),
                 None if paid & takers | had == 0 => {
                     *by_symbol = 0;
                     note_plain(plain, key, paid, aged);
@@ -418,11 +460,11 @@ impl Choice<'_> {
             }
             match begun {
                 _ if kept | inserted == 0 => {}
-                None => symbols.keep(track),
-                Some((_, newcomer)) => newcomers.push(newcomer),
+                None => wanted.keep(track),
+                Some((_, newcomer)) => wanted.adopt(newcomer),
             }
         }
-        symbols.adopt(newcomers);
+        symbols.retain(wanted);
         let mut counter = Counter::default();
         counter.add(by_symbols);
         let counts = counter.counts();

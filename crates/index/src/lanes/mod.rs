@@ -108,6 +108,19 @@ pub(crate) trait Lanes: Simd {
         pairs.rfold(0, |bits, (left, right)| bits << 1 | u64::from(left <= right))
     }
 
+    /// Sets `bit` in each lane of `flags` whose number is 0 or less.
+    #[inline(always)]
+    fn flag_unless_positive(self, numbers: Self::f32s, flags: Self::u32s, bit: u32) -> Self::u32s {
+        let chosen = self.less_than_or_equal_f32s(numbers, self.splat_f32s(0.0));
+        self.or_u32s(flags, self.select_u32s(chosen, self.splat_u32s(bit), self.splat_u32s(0)))
+    }
+
+    /// Copies to the front of `to` the `numbers` whose `bits` are set.
+    #[inline(always)]
+    fn pick_floats(self, bits: u64, numbers: &[f32; 64], to: &mut [f32; 64]) {
+        pick(bits, numbers, to);
+    }
+
     /// The x, y and z of eight spots as offsets from `origin`, and their sights.
     #[inline(always)]
     fn transpose(self, spots: [&Spot; 8], origin: Place) -> [[f32; 8]; 4] {
@@ -124,13 +137,19 @@ pub(crate) trait Lanes: Simd {
         words.iter().rfold(0, |found, word| found << 1 | u64::from(word & bits != 0))
     }
 
-    /// Copies to the front of `to` those `items` whose `masks` have any of `bits`. Returns how many.
+    /// The same for `bytes`.
     #[inline(always)]
-    fn select(self, bits: u64, masks: &[u64], items: &[u64], to: &mut [u64]) -> usize {
-        masks.iter().zip(items).fold(0, |count, (mask, &item)| {
-            to[count] = item;
-            count + usize::from(mask & bits != 0)
-        })
+    fn bytes_having(self, bits: u8, mut bytes: [u8; 64]) -> u64 {
+        for byte in &mut bytes {
+            *byte = u8::from(*byte & bits != 0).wrapping_neg();
+        }
+        self.top_bits(bytes)
+    }
+
+    /// Copies to the front of `to` the `words` whose `bits` are set.
+    #[inline(always)]
+    fn pick_words(self, bits: u64, words: &[u64; 64], to: &mut [u64; 64]) {
+        pick(bits, words, to);
     }
 
     /// The slots that differ between two blocks for any of `seats`. Leaves in `flipped` for which they do.
@@ -175,7 +194,10 @@ pub(crate) trait Lanes: Simd {
     /// One bit for each byte that has its top bit set.
     #[inline(always)]
     fn top_bits(self, bytes: [u8; 64]) -> u64 {
-        bytes.iter().rfold(0, |bits, byte| bits << 1 | u64::from(byte >> 7))
+        // The product has each byte's bit in its top byte.
+        let eight =
+            |bytes| (u64::from_le_bytes(bytes) >> 7 & LOW_BITS).wrapping_mul(0x0102_0408_1020_4080);
+        bytes.as_chunks().0.iter().rfold(0, |bits, &bytes| bits << 8 | eight(bytes) >> 56)
     }
 
     /// Gathers the bits of `word` at the places that are set in `places`.
@@ -199,11 +221,32 @@ pub(crate) trait Lanes: Simd {
 
 impl Lanes for pulp::Scalar {}
 
+/// Copies to the front of `to` the `items` whose `bits` are set. It takes three at a time, since a processor can't
+/// guess where a shorter loop ends, and the compiler makes a longer one into gathers, which are slow.
+#[inline(always)]
+fn pick<T: Copy>(mut bits: u64, items: &[T; 64], to: &mut [T; 64]) {
+    for three in to.as_chunks_mut::<3>().0 {
+        for item in three {
+            *item = items[bits.trailing_zeros() as usize % 64];
+            bits &= bits.wrapping_sub(1);
+        }
+        if bits == 0 {
+            return;
+        }
+    }
+    to[63] = items[63];
+}
+
 /// A register of numbers.
 #[derive(Clone, Copy)]
 pub(crate) struct Floats<L: Lanes>(L, L::f32s);
 
 impl<L: Lanes> Floats<L> {
+    #[inline(always)]
+    pub fn register(self) -> L::f32s {
+        self.1
+    }
+
     #[inline(always)]
     pub fn store(self, numbers: &mut [f32], at: usize) {
         cast_slice_mut(&mut numbers[at..at + L::F32_LANES]).copy_from_slice(bytes_of(&self.1));
