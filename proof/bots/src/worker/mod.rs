@@ -5,7 +5,6 @@ mod bot;
 mod bot_group;
 mod by_line;
 mod eyes;
-mod huge_pages;
 mod lines;
 mod network;
 
@@ -56,9 +55,6 @@ trait Work {
 /// Logs go straight to `history` if that is the conductor's own folder. Otherwise they are kept
 /// here while the run lasts, and sent afterwards.
 pub fn work(address: &str, history: Option<&Path>, is_meter: bool) -> Result<()> {
-    if !is_meter {
-        huge_pages::request();
-    }
     let mut link = connect(address)?;
     let ping_socket = UdpSocket::bind((link.addresses()?[0], 0))?;
     let ping_port = ping_socket.local_addr()?.port();
