@@ -88,10 +88,10 @@ Three builds ran at once on four cores, with `concert --side 2 --scale 0.2 --fan
 | A plain move is encoded from a small message, a notice is not copied, a skimmer keeps or drops a binding unread, and the schedule reuses its lists | 0.772 |
 | That, and huge pages for the workers' heaps | 0.721 |
 
-The parts of the second row were not timed one by one. Huge pages cost a worker about 17 MB. The allocator is built without them for the servers' sake, so a worker asks the kernel itself.
+The parts of the second row were not timed one by one. Huge pages cost a worker about 17 MB. **They were then removed** (e6eaf1e0 has them), since the request relied on mimalloc's layout. Two pairs with jemalloc's own setting were too disturbed to show a gain.
 Boxing a session's merges made the session smaller, but its profile gained a percent of waiting for that box, so it was undone. A skimmer also no longer builds each entering object's extras and garments, which was not timed.
 
-Against 0.1.0, each with its own servers, side by side on four cores. These are the workers' cores by `/proc`, with `--tls --wobble 20 --slow-time 3` and seeds 66111 to 66113:
+This is the build with mimalloc and huge pages against 0.1.0, each with its own servers, side by side on four cores. These are the workers' cores by `/proc`, with `--tls --wobble 20 --slow-time 3` and seeds 66111 to 66113:
 
 | workload | 0.1.0 | now | |
 | --- | --- | --- | --- |
