@@ -1027,6 +1027,10 @@ An overload no longer excuses showing an object on a layer that was long revoked
 
 `every_instruction_set_gives_the_same_answers` tested `select`, which is gone.
 It holds the three operations that replace it to brute force.
+## The packed vectors follow the format
+
+The packed stories of `protocol/vectors/frames.txt` were encoded again from the same states, and two were added. The documented first change has 21 bits, and had 22.
+A turn can no longer empty all lists, and `Turns::extend_for` is gone. No server used either, and their assertions went with them.
 ## A restored orphan that is put back
 
 In `1006986 --rules`, a census restored a held part without its parent, and the same entry put it back from a parcel. Those are two versions, where the checker allowed one. It now allows two in a world that has parcels. A second reading is still due.
