@@ -173,7 +173,7 @@ the time for a handshake, naming helpers, retiring helpers, the coordinator's mo
 
 ## The count after the redesign
 
-The redesign was to remove eight of the 33. **It removed three and added ten, so there are 40.** This count is from a search for each use of a load, of starvation or of the stretch, and from the modules' own summaries. It may have missed some.
+The redesign was to remove eight of the 33. **It removed three and added nine, so there are 39.** This count is from a search for each use of a load, of starvation or of the stretch, and from the modules' own summaries. It may have missed some.
 
 | gone | added |
 | --- | --- |
@@ -184,7 +184,6 @@ The redesign was to remove eight of the 33. **It removed three and added ten, so
 | | Gathering packets for a stalled host (`mesh/src/peer.rs`) |
 | | Proposing nothing while a verdict is awaited (`host/src/verdict.rs`) |
 | | Cutting a crowd's patches again (`balancer/src/patches.rs`) |
-| | Serving a long line of callers from its end (`server/src/intake.rs`) |
 | | Beginning avatars' grace again while callers wait (`host/src/expiry.rs`) |
 | | Withholding frames that outrun their lease (`view-server/src/outbox.rs`) |
 

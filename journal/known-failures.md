@@ -59,7 +59,7 @@ A sweep finds near misses too if `RECOVERY` in the checker's `normal.rs` is lowe
 
 | the servers | fresh seeds | failed |
 | --- | --- | --- |
-| before the fixes below | 2,200: 1,600 hostile, and 600 with groups and distant players. 700 had the lower limit | 3 by the real limits, and 1 more by the lower one |
+| before the fixes below | 2,300: 1,700 hostile, and 600 with groups and distant players. 700 had the lower limit | 3 by the real limits, and 1 more by the lower one |
 | after | 2,400: 2,000 hostile, 300 with groups and 100 with rules. All had a lower limit | none |
 
 One was [a slow election](bugs/d3-overload-freezes-near-objects.md#an-election-among-three-slow-servers), and two were [false alarms](test-changes.md#two-false-alarms-of-the-checker-and-one-excuse-fewer). Such small counts show a lower rate only weakly.
