@@ -111,6 +111,9 @@ A change to the views' cadence, since taken out, moved seed 33 to 5.6 s. A walke
 
 The rule above that made most seeds worse took all of the views' frames at that point. This one leaves those of the server's own clients where they were.
 
+**It helps only a view that moves.** On 35 more such seeds, from 9820000 on, the mean was 3.48 s without it and 3.47 with it, the longest 7.5 and 7.9 s, and seven were over 5 s either way.
+With the old cadence, seed 33 passes by 455 ms, where it passed by 67.
+
 **A wrong guess** was that hosts are what a deep squeeze waits for. In these seeds the rule that spares them changed next to nothing.
 
 **Seed 17 is the first seconds.** In those two, its nine servers are charged 0.8 s for spares' connections, and about 0.3 s more than usual for messages. They can pay for under 0.5 s a second. No server can warn its clients in time, so only cheaper or later spares would help.
