@@ -112,6 +112,9 @@ A seller could also leave a part on the object, detach it later, and read where 
 | The sale takes the parts along | A game would give away what it had not named |
 | **A part of another's object is out of its player's reach** | One more condition in the check of ownership. It also stops a seller from stripping a sold house, or hanging more on it |
 
+One way was left: a part that was lent to its own player fell off at its release, and could then be read. Refusing the release won't do, since a logout ends control too, and that entry names no account.
+So such a part remembers who hung it, and stays on if it is by then a part of another's. A service that lends it anew, or a buyer who deletes its parent, still drops it where the seller can read it.
+
 ### A checker that asks where things are left
 
 The checker now searches a thing's history for the place that it may go back to, and objects if it went elsewhere, or stayed on a closed parcel. From seed 1,000,000 the players scheme at this.
@@ -120,7 +123,8 @@ The rest were gaps in the new check: merged moves, restored versions, and height
 Seed 1,004,474 showed a third fault. A driver who sat on a guest was left behind with it, so the move was acknowledged and put back in one version. It is now refused.
 Seed 1,005,004 showed a fourth: the short path of a service's plain move didn't end a passage, so the vehicle was later put back from where the service had put it.
 In seed 1,006,844, a player that hung a part on a thing in another's hand again made its own account count.
-In seed 1,001,265, a rider was let off as capped though its rule had been lifted. The checker was first made to allow that. Now lifting the rule drops the allowance.
+In seed 1,001,265, a rider was let off as capped though its rule had been lifted. The checker was first made to allow that. Then lifting the rule dropped the allowance.
+Seed 1,007,538 showed that this missed the cause, since a vehicle's rule leaves an allowance too. An allowance now says whether the cluster's cap was behind it, and none is dropped.
 
 ## Measured
 

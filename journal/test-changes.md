@@ -1033,3 +1033,7 @@ In `1006986 --rules`, a census restored a held part without its parent, and the 
 ## Arrivals are timed
 
 `slow_handshakes_are_taken_one_at_a_time_unless_steps_are_slow_too` counts the sockets that a round serves, since there is no allowance left to count. It still has 32 quick handshakes, one slow one, and half a slow step's worth.
+
+## A lent part of a sold object
+
+The checker follows [the new rule](a-games-rules.md#finding-what-one-has-sold). It demanded that such a part comes off at its release. It now demands that it stays on, and that a release which moves it is refused.

@@ -21,6 +21,7 @@ use crate::{
     horizon::Horizon,
     record::{Body, Record},
     record_table::{RecordTable, Records},
+    rights,
     trespass::Ground,
 };
 
@@ -281,6 +282,7 @@ impl Forest {
         let is_worn_by_another = |it| self[it].is_avatar() && holder.is_some_and(|new| new != it);
         record.control().holder != holder
             && (record.is_hung_by_player() || record.parent().is_some_and(is_worn_by_another))
+            && (holder.is_some() || !rights::would_tell_its_owner(id, self))
     }
 }
 
@@ -453,8 +455,12 @@ impl Forest {
     /// whatever hangs from it. For a rider with a cap on its speed, that would be an uncounted teleport.
     fn let_off_capped_riders(&mut self, id: ObjectId, ground: Ground) {
         let is_capped = |it: &Member| {
+            let movement = it.record.rules().movement;
             it.record.is_avatar()
-                && (it.record.gait.is_some() || !it.record.rules().movement.may_teleport())
+                && (it.record.gait.as_ref().is_some_and(|it| !it.is_by_rule_alone)
+                    || !movement.may_teleport()
+                    || movement.top_speed_mm_per_s.is_some()
+                        && (it.record.gait.is_some() || ground.heeds_rules()))
         };
         let riders = Vec::from_iter(self.downward(id).skip(1).filter(is_capped).map(|it| it.id));
         // The lowest first, since a rider may be off the land too, and carry another.

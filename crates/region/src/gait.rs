@@ -9,7 +9,10 @@ use std::num::NonZeroU32;
 use meridian_world::{Movement, Place, Refusal, Rotation, Stamp};
 use serde::{Deserialize, Serialize};
 
-use crate::{format::since_late_4, format2};
+use crate::{
+    format::{Rules, since_11, since_late_4},
+    format2,
+};
 
 /// An avatar can save up this much walking, so that moves that were held up may come together.
 const SAVED_UP_US: u64 = 5_000_000;
@@ -49,15 +52,16 @@ impl Pace {
 pub(crate) struct Limit {
     pace: Pace,
     movement: Movement,
+    is_by_rule_alone: bool,
 }
 
 impl Limit {
     /// `None` if there is no top speed of either kind. A gateway that has no cap sends no clock, so the region's
     /// stamp then stands in for it, and any number of teleports is allowed unless the rule forbids them.
     #[inline]
-    pub fn of(pace: Option<Pace>, movement: Movement, stamp: Stamp) -> Option<Self> {
+    pub fn of(pace: Option<Pace>, movement: Movement, stamp: Stamp, rules: Rules) -> Option<Self> {
         let Some(top_speed) = movement.top_speed_mm_per_s else {
-            return pace.map(|pace| Self { pace, movement });
+            return pace.map(|pace| Self { pace, movement, is_by_rule_alone: false });
         };
         let speed_mm_per_s = NonZeroU32::new(top_speed).unwrap_or(NonZeroU32::MIN);
         let uncapped = Pace {
@@ -68,7 +72,11 @@ impl Limit {
             teleport_gap_s: 0,
             teleport_burst: NonZeroU32::MIN,
         };
-        Some(Self { pace: Pace { speed_mm_per_s, ..pace.unwrap_or(uncapped) }, movement })
+        Some(Self {
+            pace: Pace { speed_mm_per_s, ..pace.unwrap_or(uncapped) },
+            movement,
+            is_by_rule_alone: pace.is_none() && rules.are_since_11(),
+        })
     }
 
     /// An avatar's gait after going so far, by walking or else by a teleport.
@@ -93,7 +101,9 @@ impl Limit {
     #[inline]
     fn allow(self, distance_mm: u64, after: Option<Gait>) -> Result<Gait, Refusal> {
         match after {
-            Some(after) if distance_mm == 0 || !self.movement.is_halted() => Ok(after),
+            Some(after) if distance_mm == 0 || !self.movement.is_halted() => {
+                Ok(Gait { is_by_rule_alone: self.is_by_rule_alone, ..after })
+            }
             _ if self.movement == Movement::NONE => Err(Refusal::OverLimit),
             _ => Err(Refusal::TooFast),
         }
@@ -111,6 +121,9 @@ pub(crate) struct Gait {
     teleported_at: Stamp,
     /// Like `walked_until`, for its rides in vehicles that players drive from outside.
     ridden_until: Stamp,
+    /// It was last charged under a game's rule, perhaps a vehicle's, and under no cap of the cluster's.
+    #[serde(with = "since_11")]
+    pub is_by_rule_alone: bool,
 }
 
 impl Gait {
@@ -182,7 +195,7 @@ pub(crate) fn swing_mm(from: Rotation, to: Rotation, lever_mm: u32) -> u64 {
 
 impl From<format2::Gait> for Gait {
     fn from(format2::Gait { place, walked_until, teleported_at }: format2::Gait) -> Self {
-        Self { last_place: Some(place), walked_until, teleported_at, ridden_until: Stamp(0) }
+        Self { last_place: Some(place), walked_until, teleported_at, ..Self::default() }
     }
 }
 

@@ -2,9 +2,7 @@
 
 use std::{cmp::Reverse, collections::BTreeSet};
 
-use meridian_world::{
-    Edit, Land, Movement, ObjectId, Outcome, Patch, Refusal, RegionId, Stamp, Version,
-};
+use meridian_world::{Edit, Land, ObjectId, Outcome, Patch, Refusal, RegionId, Stamp, Version};
 
 use crate::{
     Asker,
@@ -92,7 +90,7 @@ impl<'a> Permit<'a> {
                 if let Some((pace, gait)) = pace.zip(record.gait.as_mut()) {
                     gait.mend_for(pace);
                 }
-                Limit::of(pace, record.rules().movement, now)
+                Limit::of(pace, record.rules().movement, now, rules)
             }
             Asker::Avatar(_) | Asker::Player(_) => return None,
         };
@@ -165,10 +163,6 @@ impl<'a> Permit<'a> {
         }
         let (id, record) = (attempt.id(), &mut forest[attempt.id()]);
         record.is_unused = false;
-        if lifts_movement_rule(attempt.edit(), record) && site.rules.are_since_11() {
-            // Or it would count as capped for good. Under the cluster's own cap, its next move begins another.
-            record.gait = None;
-        }
         match plan {
             Plan::Emit => record.version,
             Plan::Save(saved) => {
@@ -189,6 +183,9 @@ impl<'a> Permit<'a> {
                     record.created = version;
                 }
                 put(record, state, attempt, now);
+                if attempt.edit().parent().is_some() && site.rules.are_since_11() {
+                    record.links_mut().hung_by_owner = rights::holding_owner(attempt, record);
+                }
                 forest.relink(id, old_parent, parent);
                 passage.into_iter().for_each(|it| forest.set_passage(id, it));
                 if attempt.edit().sets_rules() {
@@ -198,11 +195,6 @@ impl<'a> Permit<'a> {
             }
         }
     }
-}
-
-fn lifts_movement_rule(edit: &Edit, record: &Record) -> bool {
-    edit.extras_patch().is_some_and(|it| it.rules.movement == Some(Movement::NONE))
-        && record.saved.avatar().map_or(record.rules().movement, |it| it.movement) != Movement::NONE
 }
 
 /// Whether all that hangs from a root turns with it for nothing.

@@ -10,12 +10,12 @@ use meridian_world::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Absentee, Departure, Emitted, Transition, WriterId,
+    Absentee, Departure, Emitted, Player, Transition, WriterId,
     absence::{Absence, Ticket},
     anchor::Anchor,
     cargo::Cargo,
     expiry::{Silence, Uptime},
-    format::{Rules, since_4, since_5, since_6, since_7, since_8, since_10},
+    format::{Rules, since_4, since_5, since_6, since_7, since_8, since_10, since_11},
     format2,
     format3::Rounds,
     format4::RetiredNews,
@@ -123,6 +123,9 @@ pub(crate) struct Links {
     /// Present while a player holds it, or drives it in a world that has parcels.
     #[serde(with = "since_10")]
     pub passage: Option<Box<Passage>>,
+    /// The player that last named its parent, if that both held it and owned it.
+    #[serde(with = "since_11")]
+    pub hung_by_owner: Option<Box<Player>>,
     #[serde(skip)]
     pub cargo: Cargo,
 }

@@ -58,6 +58,22 @@ fn is_part_of_anothers(player: &Player, id: ObjectId, forest: &Forest, rules: Ru
         })
 }
 
+/// Who made a change, if that is a player who both holds and owns the object with this `record`.
+pub(crate) fn holding_owner(attempt: Attempt, record: &Record) -> Option<Box<Player>> {
+    let is_both = |it: &&Player| record.tenure().is_some() && it.owns(attempt.id(), record);
+    let &Player { avatar, objects, ref account, .. } = attempt.player().filter(is_both)?;
+    Some(Box::new(Player { avatar, objects, account: account.clone(), ..Player::default() }))
+}
+
+/// Whether a held object's owner has hung it on what is now another's. If it came off as that control ends, the owner
+/// could read where it fell. So it stays on, as the owner's other parts do.
+pub(crate) fn would_tell_its_owner(id: ObjectId, forest: &Forest) -> bool {
+    let record = &forest[id];
+    let owner = record.links.as_ref().and_then(|it| it.hung_by_owner.as_deref());
+    record.is_hung_by_player()
+        && owner.is_some_and(|it| is_part_of_anothers(it, id, forest, Rules::Current))
+}
+
 /// Whether a player's deletion of an ancestor may take this object along.
 pub(crate) fn may_delete(player: &Player, id: ObjectId, record: &Record) -> bool {
     player.owns(id, record) && record.tenure().is_none()
@@ -117,6 +133,12 @@ impl Rights<'_> {
         }
         let is_anothers = |id| is_part_of_anothers(self.player, id, self.forest, self.site.rules);
         if matches!(edit.control(), Some(ControlChange::Use(_))) && is_anothers(self.attempt.id()) {
+            return Err(Refusal::Forbidden);
+        }
+        if let (Some(ControlChange::Release(_)), Edit::Update(patch)) = (edit.control(), edit)
+            && (edit.is_a_move() || patch.rotation.is_some())
+            && would_tell_its_owner(self.attempt.id(), self.forest)
+        {
             return Err(Refusal::Forbidden);
         }
         let Some(parent) = edit.parent() else { return Ok(()) };

@@ -116,7 +116,12 @@ impl Toll<'_> {
     }
 
     fn limit(&self, movement: Movement) -> Option<Limit> {
-        Limit::of(self.attempt.player().and_then(|it| it.pace), movement, self.site.stamp)
+        Limit::of(
+            self.attempt.player().and_then(|it| it.pace),
+            movement,
+            self.site.stamp,
+            self.site.rules,
+        )
     }
 
     fn gait(&self, id: ObjectId) -> Gait {

@@ -41,6 +41,11 @@ impl<'a> Ground<'a> {
         Self { land, site: None }
     }
 
+    /// Whether a game's rules count, as its parcels do.
+    pub fn heeds_rules(self) -> bool {
+        self.site.is_some()
+    }
+
     pub fn overhang_mm(self, transform: &Transform) -> [i32; 2] {
         self.site.map_or([0; 2], |_| transform.overhang_mm(self.land))
     }

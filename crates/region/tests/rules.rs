@@ -24,12 +24,17 @@ const WALKING: Movement = Movement { top_speed_mm_per_s: Some(1000), forbids_tel
 struct Town {
     stage: Stage,
     second: u64,
+    has_caps: bool,
 }
 
 impl Town {
     fn new() -> Self {
         let regions = WIDE.regions().map(|id| Region::new(id, WIDE)).collect();
-        let mut town = Self { stage: Stage { regions, sequence: 0, player: None }, second: 1000 };
+        let mut town = Self {
+            stage: Stage { regions, sequence: 0, player: None },
+            second: 1000,
+            has_caps: true,
+        };
         town.service(GEM, create(100));
         [ADA, BOB].into_iter().for_each(|it| town.by(it, it, login(100)).unwrap());
         town
@@ -49,7 +54,7 @@ impl Town {
             avatar: Some(ObjectId(avatar)),
             objects: Some((ObjectId(avatar + 1), ObjectId(avatar + 20))),
             account: Some(if avatar == ADA { "ada" } else { "bob" }.into()),
-            pace: Some(pace),
+            pace: self.has_caps.then_some(pace),
             threshold: "0.02".parse().ok(),
             ..Player::default()
         });
@@ -297,6 +302,72 @@ fn the_same_holds_for_what_has_gone_back_to_the_game_and_for_a_part_that_is_only
     town.service(GEM, sell_to(None));
     assert_eq!(town.by(ADA, tag, Edit::Update(Patch::detach())), Err(Refusal::NotOwner));
     assert_eq!(town.as_holder(cup, Patch::attach(ObjectId(ADA))), Err(Refusal::Forbidden));
+}
+
+#[test]
+fn nor_does_a_lent_part_of_its_own_fall_off_and_show_the_place() {
+    for (is_sold, does_expire) in [(true, false), (true, true), (false, false), (false, true)] {
+        let (town, [cart, tag]) = (&mut Town::new(), [ADA + 1, ADA + 2]);
+        [cart, tag].into_iter().for_each(|id| town.by(ADA, id, create(100)).unwrap());
+        town.service(tag, lend_to(ADA));
+        town.as_holder(tag, Patch::attach(ObjectId(cart))).unwrap();
+        let term = town.read(tag).data.extras().control.term;
+        let release = |mut patch: Patch| {
+            let tenure = Tenure { avatar: ObjectId(ADA), term };
+            patch.extras.get_or_insert_default().control = Some(ControlChange::Release(tenure));
+            Edit::Update(patch)
+        };
+        if is_sold {
+            town.service(cart, sell_to(Some("bob")));
+        }
+        match does_expire {
+            true => {
+                if is_sold {
+                    for patch in [Patch::detach(), Patch::move_to_offset(Offset::new(9, 0, 0))] {
+                        assert_eq!(town.by(ADA, tag, release(patch)), Err(Refusal::Forbidden));
+                    }
+                }
+                town.by(ADA, ADA, Edit::Delete).unwrap();
+                let mut commands =
+                    vec![(town.stage.find(tag).unwrap().0, absence_of(ObjectId(ADA)))];
+                while let Some((at, command)) = commands.pop() {
+                    commands
+                        .extend(commit(&mut town.stage.regions[at.index()], &command).passed_on);
+                }
+            }
+            false => town.by(ADA, tag, release(Patch::default())).unwrap(),
+        }
+        let tag = town.read(tag).data;
+        assert_eq!(tag.extras().control.holder, None);
+        assert_eq!(tag.parent(), is_sold.then_some(ObjectId(cart)));
+    }
+}
+
+#[test]
+fn only_a_rider_that_is_capped_now_is_let_off_a_seat_beyond_the_land() {
+    let slow = Movement { forbids_teleports: false, ..WALKING };
+    for (past, is_let_off) in
+        [("a slow car", false), ("a lifted rule", false), ("a new rule", true), ("caps", true)]
+    {
+        let (town, [cart, seat], eve) = (&mut Town::new(), [GEM + 1, GEM + 2], 300);
+        town.has_caps = past == "caps";
+        town.by(eve, eve, login(10)).and(town.by(eve, eve + 1, create(10))).unwrap();
+        town.by(eve, eve, hang(eve + 1, 0)).unwrap();
+        match past {
+            "a slow car" => town.service(eve + 1, limit(slow)),
+            "a lifted rule" => town.service(eve, limit(slow)),
+            _ => {}
+        }
+        town.by(eve, eve + 1, go(11)).unwrap();
+        [cart, seat].into_iter().for_each(|id| town.service(id, create(10)));
+        town.service(seat, hang(cart, -40));
+        town.service(eve, hang(seat, 50));
+        town.service(eve, limit(if past == "a new rule" { slow } else { Movement::NONE }));
+        town.service(cart, Edit::Delete);
+        let expected = if is_let_off { (0, [20_000, 50_000]) } else { (seat, [50_000, 0]) };
+        let (_, parent, place) = town.stage.at(eve).unwrap();
+        assert_eq!((parent, place), expected, "{past}");
+    }
 }
 
 #[test]

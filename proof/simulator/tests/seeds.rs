@@ -178,7 +178,8 @@ fn the_first_seeds_with_quick_changes_of_parent_keep_every_promise_and_so_do_tho
 fn no_hostile_player_gets_round_a_games_rules_in_the_first_seeds() {
     check_first(30, "0 --rules");
     check_first(10, "1000000 --rules");
-    for failed_once in [1_000_158, 1_000_461, 1_001_265, 1_004_474, 1_005_004, 1_006_844] {
+    for failed_once in [1_000_158, 1_000_461, 1_001_265, 1_004_474, 1_005_004, 1_006_844, 1_007_538]
+    {
         check_first(1, &format!("{failed_once} --rules"));
     }
 }

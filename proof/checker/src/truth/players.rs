@@ -55,6 +55,25 @@ impl Player {
         self.owns_with(id, if at.truth.has_rules(id) { at.ties(id) } else { Ties::default() })
     }
 
+    /// Whether `id` hangs from a thing that another account owns, unless it is lent out, or from one that the player
+    /// hung it on and has since lost.
+    pub(super) fn is_part_of_anothers(&self, at: &mut Instant, id: ObjectId) -> bool {
+        at.things_upward(id).windows(2).any(|link| {
+            let (child, parent) = (link[0], link[1]);
+            at.truth.has_rules(parent)
+                && !self.owns(at, parent)
+                && (at.ties(child).hung_by == Some(self.avatar)
+                    || at.ties(parent).rules.owner.is_some() && at.ties(id).tenure.holder.is_none())
+        })
+    }
+
+    /// Whether it has hung its own object `id` on what is now another's.
+    pub(super) fn has_left_behind(&self, at: &mut Instant, id: ObjectId) -> bool {
+        at.ties(id).hung_by == Some(self.avatar)
+            && self.owns(at, id)
+            && self.is_part_of_anothers(at, id)
+    }
+
     pub(super) fn owns_with(&self, id: ObjectId, ties: Ties) -> bool {
         ties.rules.owner.map_or(self.has_id(id), |owner| owner == self.account_crc())
     }

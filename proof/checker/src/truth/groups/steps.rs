@@ -236,8 +236,14 @@ impl Version<'_> {
     }
 
     /// An object that changes hands leaves a parent that a player gave it, or another player's avatar.
+    /// But a player's own part of another's object stays on as that player's control ends.
     fn must_come_off(&self, before: &mut Instant, after: &State) -> bool {
         let (id, holder) = (self.track.id, self.track.ties(after.ties).tenure.holder);
+        let truth = before.truth;
+        let hanger = before.ties(id).hung_by.and_then(|by| truth.players.get(&by));
+        if holder.is_none() && hanger.is_some_and(|it| it.has_left_behind(before, id)) {
+            return false;
+        }
         before.ties(id).hung_by.is_some()
             || (before.parent(id))
                 .is_some_and(|it| holder.is_some_and(|holder| holder != it) && before.is_avatar(it))

@@ -25,6 +25,11 @@ pub(in crate::truth) const OF_THE_GAME: &[Rule] = &[
     (Refusal::Forbidden, "it had hung the object on what is now another's", |it, at| {
         it.change.asked().is_use() && it.is_part_of_anothers(at, it.id)
     }),
+    (Refusal::Forbidden, "it moved its own part of another's, in releasing it", |it, at| {
+        it.change.asked().is_release()
+            && (it.change.is_a_move() || it.change.rotation.is_some())
+            && it.player.as_ref().is_some_and(|(player, _)| player.has_left_behind(at, it.id))
+    }),
     (Refusal::Reserved, "it set a reserved field", |it, at| {
         it.change.verb == Verb::Update && at.ties(it.id).rules.reserved.is_named_by(it.change)
     }),
@@ -45,17 +50,8 @@ impl Case<'_> {
         self.owns(at, id) && !self.is_part_of_anothers(at, id)
     }
 
-    /// Whether `id` hangs from a thing that another account owns, unless it is lent out, or from one that the player
-    /// hung it on and has since lost.
     fn is_part_of_anothers(&self, at: &mut Instant, id: ObjectId) -> bool {
-        let Some((player, _)) = &self.player else { return false };
-        at.things_upward(id).windows(2).any(|link| {
-            let (child, parent) = (link[0], link[1]);
-            at.truth.has_rules(parent)
-                && !self.owns(at, parent)
-                && (at.ties(child).hung_by == Some(player.avatar)
-                    || at.ties(parent).rules.owner.is_some() && at.ties(id).tenure.holder.is_none())
-        })
+        self.player.as_ref().is_some_and(|(player, _)| player.is_part_of_anothers(at, id))
     }
 
     /// A history doesn't show how much walking was saved up. So any rule is a cause for a refusal, and only a
