@@ -261,6 +261,36 @@ fn a_crowd_comes_and_goes_while_one_viewer_sleeps() {
     }
 }
 
+/// Every object is a close call, and their numbers lie around the ends of registers, blocks and batches.
+#[test]
+fn a_full_party_is_exact_as_crowds_on_the_threshold_come_and_go() {
+    for instructions in [Instructions::Portable, Instructions::Avx2, Instructions::Avx512] {
+        instructions.set_as_limit();
+        let mut scene = Scene::new(world("0.02", 1_000_000), None, 64);
+        let centre = Place::new(300_000, 300_000, 0);
+        for seat in 0..64 {
+            scene.viewers[seat].place =
+                scene.moved(centre, [seat as i64 % 3 - 1, seat as i64 % 5 - 2, 0]);
+            scene.viewers[seat].settings.threshold = "0.04".parse().ok().filter(|_| seat % 7 == 0);
+        }
+        for (wave, count) in (0..).zip([1025, 0, 512, 1, 577, 64, 33]) {
+            Vec::from_iter(scene.objects.keys().copied())
+                .into_iter()
+                .for_each(|it| scene.remove(it));
+            for n in 0..count {
+                let (way, halving) = ([[2, 3, 6], [-3, 6, 2], [6, -2, 3]][n as usize % 3], n % 2);
+                let place = scene.moved(centre, way.map(|it| it * (10_000 >> halving)));
+                scene.set(wave * 300 + n, place, 1400);
+            }
+            // Some sleep through the freeing of slots, and some through the renumbering too.
+            for round in 0..100 {
+                scene
+                    .check(|seat| round == 0 || round % 10 == 0 && seat == 63 || round == 3 * seat);
+            }
+        }
+    }
+}
+
 #[test]
 fn an_object_that_is_in_view_only_as_an_ancestor_is_among_the_nearest_like_any_other() {
     const ROOT: Key = 100;
