@@ -24,7 +24,7 @@ Two other things feed back.
 
 These are counts for each frame with 14,000 fans, of 188,000 frames a second. A quarter of the frames are the city's. The floor takes 0.5 ns for a vector instruction and 12 ns for a cold line.
 
-| work | count | floor, µs | now | on main, once it has tipped |
+| work | count | floor, µs | in the clean run below | on ddba26c0, once it has tipped |
 | --- | --- | --- | --- | --- |
 | sifting, and testing against a row | 550, 240 | 3.2 | 4.6 | 6.2 |
 | refreshing and gathering cells | 290, 340 | 1.5 | 1.7 | 2.8 |
@@ -52,7 +52,21 @@ With 20,000 fans even that floor is 5 cores, beside about 7 for fronts, 2 for ho
 | Tracks are in the order of their keys, and found by counting bits. That also spares a table of 4 bytes a key for each open list. | about 15% of encoding | the view alone, on a busy machine |
 | A cell fills free slots in place, where it copied 1.1 kB of keys for each frame. | not measured apart | |
 
-Together these took only 3 to 7% off a frame in `meridian-benchmarks view`. So nearly all of the gain below is from not tipping.
+Together these took only 3 to 7% off a frame in `meridian-benchmarks view`.
+
+## Result
+
+**The concert still tips.** These are 0e3fcdbf and this choice in turn, once each, on seeds 55020 to 55022. The later build also has other work, and its memory is due to the allocator.
+
+| fans | old: misses, cores, memory | new | cores that the host withheld |
+| --- | --- | --- | --- |
+| 14,000 | 4.2 million; 18.2; 6.0 GB | 3.0 million; 18.3; 3.6 GB | 1.8, 1.7 |
+| 16,000 | 3.0 million; 19.5; 6.7 GB | 1.4 million; 19.8; 4.1 GB | 0 |
+| 20,000 | not run | 5.3 million; 19.7; 4.4 GB | 0.1 |
+
+All were invalid. The one clean run of 14,000 by lot, below, was on another machine, had a step for each missed beat, and has not been repeated. The pool's rule has no gain that was shown by itself.
+
+On 0fa4d7ab, 9,000 fans with `--outfits 10` set up in 14 s, and missed 70 deadlines on 15.0 cores. In the view alone, on a busy machine, a frame of the concert took 50 µs with AVX-512, 59 with AVX2, and 97 with neither.
 
 ## Patches against lots
 
@@ -64,7 +78,7 @@ Each row is one run on seed 55014, with 14,000 fans unless it says otherwise. Al
 | build | misses | servers' cores | bots' | views opened a second | sight lag at p50, p99 |
 | --- | --- | --- | --- | --- | --- |
 | main (ddba26c0) | 315,987; invalid | 18.8 | 7.6 | 11 | 193, 360 |
-| **the choice above, by lot** | **0** | **14.4** | 6.7 | 11 | 102, 171 |
+| **by lot** | **0** | **14.4** | 6.7 | 11 | 102, 171 |
 | with patches | 42,438 | 17.7 | 8.2 | 243 | 124, 259 |
 | with patches, and threads woken as before | 0 | 15.3 | 7.3 | 97 | 101, 175 |
 | with patches, and beats merged as before | 39,550; invalid | 18.3 | 8.2 | 207 | 147, 295 |
@@ -90,6 +104,7 @@ In seven lucks of the simulator's uneven concert, the oldest state was 293, 249,
 
 ## Left
 
+- A pool that is late still wakes all its threads, though they only wait for cores. It should go by how long they have waited.
 - The fronts' pools have the same feedback: their time in the kernel goes from 0.35 cores to 2 when the machine fills.
 - A server's room swings with its overruns. In some runs that sheds 100 views a second, which costs about a core.
 - The region's owner can end with half as many views again as its helpers, and is then the first to be late.
