@@ -39,7 +39,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Groups in a census](census-of-groups.md) | Doubtful records stay in their groups, and only verdicts travel. | the old design fails a random test that the new one passes; one rival argued |
 | [Stored formats](stored-formats.md) | Old log entries are replayed by a frozen copy of the old rules. | argued |
 | [An export of one instant](one-instant.md) | Owners pause for one round trip, and mark their regions. | three rivals argued; the choice is tested |
-| [Restoring an area](restoring-an-area.md) | Each group is deleted at the version that was read, and judged again if it has changed. | argued; the choice is measured |
+| [Restoring an area](restoring-an-area.md) | A region deletes a group only if that still stands in the area. | argued; the choice is measured |
 | [The speed of an import](import-speed.md) | Answers are awaited in order, and objects are sorted through files. | measured |
 | [Retries](retries.md) | Each change carries a timestamp, and regions forget by counting, not by the clock. | argued; the choice is measured |
 | [Pursuit](pursuit.md) | Regions pass a change on after its object, from the first miss. | simulated |
@@ -72,6 +72,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Predicted updates](predicted-updates.md) | Clients keep lists of moving objects, with a predictor for each. | measured |
 | [Neighbourhoods](neighbourhoods.md) | Neighbours take one turn, with a word for each object. It halves the bytes, and costs CPU unless they are dressed. | measured |
 | [Districts](districts.md) | Sixteen cells share predictors, and a row of viewers touches less memory. | measured |
+| [Where the concert tips](where-the-concert-tips.md) | Late pools wake threads that only wait for cores. Lots beat patches in short runs. | measured, in single runs |
 | [Smooth motion](smooth-motion.md) | A glide keeps the pace of its object's versions. | modelled |
 | [Pacing](pacing.md) | A client reports the frames that its game has taken. | measured, one run each |
 | [Merging at the writer](merging-at-the-writer.md) | Without credit, an SDK keeps only each object's newest move. | measured in small, invalid runs |
@@ -97,7 +98,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [What one change costs](cost-of-a-change.md) | Regions and mirrors fetch their memory in bursts, and plain moves have short paths. | measured; four further options are noted |
 | [What a crowded viewer costs](crowded-viewers.md) | A held set crosses fronts packed, and a crowded cell is served in few steps. A move costs half as much, and a frame a sixth less. | measured; five rivals built |
 | [The socket floor](socket-floor.md) | One thread on epoll, woken every 20 ms. | measured |
-| [The fronts' CPU](the-fronts-cpu.md) | TLS records are sealed in place. | measured |
+| [The fronts' CPU](the-fronts-cpu.md) | rustls seals the records, though our own code was 4% cheaper. jemalloc saves memory. | measured |
 | [Sockets](sockets.md) | The kernel gives up on a link after 800 ms. | measured for links, argued for clients |
 | [Finding a server](finding-a-server.md) | A client races its attempts. | simulated |
 | [Sleeps and remounts](sleeps-and-remounts.md) | An SDK replaces a connection that it has not heard for a minute, and never sends a login that was cancelled. | argued; each fault has a test |
@@ -138,6 +139,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [A crowd's feed](feed-tree.md) | Helpers share their events and pass them on in a tree that keeps nothing. New ground comes in slices. | measured against pages; topics argued |
 | [The whole world](whole-world.md) | Distant regions look only at their landmarks, and a slow cluster mirrors no more than it must. | measured; three rivals argued |
 | [Security](security.md) | A player's token names the ids that it owns. | argued; the cost of TLS is measured |
+| [Token keys](token-keys.md) | Whatever may be a public key is never taken for a secret. | argued; each form is a test |
 | [Hostile players](hostile-players.md) | Caps are on by default, one server adds up each player's rate, and no player enlarges a mirror. | argued; the choice is measured |
 | [Observability](observability.md) | The logic keeps plain numbers, which are copied out. | argued; the choice is measured |
 | [The inspector](inspector.md) | The page asks every server, and draws pixels. | measured for drawing, argued for the rest |
@@ -157,7 +159,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [A quarter of the world on separate machines](packets-on-separate-machines.md) | Pings tell when a network is full, and bots can run beside their servers. One run in seven was valid. | measured |
 | [A bench for the whole world](benching-the-whole-world.md) | The checker and the conductor each fit one small machine. | argued; the choice is measured |
 | [The whole world on separate machines](full-size.md) | The first try missed, and found a crash and starved links. A real loss of power lost nothing. | measured |
-| [Cheaper bots](cheaper-bots.md) | They take 80% of the CPU that they did, against a goal of 65%. Most of the rest is the kernel's. | measured |
+| [Cheaper bots](cheaper-bots.md) | They take about 80% of the CPU that they did, against a goal of 65%. Most of the rest is the kernel's. | measured |
 | [Causes of misses](causes-of-misses.md) | Servers record their steps and commits, and the bench infers a late change's way from those. | argued; the choice is measured |
 | [Fuzzing](fuzzing.md) | A peer's commands are checked as they arrive. | argued; the choice is measured |
 | [Mutants](mutants.md) | Types that carry the proof of a write, and tests where mutants survived. | measured, on a sample |
