@@ -47,4 +47,4 @@ and a step that was 250 ms late got logins refused as `BUSY` again. A front now 
 In the rush of 1,500, side by side on a very busy machine, 327 and 542 got in before, and 1,500 and 1,487 after. Those 13 ran out of their 30 s. About 200 logins were still refused once, though the load stayed under half. We didn't trace that.
 
 **Then the newest-first line went.** It let in 1,388 and 1,478, beside 1,500 twice for the servers that had neither change. And it let in 1,354 and 1,500, beside 1,494 and 1,500 for the same code with the kernel's line.
-A lottery leaves some players out until their patience ends, and our SDKs already give their oldest attempt longer. All these rushes took 22 to 32 s on a core that was shared, so they sat at that limit. The rush should be run again on a quiet machine.
+A lottery leaves some players out until their patience ends, and our SDKs already give their oldest attempt longer. All these rushes took 22 to 32 s on a core that was shared, so they sat at that limit. In a later run even the same players over 20 s didn't all get in. The starved cluster again lost no avatar, and its slowest login took 14 s. The rush should be run again on a quiet machine.

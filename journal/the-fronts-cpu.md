@@ -87,7 +87,7 @@ The allocators then ran side by side, three times, all clean. c3ce918c has the s
 | that, with huge pages | 1.10, 1.26, 1.16 | 313, 318, 325 | 1.57, 1.71, 1.60 | 339, 347, 321 |
 | and never giving memory back | 1.08, 1.24, 1.14 | 315, 339, 321 | 1.50, 1.67, 1.62 | 428, 394, 428 |
 
-**We took jemalloc, with small pages.** It saves 14% of the city's memory and 29% of the concert's, and its own thread replaces our calls to give memory back. It needs `make` to build.
+**We took jemalloc, with small pages.** It saves 14% of the city's memory and 29% of the concert's, and its own thread replaces our calls to give memory back. It needs `make` to build. Under `--slow-time` that thread spun, until the preloaded library slowed its wait too.
 mimalloc's older version saved nothing in one run, and nor did a build without its large pages.
 
 Huge pages would be worth their memory, but not their stalls. 02b198a5 makes them on another thread, wherever the heap is three quarters full. On a busy virtual machine that thread took 0.3 s of CPU for about 35 MB, which is some 10 ms a page,

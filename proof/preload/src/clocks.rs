@@ -152,6 +152,21 @@ unsafe extern "C" fn clock_nanosleep(
     }
 }
 
+/// jemalloc's thread sleeps so, and would spin on a deadline that has really passed.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pthread_cond_timedwait(
+    condition: *mut c_void,
+    mutex: *mut c_void,
+    deadline: &Timespec,
+) -> c_int {
+    type Function = unsafe extern "C" fn(*mut c_void, *mut c_void, &Timespec) -> c_int;
+    // A condition doesn't tell which clock it has, but no machine has been up for thirty years.
+    let clock = if deadline.seconds < 1_000_000_000 { CLOCK_MONOTONIC } else { CLOCK_REALTIME };
+    let real = pace().real_deadline(clock, *deadline);
+    // SAFETY: that is the function's type in C, and the pointers mean the same to both.
+    unsafe { original!(c"pthread_cond_timedwait", Function)(condition, mutex, &real) }
+}
+
 #[unsafe(no_mangle)]
 unsafe extern "C" fn nanosleep(time: *const Timespec, left: *mut Timespec) -> c_int {
     unsafe extern "C" {

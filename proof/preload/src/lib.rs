@@ -2,7 +2,7 @@
 //! threads or its disk.
 //!
 //! So the bench can do all that to an unchanged `meridian`, and without root. It is for 64-bit Linux
-//! with glibc, and covers only the calls that Rust's standard library and `mio` make.
+//! with glibc, and covers only the calls that Rust's standard library, `mio` and jemalloc make.
 
 #![allow(unsafe_code, reason = "replacing C functions can't be done without it")]
 
