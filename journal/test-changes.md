@@ -321,6 +321,7 @@ The reading also noted that the check that the farthest events are dropped first
 - `a_group_that_a_census_takes_apart_is_put_together_again` is now `a_group_comes_through_a_census_whole`, with the same steps and assertions.
 - The unit tests of `gait.rs` call `walk` and `teleport` where they called `try_move`, with the same moves and outcomes. The test of a snapshot's parts restores the records alone, and not a whole region.
 - The test of upgrades runs for two formats, and moves only the objects that have no parent. All those of format 1 have none.
+
 ## More attacks
 
 `every_attack_is_played_and_breaks_nothing` plays 34 attacks where it played 23, and now requires the verdict `repelled` of each. It still requires that every flood was welcomed. Attackers now log in as the timed part begins, and not during the warm-up.
@@ -835,6 +836,7 @@ These had no second reading.
 | The index's brute force has each cell's eyes look as one party, and adds parents, margins and all three instruction sets | Stricter. The test of an ancestor among the nearest now uses that same check. |
 | The test of listing a mask is gone, and that of the instruction sets has other operations | The code that they tested is gone. |
 | Three in four of the view's test clients read packed frames, and one in four of the simulator's plain ones | Both kinds are served by default. |
+
 ## Failures that are known at once
 
 A killed server's peers now know within milliseconds ([liveness](liveness.md)), and several stories had relied on the 0.7 s that this took. [The second reading](#the-second-reading-of-the-rewrite) is below.
@@ -941,6 +943,7 @@ a founding folder that was replaced must now exit, and only the new paced walker
 | The checker's rule that a player changes only its own objects now asks who owned the object at the commit | It is as it was for every object on which no change sets a rule. |
 | `view/src/records.rs`: one frame's demand no longer makes a table of records be kept | A table is now kept only while it is wanted more than it changes. The test still holds that a table which is taken up again has no old record. |
 | `vectors.test.ts` expects empty `parcels` and `bans` in each scan | A scan now lists them. The bytes are the same. |
+
 ## Three tests, as the balancer began to count and packets were cut
 
 - `where_most_servers_overrun_only_a_crowd_is_helped…`, in the balancer's `teams`, had a hot spot that only lacked room. [That no longer gets help](needless-helpers.md), so it is now also full. The assertions are the same.
@@ -972,6 +975,7 @@ These were weaker than they had to be, or wrong:
 | D3's story at 3% was part of an expected failure | It must pass. The expected failure plays 2% |
 | D19's story stopped at the first luck that failed | All four must break nothing but `stale`, and the first must be clean |
 | The audit demanded `FORBIDDEN` for a player's change to another's object | It also takes `UNAVAILABLE`, since that object's region now decides. That is looser, as the guide is. It still counts as `Refused` in normal time, and an acceptance is still wrong. A second reading agreed |
+
 ## Parts of a thing on a parcel
 
 The checker takes one more cause for `ON_PARCEL`: the object would hang on a held or ridden thing, of which some part stands on a parcel of others. Seeds 7700014 and 7700069 with `--rules` have such a refusal. [The rule is new](a-games-rules.md#attacks). What it asks of an accepted change is the same.
@@ -1001,10 +1005,6 @@ The test now asserts the child's very place, after two kinds of deletion and two
 | test | as strict? |
 | --- | --- |
 | `bans_hold_through_an_outage_and_are_fetched_afresh_after_a_long_one` names the keepers that run | Yes. It now also asks that bans hold between the pages of a fresh fetch |
-## Hidden data is no longer an expected failure
-
-In `view/tests/view/hidden_motion.rs`, every plot now has hidden data, where only those with prompt viewers did. Each also compares what a moving view hands on, and the answer to a claimed version.
-The starved plots now have a neighbour who sees the layer. Nothing was loosened.
 
 ## TLS records are rustls's again
 
@@ -1027,13 +1027,17 @@ An overload no longer excuses showing an object on a layer that was long revoked
 
 `every_instruction_set_gives_the_same_answers` tested `select`, which is gone.
 It holds the three operations that replace it to brute force.
+
 ## The packed vectors follow the format
 
 The packed stories of `protocol/vectors/frames.txt` were encoded again from the same states, and two were added. The documented first change has 21 bits, and had 22.
 A turn can no longer empty all lists, and `Turns::extend_for` is gone. No server used either, and their assertions went with them.
+
 ## A restored orphan that is put back
 
-In `1006986 --rules`, a census restored a held part without its parent, and the same entry put it back from a parcel. Those are two versions, where the checker allowed one. It now allows two in a world that has parcels. A second reading is still due.
+In `1006986 --rules`, a census restored a held part without its parent, and the same entry put it back from a parcel. Those are two versions, where the checker allowed one. It now allows two in a world that has parcels.
+A second reading found the alarm false, but **the mend wider than its cause**: any restored orphan in such a world may skip one more version, put back or not.
+
 ## Arrivals are timed
 
 `slow_handshakes_are_taken_one_at_a_time_unless_steps_are_slow_too` counts the sockets that a round serves, since there is no allowance left to count. It still has 32 quick handshakes, one slow one, and half a slow step's worth.
