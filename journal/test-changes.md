@@ -1045,3 +1045,10 @@ A second reading found the alarm false, but **the mend wider than its cause**: a
 ## A lent part of a sold object
 
 The checker follows [the new rule](a-games-rules.md#finding-what-one-has-sold). It demanded that such a part comes off at its release. It now demands that it stays on, and that a release which moves it is refused.
+
+## A resent change can be answered in time
+
+In `260000709 --hostile`, a service wrote to a frozen connection for 0.4 s, and then sent all of that again to another server. A forced recovery undid those changes. The old connection then woke, and they were made once more, as [the limits](../docs/concepts/limits.md#data-can-be-lost) allow.
+The checker allowed that only if an answer had taken over 250 ms. The last two changes were sent 0.1 s before their answers, so it called them `replayed`.
+
+It now also allows a change that was sent while a late one of the same writer, to the same object, was unanswered. That is weaker by just those changes. The test keeps its three cases, and gains this one and its near miss.

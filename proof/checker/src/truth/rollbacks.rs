@@ -123,8 +123,13 @@ pub(super) fn lost_attempts(changes: &[Submission], forced: &Span) -> Vec<Submis
 /// The copies that a server may still hold of those `changes` that a recovery has undone. With its
 /// receipt gone, each may be made once more, as if it had been sent then and never answered.
 pub(super) fn stale_copies(changes: &[Submission], commits: &Versions) -> Vec<Submission> {
-    // One that was answered in time was sent only once.
-    let was_resent = |it: &&Submission| it.answered - it.scheduled > DEADLINE;
+    // One that was answered in time was sent only once, unless it followed a late one onto a dead connection.
+    let late = Vec::from_iter(changes.iter().filter(|it| it.answered - it.scheduled > DEADLINE));
+    let was_resent = |it: &&Submission| {
+        late.iter().any(|first| {
+            first.writer == it.writer && (first.scheduled..first.answered).contains(&it.scheduled)
+        })
+    };
     let copy = |change: &Submission| {
         let Answer::Accepted(made) = change.answer else { return None };
         let mut later = commits.range(made + 1..);

@@ -366,17 +366,24 @@ fn a_child_that_is_restored_while_away_catches_up_only_with_what_befell_its_pare
 #[test]
 fn a_change_may_be_made_again_only_if_it_was_resent_and_a_recovery_has_undone_it() {
     const BOX: u64 = 5;
-    for (answered_ms, restored, broken) in
-        [(3000, 1, &[][..]), (2030, 1, &[Replayed]), (3000, 2, &[Replayed])]
-    {
+    for (moves, restored, broken) in [
+        (&[(2000, 3000)][..], 1, &[][..]),
+        (&[(2000, 2030)], 1, &[Replayed]),
+        (&[(2000, 3000)], 2, &[Replayed]),
+        (&[(2000, 3000), (2900, 3000)], 1, &[]),
+        (&[(2000, 3000), (3100, 3200)], 1, &[Replayed]),
+    ] {
         let mut story = street();
         story.write(500, BOX, create(250_000));
-        story.write(2000, BOX, move_to(245_000)).answer = Some((answered_ms, Ok(Version(2))));
+        for (&(sent_ms, answered_ms), version) in moves.iter().zip(2..) {
+            story.write(sent_ms, BOX, move_to(247_000 - 1000 * version)).answer =
+                Some((answered_ms, Ok(Version(version.into()))));
+        }
         let leapt = |version, count| Object {
             version: Version(LEAP + count as u64),
             ..story.version(BOX, version)
         };
-        let [restored, again] = [leapt(restored, restored), leapt(2, restored + 1)];
+        let [restored, again] = [leapt(restored, restored), leapt(moves.len() + 1, restored + 1)];
         let mut story = story.serve();
         story.rollbacks.push((4100, restored.id, Some(restored.version)));
         for (at_ms, object) in [(4100, restored), (4200, again.clone())] {
