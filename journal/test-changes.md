@@ -1052,3 +1052,18 @@ In `260000709 --hostile`, a service wrote to a frozen connection for 0.4 s, and 
 The checker allowed that only if an answer had taken over 250 ms. The last two changes were sent 0.1 s before their answers, so it called them `replayed`.
 
 It now also allows a change that was sent while a late one of the same writer, to the same object, was unanswered. That is weaker by just those changes. The test keeps its three cases, and gains this one and its near miss.
+
+## A second reading of those changes
+
+Each diff was read beside the promise that it checks. The seeds were not played again.
+
+| change | verdict |
+| --- | --- |
+| The two false alarms of `flicker` and `stale` | As strict: each now says what its promise says |
+| The worn key, and timed arrivals | As strict |
+| The fuzzer `tls_records`, and the packed vectors | They lost only the cases of code that is gone. The audit's own decoder gives every new vector's result |
+| A lent part of a sold object | As strict, about a new rule |
+| A resent change can be answered in time | Weaker than it was, and still stricter than the limits, which allow this for any change that a recovery undid |
+| An excuse for a rider whose movement rule had been lifted | **Refused.** It fitted the checker to a fault. The server was fixed, and the excuse taken out |
+
+The tests of three keepers of bans, of hidden data and of picking pieces were not read.
