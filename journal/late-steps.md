@@ -46,6 +46,8 @@ A hiccup adds 20 ms, and then two beats' work at once. In that run a front was 5
 
 Each step then has half as many frames again, which takes back what the shorter wait gave. The median didn't fall at all.
 
+840fb2cc has three more cures behind switches: more threads for every batch, more only while a thread is late, and a step of its own for each missed beat. **None has been judged.** The machines were too busy in every run.
+
 ## Overload: trials that failed
 
 Each rise in a client's patience costs a message to every client. On the same 60 seeds, of which one pauses for over 5 s:

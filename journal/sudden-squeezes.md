@@ -93,7 +93,7 @@ Commit aa88b21f has each rule behind a switch. The fresh seeds are the first 36 
 The last rule but one would also have let both kept seeds pass, but made most fresh seeds worse. C needs a second kind of step, and changed few seeds. Only A is a clear gain, and seed 33 needs B too.
 **Seed 33 passes by 67 ms, and any rule moves it by more than that.** Its cause is still D3. Nothing here has been measured on real processes.
 
-## Relayed frames go first
+## Relaying frames early
 
 A change to the views' cadence, since taken out, moved seed 33 to 5.6 s. A walker's view opens on another server, and both fronts take about a second over a step. A frame waited for the end of a step at each of them.
 
@@ -107,12 +107,12 @@ A change to the views' cadence, since taken out, moved seed 33 to 5.6 s. A walke
 | `seldom2`: frames at most every 1.5 s at the full stretch | 5.17 | 4.52 | 6.44 | 4.11 | 11.1 | 6 |
 | `hurry`: the views step on every cue for 2.5 s after a view opens | 5.61 | 4.41 | 6.27 | 3.93 | 10.6 | 5 |
 | `peers`: a late front hears other fronts again after its clients | 4.92 | 4.44 | 6.27 | 3.85 | 8.3 | 5 |
-| **`peers` and `moves`: it then also passes on its views' frames for other servers** | 4.44 | 4.39 | 6.27 | 3.79 | 8.3 | 5 |
+| `peers` and `moves`: it then also passes on its views' frames for other servers | 4.44 | 4.39 | 6.27 | 3.79 | 8.3 | 5 |
 
-The rule above that made most seeds worse took all of the views' frames at that point. This one leaves those of the server's own clients where they were.
+The rule above that made most seeds worse took all of the views' frames at that point. The last one here leaves those of the server's own clients where they were.
 
 **It helps only a view that moves.** On 35 more such seeds, from 9820000 on, the mean was 3.48 s without it and 3.47 with it, the longest 7.5 and 7.9 s, and seven were over 5 s either way.
-With the old cadence, seed 33 passes by 455 ms, where it passed by 67.
+With the old cadence, seed 33 passes by 455 ms with it, and by 67 without. That was too little for another mechanism. 6a54b525 has it for real servers too, and it was taken out.
 
 **A wrong guess** was that hosts are what a deep squeeze waits for. In these seeds the rule that spares them changed next to nothing.
 

@@ -1068,3 +1068,11 @@ Each diff was read beside the promise that it checks. The seeds were not played 
 | An excuse for a rider whose movement rule had been lifted | **Refused.** It fitted the checker to a fault. The server was fixed, and the excuse taken out |
 
 The tests of three keepers of bans, of hidden data and of picking pieces were not read.
+
+## A starvation in which no login is refused
+
+`logins_are_taken_again_two_seconds_after_every_server_was_starved_for_one` read a counter that exists only once a login has been refused, and so panicked in a run with no refusal.
+In luck 2 the starved fronts got no Greeting out until their CPU was back, so the Hellos came after the overload, and were rightly admitted.
+Our first guess was that those fronts should have refused them. A rule that refuses logins while a step is overdue changed nothing, and was taken out.
+
+The story now plays four lucks, and not three. Each must refuse nobody after the 2 s, and three of them must still refuse somebody before.

@@ -87,11 +87,6 @@ impl Overload {
         self.level == OverloadLevel::PushingBack && self.load() >= PUSHING_BACK_FROM
     }
 
-    /// Whether no step has begun for as long as those of a server that is far behind take. The load shows that only two steps later.
-    pub fn is_step_overdue(&self, now: Moment) -> bool {
-        self.last_step.is_some_and(|then| Load::of(now - then, self.step) >= Load::FAR_BEHIND)
-    }
-
     /// Whether anything has had to give way.
     pub fn is_overloaded(&self) -> bool {
         self.level > OverloadLevel::None

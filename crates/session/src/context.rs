@@ -66,8 +66,6 @@ pub struct Context<'a> {
     pub is_late: bool,
     /// Whether steps are so slow that every writer counts as pushed back.
     pub is_slow_to_read: bool,
-    /// Whether most servers are far behind, and this one is too, though its load may have yet to show it.
-    pub is_swamped: bool,
 }
 
 impl Context<'_> {

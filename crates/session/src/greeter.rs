@@ -135,7 +135,6 @@ fn refuses_logins(near: Option<Place>, lot: u64, cx: &Context) -> bool {
     let view_server = near
         .and_then(|place| cx.balancer.presence_of(cx.balancer.routes().server_for(place, lot)?));
     cx.balancer.is_cluster_full()
-        || cx.is_swamped
         || cx.overload >= OverloadLevel::RefusingLogins
         || view_server.is_some_and(|it| it.refuses_logins)
 }

@@ -100,8 +100,6 @@ impl<O: Outlet> Parts<O> {
             overload: self.overload.level(),
             is_late: self.overload.load() > Load::FULL || self.timeouts.stretch() > 1.0,
             is_slow_to_read: self.overload.is_slow_to_read(),
-            is_swamped: self.timeouts.stretch() >= Load::FAR_BEHIND.stretch()
-                && self.overload.is_step_overdue(self.timeouts.real_now()),
         };
         act(&mut self.sessions, &mut context)
     }

@@ -197,7 +197,7 @@ fn a_cluster_with_no_room_refuses_logins_and_keeps_its_promises_to_those_who_are
 
 #[test]
 fn logins_are_taken_again_two_seconds_after_every_server_was_starved_for_one() {
-    (0..3).into_par_iter().for_each(|luck| {
+    let refusals = Vec::from_par_iter((0..4).into_par_iter().map(|luck| {
         let mut scenario = script(FANS_ALONE, luck);
         scenario.roles.iter_mut().for_each(|role| role.gives_up = true);
         let [measured, from, until, over] =
@@ -211,8 +211,11 @@ fn logins_are_taken_again_two_seconds_after_every_server_was_starved_for_one() {
         simulation.measure(measured..after_opening(DOORS_OPEN_MS + 3900));
         let [refused, in_all] = [over, scenario.quiet].map(|then| {
             simulation.play_until(then);
-            simulation.coverage[GAVE_UP]
+            simulation.coverage.get(GAVE_UP).copied().unwrap_or(0)
         });
         assert_eq!(refused, in_all, "luck {luck}: {scenario}");
-    });
+        refused
+    }));
+    // If no Greeting leaves until the servers are well again, there is no login to refuse.
+    assert!(refusals.iter().filter(|it| **it > 0).count() >= 3, "refused {refusals:?}");
 }
