@@ -1076,3 +1076,9 @@ In luck 2 the starved fronts got no Greeting out until their CPU was back, so th
 Our first guess was that those fronts should have refused them. A rule that refuses logins while a step is overdue changed nothing, and was taken out.
 
 The story now plays four lucks, and not three. Each must refuse nobody after the 2 s, and three of them must still refuse somebody before.
+
+## A kept seed of D2 fails again
+
+`400030935 --tumble` passed at 0e3fcdbf, is now up to 46 ms late, and is in `known-failures.txt`. We didn't find which change altered its course.
+Objects 1 and 5 are each hung on the other's group, in a burst of changes. The gateway's trace shows them passing each other on the way several times, so one attachment takes 215 ms. That is [D2](bugs/d2-mutual-attachments.md), for which the seed was first kept.
+Having the group in the lower region give way after any visit in vain cut the slowest answer from 334 to 234 ms. The seed still failed, so that was left out. The bug is not fixed.
