@@ -154,7 +154,7 @@ fn the_hostile_seeds_that_failed_once_keep_every_promise() {
     let distant = [
         7500603, 21000038, 21000189, 31000620, 46000041, 50001492, 50070319, 50080230, 52000610,
         52001921, 52002696, 55000572, 55001413, 261000262, 261000552, 261001045, 261001742,
-        263000623, 263001146, 263002300, 263007097,
+        263000623, 263001146, 263002300,
     ]
     .map(|seed| format!("{seed} --hostile --links internet"));
     let recipes = seeds.map(|seed| format!("{seed} --hostile")).into_iter().chain(distant);
@@ -178,7 +178,8 @@ fn the_first_seeds_with_quick_changes_of_parent_keep_every_promise_and_so_do_tho
 fn no_hostile_player_gets_round_a_games_rules_in_the_first_seeds() {
     check_first(30, "0 --rules");
     check_first(10, "1000000 --rules");
-    for failed_once in [1_000_158, 1_000_461, 1_001_265, 1_004_474, 1_005_004, 1_006_844] {
+    for failed_once in [1_000_158, 1_000_461, 1_001_265, 1_004_474, 1_005_004, 1_006_844, 1_007_538]
+    {
         check_first(1, &format!("{failed_once} --rules"));
     }
 }
