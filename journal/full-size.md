@@ -1,5 +1,7 @@
 # All of Meridian Reach, on separate machines
 
+We have tried twice, and no run at full size was valid or kept its deadlines. [The second try](#the-second-try) is of the finished code.
+
 ## The questions that one machine can't answer
 
 1. Does a real loss of power, which drops what wasn't synced, lose an acknowledged change? Our other tests only imitate it. Five small machines answer that, and rehearse the scripts for the next.
@@ -165,3 +167,59 @@ It cost 12 core-hours, and played `city --side 8 --links 40 --wobble 20`. [The b
 - A script's avatars can be counted by server beforehand, so the busiest servers can be given the best machines.
 - A concert's fans were all dealt to its owner's machine. They are now dealt to all.
 - Once, clients of one helper waited 1 to 2 s while no thread stalled and no ping was slow. They had crossed the network, and the server paced them. We suspect lost packets, and didn't count those.
+
+## The second try
+
+**Both runs were invalid, and the city missed more deadlines than in the first try.** No server crashed, no change was lost, no avatar lost its session, and no witness was sent a wrong state.
+[The manual](../docs/testing/benchmarks.md#the-full-size) has the main figures.
+
+It was 1813026d, on the fresh seed 480139833. We started 299 machines, probed each for 12 s, and gave the best 256 a server each: 4 cores up to about 1,250 viewers, 5 up to about 1,800, and 8 beyond.
+It cost 285 core-hours, of which 117 went on starting and probing. Every log of the city was searched for panics. Of the concert's, most were not kept, and we rely on the bench's watch for servers that end.
+
+| | the city | with the concert |
+| --- | --- | --- |
+| `late`; `leaked`; `stale` | 42,691; 44,051; 2,574,318 | 646,465; 654,666; 10,830,409 |
+| witnesses that had any, of 1,024; the median of their counts | 856; 25 | 1,024; 2,886 |
+| the longest pause | 26 s | 47 s |
+| uncrowded witnesses' sight lag at p50, p99 | 113, 1,824 ms | 162, 3,901 ms |
+| helpers named, set-up included; views moved without their avatars | 22; 19,072 | 279 or more; 50,929 |
+| machines that lost over 2%, 10% and 15% of their CPU | 80, 14, 8 | 193, 25, 10 |
+| packets a second on the median machine, and on the busiest | 11,500; 113,600 | 25,400; 87,300 |
+| machines that were full for over 5% of the time | 9 | 145 |
+| CPU from outside, on the median machine and the busiest server's | read too late | 45%; 71% |
+
+Misses went on before, during and after the faults, so **neither run shows what a failover costs**. `city --side 8` on 16 of the same machines was valid and clean. The full city took 1.23 times its cores for each viewer, where the goal is 1.15. That compares a run with faults to one without.
+
+### The city: two machines had 94% of the misses
+
+Neither lost over 2% of its CPU, so stolen time was not the cause.
+
+**Server 22 had the long ones, and 14% of all.** Its land has 3,761 avatars, over three times the median. We had given its machine nine workers, so they logged in several times as fast as elsewhere. It named four helpers within its first second.
+It went on naming them, up to 14, while its front was a third busy, and kept only 720 to 950 views. So its region was treated as a crowd throughout. [The new rule](needless-helpers.md#what-the-full-size-showed) lets a rush lapse only under two and a half times the typical weight.
+Its other 3,000 bots crossed the machine's network, at up to 141,000 packets a second. That network was full all the time, and also carried the owner's log and feeds. The three worst misses were of its regions, and the bench puts 9 to 21 s of each down to committing.
+The server was never found slow, and we don't know why not.
+
+**Server 128's machine had 80%.** It played 103 of the witnesses, where the mean machine has four, so the run's shares overstate what the mean viewer met. None of the three worst misses of any second came out at that server.
+It had 1,340 viewers, and overran 50 to 97% of its steps in the last 15 s. It got no help, since help goes by weight. All those witnesses shared one worker, and five cores with the server. Some worker was behind for 10% of the time, and the figures don't say which.
+So we can't tell that server's lateness from its bots'. We sized machines by viewers, and should have counted sets and witnesses too.
+
+Leaving out those two, and the 15 others that were full or lost over 10%, as witness's machine and as owner, **19,932 misses remain**. We have not traced those.
+Two servers were found slow and rested. One was on a machine that had passed the probe, and then lost 64% of its CPU. That alone made the run invalid.
+
+Four servers named helpers, where 13 and 15 had before. The two that did so under load kept at least 62% and 70% of their views, so shedding in rounds seems to work.
+
+### The concert: a team that never stopped growing
+
+The crowd's first owner was found slow two seconds into set-up, and rested. So **the server that we killed no longer owned the crowd**, and that goal is still untried.
+
+One decider then named 152 helpers within eight seconds, and 69 more as the fans began to move. 160 to 197 servers mirrored the crowd in the timed part, and 253 by the end. By its weight, a few dozen should do.
+A team asks for more helpers while its members' room adds up to less than nothing. Here every member was also letting in its own city's players, and taking in a mirror of 70,000 objects. So we believe that each new helper added to the want. Nothing ties a team's size to its crowd's weight, and clusters of 8 to 24 servers had hidden that.
+
+The owner's host was 85 to 99% busy from the warm-up on, and the region changed hands again and again. Its changes were answered up to 36 s late, and the backlog took 40 s to clear. The median machine's packets doubled, and the rest of the city was late too.
+
+### What the next try should do
+
+1. Bound a team by its crowd's weight, at about two helpers for each typical server's worth. Rehearse the concert on 64 thin servers first, which would probably have shown this.
+2. Let a crowd lapse whenever it is under five times the typical weight and its server has room for it.
+3. Log in at the same pace on every machine, and give a machine its cores and workers by its witnesses too.
+4. Use machines with cores of their own. Among 256 shared ones, a few go bad within minutes of any probe.

@@ -45,7 +45,7 @@ The longest pause of six players who are 40 ms away, in milliseconds, in the sim
 | 36 | 242 | 562 | 562 | 722 |
 | 256 | 252 | 652 | 653 | 733 |
 
-The run on 1,000 servers was stopped before its end, so that size is not measured.
+On 1,000 simulated servers, shortly before dcd40ab8, a kill paused players for 261 ms and a freeze for 657 ms. Each is one run, which took over an hour and 6 GB. We stopped the two other faults before their end.
 
 Over 150 seeds from 8800000, the median pause after one machine's failure fell from 773 ms to 387 ms.
 
