@@ -123,3 +123,10 @@ These remain. They are sorted by what their histories show, and their causes are
 | 642253, 2042448, 2049211, 2061995, 2065217, 2086177 | Emitter and viewer are in one group, and one of them changes its offset, rotation or parent around the emission. The view then can't tell how far apart they were, since an event carries only a place in the world. It would need the emitter's place in its group, and the viewer's at that stamp |
 | 2029610, 2090315 | The frame dropped events for the budget, and said so. The checker doesn't accept that the missing one was among the farthest. Either the view or the checker may have the distances wrong |
 | 650390, 2084107 | Not looked into |
+
+## An event from beyond a mirror's reach
+
+In `263400021 --hostile --links internet`, a viewer heard an event with a radius of 137 m from 211 m away. After a stop, its object went through 35 versions in 30 ms, and out of the mirror's reach. The viewer had just teleported.
+
+An event may be judged from a deleted object's last state, if the mirror was *in step* with it when the event came. That test read the latest news of the object. But an object that has left the mirror keeps its old state, whatever news follows, and the event was judged from there.
+A mirror is now in step only with what it holds. `an_event_from_beyond_the_mirrors_reach_does_not_carry_from_where_its_object_was_last_mirrored` failed before.

@@ -478,7 +478,8 @@ impl View {
     /// Keeps an event that takes so many `bytes`, with what must be known of the mirror at this moment.
     fn log_event(&mut self, id: ObjectId, bytes: usize, event: Emitted, is_repeat: bool) {
         self.horizon = self.horizon.max(event.order.stamp);
-        let pose = self.observe(id).and_then(|it| it.pose);
+        // News of one that has left the mirror doesn't reach the state by which its events would be judged.
+        let pose = self.get(id).and(self.observe(id)).and_then(|it| it.pose);
         let is_in_step =
             pose.is_some_and(|it| (it.place, it.size_mm) == (event.pose.place, event.pose.size_mm));
         let is_newest =

@@ -154,7 +154,7 @@ fn the_hostile_seeds_that_failed_once_keep_every_promise() {
     let distant = [
         7500603, 21000038, 21000189, 31000620, 46000041, 50001492, 50070319, 50080230, 52000610,
         52001921, 52002696, 55000572, 55001413, 261000262, 261000552, 261001045, 261001742,
-        263000623, 263001146, 263002300,
+        263000623, 263001146, 263002300, 263400021,
     ]
     .map(|seed| format!("{seed} --hostile --links internet"));
     let recipes = seeds.map(|seed| format!("{seed} --hostile")).into_iter().chain(distant);

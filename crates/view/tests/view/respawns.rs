@@ -148,3 +148,21 @@ fn a_viewer_that_has_missed_frames_is_a_latecomer_to_the_new_life_but_not_to_the
     stage.step([&mut client]);
     assert_eq!(Vec::from_iter(client.heard.iter().map(|(_, payload)| payload[0])), [10]);
 }
+
+#[test]
+fn an_event_from_beyond_the_mirrors_reach_does_not_carry_from_where_its_object_was_last_mirrored() {
+    let (mut stage, mut client) = scene();
+    let (id, mut cry) = (ObjectId(MONSTER), stage.emission(MONSTER, 10, Some(30_000)));
+    (cry.pose.place, cry.origin.version) = (east(-20), Version(3));
+    let news =
+        |version, pose| Observation { version: Version(version), pose, ..Observation::of(None) };
+    stage.put(AVATAR, east(80));
+    stage.step([&mut client]);
+    stage.remove(MONSTER);
+    assert!(stage.view.remove_again(id, news(3, Some(cry.pose)), Stamp(10)));
+    stage.view.hear(id, cry, true);
+    assert!(stage.view.remove_again(id, news(4, None), Stamp(10)));
+    stage.put(AVATAR, east(20));
+    stage.step([&mut client]);
+    assert_eq!(client.heard.len(), 0);
+}
