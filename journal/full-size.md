@@ -219,7 +219,7 @@ The owner's host was 85 to 99% busy from the warm-up on, and the region changed 
 
 ### What the next try should do
 
-1. Bound a team by its crowd's weight, at about two helpers for each typical server's worth. Rehearse the concert on 64 thin servers first, which would probably have shown this.
+1. See whether bounding the team is enough. It may now have 32 helpers, or two for each typical server's worth. That was added after these runs, and only a unit test holds it, in which 255 were enlisted before. Rehearse the concert on 64 thin servers first, which would probably have shown this.
 2. Let a crowd lapse whenever it is under five times the typical weight and its server has room for it.
 3. Log in at the same pace on every machine, and give a machine its cores and workers by its witnesses too.
 4. Use machines with cores of their own. Among 256 shared ones, a few go bad within minutes of any probe.

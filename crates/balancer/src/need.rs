@@ -25,6 +25,10 @@ const HOT_SPOT_PERCENT: u64 = 150;
 /// more than a few friends who arrive together.
 const TYPICAL_OVER_RUSH: u64 = 8;
 const LEAST_RUSH: u64 = 4 * OWN_WEIGHT as u64;
+/// A team may have so many helpers for each typical server's worth of its views.
+const HELPERS_FOR_TYPICAL: u64 = 2;
+/// It may have so many in any case, since a rush has yet to show its weight.
+const HELPERS_FOR_ANY: u64 = 32;
 /// A front that is this busy is as good as full.
 const FULL_FRONT: Load = Load(85);
 
@@ -104,6 +108,13 @@ impl Peers {
         let is_rush = new_weight >= least_rush.max(self.typical_growth.saturating_mul(2))
             && now >= self.recovers_until;
         weight / CROWD_OVER_TYPICAL > self.typical_weight || weight > self.total_weight || is_rush
+    }
+
+    /// The most helpers that views of this `weight` can need. Taking in a crowd's mirror uses up a new helper's
+    /// room, so a team that went only by its room could enlist the whole cluster.
+    pub fn most_helpers(&self, weight: u64) -> usize {
+        let most = weight.saturating_mul(HELPERS_FOR_TYPICAL) / self.typical_weight.max(1);
+        most.max(HELPERS_FOR_ANY) as usize
     }
 
     /// Whether this server has been full for longer than a busy neighbour's hiccup lasts. Beside a

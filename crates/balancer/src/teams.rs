@@ -177,10 +177,11 @@ impl Teams {
             true => self.peers.would_help_crowd(now, weight, !helpers.is_empty()),
             false => self.peers.would_help_hot_spot(now) && !self.shedding.is_paused(),
         };
-        let new = match would_help {
+        let mut new = match would_help {
             true => self.recruit(region, team.room, (me, &helpers), heard),
             false => Vec::new(),
         };
+        new.truncate(self.peers.most_helpers(weight).saturating_sub(helpers.len()));
         // The others carry a slow server's work while it rests, and have little room for moving views.
         let is_one_resting = heard.values().any(|it| it.health == Health::Slow);
         let calm = if is_one_resting { timing::FIRST_REST_WHEN_SLOW } else { timing::HELPER_CALM };

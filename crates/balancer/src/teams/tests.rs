@@ -83,6 +83,21 @@ fn a_team_that_is_swamped_more_than_doubles() {
 }
 
 #[test]
+fn but_in_a_large_cluster_it_grows_no_further_than_its_crowds_weight_warrants() {
+    let helpers = |own_weight| {
+        let mut stage = Stage { own_weight, ..Stage::new(-50) };
+        let idle = stage.heard[&ServerId(1)].clone();
+        stage.heard.extend((10..256).map(|id| (ServerId(id), idle.clone())));
+        for _ in 0..10 {
+            stage.review(1);
+            stage.help(100, -50);
+        }
+        stage.review(1).len()
+    };
+    assert_eq!([10, 20].map(helpers), [32, 40]);
+}
+
+#[test]
 fn servers_that_are_no_better_off_are_not_asked_however_many_are_needed() {
     let mut stage = Stage::new(-50);
     stage.heard.range_mut(ServerId(1)..ServerId(9)).for_each(|(_, it)| it.room = Room(-40));
