@@ -1,5 +1,7 @@
 # The independent check of 0.2.0
 
+[The last check](#the-last-check-on-1813026d), of the code as it was released, is at the end. It lost nothing and found no wrong answer. Some deadlines were missed.
+
 ## Method
 
 The goals, the README, the changelog and the manual were compared with [the 128 promises of 0.1.0](verdicts.md). Most pages under `concepts`, `operating` and `start` were read whole, and those under `building` and `reference`
@@ -178,3 +180,85 @@ These ran beside the project's tests, so the cores were often full, and there wa
 **The fleet's cost didn't show at a smaller size.** In three pairs of `fleet --scale 0.3 --servers 3 --seconds 10`, 0.1.0 took 2.36, 2.36 and 2.38 cores, and these servers 2.39, 2.31 and 2.39. Their first run missed deadlines beside a build.
 
 **A guess about the third more packets between servers:** with the dial back, two servers may each send on a different connection, so that acknowledgements no longer ride with data. It has not been tested.
+
+## The last check, on 1813026d
+
+Each run that judges deadlines had four cores, and its disks in memory. The scripts shared eight, but for three that had four to themselves.
+The outside checker runs `restore-directory` in `directory`, and keeps the record of every run with an alarm. Its rules are unchanged.
+
+### Promise by promise
+
+*Held* means that no run broke it, which is no proof.
+
+| promise | checked by | verdict |
+| --- | --- | --- |
+| `lost`, `two_owners`, `replayed` | both | Held in 70 million changes. One false alarm |
+| `order`, `stream`, `diverged` | both | Held |
+| `wrong_state`, for plain and packed frames, and outfits | both; packed frames and outfits only by the audit's own decoder | Held. One false alarm |
+| `flicker` | both | Held. One false alarm, and one lost child that left with its deleted parent, as it may |
+| Answers, reads, closes, events and hidden layers | both | Held. One false alarm |
+| `exceeded`: owners, reserved fields, a speed of 0, a parcel | the audit | Held, in 4,400 changes that were allowed and over 1,000 that were refused |
+| A ban ends sessions within 2 s, and no server forgets it | the audit | Held. It was broken on 0e3fcdbf |
+| Calls and messages arrive at most once, in order, and as their outcomes say | the audit | Held in 15,000 calls |
+| An export is one instant. A drill can't reach the live world. Retries last for ten minutes | scripts | Held |
+| A cluster recovers by itself | both | Held, but for [the known wait after a power cut](bugs/power-cut-waits-for-all.md) |
+| Deadlines hold again 5 s after a fault | the audit | Held through all 25 faults. The last excuse was needed after 1.9 s |
+| `late`, `leaked`, `stale`, for players nearby | the outside checker | **Missed** twice in each of two runs, and in a third as the checker itself stalled |
+| The same, for players 80 to 120 ms away | the outside checker | **Missed in six runs of seven** |
+| A drain misses no deadline | both | Held for players nearby. **Missed** at 80 ms, when two servers of five were drained together |
+| `refused` | both | Held |
+| Near objects never pause for over 5 s in an overload | the outside checker | **Missed** in two runs of three: [an open bug](bugs/d3-overload-freezes-near-objects.md) |
+| An overload ends no avatar | the outside checker | Held in those three. The run on one core that [once broke it](independent-check.md#those-alarms-traced) was not repeated on this commit |
+| Featured objects, less detail, speeds above 0, what is carried onto a parcel, an area's restore | neither | Not checked from outside |
+
+### The audit
+
+All three runs had `--tls --viewers 100 --objects 1500`.
+
+| run | seed | result |
+| --- | --- | --- |
+| All 25 faults: 1.9 million changes | 4181503086 | All 19 results that must always hold, and all 8 deadlines |
+| One founder, six servers in three domains, and the five faults that bring old things back | 2810883846 | All 19. Deadlines were not judged |
+| `--crowd 1500 --fans 60`, with a kill, a pause and a wipe: 20 million predicted updates | 1815334788 | The same |
+
+### The outside checker
+
+All 37 plans ran. These 25 raised no alarm, and `corrupt` caught all its 38 corruptions: `join-faults` (589781471), `disks` (521601124), `processes` (3580266751), `blackouts` (263759400), `planned` (2651020643), `partitions` (364709445), `storm` (1770871762), `two-down` (4274673201), `directory` (2651885801), `calm` (1396845461), `corrupt` (3005061269), `drain-faults` (667195970), `roll` (90720538), `lost-old` (4284213889), `lost-empty` (3283102669), `calm-120ms` (2989090418), `storm-lose` (2769264991), `racks` (449115696), `reconnects` (1261849896), `bad-disks` (2500908528), `catchup` (2010177156), `two-slow` (2235561183), `two-down-long` (1403891214), `slow-disk-kill` (3995115867), `calm-loose` (2402055859).
+
+| run | seed | alarms | what the record shows |
+| --- | --- | --- | --- |
+| `storm-dense` | 836696590 | `lost` 1, `wrong_state` 314, and 128 others | **False.** Every traced one is about one crate. It was hung on a vehicle as that was deleted, created again, and deleted with its children. The checker took it to have gone with the second life. Its place fits only a ride on the first, whose plain deletion let it off |
+| `processes-80ms` | 3758456439 | `flicker` 6, `stale` 2 | With two servers down, a lost child left in the frame of its deleted parent. Another parent stood still for 2.7 s and then left with a child, which fits [D21](bugs/d21-parent-stands-still-for-a-lost-child.md) |
+| `planned-80ms` | 1837669113 | 26,190 misses | **The servers.** All came within 2 s of draining two servers together. The worst was 851 ms, with cores to spare. The cause was not found |
+| `squeezed`, `starved` | 3488346799, 3724313236 | `paused` 467 and 62 | For up to 16.8 and 8.4 s |
+| `disks-120ms` | 2288367590 | 9,746 misses | 9,312 came as the checker stalled for 148 ms. The other 434, of up to 321 ms, were not traced |
+| `planned-loose-120ms` | 2399492634 | 775 misses | Up to 329 ms. All but 22 came as the checker stalled |
+| `calm-loose-120ms`, `partitions-120ms` | 2245458330, 2405029952 | 9 and 5 misses | At most 10 ms late, in one second each |
+| `split` | 1227712576 | `late` 2 | A nested part took 307 ms to create, as the split healed |
+| `odd-faults` | 801187835 | `stale` 2 | A crate was 2.3 s old while links kept being reset. Not traced |
+| `power-cut` | 1250736740 | `stopped`, and 2,373 misses | The known wait. The misses came as the checker stalled for 128 ms, on other cores that were shared. A first run has no verdict, since an addition of ours to the checker ran out of memory |
+
+We played the drains of `planned-80ms` three more times, beside two runs of 0.1.0. The machine was full by then, so all five missed many deadlines, and say nothing about which release is later.
+
+Four plans also ran on a slightly earlier build, on busy cores. They missed deadlines, and `two-slow` (1960837880) reported `lost=1`. That was [the known false alarm](independent-check.md#the-joins-lost-nothing) about a rider whose vehicle is deleted.
+
+### Scripts of old bugs
+
+**118 of 123 pass unchanged**, with the six that wait out the retry limit, and the rush of handshakes. The C library was from a slightly earlier commit.
+
+- `flipped_ledger_spreads`, `later_recovery_overruled` and `stale_ledger_reuses_id` empty the directory. They pass once they run `restore-directory --without-missing`.
+- `power_cut_waits_for_all` shows the known wait.
+- `stopped_region_starves_new_views` finds no placement of the shape that it needs, and proves nothing.
+
+A rehearsal ran five scripts at a time on four busy cores, with an earlier build. Three scripts then missed their times. In a fourth, `every_close_is_normal`, the server never listened. Its log was not kept, and other tests were taking ports in that range.
+
+### As a new user
+
+These followed the manual, outside the checkout, with the packed TypeScript SDK. All worked.
+
+- `meridian up`, the README's client, and all 16 other JavaScript programs of the guides for building a game.
+- Six servers with TLS and tokens, and a small game of coins with calls, a reserved score and a parcel, while a server was killed.
+- A restore drill beside that cluster. Its export was the live one, byte for byte.
+- An upgrade of three servers from 0.1.0, with 400 objects. The exports before and after had the same objects, and 0.1.0's SDK went on working.
+
+`cargo install --locked --git` worked on 274daa6a, which is before the allocator changed. It was not repeated.

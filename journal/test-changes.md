@@ -1089,3 +1089,5 @@ Having the group in the lower region give way after any visit in vain cut the sl
 
 A player who is 200 ms away logs in four times in one message. That also has a change which names a parent, and so waits for the player's view. A move of the same object waits behind it.
 A session asks its view nothing until that has written a frame, which costs a further round between them. Asking a view that is still opening should cure it, and has not been tried.
+
+A second reading found the story of the starvation as strict as it was. It found that listing `400030935` and `263007097` asks less: both are misses that nobody has fixed.
