@@ -239,6 +239,7 @@ All 37 plans ran. These 25 raised no alarm, and `corrupt` caught all its 38 corr
 | `power-cut` | 1250736740 | `stopped`, and 2,373 misses | The known wait. The misses came as the checker stalled for 128 ms, on other cores that were shared. A first run has no verdict, since an addition of ours to the checker ran out of memory |
 
 We played the drains of `planned-80ms` three more times, beside two runs of 0.1.0. The machine was full by then, so all five missed many deadlines, and say nothing about which release is later.
+Later, with four cores to itself for each run, 0.1.0 held twice. 1813026d held once, and had 3 `stale` once. So the burst of misses has been seen in only one run of three.
 
 Four plans also ran on a slightly earlier build, on busy cores. They missed deadlines, and `two-slow` (1960837880) reported `lost=1`. That was [the known false alarm](independent-check.md#the-joins-lost-nothing) about a rider whose vehicle is deleted.
 
