@@ -275,3 +275,19 @@ The simulator played 9,400 new seeds on 1813026d, about equally many of five kin
 | `263400575 --hostile --links internet`, 10000000000300124, 10000000000300251, 10000000000301375 | Each only missed deadlines. None was traced |
 
 The servers' other change since 1813026d is [the bound on a crowd's team](full-size.md#what-the-next-try-should-do), which alters nothing on 33 servers or fewer.
+
+### With both changes
+
+2f53e54f has the servers as they are released. It was built in a fresh clone, where the demo ran. The audit kept all 19 results and all 8 deadlines through its 25 faults.
+
+The simulator played 11,600 more seeds of the same five kinds. Ten failed, and **none of those is fixed**. Each verdict rests on reading the seed's record or log, and no test confirms it.
+
+| seed, with `--hostile` | alarm | what the record shows |
+| --- | --- | --- |
+| `263405739 --links internet` | a false refusal | **The servers.** A holder's two resent changes got `NOT_IN_CONTROL` in its own term. They were numbered between two changes that were rightly refused so, and one receipt stands for such a whole run. They never took effect, and the true code was `UNAVAILABLE`. The receipt can't tell them from changes that named a term too early |
+| `263405455 --links internet` | a false refusal | **Not settled.** During a forced recovery, a player was `FORBIDDEN` a layer that its token has. Another session had its avatar for a moment |
+| 5400705761 | `flicker` | **Not settled.** 3.7 s into a split, a child left a subscriber's set just after its former parent was deleted and created again. That looks like a lost child, which may leave |
+| `263406323 --links internet` | `flicker` | Probably false. The object was deleted and created again within one entry, and a later forced recovery hid that deletion from the checker |
+| 5400705458 | never came to rest | A region was moving back to servers that had rested, and finished a second after the limit |
+
+The other five only missed deadlines: 10000000000304043, 10000000000304759, and with `--hostile --links internet` 263405299, 263405991 and 263406134.
