@@ -5,11 +5,10 @@ use std::{fmt, time::Duration};
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation, errors::ErrorKind};
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::{Grant, disguise, signature};
+use crate::{Grant, KeyError, signature};
 
 /// A login service whose clock is this far ahead still makes tokens that work at once.
 const SKEW_S: u64 = 60;
-const MIN_SECRET_BYTES: usize = 32;
 
 /// What a token says, apart from the world that it is for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,22 +47,6 @@ pub enum Rejection {
     Expired,
 }
 
-/// Why a key can't be used.
-#[derive(Debug, thiserror::Error)]
-#[allow(missing_docs, reason = "each message is its own documentation")]
-pub enum KeyError {
-    #[error("a shared secret needs at least {MIN_SECRET_BYTES} bytes")]
-    Short,
-    #[error("a key in PEM must be a public key for RSA, P-256 or Ed25519")]
-    NotPublic,
-    #[error(
-        "it holds a key in some other form, and is no shared secret; give the public key in PEM"
-    )]
-    NotPem,
-    #[error("a public key can't sign; tokens for it come from whoever holds the private key")]
-    CannotSign,
-}
-
 /// A key that tokens are signed with. Each is good for one algorithm, whatever a token claims.
 #[derive(Clone)]
 pub struct TokenKey {
@@ -73,25 +56,13 @@ pub struct TokenKey {
 }
 
 impl TokenKey {
-    /// Reads a key file: a public key in PEM, or else a shared secret without the space around it.
-    pub fn parse(file: &[u8]) -> Result<Self, KeyError> {
+    pub(crate) fn new(
+        algorithm: Algorithm,
+        verifying: DecodingKey,
+        signing: Option<EncodingKey>,
+    ) -> Self {
         signature::install();
-        let file = file.trim_ascii();
-        let text = disguise::ascii_of(file);
-        // Whatever may be public must never be taken for a secret, or anyone could sign with it.
-        if text.contains("-----BEGIN") {
-            let key = public_key(&text).filter(|_| text.contains("PUBLIC KEY-----"));
-            let (algorithm, verifying) = key.ok_or(KeyError::NotPublic)?;
-            return Ok(Self { algorithm, verifying, signing: None });
-        } else if disguise::hides_a_key(file) {
-            return Err(KeyError::NotPem);
-        }
-        match (DecodingKey::from_secret(file), EncodingKey::from_secret(file)) {
-            (Ok(verifying), Ok(signing)) if file.len() >= MIN_SECRET_BYTES => {
-                Ok(Self { algorithm: Algorithm::HS256, verifying, signing: Some(signing) })
-            }
-            _ => Err(KeyError::Short),
-        }
+        Self { algorithm, verifying, signing }
     }
 
     /// Makes a token for the world of this name.
@@ -132,6 +103,11 @@ impl fmt::Debug for TokenKey {
 }
 
 impl Claims {
+    /// A token without the line end or the byte order mark that a file may have given it.
+    pub fn trim(token: &str) -> &str {
+        token.trim_start_matches('\u{feff}').trim_ascii()
+    }
+
     /// What `token` says, if one of `keys` signed it for `world` and it is good at `since_1970`.
     pub fn verify(
         token: &str,
@@ -139,6 +115,7 @@ impl Claims {
         world: &str,
         since_1970: Duration,
     ) -> Result<Self, Rejection> {
+        let token = Self::trim(token);
         if token.is_empty() {
             return Err(Rejection::Missing);
         }
@@ -153,12 +130,4 @@ impl Claims {
             Ok(claims)
         }
     }
-}
-
-fn public_key(pem: &str) -> Option<(Algorithm, DecodingKey)> {
-    let pem = pem.as_bytes();
-    (DecodingKey::from_ed_pem(pem).map(|key| (Algorithm::EdDSA, key)))
-        .or_else(|_| DecodingKey::from_ec_pem(pem).map(|key| (Algorithm::ES256, key)))
-        .or_else(|_| DecodingKey::from_rsa_pem(pem).map(|key| (Algorithm::RS256, key)))
-        .ok()
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
-use meridian_access::{Claims, Grant, Rejection, Role, TokenKey};
+use meridian_access::{Claims, Grant, KeyError, Rejection, Role, TokenKey};
 use meridian_world::ObjectId;
 use rcgen::KeyPair;
 use ring::{
@@ -12,7 +12,7 @@ use ring::{
     signature::{ECDSA_P256_SHA256_FIXED_SIGNING, EcdsaKeyPair, Ed25519KeyPair},
 };
 
-const SECRET: &[u8] = b"thirty-two bytes that stay secret";
+const SECRET: &[u8] = b"meridian-secret-thirty-two-bytes-that-stay-secret";
 /// As a login service would write it.
 const ADA: &str =
     r#"{"sub":"ada","aud":"town","exp":2000,"role":"player","avatar":7,"objects":[100,199]}"#;
@@ -35,7 +35,7 @@ fn hs256(secret: &[u8], claims: &str) -> String {
 }
 
 fn verify(token: &str, files: &[&[u8]]) -> Result<Claims, Rejection> {
-    let keys: Vec<_> = files.iter().map(|file| TokenKey::parse(file).unwrap()).collect();
+    let keys: Vec<_> = files.iter().flat_map(|file| TokenKey::all_in(file).unwrap()).collect();
     Claims::verify(token, &keys, "town", Duration::from_secs(1000))
 }
 
@@ -48,7 +48,8 @@ fn a_token_from_any_trusted_key_is_taken() {
     let ec_signer =
         EcdsaKeyPair::from_pkcs8(&ECDSA_P256_SHA256_FIXED_SIGNING, ec.serialized_der(), &random);
     let (ed, ec) = (ed.public_key_pem(), ec.public_key_pem());
-    let files = [&[b'x'; 32], SECRET, ed.as_bytes(), ec.as_bytes(), include_bytes!("rs256.pem")];
+    let other = [SECRET, b"x"].concat();
+    let files = [&other, SECRET, ed.as_bytes(), ec.as_bytes(), include_bytes!("rs256.pem")];
     for token in [
         TokenKey::parse(SECRET).unwrap().mint("town", &ada()).unwrap(),
         hs256(SECRET, ADA),
@@ -111,7 +112,7 @@ fn a_weak_secret_or_a_private_key_is_no_key() {
     for file in
         [&b"hunter2"[..], private.as_bytes(), b"-----BEGIN PUBLIC KEY----- cut short, and long"]
     {
-        assert!(TokenKey::parse(file).is_err());
+        assert!(TokenKey::all_in(file).is_err() && TokenKey::parse(file).is_err());
     }
 }
 
@@ -139,7 +140,7 @@ fn a_public_key_is_taken_for_no_secret_however_it_was_saved() {
         .into_iter()
         .chain(wrapped.iter().map(String::as_bytes))
     {
-        assert!(TokenKey::parse(file).is_err_and(|it| it.to_string().contains("in PEM")));
+        assert!(TokenKey::all_in(file).is_err_and(|it| it.to_string().contains("in PEM")));
     }
 }
 
@@ -150,4 +151,72 @@ fn times_may_have_fractions_as_the_standard_allows() {
     assert_eq!(with(r#""exp":2e3"#), Ok(ada()));
     assert_eq!(with(r#""exp":999.5"#), Err(Rejection::Expired));
     assert!(matches!(with(r#""exp":"2000""#), Err(Rejection::Malformed(_))));
+}
+
+fn hex(bytes: &[u8]) -> String {
+    bytes.iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
+#[test]
+fn a_bare_public_key_is_taken_for_no_secret() {
+    for algorithm in [&rcgen::PKCS_ED25519, &rcgen::PKCS_ECDSA_P256_SHA256].repeat(50) {
+        let pair = KeyPair::generate_for(algorithm).unwrap();
+        let bare = pair.public_key_raw();
+        let (hex, base64) = (hex(bare) + "\n", BASE64_URL_SAFE_NO_PAD.encode(bare));
+        for file in [bare, hex.as_bytes(), base64.as_bytes(), format!("pub: {hex}").as_bytes()] {
+            assert_eq!(TokenKey::all_in(file).err(), Some(KeyError::UnknownKind));
+        }
+    }
+}
+
+#[test]
+fn an_unmarked_secret_of_an_earlier_release_is_taken_if_it_can_be_no_public_key() {
+    let secrets =
+        (0..=255).map(|it| hex(ring::digest::digest(&ring::digest::SHA256, &[it]).as_ref()));
+    let taken = Vec::from_iter(secrets.filter(|it| TokenKey::all_in(it.as_bytes()).is_ok()));
+    assert!(taken.len() > 225, "{}", taken.len());
+    let secret = taken[0].as_bytes();
+    assert_eq!(verify(&hs256(secret, ADA), &[secret]), Ok(ada()));
+}
+
+#[test]
+fn a_public_key_that_can_verify_nothing_is_refused_even_after_a_good_one() {
+    let good = include_str!("rs256.pem");
+    for bad in [
+        include_str!("unusable/p384.pem"),
+        include_str!("unusable/secp256k1.pem"),
+        include_str!("unusable/rsa1024.pem"),
+        include_str!("unusable/ed448.pem"),
+        include_str!("unusable/x25519.pem"),
+        &good[..80],
+    ] {
+        for file in [bad.to_owned(), format!("{good}{bad}")] {
+            assert_eq!(
+                TokenKey::all_in(file.as_bytes()).err(),
+                Some(KeyError::NotPublic),
+                "{file}"
+            );
+        }
+    }
+}
+
+#[test]
+fn no_key_in_a_file_is_passed_over() {
+    let (first, second) =
+        (KeyPair::generate().unwrap().public_key_pem(), include_str!("rs256.pem"));
+    let both = format!("{first}{second}");
+    assert_eq!(verify(include_str!("rs256.jwt"), &[both.as_bytes()]), Ok(ada()));
+    for parts in [[SECRET, SECRET], [SECRET, second.as_bytes()], [second.as_bytes(), SECRET]] {
+        assert!(TokenKey::all_in(&parts.join(&b'\n')).is_err());
+    }
+}
+
+#[test]
+fn a_secret_or_a_token_is_the_same_however_it_was_saved() {
+    let saved = |text: &str| format!("\u{feff}{text}\r\n");
+    let (secret, token) = (saved(str::from_utf8(SECRET).unwrap()), saved(&hs256(SECRET, ADA)));
+    let utf16 = Vec::from_iter(secret.encode_utf16().flat_map(u16::to_le_bytes));
+    for file in [secret.as_bytes(), &utf16] {
+        assert_eq!(verify(&token, &[file]), Ok(ada()));
+    }
 }

@@ -1,26 +1,28 @@
 //! How `status`, `drain` and `recover` reach a cluster: at its directory, or with a token at any server.
 
-use std::time::Duration;
+use std::{cmp::Ordering, time::Duration};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use meridian_directory::{Directory, Ledger, Order, Status};
 use serde::de::DeserializeOwned;
 use ureq::{Agent, Body, http::Response};
 
-use crate::directory::Location;
+use crate::{directory::Location, sources::Sourced, token};
 
 /// The server may try each of the directory's members, and then waits for reports.
 const PATIENCE: Duration = Duration::from_secs(30);
 
+pub type Args = Sourced<Flags>;
+
 #[derive(clap::Args)]
 #[command(next_help_heading = "Operator")]
 #[group(skip)]
-pub struct Args {
+pub struct Flags {
     /// Go through this server's admin port, with a token, and not straight to the directory.
-    #[arg(long, env = "MERIDIAN_ADMIN", value_name = "HOST:PORT", requires = "token")]
+    #[arg(long, env = "MERIDIAN_ADMIN", value_name = "HOST:PORT")]
     admin: Option<String>,
     /// An operator's token.
-    #[arg(long, env = "MERIDIAN_TOKEN", hide_env_values = true)]
+    #[arg(long, env = "MERIDIAN_TOKEN", hide_env_values = true, value_parser = token::parse)]
     token: Option<String>,
     #[command(flatten)]
     directory: Location,
@@ -32,10 +34,37 @@ pub enum Console {
 }
 
 impl Args {
+    /// The two ways may lead to different clusters, as in a shell that has been pointed at a drill.
     pub fn open(&self) -> Result<Console> {
-        let (Some(address), Some(token)) = (&self.admin, &self.token) else {
-            return Ok(Console::Directory(self.directory.open()?));
-        };
+        let directory = || anyhow::Ok(Console::Directory(self.flags.directory.open()?));
+        let Some(address) = &self.flags.admin else { return directory() };
+        match self.source_of("admin").cmp(&self.source_of("directory")) {
+            Ordering::Less => directory(),
+            Ordering::Greater => self.flags.server(address),
+            Ordering::Equal => {
+                let server = self.flags.server(address)?;
+                let status = server.status()?;
+                directory().and_then(|it| check_same_cluster(&status, &it.status()?)).context(
+                    "both a server (--admin or MERIDIAN_ADMIN) and a directory (--directory or \
+                     MERIDIAN_DIRECTORY) are named; give just the one that you mean as a flag",
+                )?;
+                Ok(server)
+            }
+        }
+    }
+}
+
+/// A copy of a cluster has the same names and may have the same identity, but has other processes.
+fn check_same_cluster(one: &Status, other: &Status) -> Result<()> {
+    let mut processes = one.servers.iter().filter_map(|server| server.incarnation);
+    let is_in_other = |process| other.servers.iter().any(|it| it.incarnation == Some(process));
+    ensure!(processes.any(is_in_other), "they belong to different clusters");
+    Ok(())
+}
+
+impl Flags {
+    fn server(&self, address: &str) -> Result<Console> {
+        let token = self.token.as_ref().context("--admin needs an operator's --token")?;
         let config = Agent::config_builder().proxy(None).http_status_as_error(false);
         Ok(Console::Server {
             agent: config.timeout_global(Some(PATIENCE)).build().into(),

@@ -1,5 +1,9 @@
 //! The `meridian` command. Each subcommand is one module, with its `Args` and its `run`.
 
+// Its macros reach only the modules that follow it.
+#[macro_use]
+mod output;
+
 mod allocator;
 mod ban;
 mod bench;
@@ -16,6 +20,7 @@ mod drain;
 mod export;
 mod import;
 mod keys;
+mod log_writer;
 mod object;
 mod progress;
 mod recover;
@@ -26,6 +31,7 @@ mod script;
 mod security;
 mod serve;
 mod signals;
+mod sources;
 mod status;
 mod token;
 mod up;
@@ -36,6 +42,8 @@ use std::{io::IsTerminal, process::ExitCode};
 use clap::{Parser, Subcommand, ValueEnum};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tracing_subscriber::EnvFilter;
+
+use crate::log_writer::LogWriter;
 
 /// Tells every user of a shared 3D world what they can see, and streams its changes.
 #[derive(Parser)]
@@ -110,6 +118,7 @@ enum Command {
 }
 
 fn run(command: Command) -> anyhow::Result<()> {
+    signals::survive_file_size_limit()?;
     match command {
         Command::Up(args) => up::run(args),
         Command::Directory(args) => directory::run(args),
@@ -138,9 +147,12 @@ fn run(command: Command) -> anyhow::Result<()> {
 
 fn main() -> ExitCode {
     let Cli { command, log_format } = Cli::parse();
-    start_logging(log_format);
+    let log = LogWriter::start(std::io::stderr());
+    start_logging(log_format, log.clone());
     allow_many_sockets();
-    match run(command) {
+    let outcome = run(command).and_then(|()| output::check());
+    log.finish();
+    match outcome {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) if log_format == LogFormat::Json => {
             tracing::error!("{error:#}");
@@ -160,11 +172,12 @@ fn allow_many_sockets() {
 }
 
 /// Logs go to stderr, filtered by `MERIDIAN_LOG`, so that stdout holds only a command's answer.
-fn start_logging(format: LogFormat) {
+fn start_logging(format: LogFormat, writer: LogWriter) {
     let filter = EnvFilter::try_from_env("MERIDIAN_LOG");
     let log = tracing_subscriber::fmt()
         .with_env_filter(filter.unwrap_or_else(|_| EnvFilter::new("warn,meridian=info")))
-        .with_writer(std::io::stderr);
+        .log_internal_errors(false)
+        .with_writer(writer);
     match format {
         LogFormat::Text => log.with_ansi(std::io::stderr().is_terminal()).init(),
         LogFormat::Json => log.json().flatten_event(true).init(),

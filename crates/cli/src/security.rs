@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use meridian_access::{Caps, TokenKey};
-use meridian_launcher::client_authority;
+use meridian_launcher::{client_authority, read_token_keys};
 use meridian_server::ServerTls;
 
 use crate::caps::CapFlags;
@@ -16,8 +16,8 @@ use crate::caps::CapFlags;
 #[derive(clap::Args)]
 #[command(next_help_heading = "Security")]
 pub struct Security {
-    /// Ask for login tokens signed with this: a shared secret, or a public key in PEM. It can be
-    /// repeated.
+    /// Ask for login tokens signed with this: public keys in PEM, the token.key of `meridian keys`, or
+    /// as secret:FILE a shared secret of your own. It can be repeated.
     #[arg(long, env = "MERIDIAN_TOKEN_KEY", value_name = "FILE", value_delimiter = ',')]
     token_key: Vec<PathBuf>,
     /// Let operators' tokens that are signed with this inspect and administer [default: --token-key]
@@ -68,13 +68,13 @@ impl Security {
 
     /// The keys that let clients in.
     pub fn token_keys(&self) -> Result<Vec<TokenKey>> {
-        self.token_key.iter().map(|file| read_token_key(file)).collect()
+        keys_in(&self.token_key)
     }
 
     /// The keys that let operators in at the admin port. With none, it refuses everyone.
     pub fn operator_keys(&self) -> Result<Vec<TokenKey>> {
         let files = if self.operator_key.is_empty() { &self.token_key } else { &self.operator_key };
-        files.iter().map(|file| read_token_key(file)).collect()
+        keys_in(files)
     }
 
     /// How the server proves to clients that it has these `names`, if it does.
@@ -97,8 +97,8 @@ impl Security {
     }
 }
 
-pub fn read_token_key(file: &Path) -> Result<TokenKey> {
-    TokenKey::parse(&read(file)?).with_context(|| format!("can't use {}", file.display()))
+fn keys_in(files: &[PathBuf]) -> Result<Vec<TokenKey>> {
+    Ok(files.iter().map(|file| read_token_keys(file)).collect::<Result<Vec<_>>>()?.concat())
 }
 
 pub fn read(file: &Path) -> Result<Vec<u8>> {

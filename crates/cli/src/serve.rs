@@ -106,7 +106,6 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    signals::survive_file_size_limit()?;
     let request = signals::ReloadRequest::listen()?;
     exit_on_failed_fsync(args.data.clone());
     if args.exit_with_stdin {

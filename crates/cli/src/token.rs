@@ -8,9 +8,8 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::{Subcommand, value_parser};
 use meridian_access::{Claims, Grant, Role};
+use meridian_launcher::read_signing_key;
 use meridian_world::{Layer, Layers, MAX_LAYERS, ObjectId};
-
-use crate::security::read_token_key;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -80,7 +79,12 @@ pub fn run(args: Args) -> Result<()> {
 
 pub fn mint(key_file: &Path, world: &str, grant: Grant, hours: u32) -> Result<String> {
     let expires_s = SystemTime::UNIX_EPOCH.elapsed()?.as_secs() + u64::from(hours) * 3600;
-    Ok(read_token_key(key_file)?.mint(world, &Claims { grant, expires_s, starts_s: 0 })?)
+    Ok(read_signing_key(key_file)?.mint(world, &Claims { grant, expires_s, starts_s: 0 })?)
+}
+
+/// Reads a token from a flag or a variable, which may have been filled from a file.
+pub fn parse(token: &str) -> Result<String> {
+    Ok(Claims::trim(token).to_owned())
 }
 
 fn parse_range(text: &str) -> Result<(ObjectId, ObjectId)> {

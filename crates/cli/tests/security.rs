@@ -7,7 +7,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use meridian_access::{Claims, Grant, Role, TokenKey};
+use meridian_access::{Claims, Grant, Role, SECRET_MARK, TokenKey};
 use meridian_client::{Client, CloseReason, Config, Error, ObjectId, Place, Pose, World};
 use meridian_directory::{EmbeddedService, Order, Phase};
 use meridian_launcher::{ClusterPlan, LocalCluster, Port, ServerPlan};
@@ -91,6 +91,9 @@ fn the_directory_serves_only_those_who_hold_the_secret() {
     meridian(&folder, "keys other").unwrap();
     check_refused(&folder, &status, "give --secret-file");
     check_refused(&folder, &format!("{status} --secret-file other/secret"), "certificate");
+    let from_windows = fs::read_to_string(&cluster.keys().secret).unwrap().replace('\n', "\r\n");
+    fs::write(folder.path().join("copy"), from_windows).unwrap();
+    check_refused(&folder, &format!("{status} --secret-file copy"), "line end");
     check_refused(&folder, &status.replace("tls://", ""), "directory");
 }
 
@@ -240,7 +243,7 @@ async fn a_hangup_reloads_the_certificate_and_the_keys_together_or_not_at_all() 
         let made = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
         fs::write(path("chain.pem"), made.cert.pem()).unwrap();
         fs::write(path("key.pem"), made.signing_key.serialize_pem()).unwrap();
-        fs::write(path("login.key"), secret.repeat(32)).unwrap();
+        fs::write(path("login.key"), SECRET_MARK.to_owned() + &secret.repeat(32)).unwrap();
         let token = meridian(&folder, "token --token-key login.key --world town service game");
         (Some(made.cert.pem()), token.unwrap())
     };
@@ -278,4 +281,18 @@ async fn a_hangup_reloads_the_certificate_and_the_keys_together_or_not_at_all() 
     connect(new.clone()).await.unwrap();
     let refusal = connect((new.0, old.1)).await.err();
     assert!(matches!(refusal, Some(Error::Closed { reason: CloseReason::Unauthenticated, .. })));
+}
+
+#[test]
+fn a_file_is_a_shared_secret_only_if_it_or_the_operator_says_so() {
+    let folder = TempDir::new().unwrap();
+    meridian(&folder, "keys .").unwrap();
+    fs::write(folder.path().join("bare"), rcgen::KeyPair::generate().unwrap().public_key_raw())
+        .unwrap();
+    // The certificate is read after the keys, so a server that gets so far has taken those.
+    let serve = "serve --data data --secret-file secret --peers 0 --admin 0 --clients 0 \
+                 --tls-cert missing --tls-key missing --token-key";
+    check_refused(&folder, &format!("{serve} bare"), "write secret: before");
+    check_refused(&folder, &format!("{serve} secret:bare"), "can't read missing");
+    check_refused(&folder, &format!("{serve} token.key"), "can't read missing");
 }

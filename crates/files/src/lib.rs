@@ -3,12 +3,16 @@
 //! An fsync of a file covers its contents, but not its name. That takes an fsync of its folder,
 //! whose own name is in another folder. Each function here returns only once all of that is done.
 
+mod text;
+
 use std::{
     fs::{self, File, Metadata, Permissions, TryLockError},
     io::{self, BufWriter, ErrorKind, Write},
     os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown},
     path::{Path, PathBuf},
 };
+
+pub use text::text_of;
 
 /// Makes a folder and those above it, if they are missing.
 pub fn create_folder(path: &Path) -> io::Result<()> {

@@ -1,6 +1,7 @@
 //! The cluster as a whole.
 
 use std::{
+    ffi::OsString,
     fs,
     path::{Path, PathBuf},
     process::Command,
@@ -204,13 +205,10 @@ impl LocalCluster {
     /// Starts a server on the same ports and folder, first killing it if it runs.
     pub fn restart(&mut self, server: usize) -> anyhow::Result<()> {
         let mut keys = vec!["--secret-file".as_ref(), self.keys.secret.as_os_str()];
-        keys.extend(["--operator-key".as_ref(), self.keys.token_key.as_os_str()]);
+        let token_key = OsString::from(self.keys.token_key_flag());
+        keys.extend(["--operator-key".as_ref(), token_key.as_os_str()]);
         if self.is_secure {
-            keys.extend([
-                "--tls".as_ref(),
-                "--token-key".as_ref(),
-                self.keys.token_key.as_os_str(),
-            ]);
+            keys.extend(["--tls".as_ref(), "--token-key".as_ref(), token_key.as_os_str()]);
         }
         self.servers[server].start(&self.binary, &self.directory.address(), &keys)
     }

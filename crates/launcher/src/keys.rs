@@ -6,6 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use meridian_access::{KeyError, SECRET_MARK, TokenKey};
 use meridian_socket::Authority;
 use ring::digest;
 
@@ -29,13 +30,18 @@ impl Keys {
             ["secret", "token.key", "authority.pem"].map(|name| folder.join(name));
         let write = || {
             meridian_files::create_folder(folder)?;
-            make_secret(&secret)?;
-            make_secret(&token_key)?;
+            make_secret(&secret, "")?;
+            make_secret(&token_key, SECRET_MARK)?;
             let pem = client_authority(&read_secret(&secret)?)?.to_pem();
             anyhow::Ok(meridian_files::replace(&authority, |file| file.write_all(pem.as_bytes()))?)
         };
         write().with_context(|| format!("can't make keys in {}", folder.display()))?;
         Ok(Self { secret, token_key, authority })
+    }
+
+    /// The token key as a server's flag names it. One that an earlier release made has no mark.
+    pub fn token_key_flag(&self) -> String {
+        format!("secret:{}", self.token_key.display())
     }
 }
 
@@ -50,15 +56,37 @@ pub fn read_secret(file: &Path) -> Result<[u8; 32]> {
     Ok(digest::digest(&digest::SHA256, secret).as_ref().try_into()?)
 }
 
+/// Reads the keys that tokens may be signed with. `secret:FILE` says that the file holds a shared secret.
+pub fn read_token_keys(name: &Path) -> Result<Vec<TokenKey>> {
+    match named_secret(name) {
+        Some(file) => Ok(vec![read_with(file, TokenKey::parse)?]),
+        None => read_with(name, TokenKey::all_in),
+    }
+}
+
+/// Reads the key to sign tokens with, which only a shared secret can be.
+pub fn read_signing_key(name: &Path) -> Result<TokenKey> {
+    read_with(named_secret(name).unwrap_or(name), TokenKey::parse)
+}
+
+fn named_secret(name: &Path) -> Option<&Path> {
+    name.to_str()?.strip_prefix("secret:").map(Path::new)
+}
+
+fn read_with<T>(file: &Path, parse: fn(&[u8]) -> Result<T, KeyError>) -> Result<T> {
+    let bytes = fs::read(file).with_context(|| format!("can't read {}", file.display()))?;
+    parse(&bytes).with_context(|| format!("can't use {}", file.display()))
+}
+
 /// The authority that vouches for a cluster's servers to its clients, where no other does.
 pub fn client_authority(secret: &[u8; 32]) -> Result<Authority> {
     Ok(Authority::derive(secret, "clients")?)
 }
 
-fn make_secret(path: &Path) -> std::io::Result<()> {
+fn make_secret(path: &Path, mark: &str) -> std::io::Result<()> {
     if fs::metadata(path).is_ok_and(|file| file.len() > 0) {
         return Ok(());
     }
     let [high, low]: [u128; 2] = rand::random();
-    meridian_files::write_secret(path, format!("{high:032x}{low:032x}\n").as_bytes())
+    meridian_files::write_secret(path, format!("{mark}{high:032x}{low:032x}\n").as_bytes())
 }

@@ -266,9 +266,8 @@ impl Clients {
     fn accept(&mut self, now: Moment, tcp: TcpStream) -> io::Result<()> {
         give_up_after(&tcp, VANISHED_AFTER)?;
         prefer_bbr(&tcp);
-        let mut socket = Socket::accept(tcp, self.tls.as_ref(), MAX_HELLO_BYTES)?;
+        let mut socket = Socket::accept(tcp, self.tls.as_ref(), MAX_MESSAGE_BYTES)?;
         socket.set_origins(self.origins.clone());
-        socket.set_limit_after_next(MAX_MESSAGE_BYTES);
         socket.set_send_buffer(limits::SEND_BUFFER_BYTES)?;
         socket.register(self.prompt.registry(), Token(self.slots.vacant_key()))?;
         let key = self.slots.insert(Slot::Doorway { since: now });
@@ -329,9 +328,11 @@ impl Clients {
         read: &mut Read,
     ) -> bool {
         let key = read.key;
-        if read.has_news {
-            let id = self.admit(now, front, key);
-            reads.messages(read).for_each(|message| front.handle_message(now, id, message));
+        if let Err(too_long) = self.pass_messages(now, front, reads, read) {
+            if let Some(socket) = self.sockets.get_mut(key) {
+                socket.set_close_code(CloseCode::Size);
+            }
+            read.ended.get_or_insert(too_long);
         }
         if let (&Slot::Served { id, .. }, overhead @ 1..) = (&self.slots[key], read.overhead) {
             front.handle_overhead(now, id, overhead);
@@ -347,6 +348,32 @@ impl Clients {
         }
         self.ended.push((key, ended));
         false
+    }
+
+    /// Only the session knows whether a client has been welcomed, so it is asked before each message.
+    /// One that is too long for a stranger is neither decoded nor waited for.
+    fn pass_messages(
+        &mut self,
+        now: Moment,
+        front: &mut Front<Client>,
+        reads: &Reads,
+        read: &Read,
+    ) -> Result<(), Ended> {
+        let id = match self.slots[read.key] {
+            Slot::Doorway { .. } if !read.has_news => return Ok(()),
+            _ => self.admit(now, front, read.key),
+        };
+        let check = |front: &Front<Client>, bytes| {
+            if bytes > MAX_HELLO_BYTES && front.sessions().is_stranger(id) {
+                return Err(Ended::TooLong { limit_bytes: MAX_HELLO_BYTES });
+            }
+            Ok(())
+        };
+        for message in reads.messages(read) {
+            check(front, message.len())?;
+            front.handle_message(now, id, message);
+        }
+        check(front, self.sockets.get_mut(read.key).map_or(0, |it| it.announced_bytes()))
     }
 
     /// Gives a client to the front, unless the front has it already.

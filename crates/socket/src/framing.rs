@@ -59,8 +59,8 @@ pub(crate) struct Decoder {
     /// Clients mask what they send, and servers must not.
     pub expects_masks: bool,
     limit_bytes: usize,
-    /// It replaces the limit once a message is whole.
-    pub later_limit_bytes: Option<usize>,
+    /// How long the message that is not yet whole will be at least, by its headers.
+    pub announced_bytes: usize,
     /// Only the latest ping needs an answer.
     pub ping: Option<Vec<u8>>,
     /// How many fragments have ended no message, since this was last taken.
@@ -119,13 +119,16 @@ impl Decoder {
             self.check(&header, length)?;
             let start = used + cursor.position() as usize;
             let range = start..start + length as usize;
+            if matches!(header.opcode, OpCode::Data(_)) {
+                self.announced_bytes = self.unfinished.as_ref().map_or(0, Vec::len) + range.len();
+            }
             let Some(payload) = bytes.get_mut(range.clone()) else { return Ok(used) };
             if let Some(mask) = header.mask {
                 apply_mask(payload, mask);
             }
             used = range.end;
             if header.is_final && matches!(header.opcode, OpCode::Data(_)) {
-                self.limit_bytes = self.later_limit_bytes.unwrap_or(self.limit_bytes);
+                self.announced_bytes = 0;
             } else {
                 self.idle_fragments += 1;
             }
@@ -222,22 +225,20 @@ mod tests {
     }
 
     #[test]
-    fn the_later_limit_starts_after_the_first_whole_message_even_within_one_read() {
+    fn the_length_of_an_unfinished_message_is_known_from_its_headers() {
         let data =
             |kind, is_final, length| fragment(OpCode::Data(kind), is_final, &vec![0; length]);
-        let (short, long) = (data(Data::Binary, true, 1), data(Data::Binary, true, 2000));
+        let (whole, first_half) = (data(Data::Binary, true, 900), data(Data::Binary, false, 400));
         let ping = fragment(OpCode::Control(Control::Ping), true, b"");
-        let halves = [data(Data::Binary, false, 600), data(Data::Continue, true, 600)].concat();
-        for (mut read, is_taken) in [
-            ([&short[..], &long].concat(), true),
-            ([short, data(Data::Binary, true, 2001)].concat(), false),
-            ([&ping[..], &long].concat(), false),
-            (long, false),
-            (halves, false),
+        for (mut read, announced_bytes) in [
+            (whole.clone(), 0),
+            ([&whole, &whole[..8]].concat(), 900),
+            ([&first_half[..], &ping].concat(), 400),
+            ([&first_half, &data(Data::Continue, true, 400)[..8]].concat(), 800),
         ] {
             let mut decoder = Decoder::new(true, LIMIT_BYTES);
-            decoder.later_limit_bytes = Some(2000);
-            assert_eq!(decoder.decode(&mut read, &mut Vec::new()).is_ok(), is_taken);
+            decoder.decode(&mut read, &mut Vec::new()).unwrap();
+            assert_eq!(decoder.announced_bytes, announced_bytes);
         }
     }
 

@@ -121,9 +121,9 @@ impl Socket {
         }
     }
 
-    /// Changes the length of the longest message that may be received, after the next one.
-    pub fn set_limit_after_next(&mut self, limit_bytes: usize) {
-        self.decoder.later_limit_bytes = Some(limit_bytes);
+    /// The least length of the message that has begun to arrive, or 0.
+    pub fn announced_bytes(&self) -> usize {
+        self.decoder.announced_bytes
     }
 
     /// Changes how much the kernel takes before there is a backlog. What it has, it keeps.

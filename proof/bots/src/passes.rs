@@ -33,7 +33,7 @@ impl Credentials {
     pub fn read(token_key: Option<&Path>, trust: Option<&Path>) -> Result<Self> {
         let read =
             |file: &Path| fs::read(file).with_context(|| format!("can't read {}", file.display()));
-        let token_key = token_key.map(read).transpose()?.map(|key| TokenKey::parse(&key));
+        let token_key = token_key.map(meridian_launcher::read_signing_key);
         let trusted_pem = trust.map(read).transpose()?.map(String::from_utf8);
         Ok(Self { token_key: token_key.transpose()?, trusted_pem: trusted_pem.transpose()? })
     }

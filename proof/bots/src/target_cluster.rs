@@ -136,7 +136,7 @@ impl ClusterOptions {
         }
         let needs_library = self.faults.slows_disks() || self.is_uneven;
         let library = needs_library.then(preload::library).transpose()?;
-        let token_key = format!("--token-key={}", Keys::make(&self.folder)?.token_key.display());
+        let token_key = format!("--token-key={}", Keys::make(&self.folder)?.token_key_flag());
         for (number, server) in plan.servers.iter_mut().enumerate() {
             if let ServerCores::Count(count) = self.cores {
                 server.cores = Some(count);

@@ -5,6 +5,7 @@ use std::{
     process::{Child, Command, Stdio},
 };
 
+use meridian_directory::{Ledger, Phase};
 use meridian_launcher::{DirectoryPlan, LocalDirectory, Port};
 use meridian_world::ObjectId;
 use tempfile::TempDir;
@@ -158,4 +159,24 @@ fn the_world_runs_on_without_its_directory_and_one_command_restores_that() {
     eventually("the restore", || live.run("restore-directory").is_ok());
     live.settle();
     traffic.stop(&live);
+}
+
+#[test]
+fn a_command_for_a_drill_does_not_go_to_the_live_server_that_the_shell_names() {
+    let mut live = Stage::new(4);
+    let drill = Drill::new(&mut live, &["server-0", "server-1", "server-2", "server-3"]);
+    eventually("the restore", || drill.run("restore-directory").is_ok());
+    let token = live.run("token --token-key token.key --world town operator olga").unwrap();
+    let shell =
+        [("MERIDIAN_ADMIN", live.cluster.admin_url(0)), ("MERIDIAN_TOKEN", token.trim().into())];
+    let run = |words: &str| output_of(drill.command().envs(shell.clone()).args(words.split(' ')));
+
+    assert_says(&run("drain server-3").unwrap_err(), "give just the one that you mean");
+    run(&format!("drain server-3 --directory {}", drill.directory.address())).unwrap();
+    let drains = |ledger: Ledger| ledger.listings.values().any(|it| it.phase == Phase::Draining);
+    assert!(drains(drill.directory.client().ledger().unwrap()));
+    assert!(!drains(live.cluster.ledger().unwrap()));
+
+    let shell = shell.map(|(name, value)| (name.to_owned(), value));
+    eventually("a status by both ways", || live.run_with(shell.to_vec(), "status").is_ok());
 }

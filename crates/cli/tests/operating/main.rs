@@ -7,6 +7,7 @@ mod durability;
 mod failing_disk;
 mod histories;
 mod lifetime;
+mod logs;
 mod monitoring;
 mod one_area;
 mod one_instant;

@@ -229,6 +229,10 @@ impl Remote {
                 "if it has a secret, as with `meridian up --tls`, write its address as \
                  tls://HOST:PORT and give --secret-file"
             }
+            (Some(_), io::ErrorKind::InvalidData) => {
+                "it doesn't hold the secret in --secret-file. Every copy of that file must have the \
+                 same bytes, and an editor may have added a line end or a byte order mark"
+            }
             _ => crate::error::IS_IT_RUNNING,
         }
     }

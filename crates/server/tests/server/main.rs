@@ -5,3 +5,4 @@ mod groups;
 mod kit;
 mod layers;
 mod serving;
+mod strangers;
