@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use meridian_world::{Moment, ObjectId, Stamp};
+use meridian_world::{Moment, ObjectId, TimeOfDay};
 
 use crate::{Claims, Denial, Grant, Identity, Rejection, Role, TokenKey};
 
@@ -32,7 +32,7 @@ impl Authenticator {
     /// Who bears `token`, if they may view from `avatar`.
     pub fn authenticate(
         &self,
-        (now, wall_clock): (Moment, Stamp),
+        (now, wall_clock): (Moment, TimeOfDay),
         token: &str,
         avatar: Option<ObjectId>,
     ) -> Result<Identity, Denial> {
@@ -71,7 +71,9 @@ mod tests {
     #[test]
     fn bare_claims_make_a_player_only_in_a_world_without_keys() {
         let log_in = |keys, token| {
-            Authenticator::new(keys, "town").authenticate((Moment(0), Stamp(0)), token, None).ok()
+            Authenticator::new(keys, "town")
+                .authenticate((Moment(0), TimeOfDay(0)), token, None)
+                .ok()
         };
         let (ada, key) =
             (r#"{"sub":"ada","role":"player"}"#, TokenKey::parse(&[b'k'; 32]).unwrap());
@@ -87,7 +89,7 @@ mod tests {
         let grant = Grant { avatar: Some(ObjectId(7)), ..Grant::new("ada", Role::Player) };
         let token = key.mint("town", &Claims { grant, expires_s: 1060, starts_s: 0 }).unwrap();
         let authenticator = Authenticator::new(vec![key], "town");
-        let clocks = (Moment(0), Stamp(1_000_000_000));
+        let clocks = (Moment(0), TimeOfDay(1_000_000_000));
         let log_in = |avatar| authenticator.authenticate(clocks, &token, Some(ObjectId(avatar)));
         assert_eq!(log_in(8).err(), Some(Denial::OtherAvatar));
 

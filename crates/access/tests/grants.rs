@@ -4,7 +4,7 @@ use meridian_access::{Authenticator, Caps, Claims, Grant, Identity, Role, TokenK
 use meridian_world::{
     Change, Data, Edit, Moment, ObjectId, Patch, Pose,
     Refusal::{self, Forbidden, OverLimit},
-    Stamp, Tenure, Version,
+    Tenure, TimeOfDay, Version,
 };
 
 const AVATAR: u64 = 7;
@@ -38,7 +38,9 @@ fn permit(role: Role, viewpoint: Option<u64>, id: u64, edit: Edit) -> Result<(),
 fn identity(grant: Grant, life_s: u64) -> Identity {
     let key = TokenKey::parse(&[b'k'; 32]).unwrap();
     let token = key.mint("town", &Claims { grant, expires_s: life_s, starts_s: 0 }).unwrap();
-    Authenticator::new(vec![key], "town").authenticate((Moment(0), Stamp(0)), &token, None).unwrap()
+    Authenticator::new(vec![key], "town")
+        .authenticate((Moment(0), TimeOfDay(0)), &token, None)
+        .unwrap()
 }
 
 #[test]

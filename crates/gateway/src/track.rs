@@ -9,7 +9,9 @@ use std::time::Duration;
 use meridian_region::{
     Absentee, Answer, Batch, Command, Lead, Operation, Replaced, Request, Trace,
 };
-use meridian_world::{Edit, Land, Moment, ObjectId, Place, Refusal, RegionId, Stamp, timing};
+use meridian_world::{
+    Edit, Land, Moment, ObjectId, Place, Refusal, RegionId, Stamp, TimeOfDay, timing,
+};
 use smallvec::SmallVec;
 
 use crate::{
@@ -84,7 +86,7 @@ impl Pending {
     }
 
     /// Notes in a capped player's change how long it has been here.
-    pub(crate) fn note_wait(&mut self, wall_clock: Stamp) {
+    pub(crate) fn note_wait(&mut self, wall_clock: TimeOfDay) {
         if let Operation::Change(it) = &mut self.operation {
             it.note_wait(wall_clock);
         }
@@ -547,8 +549,8 @@ mod tests {
 
         fn warn(&mut self, _: ConnectionId, _: RegionId) {}
 
-        fn wall_clock(&self) -> Stamp {
-            Stamp(0)
+        fn wall_clock(&self) -> TimeOfDay {
+            TimeOfDay(0)
         }
 
         fn locate(&self, _: ObjectId) -> Option<Sighting> {

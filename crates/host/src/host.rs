@@ -24,7 +24,7 @@ use meridian_replication::{Event, ForceError, KeptCopy, Replicas, Saved, Stored,
 use meridian_routing::Router;
 use meridian_trace::{Commit, Recent};
 use meridian_world::{
-    Cause, HashMap, Moment, RegionId, ServerId, Stamp, TimeoutClock, Timings, timing,
+    Cause, HashMap, Moment, RegionId, ServerId, Stamp, TimeOfDay, TimeoutClock, Timings, timing,
 };
 
 use crate::{
@@ -239,7 +239,7 @@ impl Host {
     }
 
     /// What most of the cluster's wall clocks read, or this server's if it has heard of no other.
-    pub fn time_of_day(&self) -> Stamp {
+    pub fn time_of_day(&self) -> TimeOfDay {
         self.wall_clocks.time_of_day(self.timeouts.real_now())
     }
 
@@ -359,10 +359,10 @@ impl Host {
     }
 
     /// Does what is due. The wall clock may be wrong, and may jump.
-    pub fn handle_timeout(&mut self, now: Moment, wall_clock: Stamp) {
+    pub fn handle_timeout(&mut self, now: Moment, wall_clock: TimeOfDay) {
         self.advance(now);
         if let Some(agreed) = self.wall_clocks.agreed() {
-            self.stamp_clock.catch_up(agreed.correct(wall_clock, now), now);
+            self.stamp_clock.catch_up(Stamp(agreed.correct(wall_clock, now).0), now);
             self.clock = self.clock.max(self.stamp_clock.at(now));
         }
         self.wall_clocks.note_own(now, wall_clock);

@@ -32,4 +32,4 @@ pub use expiry::{RollCall, RollCallAnswer};
 pub use host::{Config, Host, HostCounters, search::Search};
 pub use message::{ForFront, ForHost, Instruction, Message, News, Peers, ToFront, ToHost};
 pub use stamp_clock::StampClock;
-pub use wall_clocks::TimeOfDay;
+pub use wall_clocks::DayClock;

@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use meridian_mesh::WallClock;
-use meridian_world::{Moment, ServerId, Stamp};
+use meridian_world::{Moment, ServerId, TimeOfDay};
 
 /// A clock that is this near to the cluster's is right. Two such differ by less than the five
 /// seconds of walking that an avatar may save up.
@@ -20,12 +20,12 @@ const SAME_AGE_S: u32 = 5;
 
 /// A wall clock, as how far it is ahead of this process's steady clock.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct TimeOfDay {
+pub struct DayClock {
     lead_us: i64,
 }
 
-impl TimeOfDay {
-    fn of(reading: Stamp, now: Moment) -> Self {
+impl DayClock {
+    fn of(reading: TimeOfDay, now: Moment) -> Self {
         Self { lead_us: reading.0.wrapping_sub(now.0) as i64 }
     }
 
@@ -34,7 +34,7 @@ impl TimeOfDay {
     }
 
     /// The time `now`. That is what this machine's `own` clock reads, unless it is wrong.
-    pub fn correct(self, own: Stamp, now: Moment) -> Stamp {
+    pub fn correct(self, own: TimeOfDay, now: Moment) -> TimeOfDay {
         if self.agrees_with(Self::of(own, now)) {
             return own;
         }
@@ -42,28 +42,28 @@ impl TimeOfDay {
     }
 
     /// What it reads `now`.
-    pub fn at(self, now: Moment) -> Stamp {
-        Stamp(now.0.saturating_add_signed(self.lead_us))
+    pub fn at(self, now: Moment) -> TimeOfDay {
+        TimeOfDay(now.0.saturating_add_signed(self.lead_us))
     }
 }
 
 /// This server's wall clock and the others'. Every `now` is by the steady clock.
 #[derive(Default)]
 pub(crate) struct WallClocks {
-    own: TimeOfDay,
+    own: DayClock,
     /// When it last jumped, or was first read.
     steady_since: Moment,
     /// What was heard of each other server in this period, and in the one before, and when.
-    heard: [BTreeMap<ServerId, (TimeOfDay, Moment)>; 2],
+    heard: [BTreeMap<ServerId, (DayClock, Moment)>; 2],
     /// Each other server's newest reading, and when that came. An idle peer sends none for seconds.
-    newest: BTreeMap<ServerId, (Stamp, Moment)>,
+    newest: BTreeMap<ServerId, (TimeOfDay, Moment)>,
     period_ends: Moment,
-    agreed: Option<TimeOfDay>,
+    agreed: Option<DayClock>,
 }
 
 impl WallClocks {
-    pub fn note_own(&mut self, now: Moment, reading: Stamp) {
-        let own = TimeOfDay::of(reading, now);
+    pub fn note_own(&mut self, now: Moment, reading: TimeOfDay) {
+        let own = DayClock::of(reading, now);
         if !std::mem::replace(&mut self.own, own).agrees_with(own) {
             self.steady_since = now;
         }
@@ -91,7 +91,7 @@ impl WallClocks {
         let mut clocks = vec![(self.own, self.reading(now))];
         // A server may be in reach before its first heartbeat has come.
         for (server, said) in peers.filter(|(_, said)| *said != WallClock::default()) {
-            let theirs = (TimeOfDay::of(said.reading, now), now);
+            let theirs = (DayClock::of(said.reading, now), now);
             let newest = self.newest.entry(server).or_insert((said.reading, now));
             if newest.0 != said.reading {
                 *newest = (said.reading, now);
@@ -116,12 +116,12 @@ impl WallClocks {
     }
 
     /// The cluster's time, once this server has had any other's to compare its own with.
-    pub fn agreed(&self) -> Option<TimeOfDay> {
+    pub fn agreed(&self) -> Option<DayClock> {
         self.agreed
     }
 
     /// What that reads `now`, or else this server's own clock.
-    pub fn time_of_day(&self, now: Moment) -> Stamp {
+    pub fn time_of_day(&self, now: Moment) -> TimeOfDay {
         self.agreed.unwrap_or(self.own).at(now)
     }
 
@@ -135,7 +135,7 @@ impl WallClocks {
 /// An even number of clocks have two in the middle, and every server must choose alike. One that was
 /// found wrong while there were more to compare doesn't count. Otherwise the one does that has run
 /// longer without a jump, or else the earlier, which ends no session too soon.
-fn middle(mut clocks: Vec<(TimeOfDay, WallClock)>) -> TimeOfDay {
+fn middle(mut clocks: Vec<(DayClock, WallClock)>) -> DayClock {
     clocks.sort_by_key(|(time, _)| *time);
     let ((earlier, first), (later, second)) =
         (clocks[(clocks.len() - 1) / 2], clocks[clocks.len() / 2]);
@@ -160,7 +160,7 @@ mod tests {
     /// Its own clock has been right for a minute. The others are so far ahead, and so long steady.
     fn error_among(others: &[(i64, u32)]) -> i64 {
         let mut clocks = WallClocks::default();
-        let reading = |ahead_s| Stamp((NOON_S + 60).saturating_add_signed(ahead_s) * 1_000_000);
+        let reading = |ahead_s| TimeOfDay((NOON_S + 60).saturating_add_signed(ahead_s) * 1_000_000);
         clocks.note_own(at(0), reading(-60));
         let peers = others.iter().map(|&(ahead_s, steady_s)| WallClock {
             reading: reading(ahead_s),
@@ -189,7 +189,7 @@ mod tests {
     fn a_clock_that_was_found_wrong_stays_so_when_only_one_other_is_left() {
         for ahead_s in [-3600, 3600] {
             let time = |ahead_s, second: u64| {
-                Stamp((NOON_S + second).saturating_add_signed(ahead_s) * 1_000_000)
+                TimeOfDay((NOON_S + second).saturating_add_signed(ahead_s) * 1_000_000)
             };
             let (mut wrong, mut restarted) = (WallClocks::default(), WallClocks::default());
             wrong.note_own(at(0), time(ahead_s, 0));
@@ -207,7 +207,8 @@ mod tests {
     #[test]
     fn readings_that_were_held_up_make_no_clock_seem_wrong() {
         let mut clocks = WallClocks::default();
-        let noon = WallClock { reading: Stamp(NOON_S * 1_000_000), steady_s: 600, is_wrong: false };
+        let noon =
+            WallClock { reading: TimeOfDay(NOON_S * 1_000_000), steady_s: 600, is_wrong: false };
         clocks.note_own(at(0), noon.reading);
         for second in 0..=8 {
             clocks.compare(at(second), [1, 2].map(|it| (ServerId(it), noon)).into_iter(), false);
@@ -218,7 +219,8 @@ mod tests {
     #[test]
     fn nor_do_those_of_idle_peers_that_have_only_just_started() {
         let mut clocks = WallClocks::default();
-        let noon = WallClock { reading: Stamp(NOON_S * 1_000_000), steady_s: 0, is_wrong: false };
+        let noon =
+            WallClock { reading: TimeOfDay(NOON_S * 1_000_000), steady_s: 0, is_wrong: false };
         clocks.note_own(at(0), noon.reading);
         for second in 0..=4 {
             clocks.compare(at(second), [1, 2].map(|it| (ServerId(it), noon)).into_iter(), false);

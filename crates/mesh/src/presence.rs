@@ -1,6 +1,6 @@
 //! What each server tells all the others about its viewers, with every heartbeat.
 
-use meridian_world::{Land, RegionId, ServerId, Stamp};
+use meridian_world::{Land, RegionId, ServerId, TimeOfDay};
 use serde::{Deserialize, Serialize};
 
 use crate::{Load, Room};
@@ -25,7 +25,7 @@ pub enum Health {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WallClock {
     /// The time of day.
-    pub reading: Stamp,
+    pub reading: TimeOfDay,
     /// For how long it has been seen to run without a jump.
     pub steady_s: u32,
     /// Whether the server has found it to differ from most others.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use meridian_host::{ForHost, Instruction};
-use meridian_world::{ObjectId, RegionId, ServerId, Stamp, Version, timing};
+use meridian_world::{ObjectId, RegionId, ServerId, Stamp, TimeOfDay, Version, timing};
 
 use crate::{ToHost, town::Town};
 
@@ -19,7 +19,7 @@ fn a_pursuit_at_every_hop_does_not_keep_writes_from_the_disk() {
         let instruction = Instruction::Send(ServerId(0), rush);
         host.handle_front(now, ToHost { clock: Stamp(now.0), instruction });
         now = now + timing::HOP;
-        host.handle_timeout(now, Stamp(now.0));
+        host.handle_timeout(now, TimeOfDay(now.0));
         has_written.push(host.poll_write().is_some());
     }
     assert!(has_written.windows(2).all(|pair| pair.contains(&true)), "{has_written:?}");

@@ -14,7 +14,7 @@ use meridian_protocol::{
 };
 use meridian_replication::{MemoryDisk, Stored};
 use meridian_world::{
-    Change, Edit, Moment, ObjectId, Patch, Place, Pose, RegionId, ServerId, Stamp, World,
+    Change, Edit, Moment, ObjectId, Patch, Place, Pose, RegionId, ServerId, Stamp, TimeOfDay, World,
 };
 
 use crate::{ConnectionId, Front, Host, Inline, Outlet, Settings, StepTimes, Views};
@@ -261,7 +261,7 @@ impl Town {
             while let Some(news) = host.poll_front() {
                 if news.is_feed() { views.handle_host(news) } else { front.handle_host(now, news) }
             }
-            let wall_clock = Stamp((now + self.clocks_ahead[at]).0);
+            let wall_clock = TimeOfDay((now + self.clocks_ahead[at]).0);
             front.handle_wall_clock(wall_clock);
             front.step(now);
             std::iter::from_fn(|| front.poll_views()).for_each(|it| views.handle_front(now, it));

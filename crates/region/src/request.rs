@@ -2,7 +2,7 @@
 
 use meridian_world::{
     Account, Change, CutRequest, Edit, Land, Layers, ObjectId, Patch, Refusal, RegionId, Stamp,
-    Threshold,
+    Threshold, TimeOfDay,
 };
 use serde::{Deserialize, Serialize};
 
@@ -170,7 +170,7 @@ impl Submission {
 
     /// Notes in a capped player's change how long it has been at its gateway, whose clock reads so.
     #[inline]
-    pub fn note_wait(&mut self, wall_clock: Stamp) {
+    pub fn note_wait(&mut self, wall_clock: TimeOfDay) {
         let pace = match &mut self.asker {
             Asker::Service => return,
             Asker::Player(player) => &mut player.pace,

@@ -9,7 +9,7 @@ use meridian_region::{Answer, Operation, Pace, Player, Region, RulingCopy};
 use meridian_world::{
     Area, Ban, ControlChange, Data, Edit, Extras, ExtrasPatch, Garment, Land, Movement, Object,
     ObjectId, Offset, Outfit, Parcel, Patch, Place, Pose, Refusal, Reserved, Rotation, RulesPatch,
-    Ruling, SavedRule, Stamp, Tenure,
+    Ruling, SavedRule, Stamp, Tenure, TimeOfDay,
 };
 
 const WIDE: Land = Land { region_side_mm: 1_000_000, ..LAND };
@@ -43,7 +43,7 @@ impl Town {
     /// A player's change, under the cluster's caps of 10 m/s and a teleport each second.
     fn by(&mut self, avatar: u64, id: u64, edit: Edit) -> Result<(), Refusal> {
         let pace = Pace {
-            at: Stamp(self.second * 1_000_000),
+            at: TimeOfDay(self.second * 1_000_000),
             waited_us: 0,
             held_up_ms: 0,
             speed_mm_per_s: NonZeroU32::new(10_000).unwrap(),

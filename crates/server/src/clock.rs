@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
-use meridian_world::{Moment, Stamp};
+use meridian_world::{Moment, TimeOfDay};
 use mio::{Events, Poll};
 use rustix::time::{ClockId, clock_gettime};
 
@@ -23,7 +23,7 @@ pub struct Clock {
 
 impl Clock {
     pub fn start() -> Self {
-        let (started, Stamp(wall_us)) = (Instant::now(), wall_clock());
+        let (started, TimeOfDay(wall_us)) = (Instant::now(), wall_clock());
         let first = Moment(wall_us % 1_000_000);
         Self { started, first, origin_us: wall_us - first.0 }
     }
@@ -39,8 +39,8 @@ impl Clock {
 }
 
 /// What this machine believes the time to be. It may be wrong, and may jump.
-pub fn wall_clock() -> Stamp {
-    Stamp(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64)
+pub fn wall_clock() -> TimeOfDay {
+    TimeOfDay(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64)
 }
 
 /// For how long the calling thread has had a CPU.

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use meridian_region::{Answer, BanPage, Operation};
-use meridian_world::{Account, Ban, HashMap, HashSet, Land, Moment, RegionId, Stamp};
+use meridian_world::{Account, Ban, HashMap, HashSet, Land, Moment, RegionId, Stamp, TimeOfDay};
 
 /// This leaves a second for a failover, of the two in which a ban must have ended every session.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -42,7 +42,7 @@ enum Poll {
 impl BanList {
     /// The ban that keeps `account` out at this time of day.
     #[inline]
-    pub fn find(&self, account: &Account, wall_clock: Stamp) -> Option<&Ban> {
+    pub fn find(&self, account: &Account, wall_clock: TimeOfDay) -> Option<&Ban> {
         self.bans.get(account).filter(|ban| ban.holds_at(wall_clock))
     }
 
@@ -90,7 +90,7 @@ impl BanList {
         for ban in bans {
             self.unconfirmed.remove(&ban.account);
             // A cursor is the stamp of a commit, so this goes by no clock of this server's.
-            match ban.holds_at(cursor) {
+            match ban.holds_at(TimeOfDay(cursor.0)) {
                 true => self.bans.insert(ban.account.clone(), ban),
                 false => self.bans.remove(&ban.account),
             };
@@ -128,7 +128,7 @@ mod tests {
     }
 
     fn banned(list: &BanList) -> [bool; 2] {
-        ["ada", "bob"].map(|it| list.find(&it.into(), Stamp(0)).is_some())
+        ["ada", "bob"].map(|it| list.find(&it.into(), TimeOfDay(0)).is_some())
     }
 
     fn with_both_banned() -> BanList {

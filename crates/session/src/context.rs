@@ -10,7 +10,7 @@ use meridian_protocol::wire::close::Reason;
 use meridian_region::Operation;
 use meridian_relay::{ToView, ViewId};
 use meridian_talk::Exchange;
-use meridian_world::{Moment, ObjectId, Place, ServerId, Stamp, Version};
+use meridian_world::{Moment, ObjectId, Place, ServerId, Stamp, TimeOfDay, Version};
 
 use crate::{
     SessionCounters, Signer, attendance::Attendance, ban_list::BanList, farewell::Farewell,
@@ -45,7 +45,7 @@ pub struct Context<'a> {
     /// How far stamps must have come by now, even if this server has been paused.
     pub running_stamp: Stamp,
     /// The time of day, as most servers have it. It matters only to tokens and caps, and may jump.
-    pub wall_clock: Stamp,
+    pub wall_clock: TimeOfDay,
     /// Whether that has been compared with another server's clock yet, if there is another.
     pub is_wall_clock_checked: bool,
     /// For how long this server has just been stalled, if it has.
@@ -94,7 +94,7 @@ impl Context<'_> {
     pub(crate) fn timestamp(&self) -> Stamp {
         // A server that has just started or woken may not have heard any other's clock yet. Its wall clock
         // may be wrong, so stamps rise to that only if a client brings it back.
-        self.wall_clock.max(self.running_stamp).max(*self.clock)
+        Stamp(self.wall_clock.0).max(self.running_stamp).max(*self.clock)
     }
 
     /// Where clients reach `server`.

@@ -63,7 +63,7 @@ pub use properties::{MAX_PROPERTIES, MAX_PROPERTY_BYTES, Properties};
 pub use rule::{Sight, Threshold, ThresholdError};
 pub use ruling::{Ban, MAX_PARCEL_ACCOUNTS, MAX_REASON_BYTES, Parcel, Ruling, SavedRule};
 pub use saved_avatar::SavedAvatar;
-pub use time::{Moment, Stamp, TimeoutClock};
+pub use time::{Moment, Stamp, TimeOfDay, TimeoutClock};
 pub use timings::Timings;
 pub use transform::{Offset, Transform};
 pub use viewpoint::{ViewSettings, Viewpoint};

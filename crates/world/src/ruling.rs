@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Account, Area, Land, MAX_GROUP_RADIUS_MM, ObjectId, Refusal, RegionId, SavedAvatar, Stamp,
+    Account, Area, Land, MAX_GROUP_RADIUS_MM, ObjectId, Refusal, RegionId, SavedAvatar, TimeOfDay,
 };
 
 /// The most accounts for which one parcel may be reserved.
@@ -50,8 +50,8 @@ impl Ban {
     }
 
     /// Whether it is in force at this time of day.
-    pub fn holds_at(&self, wall_clock: Stamp) -> bool {
-        wall_clock.0 / 1_000_000 < self.until_s
+    pub fn holds_at(&self, now: TimeOfDay) -> bool {
+        now.since_1970().as_secs() < self.until_s
     }
 }
 

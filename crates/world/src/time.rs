@@ -1,4 +1,4 @@
-//! Two kinds of time. Logic is told both, and reads no clock of its own.
+//! Three kinds of time, which don't mix. Logic is told them all, and reads no clock of its own.
 
 use std::{
     ops::{Add, Sub},
@@ -96,5 +96,23 @@ impl Stamp {
     /// The lowest stamp above this one.
     pub fn next(self) -> Self {
         Self(self.0.saturating_add(1))
+    }
+}
+
+number! {
+    /// Microseconds since 1970, by which tokens and bans end. It may be wrong, and may jump either way.
+    ///
+    /// A [`Stamp`] never goes back, so it can't stand in for this:
+    ///
+    /// ```compile_fail
+    /// let _ = meridian_world::Stamp(1) < meridian_world::TimeOfDay(2);
+    /// ```
+    TimeOfDay(u64)
+}
+
+impl TimeOfDay {
+    /// How long after the start of 1970 it is.
+    pub fn since_1970(self) -> Duration {
+        Duration::from_micros(self.0)
     }
 }

@@ -155,7 +155,7 @@ mod tests {
 
     use meridian_placement::{Map, Member};
     use meridian_replication::MemoryDisk;
-    use meridian_world::{Moment, RegionId, Stamp, World, timing};
+    use meridian_world::{Moment, RegionId, TimeOfDay, World, timing};
 
     use super::*;
     use crate::{Config, ForFront, News};
@@ -200,7 +200,7 @@ mod tests {
             let to = ServerId(1 - self.host.settings.me.0);
             let answers = ForFront::Answers { region: RegionId(0), batch: 0, answers: Vec::new() };
             self.host.send(to, Message::Front(answers));
-            self.host.handle_timeout(self.now, Stamp(0));
+            self.host.handle_timeout(self.now, TimeOfDay(0));
             while let Some(write) = self.host.poll_write() {
                 self.host.handle_saved(self.now, self.disk.write(&[write]));
             }

@@ -12,7 +12,7 @@ use meridian_relay::{Body, FromView, Message, Received, Relay, ViewId};
 use meridian_routing::RoutingTable;
 use meridian_session::{Context, Outlet, Sessions, Signer, TalkLines};
 use meridian_talk::Exchange;
-use meridian_world::{Moment, ObjectId, RegionId, ServerId, Stamp, TimeoutClock, World};
+use meridian_world::{Moment, ObjectId, RegionId, ServerId, Stamp, TimeOfDay, TimeoutClock, World};
 
 use super::mirror_digest::MirrorDigest;
 use crate::{Settings, letters::Request};
@@ -215,7 +215,7 @@ impl<O: Outlet> Parts<O> {
 pub(super) struct Recipients<'a, O> {
     now: Moment,
     clock: Stamp,
-    wall_clock: Stamp,
+    wall_clock: TimeOfDay,
     world: &'a World,
     sessions: &'a mut Sessions<O>,
     routes: &'a RoutingTable,
@@ -250,7 +250,7 @@ impl<O: Outlet> Clients for Recipients<'_, O> {
         self.routes.owner(region)
     }
 
-    fn wall_clock(&self) -> Stamp {
+    fn wall_clock(&self) -> TimeOfDay {
         self.wall_clock
     }
 }

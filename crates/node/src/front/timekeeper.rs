@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use meridian_host::{StampClock, TimeOfDay};
-use meridian_world::{Moment, Stamp, timing};
+use meridian_host::{DayClock, StampClock};
+use meridian_world::{Moment, TimeOfDay, timing};
 
 /// A shorter gap between two steps is well within what an avatar may save up.
 const STALL: Duration = Duration::from_secs(1);
@@ -11,9 +11,9 @@ const STALL: Duration = Duration::from_secs(1);
 /// Every `now` is by the steady clock.
 pub(super) struct Timekeeper {
     /// What this machine's wall clock last read. It may be wrong, and may jump.
-    pub own: Stamp,
+    pub own: TimeOfDay,
     /// What most servers' clocks say.
-    pub agreed: Option<TimeOfDay>,
+    pub agreed: Option<DayClock>,
     /// What the host's stamps go by.
     pub stamps: StampClock,
     stepped_at: Moment,
@@ -24,7 +24,7 @@ pub(super) struct Timekeeper {
 impl Timekeeper {
     pub fn new(now: Moment) -> Self {
         Self {
-            own: Stamp(0),
+            own: TimeOfDay(0),
             agreed: None,
             stamps: StampClock::default(),
             stepped_at: now,
@@ -32,7 +32,7 @@ impl Timekeeper {
         }
     }
 
-    pub fn wall_clock(&self, now: Moment) -> Stamp {
+    pub fn wall_clock(&self, now: Moment) -> TimeOfDay {
         self.agreed.map_or(self.own, |it| it.correct(self.own, now))
     }
 

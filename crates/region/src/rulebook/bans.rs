@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use meridian_world::{Account, Ban, Stamp};
+use meridian_world::{Account, Ban, Stamp, TimeOfDay};
 use serde::{Deserialize, Serialize};
 
 use super::Rank;
@@ -56,13 +56,18 @@ impl Bans {
     }
 
     pub fn in_force(&self, now: Stamp) -> impl Iterator<Item = Ban> {
-        self.rulings.values().map(|(_, ban)| ban).filter(move |ban| ban.holds_at(now)).cloned()
+        self.rulings
+            .values()
+            .map(|(_, ban)| ban)
+            .filter(move |ban| ban.holds_at(TimeOfDay(now.0)))
+            .cloned()
     }
 
     /// Forgets those that were both committed and over before `horizon`, and returns how many.
     pub fn collect(&mut self, horizon: Stamp) -> usize {
-        let is_over =
-            |_: &Stamp, (rank, ban): &mut (Rank, Ban)| rank.0 < horizon && !ban.holds_at(horizon);
+        let is_over = |_: &Stamp, (rank, ban): &mut (Rank, Ban)| {
+            rank.0 < horizon && !ban.holds_at(TimeOfDay(horizon.0))
+        };
         let over = self.rulings.extract_if(..horizon, is_over);
         over.filter_map(|(_, (_, ban))| self.positions.remove(&ban.account)).count()
     }
