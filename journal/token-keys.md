@@ -1,5 +1,7 @@
 # A public key that was taken for a secret
 
+The choice below left a hole, and [S9](bugs/s9-public-key-taken-for-a-secret.md) replaced it.
+
 `--token-key` takes a public key in PEM, or else a shared secret. So a public key in any other form became a secret, with which anyone could sign a service's token. A PEM file that PowerShell had saved as UTF-16 was enough.
 The honest tokens were then refused, so it could last only beside another key that worked.
 

@@ -76,7 +76,7 @@ mod tests {
                 .ok()
         };
         let (ada, key) =
-            (r#"{"sub":"ada","role":"player"}"#, TokenKey::parse(&[b'k'; 32]).unwrap());
+            (r#"{"sub":"ada","role":"player"}"#, TokenKey::secret(&[b'k'; 32]).unwrap());
         assert!(log_in(vec![], ada).unwrap().is_player());
         assert!(log_in(vec![key], ada).is_none());
         assert!(log_in(vec![], r#"{"sub":"olga","role":"operator"}"#).is_none());
@@ -85,7 +85,7 @@ mod tests {
 
     #[test]
     fn a_login_ends_with_its_token() {
-        let key = TokenKey::parse(&[b'k'; 32]).unwrap();
+        let key = TokenKey::secret(&[b'k'; 32]).unwrap();
         let grant = Grant { avatar: Some(ObjectId(7)), ..Grant::new("ada", Role::Player) };
         let token = key.mint("town", &Claims { grant, expires_s: 1060, starts_s: 0 }).unwrap();
         let authenticator = Authenticator::new(vec![key], "town");

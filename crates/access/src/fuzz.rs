@@ -22,7 +22,7 @@ fn sign(lines: &[u8]) -> String {
 /// Each mutant is signed, so that its claims are read. It is also offered under the old signature.
 #[test]
 fn tokens() {
-    let keys = [TokenKey::parse(SECRET).unwrap()];
+    let keys = [TokenKey::secret(SECRET).unwrap()];
     let verify = |token: &str| Claims::verify(token, &keys, "town", Duration::from_secs(1000));
     let genuine = sign(ADA);
     let (_, signature) = genuine.rsplit_once('.').unwrap();

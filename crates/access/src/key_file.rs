@@ -46,7 +46,7 @@ impl TokenKey {
         let text = text_of(file).ok_or(KeyError::UnknownKind)?;
         let text = text.trim_ascii();
         if text.starts_with(SECRET_MARK) || is_unmarked_secret(text) {
-            return Ok(vec![Self::parse(file)?]);
+            return Ok(vec![Self::secret(file)?]);
         } else if !text.contains(PEM_MARK) {
             return Err(KeyError::UnknownKind);
         }
@@ -59,7 +59,7 @@ impl TokenKey {
     }
 
     /// The key in a file that is known to hold a shared secret. The space around that doesn't count.
-    pub fn parse(file: &[u8]) -> Result<Self, KeyError> {
+    pub fn secret(file: &[u8]) -> Result<Self, KeyError> {
         // Random bytes can begin like UTF-16, but don't go on as ASCII.
         let text = text_of(file).filter(|text| text.is_ascii() || str::from_utf8(file).is_ok());
         let text = text.as_deref().map(str::trim_ascii);

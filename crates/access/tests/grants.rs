@@ -36,7 +36,7 @@ fn permit(role: Role, viewpoint: Option<u64>, id: u64, edit: Edit) -> Result<(),
 
 /// The identity of a client whose token has so long to live.
 fn identity(grant: Grant, life_s: u64) -> Identity {
-    let key = TokenKey::parse(&[b'k'; 32]).unwrap();
+    let key = TokenKey::secret(&[b'k'; 32]).unwrap();
     let token = key.mint("town", &Claims { grant, expires_s: life_s, starts_s: 0 }).unwrap();
     Authenticator::new(vec![key], "town")
         .authenticate((Moment(0), TimeOfDay(0)), &token, None)

@@ -51,7 +51,7 @@ fn a_token_from_any_trusted_key_is_taken() {
     let other = [SECRET, b"x"].concat();
     let files = [&other, SECRET, ed.as_bytes(), ec.as_bytes(), include_bytes!("rs256.pem")];
     for token in [
-        TokenKey::parse(SECRET).unwrap().mint("town", &ada()).unwrap(),
+        TokenKey::secret(SECRET).unwrap().mint("town", &ada()).unwrap(),
         hs256(SECRET, ADA),
         token("EdDSA", ADA, |signed| ed_signer.sign(signed)),
         token("ES256", ADA, |signed| ec_signer.as_ref().unwrap().sign(&random, signed).unwrap()),
@@ -112,7 +112,7 @@ fn a_weak_secret_or_a_private_key_is_no_key() {
     for file in
         [&b"hunter2"[..], private.as_bytes(), b"-----BEGIN PUBLIC KEY----- cut short, and long"]
     {
-        assert!(TokenKey::all_in(file).is_err() && TokenKey::parse(file).is_err());
+        assert!(TokenKey::all_in(file).is_err() && TokenKey::secret(file).is_err());
     }
 }
 

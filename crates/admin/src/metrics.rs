@@ -61,7 +61,7 @@ impl Page<'_> {
         self.gauge("metrics_age_seconds", "Time since its threads last answered", age_s)?;
         self.gauge("directory_reachable", "1 while the directory answers, and holds the ledger", (*is_directory_reachable).into())?;
         self.gauge("map_revision", "The map that it follows", map.revision as usize)?;
-        self.gauge("planned_copies", "The fewest copies that the map gives any region", map.copies())?;
+        self.gauge("planned_copies", "The fewest copies that the map gives any region", map.planned_copies())?;
         self.gauge("servers_unreachable", "Members that it can't reach by any path", unreachable)?;
         self.gauge("duplicate_records", "Second records of an id that its regions have set aside", vitals.health.owned.iter().map(|it| it.duplicates).sum())?;
         self.counter("unsound_messages", "Messages from peers dropped as nonsense", vitals.host.unsound_messages)?;

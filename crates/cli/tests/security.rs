@@ -62,7 +62,7 @@ async fn a_player_logs_in_over_tls_with_a_token_and_is_held_to_the_caps() {
 async fn a_session_outlives_its_token_only_if_it_is_given_a_new_one() {
     let folder = TempDir::new().unwrap();
     let cluster = secure_town(&folder, &[]);
-    let key = TokenKey::parse(&fs::read(&cluster.keys().token_key).unwrap()).unwrap();
+    let key = TokenKey::secret(&fs::read(&cluster.keys().token_key).unwrap()).unwrap();
     let token = |life_s| {
         let expires_s = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + life_s;
         let grant = Grant::new("game", Role::Service);

@@ -101,6 +101,7 @@ impl Coordinator {
         if next.is_plan_outdated() {
             next.replan(&self.balance.loads());
         }
+        next.count_copies(&survey.voters);
         self.forget_drained(now, &mut next, &survey);
         let is_calm = next == *ledger && survey.is_settled(ledger);
         if is_calm {

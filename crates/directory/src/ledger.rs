@@ -68,6 +68,9 @@ pub struct Ledger {
     pub dropped_copies: Vec<(ServerId, KeptCopy)>,
     /// Where each region belongs while all its servers run.
     plan: Vec<Servers>,
+    /// As in [`Map`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    copies_so_far: Option<usize>,
     /// The servers, and their domains, that the plan was made for.
     planned_for: BTreeMap<ServerId, String>,
     founders: BTreeMap<ServerId, u64>,
@@ -140,6 +143,7 @@ impl Ledger {
             forgotten: BTreeSet::new(),
             dropped_copies: Vec::new(),
             plan: Vec::new(),
+            copies_so_far: None,
             planned_for: BTreeMap::new(),
             founders: BTreeMap::new(),
             next_id: ServerId(0),
@@ -229,6 +233,7 @@ impl Ledger {
             folders: self.tenures.iter().map(|(&id, tenure)| (id, tenure.folder)).collect(),
             history: self.history.clone(),
             contact: Contact::Confirmed,
+            copies_so_far: self.copies_so_far,
         }
     }
 
@@ -348,6 +353,8 @@ impl Ledger {
         self.recoveries.retain(|order| !regions.contains(&order.stopped.region));
         self.given_up.extend(orders.iter().flat_map(|order| &order.stopped.missing));
         self.has_recovered = true;
+        // A recovered region starts with one voter.
+        self.set_copies(1);
         // Ledgers of format 1 have no list, so a copy may have been through more than this one knows.
         let earlier = orders.iter().map(|order| order.stopped.last_recovery);
         let number =
@@ -462,8 +469,29 @@ impl Ledger {
         }
     }
 
+    /// Takes in who votes in each region that runs, in case all have gained a copy.
+    pub(crate) fn count_copies(&mut self, voters: &[Option<&Servers>]) {
+        let Some(so_far) = self.copies_so_far else { return };
+        let domains = |voters: &Servers| {
+            let listings = voters.iter().filter_map(|id| self.listings.get(id));
+            BTreeSet::from_iter(listings.map(|listing| &listing.profile.domain)).len()
+        };
+        let fewest = voters.iter().map(|voters| voters.map_or(0, domains)).min();
+        self.set_copies(so_far.max(fewest.unwrap_or(0)));
+    }
+
+    fn set_copies(&mut self, reached: usize) {
+        self.copies_so_far = (Some(reached) < self.planned_copies()).then_some(reached);
+    }
+
+    fn planned_copies(&self) -> Option<usize> {
+        self.plan.iter().map(Servers::len).min()
+    }
+
     pub(crate) fn replan(&mut self, loads: &[u64]) {
+        let reached = self.copies_so_far.or(self.planned_copies());
         self.plan = meridian_placement::plan(self.world.land, &self.sites(), loads, &self.plan);
+        self.set_copies(reached.unwrap_or(COPIES));
         self.founders.clear();
         self.planned_for = self.available().map(|(id, domain)| (id, domain.clone())).collect();
     }

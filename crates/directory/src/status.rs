@@ -28,7 +28,7 @@ pub struct Status {
     pub world: World,
     /// The ledger's revision.
     pub revision: u64,
-    /// How many copies each region is meant to have.
+    /// How many copies every region has reached.
     pub copies: usize,
     /// The name of the server that was last elected.
     pub coordinator: Option<String>,
@@ -135,7 +135,7 @@ impl Status {
         let doubts = find_doubts(ledger, &servers);
         let regions = RegionStatus::survey(&map, &servers);
         let (copies, revision, problems) = (map.copies(), map.revision, Vec::new());
-        let has_recovered = ledger.has_recovered;
+        let (has_recovered, planned_copies) = (ledger.has_recovered, map.planned_copies());
         let mut status = Self {
             world: map.world,
             revision,
@@ -148,7 +148,7 @@ impl Status {
             regions,
         };
         status.problems.extend(outsiders.iter().filter_map(|it| why_outside(ledger, it)));
-        status.problems.extend(status.find_problems());
+        status.problems.extend(status.find_problems(planned_copies));
         if status.regions.iter().any(|region| region.owner.is_none())
             && status.servers.iter().any(|server| server.health.is_none())
         {
@@ -210,11 +210,16 @@ impl Status {
         }
     }
 
-    fn find_problems(&self) -> Vec<String> {
+    fn find_problems(&self, planned_copies: usize) -> Vec<String> {
         let mut problems = Vec::new();
         if self.copies < COPIES {
             let copies = self.copies;
-            problems.push(format!("copies: {copies} of {COPIES}, for lack of failure domains"));
+            let why = if copies < planned_copies {
+                "until new ones have caught up"
+            } else {
+                "for lack of failure domains"
+            };
+            problems.push(format!("copies: {copies} of {COPIES}, {why}"));
         }
         for ServerStatus { profile: Profile { name, .. }, phase, health, halted, .. } in
             &self.servers

@@ -59,14 +59,14 @@ pub fn read_secret(file: &Path) -> Result<[u8; 32]> {
 /// Reads the keys that tokens may be signed with. `secret:FILE` says that the file holds a shared secret.
 pub fn read_token_keys(name: &Path) -> Result<Vec<TokenKey>> {
     match named_secret(name) {
-        Some(file) => Ok(vec![read_with(file, TokenKey::parse)?]),
+        Some(file) => Ok(vec![read_with(file, TokenKey::secret)?]),
         None => read_with(name, TokenKey::all_in),
     }
 }
 
 /// Reads the key to sign tokens with, which only a shared secret can be.
 pub fn read_signing_key(name: &Path) -> Result<TokenKey> {
-    read_with(named_secret(name).unwrap_or(name), TokenKey::parse)
+    read_with(named_secret(name).unwrap_or(name), TokenKey::secret)
 }
 
 fn named_secret(name: &Path) -> Option<&Path> {

@@ -103,7 +103,7 @@ pub struct Town {
 }
 
 fn key() -> TokenKey {
-    TokenKey::parse(b"thirty-two bytes that stay secret").unwrap()
+    TokenKey::secret(b"thirty-two bytes that stay secret").unwrap()
 }
 
 pub fn pose(x_m: u64, y_m: u64, size_mm: u32) -> Pose {

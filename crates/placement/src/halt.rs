@@ -2,6 +2,8 @@
 
 use meridian_world::{RegionId, ServerId};
 
+use crate::Identity;
+
 /// A halted server keeps its data and stays up, so that the status and the metrics can say why.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each message is its own documentation")]
@@ -31,6 +33,12 @@ pub enum Halt {
          that is lost"
     )]
     Unconfirmed,
+    #[error(
+        "server {server} has been through a forced recovery that this directory doesn't list, which \
+         may have given this server's copies up. Start this server with that one's --directory. If \
+         that one is a drill at a live server's address, stop the drill, and restart this server"
+    )]
+    PassedOver { server: ServerId, identity: Identity },
     #[error(
         "its directory is empty, while that of the other servers holds the world. Start it with \
          the same --directory as they have"

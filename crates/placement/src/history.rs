@@ -82,8 +82,7 @@ impl History {
     /// Lists a recovery of `regions` under a new identity. Returns its number, which is at least
     /// `number`, and higher than any before it.
     pub fn add_recovery(&mut self, random: u64, number: u32, regions: &[RegionId]) -> u32 {
-        let last = self.last_recoveries.values().copied().max().unwrap_or(0);
-        let number = number.max(last.saturating_add(1));
+        let number = number.max(self.last_recovery().saturating_add(1));
         self.last_recoveries.extend(regions.iter().map(|&region| (region, number)));
         self.renew(random);
         number
@@ -109,6 +108,11 @@ impl History {
     /// Each region that was ever recovered, with the number of its last recovery.
     pub fn recoveries(&self) -> impl Iterator<Item = (RegionId, u32)> {
         self.last_recoveries.iter().map(|(&region, &number)| (region, number))
+    }
+
+    /// The number of the last recovery of any region, or 0.
+    pub fn last_recovery(&self) -> u32 {
+        self.last_recoveries.values().copied().max().unwrap_or(0)
     }
 
     /// The number of the last recovery of `region`, or 0.

@@ -42,6 +42,9 @@ pub struct Map {
     /// Whether the directory of the server that holds this map stands behind it.
     #[serde(default)]
     pub contact: Contact,
+    /// While some regions have yet to get the copies that are planned, how many all of them have reached.
+    #[serde(default)]
+    pub copies_so_far: Option<usize>,
 }
 
 /// What one process has heard from its directory.
@@ -125,6 +128,7 @@ impl Map {
             folders,
             history,
             contact,
+            copies_so_far: None,
         }
     }
 
@@ -160,8 +164,13 @@ impl Map {
         (2 * weight).cmp(&(WEIGHT * domains.len() as u64))
     }
 
-    /// The fewest copies that any region is meant to have.
+    /// The copies that every region has reached, and that an acknowledgement so stands for.
     pub fn copies(&self) -> usize {
+        self.planned_copies().min(self.copies_so_far.unwrap_or(usize::MAX))
+    }
+
+    /// The fewest copies that any region is meant to have.
+    pub fn planned_copies(&self) -> usize {
         self.placement.iter().map(Servers::len).min().unwrap_or(0)
     }
 }

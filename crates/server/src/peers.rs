@@ -184,7 +184,8 @@ impl Peers {
             }
         }
         if self.gate.handle_map(map) {
-            let update = Control::Update(map.history.identity(), map.contact);
+            let update =
+                Control::Update(map.history.identity(), map.history.last_recovery(), map.contact);
             for (_, link) in &mut self.links {
                 link.at_odds_since = None;
                 link.send_control(&update);

@@ -51,7 +51,7 @@ impl Scene {
         let cluster = LocalCluster::start(plan).unwrap();
         let haproxy = Haproxy::start(folder.path(), port.address(), &cluster);
 
-        let key = TokenKey::parse(&fs::read(&cluster.keys().token_key).unwrap()).unwrap();
+        let key = TokenKey::secret(&fs::read(&cluster.keys().token_key).unwrap()).unwrap();
         let grant = Grant::new("game", Role::Service);
         let token = key.mint("town", &Claims { grant, expires_s: u64::MAX, starts_s: 0 }).unwrap();
         let trusted_pem = fs::read_to_string(&cluster.keys().authority).ok();

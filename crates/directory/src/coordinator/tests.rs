@@ -29,6 +29,7 @@ struct Cluster {
     reports: Vec<(Report, Revision)>,
     stopped: Vec<usize>,
     loads: [u64; 16],
+    voters_of_last_region: usize,
 }
 
 impl Cluster {
@@ -41,6 +42,7 @@ impl Cluster {
             reports: founders.into_iter().map(|report| (report, Revision(1))).collect(),
             stopped: Vec::new(),
             loads: [5000; 16],
+            voters_of_last_region: 3,
         };
         assert_eq!(cluster.run(5), 0);
         cluster
@@ -56,7 +58,10 @@ impl Cluster {
                 self.reports.iter_mut().enumerate().filter(|(n, _)| !self.stopped.contains(n));
             for (server, (report, revision)) in running {
                 let owned = (0..16).map(RegionId).filter_map(|region| {
-                    let voters = Servers::from(map.servers_of(region));
+                    let mut voters = Servers::from(map.servers_of(region));
+                    if region == RegionId(15) {
+                        voters.truncate(self.voters_of_last_region);
+                    }
                     let load = Some(self.loads[region.index()]);
                     (voters[0].0 as usize == server).then_some(Owned {
                         region,
@@ -214,4 +219,25 @@ fn only_a_busy_server_gives_up_regions() {
     assert_eq!(cluster.run(600), 1);
     let after = cluster.ledger.map().placement;
     assert!((0..16).all(|region| after[region] == before[region] || busy.contains(&region)));
+}
+
+#[test]
+fn a_growing_world_claims_only_the_copies_that_every_region_has_reached() {
+    let mut cluster = Cluster::new(1);
+    (1..3).for_each(|server| cluster.start(server));
+    for voters in 1..=3 {
+        cluster.voters_of_last_region = voters;
+        cluster.run(60);
+        assert!(cluster.ledger.plan().iter().all(|servers| servers.len() == 3));
+        assert_eq!(cluster.ledger.map().copies(), voters);
+    }
+}
+
+#[test]
+fn so_does_a_world_that_was_recovered_from_one_copy() {
+    let mut cluster = Cluster::new(3);
+    cluster.ledger.record_recovery(&[], ServerId(0), 9);
+    assert_eq!(cluster.ledger.map().copies(), 1);
+    cluster.run(1);
+    assert_eq!(cluster.ledger.map().copies(), 3);
 }

@@ -21,6 +21,7 @@ fn links_and_greetings() {
         folder: Some(DataFolder { id: 9, since: 1 }),
         identity: Identity::default(),
         revision: 1,
+        last_recovery: 0,
         contact: Contact::Confirmed,
     };
     let mut batch = Batch::default();

@@ -5,11 +5,12 @@
 //! at the address which the receiver's own map lists.** So a greeting names its process, and a link
 //! that another server has dialled waits until a dial to that address has found the same process.
 //!
-//! A peer's word never changes a map. At most it makes a server that lacks its directory wait for it.
+//! A peer's word never changes a map. At most it halts a server: one that lacks its directory, or one
+//! whose directory lacks a forced recovery.
 
 use std::time::Duration;
 
-use meridian_placement::{Contact, DataFolder, Halt, Map};
+use meridian_placement::{Contact, DataFolder, Halt, Identity, Map};
 use meridian_world::{HashMap, Moment, ServerId};
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +40,10 @@ pub struct Gate {
     folder_doubt: Option<Moment>,
     /// The same for a server whose directory is empty, with the peer whose directory is not.
     directory_doubt: Option<(Moment, ServerId)>,
+    /// The same, with a peer that knows of a later forced recovery than this server's directory has told of.
+    recovery_doubt: Option<(Moment, ServerId, Identity)>,
+    /// When this process first found a peer.
+    first_met: Option<Moment>,
 }
 
 #[derive(Default)]
@@ -51,7 +56,14 @@ struct Listed {
 
 impl Gate {
     pub fn new(own: Greeting) -> Self {
-        Self { own, listed: HashMap::default(), folder_doubt: None, directory_doubt: None }
+        Self {
+            own,
+            listed: HashMap::default(),
+            folder_doubt: None,
+            directory_doubt: None,
+            recovery_doubt: None,
+            first_met: None,
+        }
     }
 
     pub fn own(&self) -> &Greeting {
@@ -71,6 +83,7 @@ impl Gate {
         if is_news {
             (self.folder_doubt, self.directory_doubt) = (None, None);
         }
+        self.recovery_doubt.take_if(|(.., identity)| map.history.includes(*identity));
         is_news
     }
 
@@ -116,11 +129,32 @@ impl Gate {
     /// Weighs the greeting of a peer that was found at its address. This server may have missed a
     /// recovery, and would then serve copies that were given up.
     pub fn compare_identities(&mut self, now: Moment, theirs: &Greeting) {
+        self.compare_recoveries(now, theirs);
         let own = &self.own;
         let is_ahead = theirs.identity.renewals >= own.identity.renewals;
         let is_surer = theirs.contact.was_confirmed() && !own.contact.was_confirmed();
         if theirs.identity != own.identity && (is_ahead || is_surer) {
             self.doubt_own_folder(now, theirs);
+        }
+    }
+
+    /// Two directories have each confirmed a server. The peer may be a drill's, but nothing tells that
+    /// from a cluster that has gone on without this server. So the side with the earlier recovery stops.
+    fn compare_recoveries(&mut self, now: Moment, theirs: &Greeting) {
+        let (own, first_met) = (&self.own, *self.first_met.get_or_insert(now));
+        if own.contact.was_confirmed()
+            && theirs.contact.was_confirmed()
+            && theirs.identity != own.identity
+            && theirs.last_recovery > 0
+            && (theirs.last_recovery, theirs.identity) > (own.last_recovery, own.identity)
+        {
+            // A server that has been running may only be slower to read the same directory. One that
+            // is returning must not restart its regions meanwhile.
+            let has_been_running = now - first_met >= CATCH_UP_TIME;
+            let may_catch_up = theirs.last_recovery == own.last_recovery
+                || has_been_running && theirs.identity.has_origin_of(own.identity);
+            let wait = if may_catch_up { CATCH_UP_TIME } else { Duration::ZERO };
+            self.recovery_doubt.get_or_insert((now + wait, theirs.from, theirs.identity));
         }
     }
 
@@ -147,7 +181,9 @@ impl Gate {
     }
 
     pub fn poll_halt(&mut self, now: Moment) -> Option<Halt> {
-        if self.directory_doubt.take_if(|(due, _)| *due <= now).is_some() {
+        if let Some((_, server, identity)) = self.recovery_doubt.take_if(|(due, ..)| *due <= now) {
+            return Some(Halt::PassedOver { server, identity });
+        } else if self.directory_doubt.take_if(|(due, _)| *due <= now).is_some() {
             return Some(Halt::OtherDirectory);
         }
         self.folder_doubt.take_if(|due| *due <= now).map(|_| Halt::Unconfirmed)

@@ -27,6 +27,8 @@ pub struct Greeting {
     pub address: String,
     pub folder: Option<DataFolder>,
     pub identity: Identity,
+    /// The number of the last forced recovery that it knows of.
+    pub last_recovery: u32,
     /// That of its map.
     pub revision: u64,
     pub contact: Contact,
@@ -38,7 +40,7 @@ pub enum Control {
     Welcome,
     Refusal(Refusal),
     /// These parts of the sender's greeting have changed.
-    Update(Identity, Contact),
+    Update(Identity, u32, Contact),
     Fork(ForkNotice),
 }
 
@@ -72,6 +74,7 @@ impl Greeting {
             address: address.or_else(listed).unwrap_or_default(),
             folder: map.folders.get(&from).copied(),
             identity: map.history.identity(),
+            last_recovery: map.history.last_recovery(),
             revision: map.revision,
             contact: map.contact,
         }

@@ -52,8 +52,9 @@ impl Peers {
             return Ok(());
         };
         match (control, *stage) {
-            (Control::Update(identity, contact), _) => {
-                (theirs.identity, theirs.contact) = (identity, contact);
+            (Control::Update(identity, last_recovery, contact), _) => {
+                (theirs.identity, theirs.last_recovery, theirs.contact) =
+                    (identity, last_recovery, contact);
             }
             (Control::Welcome, Stage::Opening { dialled: Some(id), .. }) => {
                 self.gate.admit(theirs)?;

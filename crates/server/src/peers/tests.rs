@@ -41,6 +41,7 @@ fn cluster(host: &str) -> ([TcpListener; 2], Map) {
             history: History::default(),
             standbys: Vec::new(),
             contact: Contact::Confirmed,
+            copies_so_far: None,
         },
     )
 }
@@ -338,7 +339,7 @@ fn with_recovery(map: &Map, contact: Contact) -> Map {
 fn a_later_identity_gets_no_link_and_halts_only_a_server_that_is_no_surer_of_its_own() {
     use Contact::{Confirmed, Lost, Unanswered};
     for (own, theirs, halts) in [
-        (Confirmed, Confirmed, [false, false]),
+        (Confirmed, Confirmed, [true, false]),
         (Confirmed, Unanswered, [false, true]),
         (Lost, Unanswered, [false, true]),
         (Lost, Lost, [true, false]),
@@ -360,11 +361,42 @@ fn a_later_identity_gets_no_link_and_halts_only_a_server_that_is_no_surer_of_its
 }
 
 #[test]
+fn a_recovery_under_another_directory_halts_a_server_whatever_its_own_says() {
+    for contact in [Contact::Confirmed, Contact::Lost] {
+        let (listeners, map) = cluster("127.0.0.1");
+        let mut restored = map.clone();
+        restored.history.branch(8);
+        let maps = [Map { contact, ..map }, with_recovery(&restored, Contact::Confirmed)];
+        let [mut a, mut b] = [0, 1].map(|me| End::new(me, SECRET, &listeners, &maps[me]));
+        run(&mut a, &mut b, |a, _| {
+            a.send(b"follow me");
+            a.is_refused()
+        });
+        assert!(matches!(a.halt(), Some(Halt::PassedOver { .. })) && b.halt().is_none());
+    }
+}
+
+#[test]
+fn a_running_server_has_time_to_read_of_a_recovery_in_its_own_directory() {
+    for does_read in [true, false] {
+        let map = cluster("127.0.0.1").1;
+        let later = with_recovery(&map, Contact::Confirmed);
+        let greeting = |me, map| Greeting::new(ServerId(me), 1, None, map);
+        let (mut gate, now) = (Gate::new(greeting(0, &map)), Moment(0) + Duration::from_secs(60));
+        gate.compare_identities(Moment(0), &greeting(1, &map));
+        gate.compare_identities(now, &greeting(1, &later));
+        assert_eq!(gate.poll_halt(now), None);
+        gate.handle_map(if does_read { &later } else { &map });
+        assert_eq!(gate.poll_halt(now + gate::CATCH_UP_TIME).is_none(), does_read);
+    }
+}
+
+#[test]
 fn a_drill_at_a_listed_address_halts_no_server_whose_directory_goes_down() {
     let (listeners, map) = cluster("127.0.0.1");
     let mut drill = map.clone();
     drill.history.branch(8);
-    let maps = [Map { contact: Contact::Lost, ..map }, with_recovery(&drill, Contact::Confirmed)];
+    let maps = [Map { contact: Contact::Lost, ..map }, drill];
     let [mut a, mut b] = [0, 1].map(|me| End::new(me, SECRET, &listeners, &maps[me]));
     run(&mut a, &mut b, |a, _| {
         a.send(b"follow me");

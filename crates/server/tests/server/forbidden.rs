@@ -23,7 +23,7 @@ pub const FAR: u64 = 2;
 pub const NOTHING: u64 = 3;
 
 fn key() -> TokenKey {
-    TokenKey::parse(&[b'k'; 32]).unwrap()
+    TokenKey::secret(&[b'k'; 32]).unwrap()
 }
 
 pub fn token(grant: Grant, life_s: i64) -> String {
@@ -95,7 +95,7 @@ fn check_turned_away(cluster: &Cluster, hello: wire::Hello, reason: Reason, word
 fn nobody_gets_in_without_a_good_token() {
     let (cluster, _ada) = town(Caps::default());
     let claims = Claims { grant: player_grant(BOB), expires_s: u64::MAX, starts_s: 0 };
-    let forged = TokenKey::parse(&[b'x'; 32]).unwrap().mint("town", &claims).unwrap();
+    let forged = TokenKey::secret(&[b'x'; 32]).unwrap().mint("town", &claims).unwrap();
     for (token, reason, words) in [
         (String::new(), Reason::Unauthenticated, "asks for a login token"),
         (forged, Reason::Unauthenticated, "not signed"),

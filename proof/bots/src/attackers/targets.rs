@@ -47,7 +47,7 @@ impl Targets {
             servers.push(Target { url, admin, place: Place::new(x, y, 1000) });
         }
         let tls = ClientTls::from_pem(&std::fs::read(&cluster.keys().authority)?)?;
-        let key = TokenKey::parse(&std::fs::read(&cluster.keys().token_key)?)?;
+        let key = TokenKey::secret(&std::fs::read(&cluster.keys().token_key)?)?;
         Ok(Self { servers, land, tls, key, world: map.world.name })
     }
 

@@ -19,7 +19,7 @@ const AVATARS: [ObjectId; 2] = [ObjectId(700_010), ObjectId(700_020)];
 const LAYERS: [Layer; 2] = [Layer(9), Layer(10)];
 
 pub(crate) fn token_key() -> TokenKey {
-    TokenKey::parse(&[b'k'; 32]).expect("it is long enough")
+    TokenKey::secret(&[b'k'; 32]).expect("it is long enough")
 }
 
 /// A player's token, or else a service's. No clock's jump makes it expire.

@@ -292,3 +292,20 @@ fn whatever_drills_do_only_their_folders_halt_and_only_the_live_recoveries_count
     let seeds = std::env::var("SEEDS").map_or(100, |seeds| seeds.parse().unwrap());
     (0..seeds).for_each(play);
 }
+
+#[test]
+fn a_server_that_a_recovery_passed_over_waits_for_a_directory_that_lists_the_recovery() {
+    in_any_order(|cluster| {
+        let mut elsewhere = drill_of(cluster, &[0], true);
+        elsewhere.force_recovery(0, &[1, 2]);
+        let identity = elsewhere.ledger().history.identity();
+        let halt = Halt::PassedOver { server: meridian_world::ServerId(0), identity };
+        cluster.kill(&[0, 2]);
+        cluster.process(1).member.halt(halt.clone());
+        cluster.run(10);
+        assert_eq!(cluster.process(1).member.halted(), Some(halt));
+        cluster.restore_directory(elsewhere.back_directory_up());
+        cluster.run(10);
+        assert_eq!(cluster.process(1).member.halted(), None);
+    });
+}
