@@ -306,7 +306,10 @@ fn a_world_that_was_put_back_to_one_server_gives_way_however_often_it_was_edited
     }
     (0..3).for_each(|server| cluster.start(server));
     cluster.run(5);
-    assert_eq!((cluster.ledger().map().copies(), cluster.ledger().listings), (3, grown.listings));
+    assert_eq!(
+        (cluster.ledger().map().planned_copies(), cluster.ledger().listings),
+        (3, grown.listings)
+    );
 }
 
 #[test]
