@@ -202,8 +202,10 @@ fn a_public_key_that_can_verify_nothing_is_refused_even_after_a_good_one() {
 
 #[test]
 fn no_key_in_a_file_is_passed_over() {
-    let (first, second) =
-        (KeyPair::generate().unwrap().public_key_pem(), include_str!("rs256.pem"));
+    let (first, second) = (
+        KeyPair::generate_for(&rcgen::PKCS_ED25519).unwrap().public_key_pem(),
+        include_str!("rs256.pem"),
+    );
     let both = format!("{first}{second}");
     assert_eq!(verify(include_str!("rs256.jwt"), &[both.as_bytes()]), Ok(ada()));
     for parts in [[SECRET, SECRET], [SECRET, second.as_bytes()], [second.as_bytes(), SECRET]] {
