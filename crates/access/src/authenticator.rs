@@ -1,7 +1,5 @@
 //! Turns the token in a client's Hello into an identity.
 
-use std::time::Duration;
-
 use meridian_world::{Moment, ObjectId, TimeOfDay};
 
 use crate::{Claims, Denial, Grant, Identity, Rejection, Role, TokenKey};
@@ -37,20 +35,24 @@ impl Authenticator {
         avatar: Option<ObjectId>,
     ) -> Result<Identity, Denial> {
         if self.keys.is_empty() {
-            return on_trust(now, token, avatar);
+            return on_trust((now, wall_clock), token, avatar);
         }
-        let since_1970 = Duration::from_micros(wall_clock.0);
+        let since_1970 = wall_clock.since_1970();
         let Claims { grant, expires_s, .. } =
             Claims::verify(token, &self.keys, &self.world, since_1970)?;
         if avatar.is_some_and(|avatar| !grant.may_view_from(avatar)) {
             return Err(Denial::OtherAvatar);
         }
-        Ok(Identity::new(grant, now, Duration::from_secs(expires_s).saturating_sub(since_1970)))
+        Ok(Identity::new(grant, (now, wall_clock), expires_s))
     }
 }
 
 /// A world without keys takes a player's bare claims. They can only lower its rights, and let a game try its rules.
-fn on_trust(now: Moment, token: &str, avatar: Option<ObjectId>) -> Result<Identity, Denial> {
+fn on_trust(
+    now: (Moment, TimeOfDay),
+    token: &str,
+    avatar: Option<ObjectId>,
+) -> Result<Identity, Denial> {
     if !token.starts_with('{') {
         return Ok(Identity::anonymous_service());
     }
@@ -61,7 +63,7 @@ fn on_trust(now: Moment, token: &str, avatar: Option<ObjectId>) -> Result<Identi
     } else if avatar.is_some_and(|avatar| !grant.may_view_from(avatar)) {
         return Err(Denial::OtherAvatar);
     }
-    Ok(Identity::new(grant, now, Duration::MAX))
+    Ok(Identity::new(grant, now, u64::MAX))
 }
 
 #[cfg(test)]

@@ -125,7 +125,8 @@ pub fn run(args: Args) -> Result<()> {
     let client_tls = args.security.client_tls(&secret, args.names()?)?;
     let scheme = if client_tls.is_some() { "wss" } else { "ws" };
     let profile = args.profile(&peers, (scheme, &clients), &admin)?;
-    let (directory, door) = (args.directory.open()?, Door::new(args.security.operator_keys()?));
+    let directory = args.directory.open()?;
+    let door = Door::new(args.security.operator_keys()?, directory.clone());
     let inspector = Inspector::new(!token_keys.is_empty());
     let for_operators = inspector.routes(&door).merge(cluster_routes(directory.clone(), &door));
     let admin = Admin::start(admin, profile.clone(), for_operators)?;
@@ -269,6 +270,9 @@ impl Running {
         }
         self.reloader.poll(self.server.probe());
         let Some(vitals) = self.monitor.examine(&self.server, &self.map) else { return Ok(None) };
+        if let Some(clock) = self.server.agreed_clock() {
+            self.reloader.door.set_clock(clock);
+        }
         let health = vitals.health.clone();
         self.membership.set_health(Health { affected: vitals.affected.clone(), ..health.clone() });
         let has_directory = self.membership.is_directory_reachable();

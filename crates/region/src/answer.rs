@@ -2,7 +2,7 @@
 
 use meridian_world::{
     Bounds, CutAnswer, CutRequest, Land, Layer, Layers, Object, ObjectId, Outcome, Place, Pose,
-    Refusal, RegionId, SavedRule,
+    Refusal, RegionId, SavedRule, TimeOfDay,
 };
 use serde::{Deserialize, Serialize};
 
@@ -80,6 +80,21 @@ impl From<Object> for Found {
 }
 
 impl Answer {
+    /// Takes the bans that are over `now` out of a scan or a cut. A region can't, since it has no time of day.
+    #[inline]
+    pub fn drop_expired_bans(&mut self, now: TimeOfDay) {
+        let rules = match self {
+            Self::Scanned(contents) => &mut contents.rules,
+            Self::ScanPage(page) => &mut page.contents.rules,
+            Self::Cut(answer) => match &mut **answer {
+                CutAnswer::Page(page) => &mut page.owned.rules,
+                CutAnswer::Pending(_) | CutAnswer::Done => return,
+            },
+            _ => return,
+        };
+        rules.retain(|rule| rule.holds_at(now));
+    }
+
     /// For the answer to a change, its outcome and the region that has the object now.
     pub fn outcome(&self) -> Option<(Outcome, RegionId)> {
         match self {

@@ -1,6 +1,6 @@
 //! What a region's log holds.
 
-use meridian_world::{Land, ObjectId, RegionId, ServerId, Stamp};
+use meridian_world::{Land, ObjectId, RegionId, ServerId, Stamp, TimeOfDay};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -115,6 +115,8 @@ pub enum Command {
     CheckAbsence(AbsenceCheck),
     /// Forget the handoffs that another region has admitted, if they are the ones that it was sent.
     Confirm(Tally),
+    /// Note the time of day, and forget the bans that have long been over. An owner adds it to each `Collect`.
+    AgeBans(TimeOfDay),
 }
 
 impl Command {
@@ -177,7 +179,7 @@ impl Command {
             Self::Recover { lineage } => *lineage < MAX_HANDOFFS,
             Self::CheckHolder(check) => land.has(check.origin()),
             Self::Report | Self::Collect | Self::RollCall { .. } => true,
-            Self::CheckAbsence(_) => true,
+            Self::CheckAbsence(_) | Self::AgeBans(_) => true,
             // No server sends these to another.
             Self::Elapse { .. } | Self::OldRollCall(_) | Self::OldConfirm { .. } => false,
         }

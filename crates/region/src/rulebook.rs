@@ -12,13 +12,13 @@ mod parcels;
 
 use std::collections::BTreeMap;
 
-use meridian_world::{Account, Area, Ban, Land, RegionId, Ruling, SavedRule, Stamp};
+use meridian_world::{Account, Area, Ban, Land, RegionId, Ruling, SavedRule, Stamp, TimeOfDay};
 use serde::{Deserialize, Serialize};
 
 pub use self::bans::BanPage;
 use self::bans::Bans;
 pub(crate) use self::parcels::Parcels;
-use crate::{RETRY_LIMIT, WriterId};
+use crate::{RETRY_LIMIT, WriterId, format::Rules};
 
 /// When a ruling was made, and by whom. No writer gives two rulings one stamp.
 type Rank = (Stamp, WriterId);
@@ -104,22 +104,31 @@ impl Rulebook {
         self.bans.after(cursor)
     }
 
-    /// The rulings in force that the region `here` answers for. Each has one such region.
-    pub fn listed(&self, here: RegionId, land: &Land, now: Stamp) -> Vec<SavedRule> {
+    /// The rulings that the region `here` answers for. Each has one such region. A region has no time of
+    /// day, so some of the bans may be over.
+    pub fn listed(&self, here: RegionId, land: &Land) -> Vec<SavedRule> {
         let parcels = self.parcels.starting_in(land.area_of(here)).map(Ruling::Parcel);
-        let bans = self.bans.in_force(now).filter(|_| here == Ban::FIRST_KEEPER);
+        let bans = self.bans.unlifted().filter(|_| here == Ban::FIRST_KEEPER);
         parcels.chain(bans.map(Ruling::Ban)).map(SavedRule::Ruling).collect()
     }
 
+    pub fn has_bans(&self) -> bool {
+        !self.bans.is_empty()
+    }
+
+    pub fn age_bans(&mut self, now: TimeOfDay) {
+        self.horizon = self.horizon.max(self.bans.age(now));
+    }
+
     /// Drops the rulings from before `horizon` that no longer forbid anything.
-    pub fn collect(&mut self, horizon: Stamp) {
+    pub fn collect(&mut self, horizon: Stamp, rules: Rules) {
         // A receipt must outlast the stamp of any older copy, which a slow server may have read after it was kept.
         let is_spent = |_: &_, it: &mut Receipt| {
             it.kept_at.0.saturating_add(RETRY_LIMIT.as_micros() as u64) < horizon.0
         };
         let receipts = self.receipts.extract_if(.., is_spent).count();
-        if receipts + self.parcels.collect(horizon) + self.bans.collect(horizon) > 0 {
-            self.horizon = horizon;
+        if receipts + self.parcels.collect(horizon) + self.bans.collect(horizon, rules) > 0 {
+            self.horizon = self.horizon.max(horizon);
         }
     }
 }

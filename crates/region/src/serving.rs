@@ -118,7 +118,7 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
             }
             hold::summon(self.commit, id, for_ms);
         }
-        let Commit { forest, exchange, land, rulebook, here, stamp, .. } = &*self.commit;
+        let Commit { forest, exchange, land, rulebook, here, .. } = &*self.commit;
         match &request.operation {
             Operation::Change(submission) => self.change_with_replaced(request, submission),
             Operation::Touch(id) => self.touch(writer, *id),
@@ -138,7 +138,7 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
             Operation::Cut(request) => Answer::CutAsked(Box::new(*request)),
             Operation::Scan => {
                 let mut contents = exchange.contents_with(forest);
-                contents.rules.extend(rulebook.listed(*here, land, *stamp));
+                contents.rules.extend(rulebook.listed(*here, land));
                 Answer::Scanned(Box::new(contents))
             }
             Operation::Rule(copy) => self.rule(writer, copy),

@@ -89,8 +89,7 @@ impl BanList {
         self.source = Some((keeper, cursor));
         for ban in bans {
             self.unconfirmed.remove(&ban.account);
-            // A cursor is the stamp of a commit, so this goes by no clock of this server's.
-            match ban.holds_at(TimeOfDay(cursor.0)) {
+            match ban.until_s > 0 {
                 true => self.bans.insert(ban.account.clone(), ban),
                 false => self.bans.remove(&ban.account),
             };

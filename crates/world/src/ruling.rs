@@ -116,6 +116,11 @@ pub enum SavedRule {
 }
 
 impl SavedRule {
+    /// Whether it is in force at this time of day.
+    pub fn holds_at(&self, now: TimeOfDay) -> bool {
+        !matches!(self, Self::Ruling(Ruling::Ban(ban)) if !ban.holds_at(now))
+    }
+
     /// About what it takes on the wire.
     pub fn size_bytes(&self) -> usize {
         32 + match self {
