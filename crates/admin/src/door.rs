@@ -137,8 +137,8 @@ mod tests {
 
     #[test]
     fn an_operators_token_is_judged_by_the_clusters_time_and_not_the_machines() {
-        let key = TokenKey::parse(&[b'k'; 32]).unwrap();
-        let door = Door::new(vec![key.clone()], Directory::at("127.0.0.1:0", None, Default::default()).unwrap());
+        let key = TokenKey::secret(&[b'k'; 32]).unwrap();
+        let door = Door::new(vec![key.clone()], Directory::at("127.0.0.1:0", None, None).unwrap());
         door.open("town");
         let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
         let refusal = |expires_s| {
