@@ -1,15 +1,17 @@
 //! Loading an export into a live world.
 
+use std::collections::BTreeSet;
+
 use futures_util::{StreamExt, TryStreamExt, stream};
 use meridian_client::{Client, Error};
 use meridian_world::{
-    Access, Area, Change, Edit, ExtrasPatch, Land, Object, ObjectId, Patch, SavedRule,
+    Access, Area, Change, Edit, ExtrasPatch, Land, Object, ObjectId, Patch, Ruling, SavedRule,
 };
 
 use crate::{
     Export, ExportError, Item, Revoked, Rules, TempFileError,
     depths::Depths,
-    pipeline::Pipeline,
+    pipeline::{Outcome, Pipeline, patiently},
     sorter::{Sorted, Sorter},
 };
 
@@ -37,6 +39,8 @@ pub enum ImportError {
     Unreadable(ExportError),
     #[error("the world already has another object with the id {0}; nothing was loaded")]
     Conflict(ObjectId),
+    #[error("other objects took these ids meanwhile: {}; all else was loaded", list_ids(.0))]
+    Overtaken(Vec<ObjectId>),
     #[error("stopped at object {0} ({1}); the same command goes on from here")]
     Interrupted(ObjectId, Error),
     #[error("stopped at a parcel or a ban ({0}); the same command goes on from here")]
@@ -57,7 +61,14 @@ pub async fn import(
     on_progress: impl Fn(u64),
 ) -> Result<Imported, ImportError> {
     let world = Export::take(client, |_| ()).await.map_err(ImportError::Unreadable)?;
-    load(client, export, world, on_progress).await
+    let Loaded { imported, taken } = load(client, export, world, on_progress).await?;
+    if taken.is_empty() { Ok(imported) } else { Err(ImportError::Overtaken(Vec::from_iter(taken))) }
+}
+
+pub(crate) struct Loaded {
+    pub imported: Imported,
+    /// The ids that somebody else created after the world was read.
+    pub taken: BTreeSet<ObjectId>,
 }
 
 /// The same, given the `world`, or as much of it as has the export's ids and rules.
@@ -66,7 +77,7 @@ pub(crate) async fn load(
     export: &Export,
     world: Export,
     on_progress: impl Fn(u64),
-) -> Result<Imported, ImportError> {
+) -> Result<Loaded, ImportError> {
     let Plan { creations, per_depth, mut imported } =
         Plan::new(export, &world, &client.world().land).await?;
     // These come first, so that no old token shows anything of a hidden object.
@@ -74,13 +85,13 @@ pub(crate) async fn load(
     set_rules(client, &export.rules, &world.rules).await?;
     drop(world);
 
-    let mut creations = creations.reader()?;
+    let (mut creations, mut taken) = (creations.reader()?, BTreeSet::new());
     for (depth, count) in per_depth.into_iter().enumerate() {
         let mut pipeline = Pipeline::new(client);
         for item in std::iter::from_fn(|| creations.next().transpose()).take(count) {
             let item = item?;
             let put_down = creation(item.detached());
-            if depth == 0 {
+            if depth == 0 || item.object.data.parent().is_some_and(|it| taken.contains(&it)) {
                 imported.detached += usize::from(item.object.data.parent().is_some());
                 pipeline.push(put_down, None).await?;
             } else {
@@ -89,9 +100,17 @@ pub(crate) async fn load(
             imported.created += 1;
             on_progress((imported.created + imported.present + imported.avatars) as u64);
         }
-        imported.detached += pipeline.finish().await?;
+        let Outcome { fallbacks, overtaken } = pipeline.finish().await?;
+        imported.detached += fallbacks;
+        imported.created -= overtaken.len();
+        taken.extend(overtaken);
     }
-    Ok(imported)
+    Ok(Loaded { imported, taken })
+}
+
+/// Ids as a report names them.
+pub fn list_ids(ids: &[ObjectId]) -> String {
+    Vec::from_iter(ids.iter().map(ToString::to_string)).join(", ")
 }
 
 /// What an import will do, worked out before it changes anything.
@@ -166,10 +185,13 @@ async fn revoke(client: &Client, wanted: &Revoked, held: &Revoked) -> Result<(),
 /// Sets those of the `wanted` rules whose area, account or avatar has none in the world.
 async fn set_rules(client: &Client, wanted: &Rules, held: &Rules) -> Result<(), ImportError> {
     let (mut pipeline, mut rulings) = (Pipeline::new(client), Vec::new());
-    for rule in wanted.missing_from(held) {
-        match rule {
-            SavedRule::Ruling(ruling) => rulings.push(ruling.clone()),
-            &SavedRule::Avatar(id, ref saved) => {
+    for rule in wanted.iter() {
+        match (rule, held.rival_of(rule)) {
+            (SavedRule::Ruling(ruling), None) => rulings.push(ruling),
+            // One region lists a ruling, and an interrupted import may have left the others without it.
+            (SavedRule::Ruling(ruling), Some(rival)) if rival == rule => rulings.push(ruling),
+            (_, Some(_)) => {}
+            (&SavedRule::Avatar(id, ref saved), None) => {
                 let update = |patch| Change { id, edit: Edit::Update(patch), expected: None };
                 let in_place = update(Patch { place: None, ..saved.to_patch() });
                 pipeline.push(update(saved.to_patch()), Some(in_place)).await?;
@@ -177,6 +199,7 @@ async fn set_rules(client: &Client, wanted: &Rules, held: &Rules) -> Result<(), 
         }
     }
     pipeline.finish().await?;
-    let answers = stream::iter(rulings).map(|ruling| client.rule(ruling)).buffered(RULINGS_AT_ONCE);
+    let make = async |ruling: &Ruling| patiently(|| client.rule(ruling.clone())).await;
+    let answers = stream::iter(rulings).map(make).buffered(RULINGS_AT_ONCE);
     answers.try_collect().await.map_err(ImportError::Ruling)
 }

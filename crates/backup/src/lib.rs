@@ -4,6 +4,7 @@ mod area;
 mod assembly;
 mod backup;
 mod cut;
+mod demolition;
 mod depths;
 mod export;
 mod file;
@@ -13,19 +14,20 @@ mod import;
 mod item;
 mod line;
 mod pipeline;
+mod replacement;
 mod rules;
 mod sorter;
 
 use std::collections::BTreeMap;
 
-pub use area::{Replaced, Replacement};
 pub use backup::Backup;
 pub use export::{ExportError, export};
 pub use file::FileError;
-pub use import::{ImportError, Imported, import};
+pub use import::{ImportError, Imported, import, list_ids};
 pub use item::Item;
 pub use line::FORMAT;
 use meridian_world::{Area, Layers, ObjectId};
+pub use replacement::{Replaced, Replacement};
 pub use rules::Rules;
 pub use sorter::TempFileError;
 

@@ -23,8 +23,16 @@ pub(crate) struct Pipeline<'a> {
     client: &'a Client,
     unanswered: VecDeque<Sent>,
     carried_bytes: usize,
-    fallbacks: usize,
-    outdated: Vec<ObjectId>,
+    outcome: Outcome,
+}
+
+/// The changes that were not made as they were pushed.
+#[derive(Default)]
+pub(crate) struct Outcome {
+    /// How many were made by their fallbacks.
+    pub fallbacks: usize,
+    /// The objects that somebody else changed or created first.
+    pub overtaken: Vec<ObjectId>,
 }
 
 struct Sent {
@@ -42,17 +50,11 @@ struct Refusals {
 
 impl<'a> Pipeline<'a> {
     pub fn new(client: &'a Client) -> Self {
-        Self {
-            client,
-            unanswered: VecDeque::new(),
-            carried_bytes: 0,
-            fallbacks: 0,
-            outdated: Vec::new(),
-        }
+        Self { client, unanswered: VecDeque::new(), carried_bytes: 0, outcome: Outcome::default() }
     }
 
-    /// Sends a change, once there is room. If it would make a group too large, or gives a rider a place in the world,
-    /// `fallback` is made instead.
+    /// Sends a change, once there is room. If it would make a group too large, names a parent that has gone, or gives
+    /// a rider a place in the world, `fallback` is made instead.
     pub async fn push(
         &mut self,
         change: Change,
@@ -65,21 +67,12 @@ impl<'a> Pipeline<'a> {
         Ok(())
     }
 
-    /// Waits until all have been made, and returns how many were made by their fallbacks.
-    pub async fn finish(mut self) -> Result<usize, ImportError> {
-        self.await_all().await.map(|()| self.fallbacks)
-    }
-
-    /// Waits until all have been answered, and returns the objects that were not at the expected version.
-    pub async fn outdated(mut self) -> Result<Vec<ObjectId>, ImportError> {
-        self.await_all().await.map(|()| self.outdated)
-    }
-
-    async fn await_all(&mut self) -> Result<(), ImportError> {
+    /// Waits until all have been answered.
+    pub async fn finish(mut self) -> Result<Outcome, ImportError> {
         while !self.unanswered.is_empty() {
             self.await_oldest().await?;
         }
-        Ok(())
+        Ok(self.outcome)
     }
 
     fn send(&mut self, change: Change, fallback: Option<Box<Change>>, refusals: Option<Refusals>) {
@@ -97,12 +90,16 @@ impl<'a> Pipeline<'a> {
         match (answer.await, fallback) {
             (Ok(_), _) => {}
             (Err(Error::Refused(Refusal::UnknownId)), _) if change.edit.is_deletion() => {}
-            (Err(Error::Refused(Refusal::WrongVersion)), _) => self.outdated.push(change.id),
+            (Err(Error::Refused(Refusal::WrongVersion | Refusal::DuplicateId)), _) => {
+                self.outcome.overtaken.push(change.id)
+            }
             (
-                Err(Error::Refused(Refusal::GroupTooLarge | Refusal::WrongParent)),
+                Err(Error::Refused(
+                    Refusal::GroupTooLarge | Refusal::UnknownParent | Refusal::WrongParent,
+                )),
                 Some(fallback),
             ) => {
-                self.fallbacks += 1;
+                self.outcome.fallbacks += 1;
                 self.send(*fallback, None, None);
             }
             (Err(Error::Refused(Refusal::Unavailable)), fallback) if is_patient() => {
@@ -118,5 +115,21 @@ impl<'a> Pipeline<'a> {
             (Err(error), _) => return Err(ImportError::Interrupted(change.id, error)),
         }
         Ok(())
+    }
+}
+
+/// Makes one request with a pipeline's patience for a region that is stopped.
+pub(crate) async fn patiently<T, F>(request: impl Fn() -> F) -> Result<T, Error>
+where
+    F: Future<Output = Result<T, Error>>,
+{
+    let began = Instant::now();
+    loop {
+        match request().await {
+            Err(Error::Refused(Refusal::Unavailable)) if began.elapsed() < PATIENCE => {
+                tokio::time::sleep(REPEAT_EVERY).await;
+            }
+            answer => return answer,
+        }
     }
 }

@@ -46,11 +46,8 @@ impl Rules {
         }
     }
 
-    /// Those whose area, account or avatar has no rule among the `others`.
-    pub(crate) fn missing_from<'a>(
-        &'a self,
-        others: &'a Self,
-    ) -> impl Iterator<Item = &'a SavedRule> {
-        self.0.iter().filter(|(subject, _)| !others.0.contains_key(subject)).map(|(_, rule)| rule)
+    /// The rule for the same area, account or avatar as `rule`.
+    pub(crate) fn rival_of(&self, rule: &SavedRule) -> Option<&SavedRule> {
+        self.0.get(&rule.into())
     }
 }

@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::Context;
-use meridian_backup::{Export, Imported, Replaced, Replacement};
+use meridian_backup::{Export, Imported, Replaced, Replacement, list_ids};
 use meridian_world::Area;
 
 use crate::{
@@ -68,12 +68,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         println!("Deleted {deleted} objects.");
     }
     for (ids, what) in [
-        (taken, "Other objects outside the area have these ids now"),
-        (ridden, "These vehicles have riders"),
+        (taken, "These of the file's objects have been changed or replaced"),
+        (ridden, "These are vehicles that have riders, or their parts"),
     ] {
         if !ids.is_empty() {
-            let ids = Vec::from_iter(ids.iter().map(ToString::to_string)).join(", ");
-            println!("{what}, and are left alone: {ids}");
+            println!("{what}, and are left alone: {}", list_ids(&ids));
         }
     }
     let Imported { created, detached, present, avatars } = imported;

@@ -1,5 +1,6 @@
 //! An operator's stories, with real processes.
 
+mod area_groups;
 mod backup;
 mod damage;
 mod drill;

@@ -10,11 +10,11 @@ use crate::stage::{Stage, assert_says};
 
 const PLOT: &str = "--area 10000,10000,30000,30000";
 
-fn at(x_m: u32) -> Pose {
+pub fn at(x_m: u32) -> Pose {
     Pose { place: Place::new(1000 * x_m, 20_000, 0), size_mm: 1000, ..Pose::default() }
 }
 
-async fn states(client: &Client) -> Vec<(u64, Pose, Data)> {
+pub async fn states(client: &Client) -> Vec<(u64, Pose, Data)> {
     let items = meridian_backup::export(client, |_| ()).await.unwrap().items.into_values();
     items.map(|it| (it.object.id.0, it.object.pose, it.object.data)).collect()
 }

@@ -5,6 +5,7 @@ mod avatars;
 mod bad_input;
 mod events;
 mod failures;
+mod imported_rules;
 mod layers;
 mod objects;
 mod observer;

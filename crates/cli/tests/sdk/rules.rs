@@ -16,20 +16,20 @@ use tempfile::TempDir;
 use crate::town::*;
 
 const MERIDIAN: &str = env!("CARGO_BIN_EXE_meridian");
-const ADA: ObjectId = ObjectId(1);
+pub const ADA: ObjectId = ObjectId(1);
 const BOB: ObjectId = ObjectId(2);
 /// Two of Ada's ids.
 const SWORD: ObjectId = ObjectId(10);
-const SIGN: ObjectId = ObjectId(11);
-const HEALTH: u8 = 3;
+pub const SIGN: ObjectId = ObjectId(11);
+pub const HEALTH: u8 = 3;
 
-struct Game {
-    cluster: LocalCluster,
-    folder: TempDir,
+pub struct Game {
+    pub cluster: LocalCluster,
+    pub folder: TempDir,
 }
 
 impl Game {
-    fn start(servers: usize) -> Self {
+    pub fn start(servers: usize) -> Self {
         let config = "name = 'town'\nregions = [4, 4]\nregion_side_m = 256\nthreshold = 0.02";
         let (folder, world) = (TempDir::new().unwrap(), World::from_toml(config).unwrap());
         let plan = ClusterPlan::new(MERIDIAN, folder.path(), world, servers);
@@ -49,7 +49,7 @@ impl Game {
         String::from_utf8(output.stdout).unwrap().trim().to_owned()
     }
 
-    fn operate(&self, words: &str) -> String {
+    pub fn operate(&self, words: &str) -> String {
         let (token, server) = (
             self.config(if words.starts_with("import") { "service game" } else { "operator olga" })
                 .token,
@@ -58,17 +58,17 @@ impl Game {
         self.run(&format!("{words} --server {server} --trust authority.pem --token {token}"))
     }
 
-    fn config(&self, claims: &str) -> Config {
+    pub fn config(&self, claims: &str) -> Config {
         let token = self.run(&format!("token --token-key token.key --world town {claims}"));
         let trusted_pem = fs::read_to_string(&self.cluster.keys().authority).ok();
         Config { token, trusted_pem, ..Config::new(self.cluster.urls()) }
     }
 
-    async fn service(&self) -> Client {
+    pub async fn service(&self) -> Client {
         soon(Client::connect(self.config("service game"))).await.unwrap()
     }
 
-    async fn log_in(&self, avatar: ObjectId, extras: Extras) -> Result<Client, Error> {
+    pub async fn log_in(&self, avatar: ObjectId, extras: Extras) -> Result<Client, Error> {
         let (name, id) = (if avatar == ADA { "ada" } else { "bob" }, avatar.0);
         let config = self.config(&format!("player {name} --avatar {id} --objects {id}0-{id}9"));
         soon(Client::log_in_with(config, avatar, person(HERE), Data::default().with_extras(extras)))

@@ -1,0 +1,132 @@
+//! Putting one area of a live world back as a backup has it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use meridian_client::Client;
+use meridian_world::{Area, HashSet, ObjectId};
+
+use crate::{
+    Export, ImportError, Imported, Item,
+    area::{Groups, ancestors, with_descendants},
+    demolition::{Demolished, Demolition, Doomed, Method, is_alike},
+    import::{is_same, load},
+};
+
+/// What a [`Replacement`] did.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Replaced {
+    /// What it then created.
+    pub imported: Imported,
+    /// Objects that it deleted, including those that it then created again.
+    pub deleted: usize,
+    /// The backup's ids whose objects are elsewhere or have become others. It left those alone.
+    pub taken: Vec<ObjectId>,
+    /// Vehicles in the area that are not the backup's and that somebody rides, with their parts. So are these.
+    pub ridden: Vec<ObjectId>,
+}
+
+/// All that it takes to make an area hold what it does in an export. An object that differs is deleted, and created
+/// again. So is one that has been taken elsewhere, if it still has the same size, data and owner.
+pub struct Replacement {
+    part: Export,
+    /// The world's rules, and those of the area's objects that are as the export has them.
+    kept: Export,
+    demolition: Demolition,
+    wanted: HashSet<ObjectId>,
+    taken: BTreeSet<ObjectId>,
+    ridden: BTreeSet<ObjectId>,
+}
+
+type Items = BTreeMap<ObjectId, Item>;
+
+impl Replacement {
+    /// Reads the world, and changes nothing.
+    pub async fn plan(client: &Client, export: &Export, area: Area) -> Result<Self, ImportError> {
+        let part = export.within(area).await?;
+        let wanted = part.select(|_| true).await?.load()?.items;
+        let world = Export::take(client, |_| ()).await.map_err(ImportError::Unreadable)?;
+        let found = world.select(|it| wanted.contains_key(&it.object.id)).await?.load()?.items;
+        let groups = world.groups_in(area).await?;
+
+        let inside = with_descendants(groups.roots.clone(), &groups.parents);
+        let taken = left_alone(&wanted, &found, &inside);
+        let is_fetched =
+            |id: &ObjectId| found.contains_key(id) && !inside.contains(id) && !taken.contains(id);
+        // What hangs from an object that is fetched is put down where it is, which may be in the area.
+        let falls = |id: &&ObjectId| !wanted.contains_key(id) && is_fetched(&groups.parents[id]);
+        let fallen = groups.hanging_over.iter().filter(falls).copied().collect();
+        let mut foreign = &inside | &with_descendants(fallen, &groups.parents);
+        foreign.retain(|id| !wanted.contains_key(id));
+        let bearers = groups.bearers();
+        let ridden = &with_descendants(&foreign & &bearers, &groups.parents) & &foreign;
+
+        let mut parents = groups.parents;
+        parents.extend(parents_of(&found));
+        parents.retain(|id, _| !taken.contains(id) && !ridden.contains(id));
+        parents.retain(|id, _| foreign.contains(id) || found.contains_key(id));
+        let differs =
+            |id: &&ObjectId| !taken.contains(id) && !is_same(&found[id].object, &wanted[id].object);
+        let differing = found.keys().filter(differs).chain(foreign.difference(&ridden));
+        // A deletion would detach them, so an object's children go with it.
+        let doomed = with_descendants(differing.copied().collect(), &parents);
+        let is_kept = |id| found.contains_key(&id) && !doomed.contains(&id);
+        let kept = world.select(|it| is_kept(it.object.id)).await?;
+
+        let doom = |id| {
+            let method = match found.get(&id) {
+                Some(it) if is_fetched(&id) || bearers.contains(&id) => {
+                    Method::Alone(Box::new(it.object.clone()))
+                }
+                _ => Method::WithChildren,
+            };
+            (id, Doomed { parent: parents.get(&id).copied(), method })
+        };
+        Ok(Self {
+            part,
+            kept: Export { rules: world.rules, ..kept },
+            demolition: Demolition::new(area, doomed.into_iter().map(doom).collect()),
+            wanted: wanted.into_keys().collect(),
+            taken: taken.into_iter().collect(),
+            ridden: ridden.into_iter().collect(),
+        })
+    }
+
+    /// If this is interrupted, a new plan goes on from there. `on_progress` is told how many of the area's items are done.
+    pub async fn carry_out(
+        self,
+        client: &Client,
+        on_progress: impl Fn(u64),
+    ) -> Result<Replaced, ImportError> {
+        let Self { part, kept, demolition, wanted, mut taken, ridden } = self;
+        let Demolished { deleted, spared } = demolition.carry_out(client).await?;
+        taken.extend(spared.intersection(&wanted));
+
+        let free = part.select(|it| !taken.contains(&it.object.id)).await?;
+        let free = Export { rules: part.rules, ..free };
+        let loaded = load(client, &free, kept, on_progress).await?;
+        taken.extend(loaded.taken);
+        let [taken, ridden] = [taken, ridden].map(Vec::from_iter);
+        Ok(Replaced { imported: loaded.imported, deleted, taken, ridden })
+    }
+}
+
+impl Groups {
+    /// The objects that an avatar rides, directly or not.
+    fn bearers(&self) -> HashSet<ObjectId> {
+        let above = self.seats.iter().flat_map(|&seat| ancestors(seat, &self.parents));
+        above.chain(self.seats.iter().copied()).collect()
+    }
+}
+
+/// Those of the `found` objects outside the area that are no longer the `wanted` ones, with their own parts.
+fn left_alone(wanted: &Items, found: &Items, inside: &HashSet<ObjectId>) -> HashSet<ObjectId> {
+    let is_another =
+        |id: &&ObjectId| !inside.contains(id) && !is_alike(&wanted[id].object, &found[id].object);
+    let own_parts =
+        parents_of(found).filter(|(id, it)| wanted[id].object.data.parent() == Some(*it));
+    with_descendants(found.keys().filter(is_another).copied().collect(), &own_parts.collect())
+}
+
+fn parents_of(items: &Items) -> impl Iterator<Item = (ObjectId, ObjectId)> {
+    items.iter().filter_map(|(&id, it)| Some((id, it.object.data.parent()?)))
+}

@@ -1,0 +1,123 @@
+//! What putting an area back does to groups: each ends whole, and all that stays is named.
+
+use meridian_backup::{Export, Replaced, Replacement};
+use meridian_client::Client;
+use meridian_world::{Area, ObjectId, Offset, Patch, Pose};
+
+use crate::{
+    one_area::{at, states},
+    stage::Stage,
+};
+
+const PLOT: Area = Area { min: [10_000; 2], max: [30_000; 2] };
+
+fn beside(x_m: i32) -> Pose {
+    Pose { place: Offset::new(1000 * x_m, 0, 0).into(), ..at(0) }
+}
+
+async fn replace(client: &Client, export: &Export, meanwhile: impl AsyncFnOnce()) -> Replaced {
+    let replacement = Replacement::plan(client, export, PLOT).await.unwrap();
+    meanwhile().await;
+    replacement.carry_out(client, |_| ()).await.unwrap()
+}
+
+async fn parents(client: &Client) -> Vec<(u64, Option<u64>)> {
+    states(client).await.into_iter().map(|it| (it.0, it.2.parent().map(|id| id.0))).collect()
+}
+
+/// Builds a tram (1) with a seat (2) that has a cushion (3), and exports the world.
+async fn export_tram(client: &Client) -> Export {
+    let [tram, seat, cushion] = [1, 2, 3].map(ObjectId);
+    client.create(tram, at(20), b"").await.unwrap();
+    client.create_child(seat, tram, beside(1), b"").await.unwrap();
+    client.create_child(cushion, seat, beside(0), b"").await.unwrap();
+    Export::take(client, |_| ()).await.unwrap()
+}
+
+#[test]
+fn a_tram_that_drives_on_comes_back_whole_and_one_that_is_repainted_stays_whole() {
+    let (stage, tram) = (Stage::new(1), ObjectId(1));
+    let client = &stage.connect();
+    stage.runtime.block_on(async {
+        let (export, before) = (export_tram(client).await, states(client).await);
+        let drive_to = async |x_m| _ = client.move_to(tram, at(x_m).place).await.unwrap();
+        drive_to(50).await;
+        let done = replace(client, &export, async || drive_to(51).await).await;
+        assert_eq!((states(client).await, done.taken), (before, vec![]));
+
+        drive_to(50).await;
+        let paint = Patch { data: Some(b"red"[..].into()), ..Patch::default() };
+        let repaint = async || _ = client.update(tram, paint.clone()).await.unwrap();
+        for _ in 0..2 {
+            assert_eq!(replace(client, &export, repaint).await.taken, [1, 2, 3].map(ObjectId));
+            assert_eq!(parents(client).await, [(1, None), (2, Some(1)), (3, Some(2))]);
+        }
+    });
+}
+
+#[test]
+fn what_falls_off_a_fetched_object_stays_only_outside_the_area() {
+    let (stage, [tram, boulder, flag]) = (Stage::new(1), [1, 8, 9].map(ObjectId));
+    let client = &stage.connect();
+    stage.runtime.block_on(async {
+        let export = export_tram(client).await;
+        client.move_to(tram, at(31).place).await.unwrap();
+        client.create_child(boulder, tram, beside(-9), b"").await.unwrap();
+        client.create_child(flag, tram, beside(9), b"").await.unwrap();
+        assert_eq!(replace(client, &export, async || ()).await.deleted, 4);
+        assert_eq!(parents(client).await, [(1, None), (2, Some(1)), (3, Some(2)), (9, None)]);
+    });
+}
+
+#[test]
+fn a_ridden_vehicle_is_spared_and_named_in_full_whatever_it_is_parked_on() {
+    let (stage, [tram, bike, bell, rider]) = (Stage::new(1), [1, 7, 8, 9].map(ObjectId));
+    let client = &stage.connect();
+    stage.runtime.block_on(async {
+        let export = export_tram(client).await;
+        let _rider = Client::log_in(stage.config(), rider, at(20), b"").await.unwrap();
+        client.create(bike, at(20), b"").await.unwrap();
+        client.create_child(bell, bike, beside(0), b"").await.unwrap();
+        client.update(rider, Patch::attach(bike)).await.unwrap();
+        // At last the tram is outside the area, and the bike on it is inside.
+        for (from_m, to_m) in [(20, 20), (20, 21), (29, 31)] {
+            client.move_to(tram, at(from_m).place).await.unwrap();
+            client.update(bike, Patch::attach(tram)).await.unwrap();
+            client.move_to(tram, at(to_m).place).await.unwrap();
+            assert_eq!(replace(client, &export, async || ()).await.ridden, [bike, bell]);
+            assert_eq!(parents(client).await[4..], [(8, Some(7)), (9, Some(7))]);
+            assert_eq!(client.read(tram).await.unwrap().pose, at(20));
+        }
+    });
+}
+
+#[test]
+fn an_id_that_is_taken_meanwhile_is_named_and_all_else_is_put_back() {
+    let (stage, [tram, seat, cushion]) = (Stage::new(1), [1, 2, 3].map(ObjectId));
+    let client = &stage.connect();
+    stage.runtime.block_on(async {
+        let export = export_tram(client).await;
+        for id in [cushion, seat, tram] {
+            client.delete(id).await.unwrap();
+        }
+        let take_id = async || _ = client.create(tram, at(70), b"a boat").await.unwrap();
+        let done = replace(client, &export, take_id).await;
+        assert_eq!((done.taken, done.imported.created, done.imported.detached), (vec![tram], 2, 1));
+        assert_eq!(parents(client).await, [(1, None), (2, None), (3, Some(2))]);
+    });
+}
+
+#[test]
+fn a_part_whose_parent_is_deleted_meanwhile_is_put_down() {
+    let (stage, [seat, cushion]) = (Stage::new(1), [2, 3].map(ObjectId));
+    let client = &stage.connect();
+    stage.runtime.block_on(async {
+        let export = export_tram(client).await;
+        client.delete(cushion).await.unwrap();
+        let done = replace(client, &export, async || _ = client.delete(seat).await.unwrap()).await;
+        assert_eq!(
+            (parents(client).await, done.imported.detached),
+            (vec![(1, None), (3, None)], 1)
+        );
+    });
+}

@@ -1,0 +1,19 @@
+# L38. Restoring an area takes groups apart
+
+**State:** fixed. A group that somebody rides still stays, as the guide promises, and is now named in full.
+
+**Found by** a model tester of the operator's tools, on real processes. The last three rows were leads from reading, which the tests then showed.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| `import --replace` said that a moving tram was left alone, but deleted its seats | Parts were deleted first, and then the tram's own deletion met a newer version | A group goes from the top down. Nothing under an object that stays is touched, and its parts are named. An object outside the area is read again just before its deletion, up to ten times, so a moving one comes back |
+| Boulders that reached into the area from a fetched chair stood in the area afterwards, unnamed | The chair's deletion put them down | What would fall into the area is deleted after its parent, if it then stands there |
+| A ridden bike that was parked on one of the file's objects was deleted | Only roots counted as vehicles | Any object that the file lacks and that bears a rider is spared. The file's object under it is deleted alone |
+| The command stopped after its deletions if somebody had created one of the ids meanwhile | `DUPLICATE_ID` counted as an interruption | The id is named, its parts are put down, and all else is loaded. A plain import does the same, and then fails |
+| It stopped if a parent had been deleted meanwhile | So did `UNKNOWN_PARENT` | The part is put down |
+
+**Not done.** A griefer who sits on his own walls keeps them until he is banned. Nothing tells those walls from a visitor's parked bus, which the guide promises to spare, and a deletion can't be undone.
+
+**Tests.** `crates/cli/tests/operating/area_groups.rs` has one for each row.
+
+**Cost.** One read for each object that is fetched, and one deletion for each part that used to go unnamed with its parent.
