@@ -179,7 +179,7 @@ impl Disk {
         Self::read_log(&folder.join("log"))
     }
 
-    /// Saves `writes`, all or none, with one fsync.
+    /// Saves `writes`, all or none, with one fsync. An only copy takes a second.
     pub fn write(&mut self, writes: &[Write]) -> Result<Saved, DiskError> {
         if self.upkeep.as_ref().is_none_or(Upkeep::has_stopped) {
             let cause = self.stop_upkeep();
@@ -225,7 +225,12 @@ impl Disk {
         // This is the engine's only durable call: its `sync` does nothing.
         self.engine.write(&mut batch, true)?;
         self.only_copy.set(is_only_copy)?;
-        Ok(self.tally.set(self.records)?)
+        self.tally.set(self.records)?;
+        if is_only_copy && !last_numbers.is_empty() {
+            // Damage to an untallied write may pass for a tear, and no other disk would make up for it.
+            self.tally.sync_count()?;
+        }
+        Ok(())
     }
 
     /// Gives the engine a log in whose `contents` no damage was found.

@@ -71,6 +71,28 @@ impl<'a> Batch<'a> {
         (listed_bytes == records.len()).then_some(Self { size_bytes, records, checksum, footer })
     }
 
+    /// The batch that `bytes` begin with, if flipping one bit of its lengths or its footer makes them sound.
+    pub fn mend_framing(bytes: &[u8], header: &FileHeader) -> Option<Vec<u8>> {
+        let with_lengths_mended = |bit: usize| {
+            let mut lengths = *bytes.first_chunk::<LENGTHS_BYTES>()?;
+            lengths[bit / 8] ^= 1 << (bit % 8);
+            let (size_bytes, footer_at) = Self::lengths(&lengths)?;
+            header.checked_footer(bytes, footer_at..size_bytes)?;
+            Some([&lengths, bytes.get(LENGTHS_BYTES..size_bytes)?].concat())
+        };
+        (0..8 * LENGTHS_BYTES).find_map(with_lengths_mended).or_else(|| {
+            let (size_bytes, footer_at) = Self::lengths(bytes)?;
+            let mut batch = bytes.get(..size_bytes)?.to_vec();
+            let (footer, signed) = batch.get_mut(footer_at..)?.split_last_chunk_mut()?;
+            let expected = crc32fast::hash(footer) ^ header.signature;
+            match expected ^ u32::from_le_bytes(*signed) {
+                syndrome if syndrome.is_power_of_two() => *signed = expected.to_le_bytes(),
+                syndrome => flip_suspect_bit(footer, syndrome),
+            }
+            Some(batch)
+        })
+    }
+
     /// The size that a batch claims, and where its footer should be. No checksum covers them.
     pub fn lengths(bytes: &[u8]) -> Option<(usize, usize)> {
         let word = |at| Some(u64::from_be_bytes(*bytes.get(at..)?.first_chunk()?) as usize);

@@ -83,10 +83,14 @@ impl Scan {
         }
         while last_write.end < written {
             let (at, rest) = (last_write.end, &bytes[last_write.end..]);
-            let batch = Span::of_batch(rest, &header);
+            let batch = Span::of_batch(rest, &header).or_else(|| Span::of_mended(rest, &header));
             if batch.as_ref().is_none_or(|batch| batch.condition != Condition::Sound) {
                 let is_followed = || has_successor(rest, &header);
-                if is_last && self.may_be_torn(id.queue, written - at, is_followed) {
+                // A write may have been acknowledged before it was tallied. A rewrite is never needed.
+                let was_finished =
+                    id.queue == LogQueue::Append && batch.as_ref().is_some_and(|it| it.is_whole);
+                if is_last && !was_finished && self.may_be_torn(id.queue, written - at, is_followed)
+                {
                     break;
                 }
                 self.note_flaw(id, at);

@@ -13,10 +13,15 @@ pub(super) fn checksum(number: u64, data: &[u8]) -> u64 {
     (XxHash64::oneshot(number, data) >> 29).max(1)
 }
 
+/// The least that a power cut can keep from a disk. It reads as zeros, since no file is reused.
+const SECTOR_BYTES: usize = 512;
+
 /// A stretch of a file.
 pub(super) struct Span {
     pub size_bytes: usize,
     pub condition: Condition,
+    /// Whether all of it has reached the disk, so that no power cut explains its damage.
+    pub is_whole: bool,
     pub found: Vec<Found>,
     /// As in its footer, if that is sound.
     pub count: Option<u64>,
@@ -60,8 +65,19 @@ impl Span {
             let frame = frame.filter(|it| condition == Condition::Sound || is_sound(it));
             Found { group, number, sound: frame.as_ref().and_then(decode) }
         });
-        let found = found.collect();
-        Some(Self { size_bytes: batch.size_bytes, condition, found, count, format })
+        let found = Vec::from_iter(found);
+        let is_whole = found.iter().all(|it| it.sound.is_some())
+            || records
+                .split(|byte| *byte != 0)
+                .all(|zeros| zeros.len() < SECTOR_BYTES - CHECKSUM_BYTES);
+        Some(Self { size_bytes: batch.size_bytes, condition, is_whole, found, count, format })
+    }
+
+    /// The same, if they would be but for one flipped bit.
+    pub fn of_mended(bytes: &[u8], header: &FileHeader) -> Option<Self> {
+        let span = Self::of_batch(&Batch::mend_framing(bytes, header)?, header)?;
+        (span.condition == Condition::Sound)
+            .then_some(Self { condition: Condition::Damaged, ..span })
     }
 
     /// All up to the next such batch, or else the first `written_bytes`.
@@ -85,7 +101,8 @@ impl Span {
             Some(Found { group, number: frame.number, sound: Some(sound) })
         });
         let condition = if is_one_batch { Condition::Damaged } else { Condition::Illegible };
-        Self { size_bytes, condition, found: found.collect(), count: None, format: None }
+        let found = found.collect();
+        Self { size_bytes, condition, is_whole: false, found, count: None, format: None }
     }
 }
 

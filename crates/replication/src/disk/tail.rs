@@ -24,7 +24,7 @@ impl Tail {
     /// An fsync alone won't do: if one has failed, the kernel takes those pages for written.
     pub fn cut(&self) -> io::Result<()> {
         if !self.torn.is_empty() {
-            // A bit that flips in the last write before a power cut looks just like a tear.
+            // A sector of the last write that is lost after its fsync looks just like a tear.
             let queue = self.file.extension().unwrap_or_default().display();
             let copy = self.file.with_file_name(format!("torn-end-of-{queue}"));
             meridian_files::replace(&copy, |file| file.write_all(&self.torn))?;

@@ -47,11 +47,15 @@ impl Tally {
         self.0.write_all_at(MASKS.map(|mask| (count ^ mask).to_le_bytes()).as_flattened(), 0)
     }
 
+    pub fn sync_count(&self) -> io::Result<()> {
+        self.0.sync_data()
+    }
+
     /// Makes the count durable, with `last_numbers`, which must be on the disk already.
     pub fn sync(&self, last_numbers: &LastNumbers) -> io::Result<()> {
         let list = postcard::to_stdvec(last_numbers).map_err(io::Error::other)?;
         let checked = postcard::to_stdvec(&(&list, crc32fast::hash(&list)));
         self.0.write_all_at(&checked.map_err(io::Error::other)?, size_of_val(&MASKS) as u64)?;
-        self.0.sync_data()
+        self.sync_count()
     }
 }

@@ -46,7 +46,7 @@ pub fn edit(file: &Path, edit: impl FnOnce(&mut Vec<u8>)) {
 }
 
 /// Where each batch lies in a file that was closed. It begins with its length, in seven bytes.
-fn batches(file: &Path) -> Vec<Range<usize>> {
+pub fn batches(file: &Path) -> Vec<Range<usize>> {
     let (bytes, mut at) = (fs::read(file).unwrap(), 69);
     let next = || {
         let start = at;

@@ -44,9 +44,13 @@ impl Server {
 
     pub fn commit(&mut self, region: RegionId, count: usize, size_bytes: usize) {
         for number in 0..count {
-            self.replicas.propose(region, Bytes::from(vec![number as u8; size_bytes])).unwrap();
-            self.settle();
+            self.commit_entry(region, vec![number as u8; size_bytes]);
         }
+    }
+
+    pub fn commit_entry(&mut self, region: RegionId, entry: Vec<u8>) {
+        self.replicas.propose(region, entry.into()).unwrap();
+        self.settle();
     }
 
     fn settle(&mut self) {

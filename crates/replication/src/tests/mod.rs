@@ -14,6 +14,8 @@ mod fuzz;
 mod impossible;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "a real disk")]
 mod large_snapshots;
+#[allow(clippy::disallowed_methods, reason = "a real disk")]
+mod last_write;
 mod leases;
 mod ledger;
 mod log;
