@@ -99,10 +99,10 @@ impl Membership {
         self.shared.member.leave();
     }
 
-    /// Leaves `note` for this server's next process, if the directory can be reached.
-    pub fn leave_note(&self, note: &impl Serialize) {
+    /// Leaves the note that `make` returns for this server's next process, if the directory can be reached.
+    pub fn leave_note<T: Serialize>(&self, make: impl FnOnce() -> T) {
         if self.is_directory_reachable()
-            && let Err(error) = self.shared.directory.leave_note(&self.shared.name, note)
+            && let Err(error) = self.shared.directory.leave_note(&self.shared.name, make)
         {
             tracing::warn!("this server will have to catch up before it votes again: {error}");
         }
