@@ -154,7 +154,8 @@ pub fn run(args: Args) -> Result<()> {
     config.settings.token_keys = token_keys;
     config.settings.caps = args.security.caps();
     config.peer_address = Some(peer_address);
-    config.seats = membership.take_note().unwrap_or_default();
+    let take_note = membership.note_taker();
+    config.take_seats = Box::new(|| take_note().unwrap_or_default());
     let server = Server::start(config, map.clone())?;
     inspector.attach(id, map.world.clone(), server.probe().clone());
     door.open(&map.world.name);
@@ -336,8 +337,10 @@ impl Running {
     /// A seat may name entries that were committed without this disk, and only a log that has them can fill it.
     fn leave_seats(&self) {
         let probe = self.server.probe();
-        let Some(seats) = probe.with_host(|host| host.vacate()) else { return };
-        self.membership.leave_note(&seats);
+        let vacate = || probe.with_host(|host| host.vacate()).unwrap_or_default();
+        self.membership.leave_note(vacate);
+        // With the directory down nothing has asked for the seats, and the writes would go on.
+        vacate();
         let deadline = Instant::now() + DISK_PATIENCE;
         while probe.with_host(|host| host.replicas().has_saved_all()) == Some(false)
             && Instant::now() < deadline

@@ -108,11 +108,14 @@ impl Membership {
         }
     }
 
-    /// The note that this server's last process left. No other process will be given it.
-    pub fn take_note<T: DeserializeOwned>(&self) -> Option<T> {
-        let take = || self.shared.directory.take_note(&self.shared.name);
-        let taken = self.shared.member.is_confirmed().then(take)?;
-        taken.inspect_err(|error| tracing::warn!("{error}")).ok()?
+    /// A call that takes the note that this server's last process left. No other process will be given it.
+    pub fn note_taker<T: DeserializeOwned>(&self) -> impl FnOnce() -> Option<T> + Send + use<T> {
+        let shared = self.shared.clone();
+        move || {
+            let take = || shared.directory.take_note(&shared.name);
+            let taken = shared.member.is_confirmed().then(take)?;
+            taken.inspect_err(|error| tracing::warn!("{error}")).ok()?
+        }
     }
 
     /// Whether the last report got through, to a directory that holds the ledger.

@@ -174,9 +174,9 @@ fn every_stop_can_leave_a_note_whatever_notes_were_taken_before() {
         for (note, server) in [&longer_name, &servers[0], &servers[0]].into_iter().enumerate() {
             eventually(|| {
                 server.leave_note(|| note);
-                server.take_note() == Some(note)
+                server.note_taker()() == Some(note)
             });
-            assert_eq!(server.take_note::<usize>(), None);
+            assert_eq!(server.note_taker::<usize>()(), None);
         }
     });
 }
@@ -192,7 +192,7 @@ fn a_directory_that_is_put_back_gives_out_no_note_again() {
             stage.directory.restart_all().unwrap();
             stage.directory.wait_until_ready().unwrap();
             eventually(|| servers[0].is_directory_reachable());
-            let note = servers[0].take_note::<u32>();
+            let note = servers[0].note_taker::<u32>()();
             stage.directory.kill_all();
             note
         };

@@ -17,8 +17,9 @@ const MAX_SERVERS: usize = 18;
 pub(crate) struct Past {
     /// The latest leaps, the oldest first.
     pub leaps: Vec<Leap>,
-    /// The servers that have voted most lately, each with the last restart that it must have saved.
-    pub restarts: Vec<(ServerId, Position)>,
+    /// The servers that have voted most lately, each with the term of the last restart, which it must
+    /// have saved. It may lack the entry, which a leader's followers can commit without its disk.
+    pub restarts: Vec<(ServerId, u64)>,
 }
 
 impl Past {
@@ -32,7 +33,7 @@ impl Past {
         // Only a restart replaces every voter. It needs all the new ones, and later ones catch up first.
         let is_restart = voters.iter().all(|voter| !old_voters.contains(voter));
         let earlier = self.restarts.last().map(|&(_, restart)| restart);
-        if let Some(restart) = is_restart.then_some(entry.position).or(earlier) {
+        if let Some(restart) = is_restart.then_some(entry.position.term).or(earlier) {
             self.restarts.retain(|&(server, _)| voter_on(voters, server).is_none());
             self.restarts.extend(voters.iter().map(|voter| (voter.server(), restart)));
             self.restarts.drain(..self.restarts.len().saturating_sub(MAX_SERVERS));

@@ -4,7 +4,7 @@
 //! disks, and has not forked from them. One that is left among them would win the next survey.
 //!
 //! But a test begins with a restart of the group, and every server that votes from then on has saved
-//! that restart. One that lacks it has an old or empty disk. Two are more than one lying disk can
+//! its term. One that lacks it has an old or empty disk. Two are more than one lying disk can
 //! explain: either both are old, or this log is the stranger. Nothing here can tell which, so the
 //! group doesn't restart, and every copy stays as it is.
 
@@ -29,8 +29,8 @@ impl Replica {
             return None;
         }
         let restarts = self.log().past_at(self.applied()).restarts;
-        let forgetful = restarts.iter().filter_map(|&(server, restart)| {
-            let report = survey.report_of(server).filter(|report| report.position < restart)?;
+        let forgetful = restarts.iter().filter_map(|&(server, term)| {
+            let report = survey.report_of(server).filter(|report| report.term < term)?;
             // One that has left the group may have been wiped long ago.
             (report.has_copy || survey.members().contains(&server)).then_some(report)
         });
