@@ -193,7 +193,7 @@ fn a_start_that_fails_leaves_the_servers_votes_for_the_next() {
     let log = std::fs::File::open(stage.folder.path().join("server-1/log")).unwrap();
     log.lock().unwrap();
     stage.cluster.restart(1).unwrap();
-    eventually("its start to fail", || !stage.cluster.is_running(1));
+    eventually("its start to fail", || stage.cluster.check().is_err());
     log.unlock().unwrap();
     stage.cluster.restart(1).unwrap();
     let client = stage.connect();
