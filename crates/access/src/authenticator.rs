@@ -86,6 +86,21 @@ mod tests {
     }
 
     #[test]
+    fn no_player_is_let_in_whom_a_ban_could_not_name() {
+        let key = TokenKey::secret(&[b'k'; 32]).unwrap();
+        for (bytes, is_let_in) in [(0, false), (256, true), (257, false)] {
+            let grant = Grant::new("x".repeat(bytes), Role::Player);
+            let bare = serde_json::to_string(&grant).unwrap();
+            let signed = key.mint("town", &Claims { grant, expires_s: 9, starts_s: 0 }).unwrap();
+            for (keys, token) in [(vec![], bare), (vec![key.clone()], signed)] {
+                let who =
+                    Authenticator::new(keys, "town").authenticate(Default::default(), &token, None);
+                assert_eq!(who.is_ok(), is_let_in, "{bytes}");
+            }
+        }
+    }
+
+    #[test]
     fn a_login_ends_with_its_token() {
         let key = TokenKey::secret(&[b'k'; 32]).unwrap();
         let grant = Grant { avatar: Some(ObjectId(7)), ..Grant::new("ada", Role::Player) };

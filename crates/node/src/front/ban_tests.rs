@@ -8,21 +8,21 @@ use meridian_world::{Ban, Data, Edit, ObjectId, Ruling, SavedRule};
 use super::script::{SERVICE, grant_of};
 use crate::town::{ADA, Town, pose};
 
-fn ban(town: &mut Town, avatar: ObjectId, until_s: u64) -> SavedRule {
+pub fn ban(town: &mut Town, avatar: ObjectId, until_s: u64) -> SavedRule {
     let ban = Ban { account: avatar.to_string()[..].into(), until_s, reason: String::new() };
     town.guests[SERVICE].session.rule(Ruling::Ban(ban.clone())).unwrap();
     town.run(100);
     SavedRule::Ruling(Ruling::Ban(ban))
 }
 
-fn gets_in(town: &mut Town, avatar: ObjectId) -> bool {
+pub fn gets_in(town: &mut Town, avatar: ObjectId) -> bool {
     let guest = town.invite(grant_of(avatar));
     town.submit(guest, avatar, Edit::Login(pose(10, 10, 1800), Data::default()));
     town.run(20);
     matches!(town.answers(guest)[..], [Ok(_)])
 }
 
-fn listed(town: &mut Town) -> Vec<SavedRule> {
+pub fn listed(town: &mut Town) -> Vec<SavedRule> {
     town.answers(SERVICE);
     town.guests[SERVICE].session.scan(Ban::FIRST_KEEPER).unwrap();
     town.run(20);
@@ -34,7 +34,7 @@ fn listed(town: &mut Town) -> Vec<SavedRule> {
 }
 
 #[test]
-fn bans_hold_and_end_on_time_after_stamps_have_leapt() {
+pub fn bans_hold_and_end_on_time_after_stamps_have_leapt() {
     let (town, bob) = (&mut Town::quiet(), ObjectId(200));
     let earlier = ban(town, ADA, 1000);
     for ahead_s in [3600, 0] {
