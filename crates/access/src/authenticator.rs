@@ -40,10 +40,16 @@ impl Authenticator {
         let since_1970 = wall_clock.since_1970();
         let Claims { grant, expires_s, .. } =
             Claims::verify(token, &self.keys, &self.world, since_1970)?;
-        if avatar.is_some_and(|avatar| !grant.may_view_from(avatar)) {
-            return Err(Denial::OtherAvatar);
-        }
+        check(&grant, avatar)?;
         Ok(Identity::new(grant, (now, wall_clock), expires_s))
+    }
+}
+
+fn check(grant: &Grant, avatar: Option<ObjectId>) -> Result<(), Denial> {
+    grant.check_account()?;
+    match avatar {
+        Some(avatar) if !grant.may_view_from(avatar) => Err(Denial::OtherAvatar),
+        _ => Ok(()),
     }
 }
 
@@ -60,9 +66,8 @@ fn on_trust(
         serde_json::from_str(token).map_err(|error| Rejection::Malformed(error.to_string()))?;
     if grant.role != Role::Player {
         return Err(Rejection::Malformed("only a player's claims may be bare".to_owned()).into());
-    } else if avatar.is_some_and(|avatar| !grant.may_view_from(avatar)) {
-        return Err(Denial::OtherAvatar);
     }
+    check(&grant, avatar)?;
     Ok(Identity::new(grant, now, u64::MAX))
 }
 

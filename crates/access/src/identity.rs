@@ -36,8 +36,7 @@ impl Identity {
         let life =
             Duration::from_secs(expires_s).saturating_sub(time.since_1970()).min(LONGEST_LOGIN);
         let account = (grant.role == Role::Player).then(|| AccountId::of(&grant.subject));
-        let name =
-            account.map(|_| Account::from(&grant.subject[..])).filter(|it| it.validate().is_ok());
+        let name = account.map(|_| Account::from(&grant.subject[..]));
         Self { grant, account, name, expires_at: now + life, expires_s, valid_at: now }
     }
 
@@ -57,7 +56,7 @@ impl Identity {
         self.account
     }
 
-    /// The account by which the game's rules know it, if it is a player and a rule could name that.
+    /// The account by which the game's rules know it, if it is a player.
     #[inline]
     pub fn name(&self) -> Option<&Account> {
         self.name.as_ref()

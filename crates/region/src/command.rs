@@ -117,6 +117,8 @@ pub enum Command {
     Confirm(Tally),
     /// Note the time of day, and forget the bans that have long been over. An owner adds it to each `Collect`.
     AgeBans(TimeOfDay),
+    /// Keep a ruling that its session may have given up half way, and pass it on to its next keeper.
+    PassRuling(std::sync::Arc<crate::RulingCopy>),
 }
 
 impl Command {
@@ -176,6 +178,7 @@ impl Command {
             }
             Self::Admit(shipment) => shipment.fits(land),
             Self::Confirm(tally) => tally.fits(land),
+            Self::PassRuling(copy) => copy.ruling.validate(land).is_ok(),
             Self::Recover { lineage } => *lineage < MAX_HANDOFFS,
             Self::CheckHolder(check) => land.has(check.origin()),
             Self::Report | Self::Collect | Self::RollCall { .. } => true,

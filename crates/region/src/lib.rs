@@ -112,6 +112,6 @@ pub use pages::{Cursor, Page};
 pub use receipts::MAX_PLAYER_RECEIPTS;
 pub use region::Region;
 pub use request::{Asker, Lead, Operation, Player, Request, Submission, WriterId};
-pub use rulebook::{BanPage, RulingCopy};
+pub use rulebook::{BanPage, Decision, RulingCopy, RulingStep, RulingSubject};
 pub use survey::{Findings, Survey, Trace};
 pub use tally::Tally;

@@ -17,7 +17,7 @@ use crate::{
     format1, format2,
     horizon::Horizon,
     record::Record,
-    rulebook::Rulebook,
+    rulebook::{Rulebook, steps},
     serving,
 };
 
@@ -283,6 +283,7 @@ fn carry_out(command: Command, commit: &mut Commit<impl Effects>, duplicates: &m
                 AbsenceCheck::start_all(commit);
             }
         }
+        Command::PassRuling(copy) => steps::continue_round(commit, copy),
         Command::AgeBans(now) => commit.rulebook.age_bans(now),
         Command::CheckHolder(check) => check.step(commit),
         Command::CheckAbsence(check) => check.step(commit),
@@ -292,6 +293,7 @@ fn carry_out(command: Command, commit: &mut Commit<impl Effects>, duplicates: &m
         Command::Collect => {
             commit.forest.collect(commit.horizon, commit.stamp, commit.rules);
             commit.rulebook.collect(commit.horizon.stamp(), commit.rules);
+            steps::begin_rounds(commit);
             commit.exchange.shrink();
         }
     }

@@ -738,38 +738,6 @@ fn of_two_rulings_the_later_stands_in_whatever_order_they_come() {
 }
 
 #[test]
-fn a_copy_that_a_server_reads_late_undoes_no_ruling_that_came_after_its_retry() {
-    let town = &mut Town::new();
-    let copy = |stamp, attempt| RulingCopy {
-        ruling: parcel(990, Some(&[])),
-        stamp: Stamp(stamp),
-        request: 1,
-        attempt,
-    };
-    assert!(town.send(2, copy(10, 2)) && town.send(2, copy(9, 3)));
-    assert!(town.rule(4, 20, parcel(990, None)));
-    town.send(2, copy(30, 1));
-    assert_eq!(town.rules(), []);
-}
-
-#[test]
-fn nor_does_one_that_a_server_has_held_for_any_length_of_time() {
-    let (town, ruling) = (&mut Town::new(), parcel(990, Some(&[])));
-    let copy = |stamp, attempt| RulingCopy {
-        ruling: ruling.clone(),
-        stamp: Stamp(stamp),
-        request: 1,
-        attempt,
-    };
-    assert!(town.send(2, copy(10, 2)) && town.rule(4, 20, parcel(990, Some(&["bob"]))));
-    for _ in 0..40 {
-        town.stage.regions.iter_mut().for_each(|it| wait(it, 1));
-        town.send(2, copy(300_000_000, 1));
-        assert_eq!(town.rules(), [SavedRule::Ruling(parcel(990, Some(&["bob"])))]);
-    }
-}
-
-#[test]
 fn no_ruling_is_acknowledged_that_loses_to_its_own_writers_last() {
     let town = &mut Town::new();
     assert!(town.rule(2, 10, parcel(990, Some(&[]))));

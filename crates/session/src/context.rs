@@ -202,11 +202,11 @@ impl Shared {
 
     /// Asks for news of bans when that is due. A cluster with no keys seldom has players to ban.
     pub fn poll_bans(&mut self, cx: &mut Context) {
-        let has_owner = |region| cx.gateway.has_owner(region);
-        if (self.authenticator.has_keys() || !self.accounts.is_empty())
-            && let Some((keeper, read)) = self.bans.poll(cx.real_now, &cx.map.world.land, has_owner)
+        while (self.authenticator.has_keys() || !self.accounts.is_empty())
+            && let Some((keeper, read)) =
+                self.bans.poll(cx.real_now, &cx.map.world.land, |it| cx.gateway.has_owner(it))
         {
-            cx.ask((ConnectionId::SERVER, Subject::Region(keeper)), (0, read), None);
+            cx.ask((ConnectionId::SERVER, Subject::Region(keeper)), read, None);
         }
     }
 

@@ -49,8 +49,8 @@ struct Period {
 /// Some bans that have been set or lifted, oldest first.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BanPage {
-    /// Each takes the place of any earlier one for its account.
-    pub bans: Vec<Ban>,
+    /// Each takes the place of any for its account that has a lower stamp.
+    pub bans: Vec<(Stamp, Ban)>,
     /// Where the next page begins.
     pub cursor: Stamp,
     /// Whether there is no more news for now.
@@ -75,7 +75,7 @@ impl Bans {
         let page = Vec::from_iter(news.by_ref().take(PAGE_BANS));
         BanPage {
             cursor: page.last().map_or(cursor, |(position, _)| **position),
-            bans: page.into_iter().map(|(_, (_, ban))| ban.clone()).collect(),
+            bans: page.into_iter().map(|(_, (rank, ban))| (rank.0, ban.clone())).collect(),
             is_last: news.next().is_none(),
         }
     }
@@ -145,7 +145,7 @@ mod tests {
         set(&mut bans, 7, u64::MAX);
         let mut bans: Bans = postcard::from_bytes(&postcard::to_stdvec(&bans).unwrap()).unwrap();
         let lifted = set(&mut bans, 7, 0);
-        assert_eq!(bans.after(Stamp(0)).bans, [lifted]);
+        assert_eq!(bans.after(Stamp(0)).bans, [(Stamp(1), lifted)]);
     }
 
     #[test]
@@ -166,6 +166,6 @@ mod tests {
         let first = bans.after(Stamp(0));
         let second = bans.after(first.cursor);
         assert_eq!((first.is_last, second.is_last), (false, true));
-        assert_eq!([first.bans, second.bans].concat(), all);
+        assert!([first.bans, second.bans].concat().into_iter().map(|(_, ban)| ban).eq(all));
     }
 }
