@@ -158,14 +158,9 @@ impl Avatar {
         matches!(self.login, Login::Ousted { .. })
     }
 
-    /// Whether another session may have taken it unnoticed. A new connection is trusted for as long as an
-    /// old one, unless some `region_is_unheard`.
-    #[inline]
-    pub fn is_in_doubt(&self, now: Moment, region_is_unheard: bool) -> bool {
-        match self.confirmed_at {
-            Some(then) => now - then > LEASE,
-            None => region_is_unheard || now - self.known_since > LEASE,
-        }
+    /// Whether another session may have taken it unnoticed.
+    pub fn is_in_doubt(&self, now: Moment) -> bool {
+        self.confirmed_at.is_none_or(|then| now - then > LEASE)
     }
 
     /// Whether its region has spoken on this connection, and has long been silent.

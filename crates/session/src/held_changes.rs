@@ -4,7 +4,7 @@
 //! to the same object wait behind it, and so do those that name it as a parent. Each keeps
 //! the timestamp of its own Submit.
 //!
-//! While a session may have been superseded, all its changes wait here too, but for those to its avatar, whose region knows.
+//! While a session on a cut-off server may have been superseded, all its changes wait here too, but for those to its avatar, whose region knows.
 
 use std::time::Duration;
 

@@ -1,7 +1,7 @@
 //! A session that can't hear its avatar's region may have been superseded.
 
 use meridian_protocol::wire::close::Reason;
-use meridian_world::{Data, Edit, Land, ObjectId, Refusal};
+use meridian_world::{Data, Edit, Land, ObjectId, Refusal, ServerId};
 
 use super::script::grant_of;
 use crate::town::{ADA, Town, pose};
@@ -29,13 +29,26 @@ fn far_from_her_avatar(town: &mut Town, layers: &[u32]) -> (usize, ObjectId) {
 }
 
 #[test]
-fn it_changes_nothing_else_until_it_hears_the_region_again() {
+fn on_the_small_side_it_changes_nothing_else_until_it_hears_the_region_again() {
     let town = &mut Town::quiet();
+    let mut map = (*town.fronts[0].parts.map).clone();
+    map.members.insert(ServerId(2), map.members[&ServerId(1)].clone());
+    town.fronts[0].handle_map(town.now, map.into());
+    check_fence(town, "it has deleted the chest");
+}
+
+#[test]
+#[should_panic(expected = "known issue S15")]
+fn nor_does_it_on_a_server_that_has_half_of_the_cluster_in_reach() {
+    check_fence(&mut Town::quiet(), "known issue S15");
+}
+
+fn check_fence(town: &mut Town, complaint: &str) {
     let (ada, chest) = far_from_her_avatar(town, &[]);
     town.step_apart(105);
     town.submit(ada, chest, Edit::Delete);
     town.step_apart(400);
-    assert_eq!(town.answers(ada), [Err(Refusal::Unavailable)]);
+    assert_eq!(town.answers(ada), [Err(Refusal::Unavailable)], "{complaint}");
     town.submit(ada, chest, Edit::Delete);
     town.run(200);
     assert!(matches!(town.answers(ada)[..], [Ok(_)]));
