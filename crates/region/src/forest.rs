@@ -448,7 +448,7 @@ impl Forest {
             }
         }
         self.cut_loose(id, ground);
-        self[id].delete()
+        self[id].delete(ground.rules())
     }
 
     /// An object that is detached while it is off the land is put at the land's edge, and takes along

@@ -127,6 +127,11 @@ pub(crate) struct Gait {
 }
 
 impl Gait {
+    /// That of an object which has never been charged.
+    pub fn uncapped() -> Self {
+        Self { is_by_rule_alone: true, ..Self::default() }
+    }
+
     /// Or a clock that once ran ahead would pin the object until the others caught up.
     pub fn rewind_to(&mut self, now: TimeOfDay) {
         self.walked_until = self.walked_until.min(now);

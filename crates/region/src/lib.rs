@@ -59,6 +59,7 @@ mod hold;
 mod holder_check;
 mod horizon;
 mod id_table;
+mod inheritance;
 mod line;
 mod marks;
 mod merged;

@@ -43,7 +43,7 @@ impl<'a> Permit<'a> {
     pub fn grant(attempt: Attempt<'a>, forest: &Forest, site: Site) -> Result<Self, Refusal> {
         let Site { land, rules, .. } = site;
         let record = &forest[attempt.id()];
-        plan::admits(record, attempt)?;
+        plan::admits(record, attempt, rules)?;
         let rights = attempt.player().map(|player| Rights { player, attempt, forest, site });
         rights.iter().try_for_each(Rights::check_names)?;
         let mut plan = Plan::of(attempt, record, forest, land, rules)?;
@@ -94,7 +94,7 @@ impl<'a> Permit<'a> {
             }
             Asker::Avatar(_) | Asker::Player(_) => return None,
         };
-        if let Err(refusal) = plan::admits(record, attempt) {
+        if let Err(refusal) = plan::admits(record, attempt, rules) {
             return Some(Err(refusal));
         }
         let body = record.body.as_mut()?;

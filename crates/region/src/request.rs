@@ -315,11 +315,17 @@ impl<'a> Attempt<'a> {
         self.player().filter(|_| rules.are_since_late_4())
     }
 
-    /// Before format 9, a player that had an avatar and no other ids had no name.
+    /// Before format 9, a player that had an avatar and no other ids had no name. Before 12, nor had one with no ids.
     #[inline]
     pub fn author(self, rules: Rules) -> Author {
         let named = self.player().filter(|it| it.objects.is_some() || rules.are_since_9());
         let name = named.and_then(|it| it.avatar.or(it.objects.map(|(first, _)| first)));
-        Author { writer: self.writer, player: name.unwrap_or(Author::UNNAMED) }
+        let player = match (name.unwrap_or(Author::UNNAMED), self.player()) {
+            (Author::UNNAMED, Some(it)) if rules.are_since_12() => {
+                Author::name_of(it.account.as_ref())
+            }
+            (name, _) => name,
+        };
+        Author { writer: self.writer, player }
     }
 }

@@ -19,9 +19,10 @@ use smallvec::SmallVec;
 use crate::{
     forest::Forest,
     gait::{self, Gait, Limit},
+    inheritance,
     permit::Site,
     placement::Placement,
-    plan::{self, State},
+    plan::State,
     request::Attempt,
 };
 
@@ -52,7 +53,9 @@ impl Toll<'_> {
         let own = state.data.as_ref().map_or(record.rules(), |it| &it.extras().rules).movement;
         let is_capped = !record.children().is_empty()
             || ((as_avatar || own != Movement::NONE) && self.limit(own).is_some());
-        if !is_capped || plan::pinned_place(self.attempt, self.forest, self.site.land).is_some() {
+        if !is_capped
+            || inheritance::pinned_place(self.attempt, self.forest, self.site.land).is_some()
+        {
             return Ok(Charges::new());
         } else if own.is_halted() && state.parent.is_some_and(|it| Some(it) != record.parent()) {
             return Err(Refusal::TooFast);

@@ -14,6 +14,7 @@ use meridian_world::{
 use crate::{
     Player,
     forest::Forest,
+    format::Rules,
     passage::{Passage, Spot, is_aboard},
     permit::Site,
     placement::Placement,
@@ -44,6 +45,11 @@ impl<'a> Ground<'a> {
     /// Whether a game's rules count, as its parcels do.
     pub fn heeds_rules(self) -> bool {
         self.site.is_some()
+    }
+
+    /// Those of its site. Any from before format 11 are alike here.
+    pub fn rules(self) -> Rules {
+        self.site.map_or(Rules::Format10, |it| it.rules)
     }
 
     pub fn overhang_mm(self, transform: &Transform) -> [i32; 2] {
@@ -79,7 +85,7 @@ pub(crate) fn distant_judge(attempt: Attempt, forest: &Forest, site: Site) -> Op
     let needs_none = stays_attached
         || knows(site, reach(id, place, forest))
         || is_aboard(player.avatar, id, forest);
-    (!needs_none && plan::admits(record, attempt).is_ok()).then_some(target)
+    (!needs_none && plan::admits(record, attempt, site.rules).is_ok()).then_some(target)
 }
 
 /// Judges where a player's change leaves an object, and gives that `state` its passage.

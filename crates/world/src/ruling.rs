@@ -123,7 +123,7 @@ impl SavedRule {
                 it.accounts.iter().flatten().map(|account| 2 + account.as_str().len()).sum()
             }
             Self::Ruling(Ruling::Ban(it)) => it.account.as_str().len() + it.reason.len(),
-            Self::Avatar(_, it) => it.data.len() + it.properties.bytes() + it.outfit.size_bytes(),
+            Self::Avatar(_, it) => it.carried_bytes(),
         }
     }
 }
