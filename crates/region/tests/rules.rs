@@ -6,7 +6,8 @@ use kit::{stage::*, town::*, *};
 use meridian_region::RulingCopy;
 use meridian_world::{
     Area, Ban, ControlChange, Data, Edit, Extras, ExtrasPatch, Garment, Movement, Object, ObjectId,
-    Offset, Outfit, Patch, Pose, Refusal, Reserved, Rotation, RulesPatch, Ruling, SavedRule, Stamp, Tenure,
+    Offset, Outfit, Patch, Pose, Refusal, Reserved, Rotation, RulesPatch, Ruling, SavedRule, Stamp,
+    Tenure,
 };
 
 #[test]
