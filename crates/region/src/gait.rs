@@ -93,6 +93,11 @@ impl Limit {
         self.allow(distance_mm, gait.walk(distance_mm, self.pace))
     }
 
+    /// The same with no walking.
+    pub fn teleport(self, gait: Gait, distance_mm: u64) -> Result<Gait, Refusal> {
+        self.allow(distance_mm, gait.teleport(self.pace).filter(|_| self.movement.may_teleport()))
+    }
+
     /// The same for a ride.
     pub fn ride(self, gait: Gait, distance_mm: u64) -> Result<Gait, Refusal> {
         self.allow(distance_mm, gait.ride(distance_mm, self.pace))

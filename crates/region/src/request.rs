@@ -260,7 +260,11 @@ pub struct Player {
 impl Player {
     /// Whether the id with this `record` is its own.
     pub(crate) fn owns(&self, id: ObjectId, record: &Record) -> bool {
-        let owner = &record.rules().owner;
+        self.owns_with(id, &record.rules().owner)
+    }
+
+    /// Whether the id is its own, if that has this `owner`.
+    pub(crate) fn owns_with(&self, id: ObjectId, owner: &Option<Account>) -> bool {
         if owner.is_some() { *owner == self.account } else { self.has_id(id) }
     }
 

@@ -39,8 +39,8 @@ impl Town {
         town
     }
 
-    /// A player's change, under the cluster's caps of 10 m/s and a teleport each second.
-    pub fn by(&mut self, avatar: u64, id: u64, edit: Edit) -> Result<(), Refusal> {
+    /// A player, under the cluster's caps of 10 m/s and a teleport each second.
+    pub fn player(&self, avatar: u64) -> Player {
         let pace = Pace {
             at: TimeOfDay(self.second * 1_000_000),
             waited_us: 0,
@@ -49,14 +49,18 @@ impl Town {
             teleport_gap_s: 1,
             teleport_burst: NonZeroU32::new(10).unwrap(),
         };
-        self.stage.player = Some(Player {
+        Player {
             avatar: Some(ObjectId(avatar)),
             objects: Some((ObjectId(avatar + 1), ObjectId(avatar + 20))),
             account: Some(if avatar == ADA { "ada" } else { "bob" }.into()),
             pace: self.has_caps.then_some(pace),
             threshold: "0.02".parse().ok(),
             ..Player::default()
-        });
+        }
+    }
+
+    pub fn by(&mut self, avatar: u64, id: u64, edit: Edit) -> Result<(), Refusal> {
+        self.stage.player = Some(self.player(avatar));
         let outcome = self.edit(id, edit);
         self.stage.player = None;
         outcome

@@ -140,7 +140,8 @@ impl Guess {
         let hanging = if is_pinned { Default::default() } else { change.more().hanging };
         let is_update = change.verb == Verb::Update;
         self.parent = hanging.parent.unwrap_or(if is_update { self.parent } else { 0 });
-        if hanging.parent.is_some() || !is_update || change.asked().rules.owner.is_some() {
+        let is_sold = change.asked().rules.owner.is_some() && self.rights.tenure.holder.is_none();
+        if hanging.parent.is_some() || !is_update || is_sold {
             self.hung_by = change.player.as_ref().filter(|_| self.parent != 0).map(|it| it.avatar);
         }
         self.loss = if hanging.with_children {
