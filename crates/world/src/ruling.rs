@@ -156,6 +156,11 @@ impl SavedRule {
             Self::Avatar(_, it) => {
                 FIXED_BYTES + it.data.len() + it.properties.bytes() + it.outfit.size_bytes()
             }
+<<<<<<< HEAD
+=======
+            Self::Ruling(Ruling::Ban(it)) => it.account.as_str().len() + it.reason.len(),
+            Self::Avatar(_, it) => it.carried_bytes(),
+>>>>>>> 12bfacde
         }
     }
 }
