@@ -14,6 +14,5 @@ mod one_area;
 mod one_instant;
 mod recovery;
 mod stage;
-mod stored_rules;
 mod up;
 mod upgrade;
