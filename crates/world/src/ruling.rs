@@ -153,14 +153,7 @@ impl SavedRule {
     pub fn size_bytes(&self) -> usize {
         match self {
             Self::Ruling(it) => it.size_bytes(),
-            Self::Avatar(_, it) => {
-                FIXED_BYTES + it.data.len() + it.properties.bytes() + it.outfit.size_bytes()
-            }
-<<<<<<< HEAD
-=======
-            Self::Ruling(Ruling::Ban(it)) => it.account.as_str().len() + it.reason.len(),
-            Self::Avatar(_, it) => it.carried_bytes(),
->>>>>>> 12bfacde
+            Self::Avatar(_, it) => FIXED_BYTES + it.carried_bytes(),
         }
     }
 }
