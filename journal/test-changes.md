@@ -1091,3 +1091,17 @@ A player who is 200 ms away logs in four times in one message. That also has a c
 A session asks its view nothing until that has written a frame, which costs a further round between them. Asking a view that is still opening should cure it, and has not been tried.
 
 A second reading found the story of the starvation as strict as it was. It found that listing `400030935` and `263007097` asks less: both are misses that nobody has fixed.
+
+## With the fixes of L27 to L38 and S9 to S17
+
+| test | what changed, and why |
+| --- | --- |
+| `server/src/peers/tests.rs` | Two cases asserted L33: that a server ignores a later recovery at a listed address. It must now halt. A drill with no recovery still halts nobody. |
+| `directory/src/member/tests/names.rs` | One test asks for `planned_copies`, which is what `copies` meant. |
+| `access/tests/tokens.rs`, `cli/tests/security.rs` | Their secrets have the mark. |
+| `socket/src/framing.rs` | The test of the limit after the first message went with that rule. `server/tests/server/strangers.rs` takes its place. |
+| `replication/src/tests/seats.rs` | The test that a seat which is given twice does harm now gives it behind a partner's back, since a partner otherwise refuses it. |
+| `region/tests/rules.rs` | Two tests of attempt numbers became `no_copy_of_a_request_undoes_a_later_ruling_however_late_it_comes`, in `rulings.rs`. |
+| `session/src/rulings.rs`, `ban_list.rs`, `host/src/wall_clocks.rs` | They follow the new steps, and assert the same outcomes. |
+| `region/src/receipts/tests.rs` | One receipt stands for refusals with gaps between them only in an old log (W33). |
+| The checker | Its own copy of the rules follows those for saved avatars, for riders of a vehicle that is put back, and for a sale. |
