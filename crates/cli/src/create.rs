@@ -32,7 +32,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 /// The world, and how safe it is.
 pub fn describe(map: &Map) -> String {
     let Map { world, members, .. } = map;
-    let safety = match map.copies() {
+    let safety = match map.planned_copies() {
+        COPIES.. if map.copies() < COPIES => {
+            "It will keep three copies, once the new ones have caught up."
+        }
+        2 if map.copies() < 2 => "It will keep two copies, once the new ones have caught up.",
         COPIES.. => "It keeps three copies, and goes on when any one failure domain fails.",
         2 => {
             "It keeps only two copies, having two failure domains: if either fails, it stops until \

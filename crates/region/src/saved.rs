@@ -1,10 +1,8 @@
 //! What belongs to an avatar's record and not to its object, and so is sent to no viewer: the layers that it may
-//! not see whatever its token says, its player's account, and what that player's next login inherits.
+//! not see whatever its token says, its player's account, and the game's rules for it while it is logged out.
 
-use meridian_world::{Access, Account, Layers, MAX_REVOCATIONS, Refusal};
+use meridian_world::{Access, Account, Layers, MAX_REVOCATIONS, Refusal, SavedAvatar};
 use serde::{Deserialize, Serialize};
-
-use crate::inheritance::Inheritance;
 
 /// Nearly every record has nothing saved, and then pays for one pointer.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -14,7 +12,7 @@ pub(crate) struct Saved(Option<Box<(Layers, Option<Presence>)>>);
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 enum Presence {
     LoggedIn(Account),
-    LoggedOut(Box<Inheritance>),
+    LoggedOut(Box<SavedAvatar>),
 }
 
 /// Before format 10 this was an optional set of layers, which is stored just as the first two kinds are.
@@ -22,7 +20,7 @@ enum Presence {
 enum Stored {
     Nothing,
     Revocations(Layers),
-    LoggedOut(Layers, Box<Inheritance>),
+    LoggedOut(Layers, Box<SavedAvatar>),
     LoggedIn(Layers, Account),
 }
 
@@ -40,7 +38,7 @@ impl Saved {
         self.0.as_deref().map(|(revoked, _)| revoked).filter(|it| !it.is_empty())
     }
 
-    pub fn inheritance(&self) -> Option<&Inheritance> {
+    pub fn avatar(&self) -> Option<&SavedAvatar> {
         if let Some(Presence::LoggedOut(it)) = &self.0.as_ref()?.1 { Some(it) } else { None }
     }
 
@@ -54,12 +52,11 @@ impl Saved {
         Self::new(self.layers().cloned().unwrap_or_default(), account.map(Presence::LoggedIn))
     }
 
-    /// The same revocations, with this `inheritance` in place of any other.
-    pub fn with_inheritance(&self, inheritance: Inheritance) -> Self {
-        let inheritance = Some(inheritance).filter(|it| *it != Inheritance::default());
+    /// The same revocations, with this `avatar` in place of any other.
+    pub fn with_avatar(&self, avatar: Option<SavedAvatar>) -> Self {
         Self::new(
             self.layers().cloned().unwrap_or_default(),
-            inheritance.map(Box::new).map(Presence::LoggedOut),
+            avatar.map(Box::new).map(Presence::LoggedOut),
         )
     }
 

@@ -6,10 +6,9 @@ use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    entry::{Entry, Position, Snapshot},
+    entry::{Entry, Leap, Position, Snapshot},
     parts::{Part, Receipt},
-    past::Past,
-    replica::{AfterSave, Claim},
+    replica::AfterSave,
     roster::Sender,
     survey::{Fence, Report},
     voters::ReplicaId,
@@ -50,10 +49,9 @@ pub(crate) enum Body {
         probe: Bytes,
     },
     /// "I hold the seat of this voter. Can the group have gone on without it?"
-    SeatClaim(Claim),
-    /// "Not without me too, and I know of nothing that has replaced it." To a claimant that
-    /// has already taken the seat: "I know."
-    SeatKept(Claim),
+    SeatClaim(ReplicaId),
+    /// "Not without me too, and I know of nothing that has replaced it."
+    SeatKept(ReplicaId),
 }
 
 impl Message {
@@ -116,7 +114,7 @@ pub(crate) struct RaftMessage {
     entries: Vec<Entry>,
     snapshot: Option<Box<Snapshot>>,
     /// The snapshot's, for which the library has no place.
-    pub past: Option<Box<Past>>,
+    pub leaps: Vec<Leap>,
 }
 
 /// The kinds that travel. The rest are local commands, or features that we don't use.
@@ -143,7 +141,7 @@ impl From<eraftpb::Message> for RaftMessage {
             rejection: message.reject.then_some(message.reject_hint),
             entries: message.entries.iter().map(Entry::from).collect(),
             snapshot: message.snapshot.as_ref().map(|snapshot| Box::new(snapshot.into())),
-            past: None,
+            leaps: Vec::new(),
             context: message.context,
         }
     }

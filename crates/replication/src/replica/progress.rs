@@ -134,7 +134,8 @@ impl Replica {
 
     pub(super) fn save_log(&mut self, cx: &mut Context) {
         if let Some(snapshot) = self.raft.snap() {
-            let snapshot = Snapshot { past: mem::take(&mut self.offered_past), ..snapshot.into() };
+            let snapshot =
+                Snapshot { leaps: mem::take(&mut self.offered_leaps), ..snapshot.into() };
             *self.raft.mut_store() = Log::starting_at(Some(snapshot.clone()));
             self.raft.raft_log.stable_snap(snapshot.position.index);
             self.save(cx, Base::Snapshot(snapshot), Vec::new());
@@ -222,7 +223,7 @@ impl Replica {
             let is_in_parts = message.get_snapshot().data.len() > cx.config.part_bytes;
             let mut message = RaftMessage::from(message);
             if kind == MessageType::MsgSnapshot {
-                message.past = self.log().latest_snapshot().map(|it| it.past.clone().into());
+                message.leaps = self.log().leaps().to_vec();
             }
             let body = Body::Raft(message);
             match kind {

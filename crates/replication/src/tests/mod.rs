@@ -29,6 +29,5 @@ mod probes;
 mod seats;
 mod slow_servers;
 mod stories;
-mod tested_folders;
 mod tree;
 mod wider_faults;
